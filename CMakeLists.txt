@@ -1,0 +1,27 @@
+cmake_minimum_required(VERSION 3.25)
+project(tenure VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
+endif()
+
+option(TENURE_TESTS "Build the tests" ON)
+option(TENURE_NARROW "Narrow the table word's fields, so that tests wrap them" OFF)
+set(TENURE_SANITIZE "" CACHE STRING "A value for -fsanitize=")
+
+include(cmake/Components.cmake)
+
+file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt python/CMakeLists.txt packaging/CMakeLists.txt)
+if(TENURE_TESTS)
+  file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+endif()
+foreach(list_file IN LISTS components suites)
+  cmake_path(GET list_file PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()

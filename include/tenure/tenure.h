@@ -1,0 +1,139 @@
+// Tenure's worker library: claims blocks of the pool, reads and writes them, and releases them.
+//
+// Any number of threads may call a Worker and its Claims at once. Every call ends by its timeout, and leaves
+// the caller's buffer alone once it has. In a forked child, workers and claims made before the fork are
+// inert.
+//
+// An `_async` call returns at once, and its callback runs exactly once, with no lock held, on the library's
+// thread or on one that is inside a call to this worker. A callback may make any call, but must not throw.
+// Its buffer must stay valid until then.
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "tenure/error.h"
+
+namespace tenure {
+
+namespace library {
+class Engine;
+}
+
+using Timeout = std::chrono::nanoseconds;
+inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(10);
+inline constexpr uint64_t kBlockSize = 2 << 20;
+
+template <typename T = std::monostate>
+using Callback = std::function<void(Result<T>)>;
+
+// Blocks that this worker holds. Dropping a claim releases it in the background.
+class Claim {
+ public:
+  Claim() = default;  // holds nothing
+  Claim(Claim&& other) noexcept;
+  Claim& operator=(Claim&& other) noexcept;
+  ~Claim();
+
+  // Names the claim within its worker. Never reused.
+  uint64_t id() const;
+  // Pool-wide block numbers, in the order that offsets run through them.
+  std::vector<uint64_t> blocks() const;
+  uint64_t block(size_t index) const;
+  size_t block_count() const;
+  uint64_t size() const { return block_count() * kBlockSize; }
+
+  void write(uint64_t offset, std::span<const std::byte> data, Timeout timeout = kDefaultTimeout);
+  void read(uint64_t offset, std::span<std::byte> into, Timeout timeout = kDefaultTimeout);
+  // True if this call released it; false if it was released or given before, or fenced.
+  bool release(Timeout timeout = kDefaultTimeout);
+
+  // The Claim object itself may be moved or dropped while these are under way.
+  void write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done,
+                   Timeout timeout = kDefaultTimeout);
+  void read_async(uint64_t offset, std::span<std::byte> into, Callback<> done,
+                  Timeout timeout = kDefaultTimeout);
+  void release_async(Callback<bool> done, Timeout timeout = kDefaultTimeout);
+
+ private:
+  friend class library::Engine;
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+struct ClaimRequest {
+  uint64_t blocks = 1;      // 1 to 65,536
+  bool contiguous = false;  // one run of adjacent blocks
+};
+
+struct Counters {
+  uint64_t requests = 0;  // sent to devices for claims, releases and hints; not for data
+  uint64_t table_cases = 0;
+  uint64_t table_cases_failed = 0;
+};
+
+struct ConnectOptions {
+  // The agent's socket: this; or that of `head` in the cluster's `directory`; or $TENURE_SOCKET; or the
+  // default.
+  std::filesystem::path socket;
+  std::filesystem::path directory;
+  std::optional<unsigned> head;
+  std::string name;  // shown to operators
+  Timeout timeout = kDefaultTimeout;
+  // False: the library starts no thread, and works only inside blocking calls and poll().
+  bool background_thread = true;
+};
+
+class Worker {
+ public:
+  Worker(Worker&&) noexcept = default;
+  Worker& operator=(Worker&& other) noexcept;
+  ~Worker();
+
+  unsigned head() const;
+  unsigned slot() const;
+  uint64_t incarnation() const;  // on device 0
+  std::vector<uint64_t> incarnations() const;
+  uint64_t pool_blocks() const;
+  unsigned pool_hosts() const;
+  Counters counters() const;
+
+  Claim claim(ClaimRequest request, Timeout timeout = kDefaultTimeout);
+  void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+
+  // Raw accesses, of up to 8 MiB, which the device alone judges. An address is block * kBlockSize + offset.
+  void store(uint64_t address, std::span<const std::byte> data, Timeout timeout = kDefaultTimeout);
+  void load(uint64_t address, std::span<std::byte> into, Timeout timeout = kDefaultTimeout);
+  void store_async(uint64_t address, std::span<const std::byte> data, Callback<> done,
+                   Timeout timeout = kDefaultTimeout);
+  void load_async(uint64_t address, std::span<std::byte> into, Callback<> done,
+                  Timeout timeout = kDefaultTimeout);
+
+  // For a worker with no background thread: sends the calls made since the last poll, waits until there is
+  // an answer or until `until`, and runs the callbacks that are due.
+  void poll(std::chrono::steady_clock::time_point until);
+
+  // Adds to a count that the agent exports with the worker's metrics, such as "cache_hits".
+  void count(const std::string& name, uint64_t amount = 1);
+
+  // Releases every claim, and gives up the slot. Later calls are Unavailable.
+  void close(Timeout timeout = kDefaultTimeout);
+
+ private:
+  friend Worker connect(const ConnectOptions& options);
+  explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
+  std::shared_ptr<library::Engine> engine_;
+};
+
+// Joins the host's agent. Returns once the worker may claim.
+Worker connect(const ConnectOptions& options = {});
+
+}  // namespace tenure

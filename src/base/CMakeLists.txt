@@ -1,0 +1,1 @@
+tenure_component(base fmt::fmt Threads::Threads)

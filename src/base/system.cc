@@ -1,0 +1,72 @@
+#include "base/system.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <system_error>
+
+namespace tenure {
+namespace {
+
+std::span<std::byte> map(size_t size, int flags, int fd, size_t offset) {
+  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, fd, static_cast<off_t>(offset));
+  if (start == MAP_FAILED) throw_errno("cannot map memory");
+  return {static_cast<std::byte*>(start), size};
+}
+
+}  // namespace
+
+void throw_errno(std::string_view what) {
+  const int error = errno;
+  throw std::system_error(error, std::generic_category(), std::string(what));
+}
+
+Fd::~Fd() {
+  if (fd_ >= 0) close(fd_);
+}
+
+Fd open_file(const std::filesystem::path& path, int flags) {
+  const std::string what = "cannot open " + path.string();
+  return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), what));
+}
+
+Mapping::Mapping(const Fd& file, size_t size, size_t offset)
+    : bytes_(map(size, MAP_SHARED, file.get(), offset)) {}
+Mapping::Mapping(size_t size) : bytes_(map(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
+}
+
+std::string read_file(const std::filesystem::path& path) {
+  const Fd file = open_file(path, O_RDONLY);
+  const std::string what = "cannot read " + path.string();
+  std::string contents;
+  std::array<char, 65536> chunk;
+  while (const ssize_t got = checked(read(file.get(), chunk.data(), chunk.size()), what)) {
+    contents.append(chunk.data(), got);
+  }
+  return contents;
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string what = "cannot write " + path.string();
+  const std::filesystem::path draft = fmt::format("{}.{}.new", path.string(), gettid());
+  const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  try {
+    while (!contents.empty()) {
+      contents.remove_prefix(checked(write(file.get(), contents.data(), contents.size()), what));
+    }
+    checked(fsync(file.get()), what);
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());
+    throw;
+  }
+  std::filesystem::rename(draft, path);
+  checked(fsync(open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
+}
+
+}  // namespace tenure

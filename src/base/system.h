@@ -1,0 +1,71 @@
+// Ownership of what the kernel hands out, and its errors as exceptions.
+#pragma once
+
+#include <cstddef>
+#include <filesystem>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+
+namespace tenure {
+
+// Throws std::system_error for errno: "`what`: No such file or directory".
+[[noreturn]] void throw_errno(std::string_view what);
+
+// Passes a system call's result through, or throws if it is negative.
+template <typename T>
+T checked(T result, std::string_view what) {
+  if (result < 0) throw_errno(what);
+  return result;
+}
+
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd();
+
+  int get() const { return fd_; }
+  explicit operator bool() const { return fd_ >= 0; }
+
+ private:
+  int fd_ = -1;
+};
+
+// open(2) with O_CLOEXEC. A file that it creates is its owner's alone.
+Fd open_file(const std::filesystem::path& path, int flags);
+
+class Mapping {
+ public:
+  Mapping() = default;
+  Mapping(const Fd& file, size_t size, size_t offset = 0);  // shared, readable and writable
+  explicit Mapping(size_t size);                            // private zeros, which cost nothing until touched
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  std::span<std::byte> bytes() const { return bytes_; }
+  template <typename T>
+  T* as(size_t offset = 0) const {
+    return reinterpret_cast<T*>(bytes_.data() + offset);
+  }
+
+ private:
+  std::span<std::byte> bytes_;
+};
+
+std::string read_file(const std::filesystem::path& path);
+
+// After a crash or a power loss the file holds either its old contents or these.
+void replace_file(const std::filesystem::path& path, std::string_view contents);
+
+}  // namespace tenure

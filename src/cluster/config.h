@@ -1,0 +1,92 @@
+// A cluster's folder: cluster.toml, and the places that follow from it.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "protocol/identity.h"
+
+namespace tenure::cluster {
+
+using Path = std::filesystem::path;
+
+enum class Transport : uint8_t { kTcp, kShm };
+
+struct DeviceConfig {
+  std::string address;  // "host:port", as others reach it
+  std::string listen;   // defaults to `address`
+  std::string http;     // metrics and health; empty for none
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  Path memory;                 // on tmpfs
+  Path log;                    // a folder: the device's disk
+  Path ring_socket;            // empty unless the transport is kShm
+  uint64_t log_bytes = 0;      // 0: to suit the device
+  uint64_t memory_budget = 0;  // 0: no limit but tmpfs's
+  unsigned threads = 0;        // for claims; 0: to suit the machine
+};
+
+struct ManagerConfig {
+  std::string http;  // metrics, health and the live page; empty for none
+  Path state;        // a folder: the manager's disk
+};
+
+struct HostConfig {
+  Head head{};
+  std::string name;
+  std::string http;  // metrics and health; empty for none
+  Path run;          // a folder that a boot clears
+  Path socket;       // where workers join
+};
+
+struct HeadKey {
+  uint32_t generation = 0;
+  Key key{};
+};
+
+struct Config {
+  Path dir;
+  Path keys;
+  Transport transport = Transport::kTcp;  // of workers; daemons and commands always use TCP
+  std::string latency = "switched";
+  bool encrypt_loopback = false;  // traffic that leaves the machine always is
+  std::vector<DeviceConfig> devices;
+  std::vector<ManagerConfig> managers;
+  std::vector<HostConfig> hosts;
+
+  BlockCount blocks() const;
+  const HostConfig& host(Head head) const;                      // throws if there is none
+  const HostConfig& host(std::string_view name_or_head) const;  // likewise
+
+  // Each throws, naming the file, if this machine lacks that key.
+  Key root_key() const;
+  Key managers_key() const;
+  HeadKey head_key(Head head) const;
+};
+
+// Errors name the file and the line.
+Config load_config(const Path& dir);
+
+struct LocalSpec {
+  unsigned hosts = 4;
+  BlockCount blocks = BlockCount{1} << 22;
+  unsigned devices = 1;
+  unsigned managers = 2;
+  Transport transport = Transport::kShm;
+  std::string latency = "switched";
+  bool encrypt_loopback = false;
+};
+
+// Writes the configuration and keys of a cluster on this machine, on free loopback ports.
+Config create_local(const Path& dir, const LocalSpec& spec);
+
+// Removes what a stopped cluster keeps outside its folder: its memory above all.
+void release_memory(const Config& config);
+
+// "8TiB", "8 tib", "512M", "4096": in bytes, with every unit a power of 1024. Throws std::invalid_argument.
+uint64_t parse_size(std::string_view text);
+std::string format_size(uint64_t bytes);
+
+}  // namespace tenure::cluster

@@ -1,0 +1,81 @@
+// The stand-in for the hardware: memory, its guard and its log. It knows nothing of sockets or threads,
+// and reads no clock: callers pass the time in.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/record.h"
+
+namespace tenure::device {
+
+// A thread's place in the device. Calls on different lanes may run at once; those on one lane may not.
+enum class Lane : uint8_t {};
+inline constexpr unsigned kMaxLanes = 32;
+
+struct Options {
+  std::filesystem::path memory;  // a file on tmpfs, which outlives the process
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  std::string latency = "switched";  // or "multi-headed", "harsh", "none"
+  uint64_t memory_budget = 0;        // bytes of data that may be resident; 0: as much as tmpfs gives
+  unsigned lanes = 1;
+  DeviceId id_if_new{};  // random, from the caller
+  // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
+  std::function<void(std::optional<Head>)> ring;
+};
+
+// An admitted connection.
+struct Session {
+  Identity identity;
+  uint64_t serial = 0;  // tells it from those that it replaced
+};
+
+struct Admission {
+  Status status = Status::kOk;
+  FenceCause cause = FenceCause::kNone;
+  Session session;
+};
+
+// Where a reply goes, so that a load is read straight into the connection's buffer.
+class ReplyBuffer {
+ public:
+  virtual ~ReplyBuffer() = default;
+  // Room for a frame of up to `size` bytes, valid until the next call. Nothing is sent until commit.
+  virtual std::span<std::byte> prepare(size_t size) = 0;
+  virtual void commit(size_t size) = 0;
+};
+
+class Device {
+ public:
+  // Opens or makes the memory, and finishes whatever a killed server left half done. Throws if it cannot.
+  Device(Options options, DeviceTime now);
+  ~Device();
+
+  const DeviceInfo& info() const;
+
+  // For a party that has proved its key. Returns once the sessions that it replaces are drained.
+  // A fenced party is admitted, so that its late requests are rejected one by one, and logged.
+  Admission admit(Lane lane, const Identity& identity, DeviceTime now);
+
+  // Runs one wholly received request, and commits one reply frame. `payload` must not change meanwhile.
+  // Returns when the modelled hardware would have answered: hold the reply until then.
+  // Waits if the lane's records have not been drained, which a single-threaded caller must prevent.
+  DeviceTime execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
+                     DeviceTime now);
+
+  // Moves records from memory to `sink`, and returns how many. One thread calls this, every few milliseconds.
+  size_t drain_log(log::Sink& sink, DeviceTime now);
+
+  // Gives back some of the memory behind free and blank blocks. Returns whether there is more to give.
+  bool scrub();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,51 @@
+// One entry of a device's access log.
+#pragma once
+
+#include "protocol/identity.h"
+#include "protocol/wire.h"
+
+namespace tenure::log {
+
+// What the fields mean, by operation:
+//   load, store         `address` and `length` are bytes
+//   cas on the table    `address` is the first word, `length` counts adjacent words with the same result,
+//                       which went from `before` (as seen) to `after` (as asked)
+//   cas elsewhere       `address` is the word, `length` is 1
+//   attach, fence       `address` is the subject's incarnation, `after.head()` its head. A fence is logged
+//                       when it is complete, with `cause`, and `length` is the blocks lost. An attach over a
+//                       live incarnation logs that one's fence first
+//   open and fence slot `address` is the epoch, `after` names the slot, `length` is the blocks lost
+struct Record {
+  // Rises strictly through a device's log. It orders the accesses to each block, and each incarnation's and
+  // slot's accesses against its fence.
+  DeviceTime stamp{};
+  Incarnation incarnation{};  // the caller's, as are epoch, head, role and slot
+  uint64_t address = 0;
+  uint32_t length = 0;
+  Owner before;
+  Owner after;
+  uint32_t epoch = 0;  // its low bits
+  Head head{};
+  Role role{};
+  Slot slot{};
+  Op op{};
+  Status result{};
+  FenceCause cause{};
+  uint8_t zero = 0;
+
+  bool operator==(const Record&) const = default;
+};
+static_assert(sizeof(Record) == 48);
+
+// Where a device's records go: the files of log/writer.h, or a test's vector. Called by one thread at a time.
+class Sink {
+ public:
+  virtual ~Sink() = default;
+  // The stamp through which it has every record, so that a restarted device sends none twice.
+  virtual DeviceTime saved_through() const = 0;
+  // Takes, in order, all the records after saved_through() and up to `through`; there may be none.
+  // Once it returns they outlive the process. If it throws, it took none, and the device tries again.
+  virtual void append(std::span<const Record> records, DeviceTime through) = 0;
+};
+
+}  // namespace tenure::log

@@ -1,0 +1,15 @@
+// Keeps a device's log on disk, in space that is preallocated and reused.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "log/record.h"
+
+namespace tenure::log {
+
+// Carries on the log in `folder`, or starts one. `bytes` of 0 picks a size to suit the device.
+std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
+                                  uint64_t bytes);
+
+}  // namespace tenure::log

@@ -1,0 +1,59 @@
+// The real Runtime: epoll, the steady clock, and links over TCP or shared-memory rings.
+#pragma once
+
+#include <mutex>
+
+#include "base/system.h"
+#include "runtime/task.h"
+
+namespace tenure::net {
+
+class Loop : public Runtime {
+ public:
+  // Stops watching when destroyed, which may be done from inside any callback.
+  class Watch {
+   public:
+    virtual ~Watch() = default;
+  };
+
+  Loop();
+  ~Loop() override;
+
+  Instant now() const override;
+  uint64_t random() override;
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override;
+
+  // Calls back while `fd` is readable or hung up.
+  std::unique_ptr<Watch> watch(int fd, Callback callback);
+
+  // Sends what links have queued, waits for something to happen or for `until`, runs the callbacks, and sends
+  // what they queued. Threads that share a loop guard it with one mutex and pass its lock, which is
+  // let go for the wait alone. One thread turns at a time.
+  void turn(Instant until, std::unique_lock<std::mutex>* lock = nullptr);
+
+  // Sends what links have queued. If another thread is waiting in turn() and now has cause to wait
+  // differently (an earlier timer, a reply to poll for, output left over), wakes it.
+  void flush();
+
+  // Ends the wait of turn(). The one call that is safe from any thread with no lock.
+  void wake();
+
+  // Turns until the task has ended.
+  template <typename T>
+  T run(Task<T> task) {
+    while (task.running()) turn(Instant::max());
+    return task.result();
+  }
+
+  // Turns until SIGTERM or SIGINT. REQUIRES: block_stop_signals() ran before any thread began.
+  void run_until_stopped();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+void block_stop_signals();
+
+}  // namespace tenure::net

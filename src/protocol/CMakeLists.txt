@@ -1,0 +1,1 @@
+tenure_component(protocol tenure_base PkgConfig::sodium)

@@ -1,0 +1,31 @@
+// What an agent tells a worker. It sends the whole of it again whenever any part changes.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/identity.h"
+#include "protocol/wire.h"
+
+namespace tenure {
+
+struct Ticket {
+  Endpoint endpoint;
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  // A credential that differs from the last one means that the last one is fenced. None means nothing new.
+  std::optional<Credential> credential;
+  Status obstacle = Status::kOk;         // why there is no credential: kBanned, kBroken, ...
+  FenceCause cause = FenceCause::kNone;  // of the last fence that the agent knows of
+  bool operator==(const Ticket&) const = default;
+};
+
+struct Grant {
+  Head head{};
+  Slot slot{};
+  uint32_t hosts = 1;           // in the cluster's configuration, for fair shares
+  std::vector<Ticket> devices;  // by DeviceIndex; it only grows
+  bool operator==(const Grant&) const = default;
+};
+
+}  // namespace tenure

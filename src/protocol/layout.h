@@ -1,0 +1,74 @@
+// Where everything lies in a device's address space: the data blocks first, and the metadata above them.
+#pragma once
+
+#include <algorithm>
+
+#include "protocol/records.h"
+#include "protocol/word.h"
+
+namespace tenure {
+
+// An array of records in the address space.
+template <typename Record>
+struct Region {
+  Address start{};
+  uint64_t count = 0;
+
+  constexpr Address at(uint64_t index) const { return start + index * sizeof(Record); }
+  constexpr Address end() const { return at(count); }
+  constexpr bool contains(Address address) const { return address >= start && address < end(); }
+  // REQUIRES: contains(address).
+  constexpr uint64_t index_of(Address address) const { return (raw(address) - raw(start)) / sizeof(Record); }
+};
+
+struct Layout {
+  using RequestArea = std::array<std::byte, kRequestAreaBytes>;
+  using OfferBody = std::array<std::byte, kOfferBodyBytes>;
+
+  constexpr Layout() = default;
+  explicit constexpr Layout(BlockCount data_blocks) : blocks(data_blocks) {
+    Address next{blocks * kBlockBytes};
+    const auto place = [&next](auto& region, uint64_t count) {
+      region = {next, count};
+      next = Address{(raw(region.end()) + 4095) / 4096 * 4096};
+    };
+    place(header, 1);
+    place(heads, kMaxHeads);
+    place(policy, kMaxHeads);
+    place(slots, uint64_t{kMaxHeads} * kMaxSlots);
+    place(labels, uint64_t{kMaxHeads} * kMaxSlots);
+    place(requests, kMaxHeads);
+    place(offers, uint64_t{kMaxHeads} * kOffersPerHead);
+    place(homes, segments());
+    place(occupancy, segments());
+    place(table, blocks);
+    place(offer_bodies, offers.count);
+  }
+
+  constexpr uint32_t segments() const { return (blocks + kSegmentBlocks - 1) / kSegmentBlocks; }
+  // Only the last segment can be short.
+  constexpr uint32_t blocks_in(Segment segment) const {
+    return std::min<uint64_t>(kSegmentBlocks, blocks - raw(first_block_of(segment)));
+  }
+  static constexpr uint64_t slot_index(Head head, Slot slot) {
+    return uint64_t{raw(head)} * kMaxSlots + raw(slot);
+  }
+  static constexpr uint64_t offer_index(Head head, uint32_t entry) {
+    return uint64_t{raw(head)} * kOffersPerHead + entry;
+  }
+
+  BlockCount blocks = 0;
+  Region<ControlHeader> header;
+  Region<HeadRecord> heads;
+  Region<PolicyRecord> policy;
+  Region<SlotRecord> slots;  // by slot_index
+  Region<SlotLabel> labels;  // by slot_index
+  Region<RequestArea> requests;
+  Region<OfferState> offers;  // by offer_index
+  Region<Home> homes;
+  Region<Occupancy> occupancy;
+  Region<Word> table;
+  Region<OfferBody> offer_bodies;  // by offer_index; sparse like data, where all else is preallocated
+};
+
+}  // namespace tenure

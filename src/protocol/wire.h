@@ -1,0 +1,115 @@
+// What passes between a device and an authenticated client: the whole of the device's interface.
+//
+// A frame is a header and then `size` bytes. Requests are pipelined. Each gets one reply, in order.
+#pragma once
+
+#include <string_view>
+
+#include "base/bytes.h"
+#include "protocol/records.h"
+#include "protocol/word.h"
+
+namespace tenure {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kMaxAccessBytes = 8 << 20;  // of one store, or of all the ranges of one load
+inline constexpr uint32_t kMaxFrameBytes = kMaxAccessBytes + 4096;
+inline constexpr uint32_t kMaxBatch = 4096;  // CASes, or ranges, in one request
+
+enum class Op : uint8_t {
+  kLoad = 1,   // Range[] -> their bytes, end to end. If any range is refused, all are
+  kStore,      // Range, then its bytes -> nothing. If any byte is refused, none lands
+  kCas,        // Cas[] -> Miss[]. Each stands alone, and they run in order. One malformed entry refuses all
+  kAttach,     // Attach -> the new Tenancy<Incarnation>
+  kFence,      // Fence -> nothing, once that incarnation is fenced, whether now or earlier
+  kOpenSlot,   // SlotCommand -> nothing
+  kFenceSlot,  // SlotCommand -> the slot's SlotRecord, once that epoch is fenced, whether now or earlier
+  kRing,       // Head -> nothing. Tells that head's agent to look at its offers and release requests
+};
+
+enum class Status : uint8_t {
+  kOk,
+  kMismatch,    // what the request expected is not what stands
+  kNotOwner,    // a data access to a block that the caller does not hold
+  kFenced,      // the caller's incarnation or slot
+  kDenied,      // against the guard's rules
+  kBadRequest,  // malformed, misaligned or off the end
+  kQuota,
+  kNoMemory,  // the device's backing memory is used up
+  kUnswept,   // Attach or OpenSlot would reuse what still stands in the table
+  kBanned,
+  kNotReady,  // a new device that has no policy yet
+  kReplaced,  // a newer connection took this one's place
+  kBadKey,    // wrong or revoked
+  kBadVersion,
+  kWrongDevice,  // the credential is for memory that is gone
+  kBroken,       // never sent by a device: the connection failed, and the outcome is unknown
+  kRung,         // not a reply but an event, which may be lost. To an agent: kRing. To a manager: a fence
+};
+
+std::string_view name_of(Op op);
+std::string_view name_of(Status status);     // "not-owner"
+std::string_view name_of(FenceCause cause);  // "silence"
+std::string_view explain(Status status);     // a clause for an error message, with the next step
+std::string_view explain(FenceCause cause);
+
+struct RequestHeader {
+  uint32_t size;
+  Op op;
+  std::array<uint8_t, 3> zero;
+};
+
+struct ReplyHeader {
+  uint32_t size;
+  Status status;
+  FenceCause cause;  // with kFenced
+  uint16_t zero;
+  DeviceTime now;
+};
+
+struct Range {
+  Address address;
+  uint64_t length;
+  Word expect;  // not 0: the range lies in one data block, and its word must be this one
+};
+
+struct Cas {
+  Address address;
+  uint64_t expect;
+  uint64_t desired;
+};
+
+// A CAS that changed nothing. The compare comes before the guard, so the repeat of a winner is kMismatch.
+struct Miss {
+  uint32_t index;
+  Status status;  // kMismatch, kDenied or kQuota
+  std::array<uint8_t, 3> zero;
+  uint64_t seen;
+};
+
+// By an agent, for its own head. A repeat of the nonce returns the tenancy that it began, while that is live.
+struct Attach {
+  Tenancy<Incarnation> expect;
+  uint64_t nonce;
+};
+
+// By a manager, or by an agent for its own head. For kSilence it is kMismatch unless the beat is still `beat`
+// and the head's grace is over.
+struct Fence {
+  Incarnation incarnation;
+  uint64_t beat;
+  Head head;
+  FenceCause cause;
+  std::array<uint8_t, 5> zero;
+};
+
+// By a live agent. OpenSlot begins `epoch`, which follows one that is fenced and swept; a repeat is kOk.
+struct SlotCommand {
+  Epoch epoch;
+  Slot slot;
+  std::array<uint8_t, 7> zero;
+};
+
+static_assert(sizeof(RequestHeader) == 8 && sizeof(ReplyHeader) == 16 && sizeof(Miss) == 16);
+
+}  // namespace tenure

@@ -1,0 +1,1 @@
+tenure_component(runtime tenure_protocol)

@@ -1,0 +1,94 @@
+// A standing connection to one device under one credential. It dials when there is something to send,
+// hangs up on a link that has gone quiet, and dials again for the next request.
+//
+// It never repeats a request. Each gets exactly one answer, in order; kBroken means that the outcome is
+// unknown.
+#pragma once
+
+#include <deque>
+
+#include "runtime/task.h"
+
+namespace tenure {
+
+struct Reply {
+  Status status = Status::kBroken;
+  FenceCause cause = FenceCause::kNone;
+  DeviceTime now{};
+  Bytes payload;
+
+  bool ok() const { return status == Status::kOk; }
+};
+
+class Channel : private Link::Observer {
+ public:
+  using Handler = std::function<void(const ReplyView&)>;
+
+  // `patience`: how long a request may wait with no byte moving before the link is taken for dead.
+  Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience = 1s);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  // `handler` runs later, never inside this call. It may send more, but must not destroy the channel.
+  // Destroying the channel drops the handlers that are still waiting, and their futures never resolve.
+  void send(Op op, ByteView first, ByteView second, Handler handler);
+
+  Future<Reply> call(Op op, ByteView first, ByteView second = {});
+  Future<Reply> load(std::span<const Range> ranges) { return call(Op::kLoad, bytes_of_all(ranges)); }
+  Future<Reply> load(Address address, uint64_t length);
+  Future<Reply> store(Address address, ByteView bytes);
+  Future<Reply> cas(std::span<const Cas> batch) { return call(Op::kCas, bytes_of_all(batch)); }
+  Future<Reply> cas(Address address, uint64_t expect, uint64_t desired);
+
+  // Answers all that is waiting, and all later requests, with `status`. Not from inside a handler.
+  void shut(Status status, FenceCause cause);
+
+  void on_ring(Runtime::Callback callback) { on_ring_ = std::move(callback); }
+
+  Runtime& runtime() const { return runtime_; }
+  const Identity& identity() const { return credential_.identity; }
+  const DeviceInfo& device() const { return device_; }  // of the latest link that opened
+  uint64_t links_opened() const { return links_opened_; }
+  uint64_t requests_sent() const { return requests_sent_; }
+  DeviceTime device_time() const { return device_time_; }  // in the latest reply
+  // Whether the last link failed and none has opened since, or requests have seen no progress for `limit`.
+  bool seems_down(Duration limit) const { return failures_ > 0 || (!waiting_.empty() && quiet_ >= limit); }
+
+ private:
+  void on_open(const DeviceInfo& device) override;
+  void on_reply(const ReplyView& reply) override;
+  void on_close(Status status, FenceCause cause) override;
+  void dial();
+  void watch();
+  uint64_t progress() const { return replies_ + (link_ ? link_->progress() : 0); }
+
+  Runtime& runtime_;
+  const Endpoint endpoint_;
+  const Credential credential_;
+  const Duration patience_;
+
+  enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
+  std::unique_ptr<Link> link_;
+  std::deque<Handler> waiting_;
+  std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens
+  std::optional<std::pair<Status, FenceCause>> shut_;
+  Runtime::Callback on_ring_;
+  Runtime::Timer dial_timer_;
+  unsigned failures_ = 0;
+
+  Runtime::Timer watch_timer_;
+  bool watching_ = false;
+  Duration quiet_{};
+  uint64_t progress_seen_ = 0;
+
+  DeviceInfo device_;
+  DeviceTime device_time_{};
+  uint64_t links_opened_ = 0;
+  uint64_t requests_sent_ = 0;
+  uint64_t replies_ = 0;
+};
+
+// Whether a reply to CASes says that all of them won.
+inline bool won(const Reply& reply) { return reply.ok() && reply.payload.empty(); }
+
+}  // namespace tenure
