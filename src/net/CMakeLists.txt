@@ -1,0 +1,1 @@
+tenure_component(net tenure_runtime)

@@ -1,0 +1,61 @@
+// Serves a backend over TCP and shared-memory rings. One thread shakes hands, and gives each connection to
+// a lane: a thread that serves connections of one purpose only.
+#pragma once
+
+#include "server/backend.h"
+
+namespace tenure::server {
+
+// The system clock as it stood when the process began, carried on by the steady clock.
+DeviceTime device_now();
+
+struct LaneCounts {
+  // `claims` of 0: to suit the cores that this process may use, and shares with `devices` - 1 like it.
+  static LaneCounts to_suit(unsigned claims = 0, unsigned devices = 1);
+  unsigned total() const { return claims + bulk + 2; }  // with those for watching and for handshakes
+
+  unsigned claims = 1;
+  unsigned bulk = 1;
+};
+
+struct Options {
+  std::string listen = "127.0.0.1:0";
+  std::filesystem::path ring_socket;  // empty: TCP only
+  Key root_key{};
+  DeviceIndex index{};  // credentials for any other are refused
+  bool encrypt_loopback = false;
+  LaneCounts lanes = LaneCounts::to_suit();
+  std::filesystem::path cuts;  // see net/cuts.h; empty: none
+  Duration handshake_limit = 5s;
+};
+
+// Since the server began.
+struct Counters {
+  std::array<uint64_t, raw(Op::kRing) + 1> requests{};           // by Op
+  std::array<uint64_t, raw(Purpose::kWatch) + 1> connections{};  // open now, by Purpose
+  uint64_t malformed_frames = 0;
+  uint64_t failed_handshakes = 0;
+};
+
+class Server {
+ public:
+  explicit Server(Options options);
+  ~Server();
+
+  // Listens, or throws, and serves on threads of its own until stop(). Once only.
+  void start(Backend& backend);
+  // Closes every connection, and returns once the backend is out of use.
+  void stop();
+
+  Endpoint endpoint() const;  // REQUIRES: start() has returned
+
+  // These two are safe from any thread.
+  void ring(std::optional<Head> head);  // sends kRung to that head's agent, or with no head to the managers
+  Counters counters() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::server
