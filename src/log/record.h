@@ -37,6 +37,16 @@ struct Record {
 };
 static_assert(sizeof(Record) == 48);
 
+// A lost race is no rejection: the guard never judged it.
+constexpr bool is_rejection(const Record& record) {
+  return record.result != Status::kOk && record.result != Status::kMismatch;
+}
+
+// An incarnation or a slot's epoch began or ended.
+constexpr bool is_event(const Record& record) {
+  return record.op >= Op::kAttach && record.op <= Op::kFenceSlot && record.result == Status::kOk;
+}
+
 // Where a device's records go: the files of log/writer.h, or a test's vector. Called by one thread at a time.
 class Sink {
  public:
@@ -46,6 +56,9 @@ class Sink {
   // Takes, in order, all the records after saved_through() and up to `through`; there may be none.
   // Once it returns they outlive the process. If it throws, it took none, and the device tries again.
   virtual void append(std::span<const Record> records, DeviceTime through) = 0;
+  // For a device that has let go of records later than saved_through(): the disk lost them. Marks the gap,
+  // and moves saved_through() up to `through`.
+  virtual void lost_through(DeviceTime /*through*/) {}
 };
 
 }  // namespace tenure::log
