@@ -1,0 +1,77 @@
+// A host's agent: it attaches to each device, beats, gives workers their slots and cleans up after them.
+// Destroying it is a crash, which is always safe.
+#pragma once
+
+#include "agent/state.h"
+#include "control/site.h"
+#include "protocol/grant.h"
+#include "runtime/task.h"
+
+namespace tenure::agent {
+
+struct Options {
+  Head head{};
+  uint32_t key_generation = 0;
+  Key key{};           // the head's
+  uint32_t hosts = 1;  // in the cluster's configuration
+  std::vector<control::Site> devices;
+};
+
+// The world outside an agent, besides the devices. No call may call back into the agent.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+  // Returns whether the agent's next start will find this state.
+  virtual bool save(const State& state) = 0;
+  // Whether the worker's process exists, even if it is paused. Once false, false for good.
+  virtual bool lives(Use use) = 0;
+  // The worker is no longer a member.
+  virtual void forget(Use /*use*/) {}
+  // It may be dropped if the worker is not connected: join() sends it again.
+  virtual void grant(Use use, const Grant& grant) = 0;
+  // Every worker should look at that device's offers and release requests.
+  virtual void ring(DeviceIndex /*device*/) {}
+  virtual void report(const std::string& /*event*/) {}
+};
+
+class Tenant;
+struct Shared;
+
+class Agent {
+ public:
+  static constexpr Duration kGrace = 60s;
+
+  // `saved`: the last state saved since this host booted.
+  Agent(Runtime& runtime, Options options, Environment& environment, State saved);
+  ~Agent();
+
+  enum class Admission : uint8_t { kJoined, kFull, kUnsaved };
+  // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
+  Admission join(const Member& member);
+
+  // Frees the slots of dead workers. It runs every 100 ms by itself.
+  void check_workers();
+
+  // Takes on the devices that it does not have yet.
+  void extend(std::span<const control::Site> devices, uint32_t hosts);
+
+  // Before an orderly exit: if workers still run, asks for kGrace against being fenced for silence.
+  Task<> stop();
+
+  const State& state() const;
+  // By device: kOk if attached, and otherwise why not.
+  std::vector<Status> standings() const;
+
+ private:
+  Task<> watch_workers();
+  Task<> send_grants();
+  std::optional<Slot> vacant_slot() const;
+
+  std::unique_ptr<Shared> shared_;
+  std::vector<std::unique_ptr<Tenant>> tenants_;
+  std::map<Use, Grant> sent_;
+  Task<> watch_task_;
+  Task<> grant_task_;
+};
+
+}  // namespace tenure::agent

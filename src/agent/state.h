@@ -1,0 +1,46 @@
+// What an agent keeps in its run folder, so that a restart is not a reboot. Each part is saved before use.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace tenure::agent {
+
+// One worker's stay in one slot. Random, and never 0.
+enum class Use : uint64_t {};
+
+struct Member {
+  Use use{};
+  std::string name;
+  std::string version;
+  bool operator==(const Member&) const = default;
+};
+
+// For whom an epoch of a slot is opened.
+struct Seat {
+  Use use{};
+  Epoch epoch{};
+  bool operator==(const Seat&) const = default;
+};
+
+// The latest Attach sent to one device, which may not have arrived.
+struct Attachment {
+  DeviceId device{};
+  Incarnation incarnation{};
+  uint64_t nonce = 0;
+  bool served = false;  // some Attach since boot is known to have won, so this agent may unseat nobody
+  std::map<Slot, Seat> seats;
+  bool operator==(const Attachment&) const = default;
+};
+
+// Empty after a boot.
+struct State {
+  std::map<Slot, Member> members;
+  std::map<DeviceIndex, Attachment> attachments;
+  bool operator==(const State&) const = default;
+};
+
+}  // namespace tenure::agent

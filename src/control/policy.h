@@ -1,0 +1,67 @@
+// What operators have decided: bans, quotas, revoked keys, ordered fences and the silence timeout.
+// Every device and every manager's disk holds a copy. docs/formats/policy.md has the rules in full.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "control/site.h"
+#include "protocol/records.h"
+
+namespace tenure::control {
+
+inline constexpr Duration kDefaultSilence = 3s;
+inline constexpr Duration kShortestSilence = 1s;
+inline constexpr Duration kLongestSilence = 24h;
+
+struct HeadPolicy {
+  Setting banned;
+  Setting key_floor;
+  Setting quota;  // plus one; 0 is no limit
+  Setting fence;  // the latest ordered: its author is the FenceCause, and it has no value
+
+  bool operator==(const HeadPolicy&) const = default;
+};
+
+struct PoolPolicy {
+  Setting silence_ms;       // 0: kDefaultSilence
+  Setting suspended_until;  // nobody is fenced for silence before this second of a device's clock
+  Setting counter_floor;    // a change's counter must be higher than this one's
+  Setting split;            // how many devices may have shares of quotas
+
+  Duration silence() const { return silence_ms.value() != 0 ? silence_ms.value() * 1ms : kDefaultSilence; }
+  DeviceTime suspension_end() const { return DeviceTime(suspended_until.value() * 1s); }
+  bool operator==(const PoolPolicy&) const = default;
+};
+
+struct Policy {
+  PoolPolicy pool;
+  std::map<Head, HeadPolicy> heads;
+
+  // Takes the larger of each setting, so the order of merges does not matter.
+  void merge(const Policy& other);
+  uint32_t highest_counter() const;
+  bool operator==(const Policy&) const = default;
+};
+
+// The first words of ControlHeader::managers.
+struct Board {
+  PoolPolicy policy;
+  DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
+  DeviceTime saved;  // the latest `asked` that a manager has served
+  std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
+
+  static Board of(const ControlHeader& header);
+};
+
+// Parts of `quota`, by device and in proportion to size, that add up to it.
+// No part grows when the quota falls or a device is added.
+std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites);
+
+// The file on a manager's disk. Parsing throws std::runtime_error.
+std::string format_policy(const Policy& policy);
+Policy parse_policy(std::string_view text);
+
+}  // namespace tenure::control

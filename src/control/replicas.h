@@ -1,0 +1,62 @@
+// The devices' copies of the policy. Managers and commands bring them into agreement by the same steps,
+// each conditional or idempotent, so any number may do so at once and any may die halfway.
+#pragma once
+
+#include <deque>
+
+#include "control/policy.h"
+#include "control/read.h"
+
+namespace tenure::control {
+
+// One device's copy, as read.
+struct Replica {
+  Heads heads;
+  std::vector<PolicyRecord> records;  // by Head, for all kMaxHeads
+
+  bool ok() const { return heads.ok(); }
+  bool admitting() const { return heads.header.admitting != 0; }
+  Policy policy() const;
+};
+
+Task<Replica> read_replica(Channel& channel, const Layout& layout);
+
+// One device, for a party with the managers' key.
+class Port {
+ public:
+  Port(Runtime& runtime, const Site& site, const Credential& credential);
+
+  // A channel that fails with kWrongDevice once the memory `id` is gone. Whatever was decided from a read
+  // goes through one of these, since incarnations and policy start over in new memory.
+  Channel pinned(DeviceId id, Purpose purpose) const;
+
+  const Site site;
+  const Layout layout;
+  Channel reader;  // to whichever memory the device has now
+
+ private:
+  const Credential credential_;
+};
+
+class Replicas {
+ public:
+  // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
+  Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers = 0);
+
+  // Takes on the devices that it does not have yet.
+  void extend(std::span<const Site> sites);
+  std::deque<Port>& ports() { return ports_; }
+
+  // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
+  // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
+  // that are ok() and admitting(). `policy` must outlive the task.
+  Task<std::vector<Replica>> settle(Policy& policy);
+
+ private:
+  Runtime& runtime_;
+  const Credential credential_;
+  const unsigned managers_;
+  std::deque<Port> ports_;
+};
+
+}  // namespace tenure::control

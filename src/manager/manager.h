@@ -1,0 +1,54 @@
+// A manager: it fences hosts that fall silent, sweeps what is fenced, and keeps the policy.
+// All managers are active, and none knows of the others. Destroying one is a crash, which is always safe.
+#pragma once
+
+#include "control/replicas.h"
+
+namespace tenure::manager {
+
+struct Options {
+  unsigned index = 0;
+  unsigned managers = 1;  // in the cluster's configuration
+  Key key{};              // the managers'
+  std::vector<control::Site> devices;
+};
+
+// The world outside a manager, besides the devices.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+  // Returns whether the policy will now outlive a power loss.
+  virtual bool save(const control::Policy& policy) = 0;
+  virtual void report(const std::string& /*event*/) {}
+};
+
+class Warden;
+
+class Manager {
+ public:
+  // `saved`: what the disk holds, which may be old or empty.
+  Manager(Runtime& runtime, const Options& options, Environment& environment, control::Policy saved);
+  ~Manager();
+
+  // Takes on the devices that it does not have yet.
+  void extend(std::span<const control::Site> devices);
+
+  // The latest poll of each device.
+  std::vector<control::Heads> polls() const;
+  const control::Policy& policy() const { return policy_; }
+
+ private:
+  Task<> keep_policy();
+
+  Runtime& runtime_;
+  Environment& environment_;
+  const double sweep_start_;
+  control::Policy policy_;
+  control::Policy on_disk_;
+  control::Replicas replicas_;
+  Signal policy_due_;
+  std::vector<std::unique_ptr<Warden>> wardens_;
+  Task<> policy_task_;
+};
+
+}  // namespace tenure::manager
