@@ -2,10 +2,12 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "cluster/size.h"
 #include "protocol/identity.h"
 
 namespace tenure::cluster {
@@ -13,6 +15,7 @@ namespace tenure::cluster {
 using Path = std::filesystem::path;
 
 enum class Transport : uint8_t { kTcp, kShm };
+inline constexpr std::array<std::string_view, 4> kLatencies = {"switched", "multi-headed", "harsh", "none"};
 
 struct DeviceConfig {
   std::string address;  // "host:port", as others reach it
@@ -49,6 +52,7 @@ struct HeadKey {
 struct Config {
   Path dir;
   Path keys;
+  Path runtime;                           // on tmpfs, and this folder's alone
   Transport transport = Transport::kTcp;  // of workers; daemons and commands always use TCP
   std::string latency = "switched";
   bool encrypt_loopback = false;  // traffic that leaves the machine always is
@@ -66,6 +70,8 @@ struct Config {
   HeadKey head_key(Head head) const;
 };
 
+inline constexpr std::string_view kConfigFile = "cluster.toml";
+
 // Errors name the file and the line.
 Config load_config(const Path& dir);
 
@@ -77,6 +83,7 @@ struct LocalSpec {
   Transport transport = Transport::kShm;
   std::string latency = "switched";
   bool encrypt_loopback = false;
+  bool http = true;  // whether daemons serve metrics
 };
 
 // Writes the configuration and keys of a cluster on this machine, on free loopback ports.
@@ -85,8 +92,13 @@ Config create_local(const Path& dir, const LocalSpec& spec);
 // Removes what a stopped cluster keeps outside its folder: its memory above all.
 void release_memory(const Config& config);
 
-// "8TiB", "8 tib", "512M", "4096": in bytes, with every unit a power of 1024. Throws std::invalid_argument.
-uint64_t parse_size(std::string_view text);
-std::string format_size(uint64_t bytes);
+// Makes `config.runtime`, which holds the default memory, sockets and run folders. Every daemon calls this
+// first. Throws if another user has taken the name.
+void make_runtime_folder(const Config& config);
+
+// Where a worker joins: `socket`; or that of `head` in the cluster's `directory`; or $TENURE_SOCKET; or
+// kDefaultSocket. Reads no key. Throws std::invalid_argument if the arguments name no one socket.
+inline constexpr std::string_view kDefaultSocket = "/run/tenure/agent.sock";
+Path find_agent_socket(const Path& socket, const Path& directory, std::optional<unsigned> head);
 
 }  // namespace tenure::cluster

@@ -1,0 +1,36 @@
+#include "cluster/address.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <stdexcept>
+
+namespace tenure::cluster {
+
+HostPort parse_address(std::string_view text) {
+  const size_t colon = text.rfind(':');
+  std::string_view host = text.substr(0, colon);
+  const std::string_view port = colon == std::string_view::npos ? "" : text.substr(colon + 1);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const std::string_view marks = bracketed ? ".:%" : ".-_";
+  const bool plain = std::all_of(host.begin(), host.end(), [marks](unsigned char c) {
+    return std::isalnum(c) != 0 || marks.find(static_cast<char>(c)) != std::string_view::npos;
+  });
+
+  HostPort address{.host = std::string(host)};
+  const char* end = std::from_chars(port.begin(), port.end(), address.port).ptr;
+  if (host.empty() || !plain || address.port == 0 || end != port.end()) {
+    throw std::invalid_argument(fmt::format(
+        "\"{}\" is not an address: write HOST:PORT, as in 10.0.0.5:7400, with a port from 1 to 65535", text));
+  }
+  return address;
+}
+
+std::string format_address(const HostPort& address) {
+  if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
+  return fmt::format("{}:{}", address.host, address.port);
+}
+
+}  // namespace tenure::cluster

@@ -1,0 +1,19 @@
+// Network addresses as the configuration spells them.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tenure::cluster {
+
+struct HostPort {
+  std::string host;  // a name or a number; IPv6 without its brackets
+  uint16_t port = 0;
+};
+
+// "10.0.0.5:7400", "pool-a:7400" or "[::1]:7400". Throws std::invalid_argument.
+HostPort parse_address(std::string_view text);
+std::string format_address(const HostPort& address);
+
+}  // namespace tenure::cluster

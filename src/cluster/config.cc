@@ -1,0 +1,218 @@
+#include "cluster/config.h"
+
+#include <fmt/core.h>
+#include <strings.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <charconv>
+#include <map>
+
+#include "cluster/address.h"
+#include "cluster/config_file.h"
+#include "cluster/runtime_folder.h"
+#include "cluster/toml.h"
+
+namespace tenure::cluster {
+namespace {
+
+constexpr size_t kMaxNameBytes = 63;
+constexpr size_t kMaxSocketBytes = sizeof(sockaddr_un::sun_path) - 1;
+constexpr unsigned kMaxThreads = 24;
+
+std::string lower_case(std::string text) {
+  for (char& c : text) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+  return text;
+}
+
+class Reader {
+ public:
+  explicit Reader(const Path& dir) { config_.dir = dir; }
+
+  Config read(const Toml& file) {
+    read_settings(file);
+    for (const Toml& entry : entries(file["device"], kMaxDevices)) read_device(entry);
+    for (const Toml& entry : entries(file["manager"], kMaxManagers)) read_manager(entry);
+    for (const Toml& entry : entries(file["host"], kMaxHeads)) read_host(entry);
+    if (config_.devices.empty()) file.fail("a cluster needs at least one [[device]]");
+    if (config_.managers.empty()) file.fail("a cluster needs at least one [[manager]]");
+    std::sort(config_.hosts.begin(), config_.hosts.end(), [](auto& a, auto& b) { return a.head < b.head; });
+    return std::move(config_);
+  }
+
+ private:
+  void read_settings(const Toml& file) {
+    // Before the keys are checked: a later version may well have others.
+    if (file["version"].integer(1, INT32_MAX, kConfigVersion) != kConfigVersion) {
+      file["version"].fail(fmt::format("this tenure reads version {} only; upgrade it", kConfigVersion));
+    }
+    file.only({"version", "transport", "latency", "encrypt_loopback", "keys", "runtime", "device", "manager",
+               "host"});
+    if (!file["version"]) file.fail(fmt::format("begin the file with version = {}", kConfigVersion));
+    const bool rings = file["transport"].choice({"tcp", "shm"}, "tcp") == "shm";
+    config_.transport = rings ? Transport::kShm : Transport::kTcp;
+    config_.latency = file["latency"].choice({kLatencies.begin(), kLatencies.end()}, config_.latency);
+    config_.encrypt_loopback = file["encrypt_loopback"].boolean(false);
+    config_.keys = path(file["keys"], "keys");
+    config_.runtime = path(file["runtime"], default_runtime_folder(config_.dir));
+  }
+
+  void read_device(const Toml& entry) {
+    entry.only({"address", "size", "listen", "http", "memory", "log", "ring_socket", "log_size",
+                "memory_budget", "threads"});
+    const std::string stem = fmt::format("device-{}", config_.devices.size());
+    DeviceConfig device;
+    device.address = address(entry["address"], std::nullopt);
+    take(entry["address"], "address", device.address);
+    device.listen = address(entry["listen"], device.address);
+    device.http = address(entry["http"], "");
+    device.first_block = config_.blocks();
+    const uint64_t bytes = entry["size"].size();
+    device.blocks = entry["size"].blame([&] {
+      const BlockCount blocks = whole_blocks(bytes);
+      whole_blocks((device.first_block + blocks) * kBlockBytes);
+      return blocks;
+    });
+    device.memory = path(entry["memory"], config_.runtime / (stem + ".memory"));
+    device.log = path(entry["log"], stem);
+    const Path ring_socket = socket(entry["ring_socket"], config_.runtime / (stem + ".sock"));
+    if (config_.transport == Transport::kShm) device.ring_socket = ring_socket;
+    device.log_bytes = entry["log_size"].size(0);
+    device.memory_budget = entry["memory_budget"].size(0);
+    device.threads = entry["threads"].integer(0, kMaxThreads, 0);
+    config_.devices.push_back(device);
+  }
+
+  void read_manager(const Toml& entry) {
+    entry.only({"http", "state"});
+    config_.managers.push_back(
+        {.http = address(entry["http"], ""),
+         .state = path(entry["state"], fmt::format("manager-{}", config_.managers.size()))});
+  }
+
+  void read_host(const Toml& entry) {
+    entry.only({"head", "name", "http", "run", "socket"});
+    HostConfig host;
+    const int64_t head = entry["head"].integer(0, kMaxHeads - 1);
+    host.head = static_cast<Head>(head);
+    take(entry["head"], "head", std::to_string(head));
+    host.name = entry["name"].text(fmt::format("host-{}", head));
+    entry["name"].blame([&host] { check_host_name(host.name); });
+    take(entry["name"], "name", lower_case(host.name));
+    host.http = address(entry["http"], "");
+    host.run = path(entry["run"], config_.runtime / fmt::format("host-{}", head));
+    host.socket = socket(entry["socket"], config_.runtime / fmt::format("host-{}.sock", head));
+    config_.hosts.push_back(host);
+  }
+
+  static std::vector<Toml> entries(const Toml& list, size_t limit) {
+    std::vector<Toml> items = list.items();
+    if (items.size() > limit) items[limit].fail(fmt::format("a cluster has at most {} of these", limit));
+    return items;
+  }
+
+  static std::string address(const Toml& value, std::optional<std::string> fallback) {
+    std::string text = value.text(fallback);
+    if (text == fallback) return text;
+    return value.blame([&text] { return format_address(parse_address(text)); });
+  }
+
+  // Relative to the cluster's folder.
+  Path path(const Toml& value, const Path& fallback) const {
+    const std::string text = value.text(fallback);
+    if (text.empty()) value.fail("the path is empty; leave the key out for the default");
+    if (text.starts_with('~')) value.fail("~ is not expanded here; write the whole path");
+    return (config_.dir / text).lexically_normal();
+  }
+
+  Path socket(const Toml& value, const Path& fallback) const {
+    Path socket = path(value, fallback);
+    if (socket.native().size() > kMaxSocketBytes) {
+      value.fail(fmt::format("{} is longer than the {} bytes that a Unix socket's path may have",
+                             socket.string(), kMaxSocketBytes));
+    }
+    return socket;
+  }
+
+  void take(const Toml& value, std::string_view kind, const std::string& name) {
+    const auto [first, fresh] = taken_.emplace(fmt::format("{} {}", kind, name), value.line());
+    if (!fresh) value.fail(fmt::format("{} is already used on line {}", name, first->second));
+  }
+
+  Config config_;
+  std::map<std::string, unsigned> taken_;
+};
+
+}  // namespace
+
+BlockCount Config::blocks() const {
+  return devices.empty() ? 0 : devices.back().first_block + devices.back().blocks;
+}
+
+const HostConfig& Config::host(Head head) const { return host(std::to_string(raw(head))); }
+
+const HostConfig& Config::host(std::string_view name_or_head) const {
+  const std::string typed(name_or_head);
+  unsigned head = kMaxHeads;
+  if (std::from_chars(name_or_head.begin(), name_or_head.end(), head).ptr != name_or_head.end()) {
+    head = kMaxHeads;
+  }
+  for (const HostConfig& host : hosts) {
+    if (raw(host.head) == head || strcasecmp(host.name.c_str(), typed.c_str()) == 0) return host;
+  }
+  const std::string known = hosts.empty() ? "it has no hosts"
+                                          : fmt::format("its {} hosts run from {} ({}) to {} ({})",
+                                                        hosts.size(), raw(hosts[0].head), hosts[0].name,
+                                                        raw(hosts.back().head), hosts.back().name);
+  throw std::invalid_argument(fmt::format("{} has no host with the head or name \"{}\"; {}",
+                                          (dir / kConfigFile).string(), typed, known));
+}
+
+void check_host_name(std::string_view name) {
+  const bool plain = std::all_of(name.begin(), name.end(), [](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '-' || c == '_' || c == '.';
+  });
+  const bool number = name.find_first_not_of("0123456789") == std::string_view::npos;
+  if (!plain || number || name.size() > kMaxNameBytes || name[0] == '.' || name[0] == '-') {
+    throw std::invalid_argument(fmt::format(
+        "\"{}\" cannot name a host: use up to {} letters, digits, '-', '_' and '.', not digits alone, and "
+        "begin with neither '-' nor '.'",
+        name, kMaxNameBytes));
+  }
+}
+
+Path canonical_folder(const Path& dir) {
+  const Path folder = weakly_canonical(absolute(dir.empty() ? "." : dir));
+  return folder.has_filename() ? folder : folder.parent_path();
+}
+
+Config parse_config(const Path& dir, std::string_view text) {
+  const Path folder = canonical_folder(dir);
+  return Reader(folder).read(Toml::parse(text, folder / kConfigFile));
+}
+
+Config load_config(const Path& dir) {
+  const Path folder = canonical_folder(dir);
+  if (!exists(folder / kConfigFile)) {
+    throw std::invalid_argument(
+        fmt::format("{} has no {}: name a cluster's folder, or make one with `tenure up` or `tenure init`",
+                    folder.string(), kConfigFile));
+  }
+  return Reader(folder).read(Toml::load(folder / kConfigFile));
+}
+
+Path find_agent_socket(const Path& socket, const Path& directory, std::optional<unsigned> head) {
+  if (!socket.empty()) return socket;
+  if (directory.empty()) {
+    if (head) throw std::invalid_argument("a head needs the cluster's folder as well");
+    const char* named = secure_getenv("TENURE_SOCKET");
+    return named != nullptr && *named != '\0' ? named : kDefaultSocket;
+  }
+  const Config config = load_config(directory);
+  if (head) return config.host(std::to_string(*head)).socket;
+  if (config.hosts.size() == 1) return config.hosts[0].socket;
+  throw std::invalid_argument(
+      fmt::format("{} has {} hosts: say which head to join", config.dir.string(), config.hosts.size()));
+}
+
+}  // namespace tenure::cluster

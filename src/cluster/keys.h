@@ -1,0 +1,18 @@
+// Key files. Each is one line, "tenure-key-1 GENERATION HEX", that only its owner may read.
+#pragma once
+
+#include "cluster/config.h"
+
+namespace tenure::cluster {
+
+// Each makes the folder `keys` if need be.
+void write_root_key(const Path& keys, const Key& root);
+void write_managers_key(const Path& keys, const Key& root);
+void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation);
+
+// Every key of a cluster that is new.
+void write_new_keys(const Config& config);
+
+Path head_key_file(const Path& keys, Head head);
+
+}  // namespace tenure::cluster

@@ -1,0 +1,113 @@
+#include "cluster/runtime_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sodium.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <iterator>
+
+#include "cluster/address.h"
+
+namespace tenure::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kTmpfs = "/dev/shm";
+constexpr std::string_view kPrefix = "tenure-";
+constexpr std::string_view kPortsFile = "ports";
+constexpr unsigned kFirstPort = 10'240;  // browsers refuse some lower ones
+constexpr unsigned kPorts = 65'536 - kFirstPort;
+
+bool can_listen(unsigned port) {
+  const Fd probe(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+}  // namespace
+
+Path default_runtime_folder(const Path& dir) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(dir.c_str()),
+                     dir.native().size(), nullptr, 0);
+  return Path(kTmpfs) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash.begin(), hash.begin() + 8, ""));
+}
+
+void make_runtime_folder(const Config& config) {
+  const std::string what = "cannot make " + config.runtime.string();
+  create_directories(config.runtime.parent_path());
+  if (mkdir(config.runtime.c_str(), 0755) != 0 && errno != EEXIST) throw_errno(what);
+  // The name can be foreseen and /dev/shm is open to all, so another user could have laid a trap.
+  struct stat folder {};
+  struct stat cluster {};
+  checked(lstat(config.runtime.c_str(), &folder), what);
+  checked(stat(config.dir.c_str(), &cluster), what);
+  if (folder.st_uid != geteuid() && folder.st_uid != cluster.st_uid && folder.st_uid != 0) {
+    throw std::runtime_error(fmt::format("{} belongs to another user: remove it, or set `runtime` in {}",
+                                         config.runtime.string(), kConfigFile));
+  }
+}
+
+void release_memory(const Config& config) {
+  for (const DeviceConfig& device : config.devices) {
+    remove(device.memory);
+    if (is_socket(device.ring_socket)) remove(device.ring_socket);
+  }
+  for (const HostConfig& host : config.hosts) {
+    if (is_socket(host.socket)) remove(host.socket);
+  }
+  // Only this one is known to hold nothing of anyone else's.
+  remove_all(default_runtime_folder(config.dir));
+}
+
+PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
+  checked(flock(lock_.get(), LOCK_EX), "cannot lock /dev/shm");
+  for (const fs::directory_entry& entry : fs::directory_iterator(kTmpfs)) {
+    const Path file = entry.path() / kPortsFile;
+    std::error_code unreadable;
+    if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable))
+      continue;
+    std::ifstream ports(file);
+    taken_.insert(std::istream_iterator<unsigned>(ports), {});
+  }
+}
+
+std::string PortPicker::pick() {
+  unsigned outgoing_first = 32'768;
+  unsigned outgoing_last = 60'999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> outgoing_first >> outgoing_last;
+  // Some machines give every port to outgoing connections; there, any free one has to do.
+  for (const bool choosy : {true, false}) {
+    for (unsigned attempt = 0; attempt < kPorts; ++attempt) {
+      const unsigned port = kFirstPort + randombytes_uniform(kPorts);
+      if (choosy && port >= outgoing_first && port <= outgoing_last) continue;
+      if (taken_.insert(port).second && can_listen(port)) return fmt::format("127.0.0.1:{}", port);
+    }
+  }
+  throw std::runtime_error("no loopback port is free: stop some clusters with `tenure down`");
+}
+
+void PortPicker::reserve(const Config& config) {
+  std::vector<std::string> addresses;
+  for (const DeviceConfig& device : config.devices)
+    addresses.insert(addresses.end(), {device.listen, device.http});
+  for (const ManagerConfig& manager : config.managers) addresses.push_back(manager.http);
+  for (const HostConfig& host : config.hosts) addresses.push_back(host.http);
+  Config at_default{.dir = config.dir, .runtime = default_runtime_folder(config.dir)};
+  make_runtime_folder(at_default);
+  std::ofstream ports(at_default.runtime / kPortsFile);
+  for (const std::string& address : addresses) {
+    if (address.empty()) continue;
+    const unsigned port = parse_address(address).port;
+    taken_.insert(port);
+    ports << port << '\n';
+  }
+}
+
+}  // namespace tenure::cluster
