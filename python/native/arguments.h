@@ -1,0 +1,98 @@
+// Python's values as the library's arguments. A wrong type is a TypeError, and a wrong value a ValueError.
+#pragma once
+
+#include <fmt/format.h>
+#include <pybind11/pybind11.h>
+
+#include <algorithm>
+#include <limits>
+#include <span>
+
+#include "tenure/tenure.h"
+
+namespace tenure::python {
+
+namespace py = pybind11;
+
+inline constexpr double kDefaultSeconds = std::chrono::duration<double>(kDefaultTimeout).count();
+
+inline Timeout to_timeout(double seconds) {
+  constexpr double kLongest = 1e9;  // 31 years, which a clock of nanoseconds can still add
+  if (!(seconds >= 0))
+    throw py::value_error(fmt::format("timeout must be 0 or more seconds, not {}", seconds));
+  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kLongest)));
+}
+
+// Takes whatever has __index__, such as NumPy's integers.
+template <typename T = uint64_t>
+T to_unsigned(py::handle value, const char* name) {
+  if (PyIndex_Check(value.ptr()) == 0) {
+    throw py::type_error(fmt::format("{} must be an integer, not {}", name, Py_TYPE(value.ptr())->tp_name));
+  }
+  const Py_ssize_t number = PyNumber_AsSsize_t(value.ptr(), nullptr);  // saturates
+  if (number == -1 && PyErr_Occurred() != nullptr) throw py::error_already_set();
+  if (number < 0 || number == PY_SSIZE_T_MAX ||
+      static_cast<uint64_t>(number) > std::numeric_limits<T>::max()) {
+    throw py::value_error(
+        fmt::format("{} is {}", name, number < 0 ? "negative: it must be 0 or more" : "far too large"));
+  }
+  return static_cast<T>(number);
+}
+
+// The memory of a Python object, which cannot move or be resized while this lives. Needs the GIL to die.
+class Buffer {
+ public:
+  static Buffer to_send(py::handle object) { return Buffer(object); }
+  static Buffer to_fill(py::handle object) {
+    Buffer buffer(object);
+    if (buffer.view_->readonly != 0) {
+      throw py::type_error(
+          fmt::format("cannot read into a read-only {}: pass a bytearray or a writable array",
+                      Py_TYPE(object.ptr())->tp_name));
+    }
+    return buffer;
+  }
+
+  std::span<std::byte> bytes() const {
+    return {static_cast<std::byte*>(view_->buf), static_cast<size_t>(view_->len)};
+  }
+
+ private:
+  struct Release {
+    void operator()(Py_buffer* view) const {
+      PyBuffer_Release(view);
+      delete view;
+    }
+  };
+
+  explicit Buffer(py::handle object) : view_(new Py_buffer{}) {
+    if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) throw py::error_already_set();
+    if (PyBuffer_IsContiguous(view_.get(), 'C') == 0) {
+      throw py::value_error("the buffer is not C-contiguous: copy it first, as numpy.ascontiguousarray does");
+    }
+  }
+
+  std::unique_ptr<Py_buffer, Release> view_;  // on the heap, because a Py_buffer may point into itself
+};
+
+// A bytes object that the library fills in place before Python sees it.
+class NewBytes {
+ public:
+  // Checks `size` first, so that a mistaken one is not reported as a lack of memory.
+  NewBytes(uint64_t size, uint64_t limit) {
+    if (size > limit) throw py::value_error(fmt::format("cannot read {} bytes: the most is {}", size, limit));
+    object_ =
+        py::reinterpret_steal<py::object>(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
+    if (!object_) throw py::error_already_set();
+    bytes_ = {reinterpret_cast<std::byte*>(PyBytes_AS_STRING(object_.ptr())), size};
+  }
+
+  std::span<std::byte> bytes() const { return bytes_; }
+  const py::object& object() const { return object_; }
+
+ private:
+  py::object object_;
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace tenure::python

@@ -1,0 +1,33 @@
+// What the parts of the module `tenure._native` share.
+#pragma once
+
+#include <memory>
+
+#include "arguments.h"
+#include "gil.h"
+#include "tenure/tenure.h"
+
+namespace tenure::python {
+
+inline constexpr uint64_t kLargestRawAccess = 8 << 20;
+
+using SharedWorker = std::shared_ptr<Worker>;
+
+// Python's Claim. It keeps its worker open: `connect().claim()` would otherwise be released at once.
+struct BoundClaim {
+  BoundClaim(SharedWorker owner, Claim held) : worker(std::move(owner)), claim(share(std::move(held))) {}
+
+  SharedWorker worker;
+  std::shared_ptr<Claim> claim;
+};
+
+inline py::arg_v timeout_argument() { return py::arg("timeout") = kDefaultSeconds; }
+
+// An instance of the class in tenure.errors that fits.
+py::object to_exception(const Error& error);
+
+void bind_claim(py::module_& module);
+void bind_worker(py::module_& module);
+void bind_completions(py::module_& module);
+
+}  // namespace tenure::python

@@ -1,0 +1,68 @@
+#include <pybind11/stl.h>
+
+#include "binding.h"
+
+namespace tenure::python {
+namespace {
+
+using namespace py::literals;
+
+void write(BoundClaim& self, py::handle offset, py::handle data, double timeout) {
+  const uint64_t start = to_unsigned(offset, "offset");
+  const Buffer buffer = Buffer::to_send(data);
+  without_gil([&] { self.claim->write(start, buffer.bytes(), to_timeout(timeout)); });
+}
+
+void fill(BoundClaim& self, py::handle offset, std::span<std::byte> into, double timeout) {
+  const uint64_t start = to_unsigned(offset, "offset");
+  without_gil([&] { self.claim->read(start, into, to_timeout(timeout)); });
+}
+
+py::object read(BoundClaim& self, py::handle offset, py::handle size, double timeout) {
+  const NewBytes result(to_unsigned(size, "size"), self.claim->size());
+  fill(self, offset, result.bytes(), timeout);
+  return result.object();
+}
+
+size_t read_into(BoundClaim& self, py::handle offset, py::handle into, double timeout) {
+  const Buffer buffer = Buffer::to_fill(into);
+  fill(self, offset, buffer.bytes(), timeout);
+  return buffer.bytes().size();
+}
+
+bool release(BoundClaim& self, double timeout) {
+  return without_gil([&] { return self.claim->release(to_timeout(timeout)); });
+}
+
+void leave(BoundClaim& self, const py::args& /*exception*/) {
+  try {
+    release(self, kDefaultSeconds);
+  } catch (const Unavailable&) {
+    return;  // the release goes on in the background, and must not hide the block's own exception
+  }
+}
+
+}  // namespace
+
+void bind_claim(py::module_& module) {
+  py::class_<BoundClaim>(module, "Claim", "Blocks that a worker holds. Dropping a claim releases it.")
+      .def_property_readonly("id", [](const BoundClaim& self) { return self.claim->id(); })
+      .def_property_readonly(
+          "blocks", [](const BoundClaim& self) { return without_gil([&] { return self.claim->blocks(); }); },
+          "Pool-wide block numbers, in the order that offsets run through them.")
+      .def_property_readonly(
+          "size", [](const BoundClaim& self) { return self.claim->size(); }, "In bytes.")
+      .def("write", write, "offset"_a, "data"_a, timeout_argument(), "Stores any contiguous buffer.")
+      .def("read", read, "offset"_a, "size"_a, timeout_argument(), "Returns `size` bytes.")
+      .def("read_into", read_into, "offset"_a, "buffer"_a, timeout_argument(),
+           "Fills the whole buffer, and returns its size in bytes.")
+      .def("release", release, timeout_argument(),
+           "True if this call released it; False if it was released or given before, or fenced.")
+      .def("__enter__", [](const py::object& self) { return self; })
+      .def("__exit__", leave)
+      .def("__repr__", [](const BoundClaim& self) {
+        return fmt::format("<tenure.Claim id={} blocks={}>", self.claim->id(), self.claim->block_count());
+      });
+}
+
+}  // namespace tenure::python

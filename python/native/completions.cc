@@ -1,0 +1,186 @@
+// Asynchronous calls for an event loop. Callbacks only queue their outcomes and ring a descriptor; Python
+// objects are made later, by drain(), on the loop's own thread.
+#include <sys/eventfd.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <unordered_map>
+
+#include "base/system.h"
+#include "binding.h"
+
+namespace tenure::python {
+namespace {
+
+using namespace py::literals;
+
+using Outcome = std::variant<std::monostate, bool, Claim, Error>;
+
+// The part that callbacks touch.
+struct Mailbox {
+  Fd bell{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
+  std::mutex mutex;
+  std::condition_variable arrived;
+  std::vector<std::pair<uint64_t, Outcome>> outcomes;
+
+  void post(uint64_t serial, Outcome outcome) {
+    const std::lock_guard lock(mutex);
+    if (outcomes.empty()) eventfd_write(bell.get(), 1);
+    outcomes.emplace_back(serial, std::move(outcome));
+    arrived.notify_all();
+  }
+
+  std::vector<std::pair<uint64_t, Outcome>> take() {
+    const std::lock_guard lock(mutex);
+    eventfd_t rings = 0;
+    eventfd_read(bell.get(), &rings);
+    return std::exchange(outcomes, {});
+  }
+};
+
+// What must outlive a call.
+struct Call {
+  SharedWorker worker;
+  std::optional<Buffer> buffer;
+  py::object result = py::none();  // of a call that delivers no value of its own
+};
+
+class Completions {
+ public:
+  Completions() = default;
+  Completions(const Completions&) = delete;
+  Completions& operator=(const Completions&) = delete;
+
+  // Buffers outlive their calls even if the loop does not. In a forked child no callback will ever run.
+  ~Completions() {
+    if (getpid() != process_) {
+      std::ignore = mailbox_.release();
+      return;
+    }
+    const GilReleased released;
+    std::unique_lock lock(mailbox_->mutex);
+    mailbox_->arrived.wait(lock, [&] { return mailbox_->outcomes.size() == calls_.size(); });
+    lock.unlock();
+    mailbox_.reset();
+  }
+
+  int fileno() const { return mailbox_->bell.get(); }
+
+  // `begin` is given the callback, and makes the library's call. Returns the serial that drain() will name.
+  template <typename T = std::monostate, typename Begin>
+  uint64_t start(Call call, Begin begin) {
+    const uint64_t serial = ++last_serial_;
+    calls_.emplace(serial, std::move(call));
+    try {
+      const GilReleased released;
+      begin([mailbox = mailbox_.get(), serial](Result<T> result) {
+        mailbox->post(serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(result.error()));
+      });
+    } catch (const std::exception&) {
+      calls_.erase(serial);
+      throw;
+    }
+    return serial;
+  }
+
+  py::list drain() {
+    py::list finished;
+    for (auto& [serial, outcome] : mailbox_->take()) {
+      const auto call = calls_.extract(serial);
+      finished.append(py::make_tuple(serial, to_python(call.mapped(), outcome)));
+    }
+    return finished;
+  }
+
+ private:
+  static py::object to_python(const Call& call, Outcome& outcome) {
+    if (const auto* error = std::get_if<Error>(&outcome)) return to_exception(*error);
+    if (auto* claim = std::get_if<Claim>(&outcome))
+      return py::cast(BoundClaim(call.worker, std::move(*claim)));
+    if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
+    return call.result;
+  }
+
+  const pid_t process_ = getpid();
+  std::unique_ptr<Mailbox> mailbox_ = std::make_unique<Mailbox>();
+  std::unordered_map<uint64_t, Call> calls_;  // guarded by the GIL
+  uint64_t last_serial_ = 0;
+};
+
+// A claim, for offsets, or a worker, for raw addresses.
+struct Target {
+  explicit Target(py::handle object) {
+    if (py::isinstance<BoundClaim>(object)) {
+      const auto& bound = object.cast<const BoundClaim&>();
+      worker = bound.worker;
+      claim = bound.claim.get();
+    } else {
+      worker = object.cast<SharedWorker>();
+    }
+  }
+
+  SharedWorker worker;
+  Claim* claim = nullptr;
+};
+
+uint64_t claim(Completions& self, const SharedWorker& worker, py::handle blocks, bool contiguous,
+               double timeout) {
+  const ClaimRequest request{.blocks = to_unsigned(blocks, "blocks"), .contiguous = contiguous};
+  return self.start<Claim>({worker},
+                           [&](auto done) { worker->claim_async(request, done, to_timeout(timeout)); });
+}
+
+uint64_t release(Completions& self, const BoundClaim& bound, double timeout) {
+  return self.start<bool>({bound.worker},
+                          [&](auto done) { bound.claim->release_async(done, to_timeout(timeout)); });
+}
+
+uint64_t write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
+  const Target target(object);
+  const uint64_t start = to_unsigned(offset, "offset");
+  Buffer buffer = Buffer::to_send(data);
+  const auto bytes = buffer.bytes();
+  return self.start({target.worker, std::move(buffer)}, [&](auto done) {
+    target.claim ? target.claim->write_async(start, bytes, done, to_timeout(timeout))
+                 : target.worker->store_async(start, bytes, done, to_timeout(timeout));
+  });
+}
+
+uint64_t fill(Completions& self, const Target& target, py::handle offset, std::span<std::byte> into,
+              Call call, double timeout) {
+  const uint64_t start = to_unsigned(offset, "offset");
+  return self.start(std::move(call), [&](auto done) {
+    target.claim ? target.claim->read_async(start, into, done, to_timeout(timeout))
+                 : target.worker->load_async(start, into, done, to_timeout(timeout));
+  });
+}
+
+uint64_t read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
+  const Target target(object);
+  const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kLargestRawAccess);
+  return fill(self, target, offset, result.bytes(), {target.worker, std::nullopt, result.object()}, timeout);
+}
+
+uint64_t read_into(Completions& self, py::handle object, py::handle offset, py::handle into, double timeout) {
+  const Target target(object);
+  Buffer buffer = Buffer::to_fill(into);
+  const auto bytes = buffer.bytes();
+  return fill(self, target, offset, bytes, {target.worker, std::move(buffer), py::int_(bytes.size())},
+              timeout);
+}
+
+}  // namespace
+
+void bind_completions(py::module_& module) {
+  py::class_<Completions>(module, "Completions", "Starts calls, and collects their outcomes.")
+      .def(py::init<>())
+      .def("fileno", &Completions::fileno, "Readable while drain() has something to return.")
+      .def("drain", &Completions::drain, "The calls that have ended: (serial, result or exception).")
+      .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a)
+      .def("release", release, "claim"_a, "timeout"_a)
+      .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)
+      .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a)
+      .def("read_into", read_into, "target"_a, "offset"_a, "buffer"_a, "timeout"_a);
+}
+
+}  // namespace tenure::python

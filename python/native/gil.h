@@ -1,0 +1,82 @@
+// The library is only ever entered without the GIL, and its own thread never takes the GIL.
+#pragma once
+
+#include <cxxabi.h>
+#include <pybind11/pybind11.h>
+#include <unistd.h>
+
+#include <memory>
+#include <utility>
+
+namespace tenure::python {
+
+namespace py = pybind11;
+
+class GilReleased {
+ public:
+  // `raised`, if given, lets interrupted() run signal handlers, and learns whether one of them raised.
+  explicit GilReleased(bool* raised = nullptr)
+      : thread_(PyEval_SaveThread()), outer_(std::exchange(innermost_, this)), raised_(raised) {}
+  GilReleased(const GilReleased&) = delete;
+  GilReleased& operator=(const GilReleased&) = delete;
+  ~GilReleased() {
+    innermost_ = outer_;
+    take_gil();
+  }
+
+  // For a call that has been waiting: runs Python's signal handlers. True once one has raised, as on Ctrl-C.
+  static bool interrupted() {
+    GilReleased* const self = innermost_;
+    if (self == nullptr || self->raised_ == nullptr) return false;
+    if (*self->raised_) return true;
+    self->take_gil();
+    *self->raised_ = PyErr_CheckSignals() != 0;
+    PyEval_SaveThread();
+    return *self->raised_;
+  }
+
+ private:
+  // Python ends a daemon thread that asks for the GIL while the interpreter exits. Unwinding from here would
+  // touch Python objects without the GIL, so the thread sleeps until the process is gone.
+  void take_gil() {
+    try {
+      PyEval_RestoreThread(thread_);
+    } catch (const abi::__forced_unwind&) {
+      while (true) pause();
+    }
+  }
+
+  static inline thread_local GilReleased* innermost_ = nullptr;
+  PyThreadState* thread_;
+  GilReleased* outer_;
+  bool* raised_;
+};
+
+// Makes a call into the library. A signal handler's exception takes the place of the call's outcome.
+template <typename Call>
+auto without_gil(Call call) {
+  bool raised = false;
+  try {
+    const GilReleased released(&raised);
+    if constexpr (std::is_void_v<decltype(call())>) {
+      call();
+      if (!raised) return;
+    } else if (auto result = call(); !raised) {
+      return result;
+    }
+  } catch (const std::exception&) {
+    if (!raised) throw;
+  }
+  throw py::error_already_set();
+}
+
+// For objects whose destructors enter the library. REQUIRES: the last reference is dropped with the GIL.
+template <typename T>
+std::shared_ptr<T> share(T object) {
+  return {new T(std::move(object)), [](T* shared) {
+            const GilReleased released;
+            delete shared;
+          }};
+}
+
+}  // namespace tenure::python

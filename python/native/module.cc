@@ -1,0 +1,58 @@
+#include <system_error>
+
+#include "binding.h"
+
+namespace tenure::python {
+namespace {
+
+py::object error_class(const char* name) { return py::module_::import("tenure.errors").attr(name); }
+
+// Messages can quote names and paths, which need not be UTF-8.
+py::object to_text(std::string_view text) {
+  return py::reinterpret_steal<py::object>(
+      PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "replace"));
+}
+
+void set_error(const py::object& exception) {
+  PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
+}
+
+void translate(std::exception_ptr thrown) {
+  try {
+    std::rethrow_exception(std::move(thrown));
+  } catch (const Error& error) {
+    set_error(to_exception(error));
+  } catch (const py::builtin_exception&) {
+    throw;
+  } catch (const std::runtime_error& error) {  // such as a cluster.toml that cannot be read
+    set_error(error_class("Error")(to_text(error.what())));
+  }
+}
+
+}  // namespace
+
+py::object to_exception(const Error& error) {
+  const py::object message = to_text(error.what());
+  switch (error.failure()) {
+    case Failure::kFenced:
+      return error_class("Fenced")(message, Fenced(error).cause());
+    case Failure::kNotOwner:
+      return error_class("NotOwner")(message);
+    case Failure::kUnavailable:
+      return error_class("Unavailable")(message);
+    default:
+      return error_class("Refused")(message, Refused(error).reason());
+  }
+}
+
+PYBIND11_MODULE(_native, module) {
+  module.attr("VERSION") = TENURE_VERSION;
+  module.attr("BLOCK_SIZE") = kBlockSize;
+  module.attr("DEFAULT_TIMEOUT") = kDefaultSeconds;
+  py::register_local_exception_translator(translate);
+  bind_claim(module);
+  bind_worker(module);
+  bind_completions(module);
+}
+
+}  // namespace tenure::python

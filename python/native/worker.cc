@@ -1,0 +1,96 @@
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "binding.h"
+
+namespace tenure::python {
+namespace {
+
+using namespace py::literals;
+using OptionalPath = std::optional<std::filesystem::path>;
+
+SharedWorker connect(const OptionalPath& directory, py::handle head, const std::string& name,
+                     const OptionalPath& socket, double timeout) {
+  ConnectOptions options{.socket = socket.value_or(""),
+                         .directory = directory.value_or(""),
+                         .name = name,
+                         .timeout = to_timeout(timeout)};
+  if (!head.is_none()) options.head = to_unsigned<unsigned>(head, "head");
+  return share(without_gil([&] { return tenure::connect(options); }));
+}
+
+BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout) {
+  const ClaimRequest request{.blocks = to_unsigned(blocks, "blocks"), .contiguous = contiguous};
+  return {self, without_gil([&] { return self->claim(request, to_timeout(timeout)); })};
+}
+
+void store(Worker& self, py::handle address, py::handle data, double timeout) {
+  const uint64_t start = to_unsigned(address, "address");
+  const Buffer buffer = Buffer::to_send(data);
+  without_gil([&] { self.store(start, buffer.bytes(), to_timeout(timeout)); });
+}
+
+void fill(Worker& self, py::handle address, std::span<std::byte> into, double timeout) {
+  const uint64_t start = to_unsigned(address, "address");
+  without_gil([&] { self.load(start, into, to_timeout(timeout)); });
+}
+
+py::object load(Worker& self, py::handle address, py::handle size, double timeout) {
+  const NewBytes result(to_unsigned(size, "size"), kLargestRawAccess);
+  fill(self, address, result.bytes(), timeout);
+  return result.object();
+}
+
+size_t load_into(Worker& self, py::handle address, py::handle into, double timeout) {
+  const Buffer buffer = Buffer::to_fill(into);
+  fill(self, address, buffer.bytes(), timeout);
+  return buffer.bytes().size();
+}
+
+void count(Worker& self, const std::string& name, py::handle amount) {
+  const uint64_t number = to_unsigned(amount, "amount");
+  without_gil([&] { self.count(name, number); });
+}
+
+void close(Worker& self, double timeout) {
+  without_gil([&] { self.close(to_timeout(timeout)); });
+}
+
+template <auto Getter>
+auto get(const Worker& self) {
+  return without_gil([&] { return (self.*Getter)(); });
+}
+
+}  // namespace
+
+void bind_worker(py::module_& module) {
+  py::class_<Worker, SharedWorker>(module, "Worker", "A slot on a host. Any number of threads may share it.")
+      .def_property_readonly("head", get<&Worker::head>)
+      .def_property_readonly("slot", get<&Worker::slot>)
+      .def_property_readonly("incarnation", get<&Worker::incarnation>, "The host's, on device 0.")
+      .def_property_readonly("incarnations", get<&Worker::incarnations>, "The host's, on each device.")
+      .def_property_readonly("pool_blocks", get<&Worker::pool_blocks>)
+      .def_property_readonly("pool_hosts", get<&Worker::pool_hosts>)
+      .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(),
+           "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused.")
+      .def("store", store, "address"_a, "data"_a, timeout_argument(),
+           "A raw store of up to 8 MiB. An address is block * BLOCK_SIZE + offset.")
+      .def("load", load, "address"_a, "size"_a, timeout_argument(), "A raw load of up to 8 MiB.")
+      .def("load_into", load_into, "address"_a, "buffer"_a, timeout_argument(),
+           "A raw load that fills the whole buffer. Returns its size in bytes.")
+      .def("count", count, "name"_a, "amount"_a = 1, "Adds to a count that the agent exports.")
+      .def("close", close, timeout_argument(), "Releases every claim, and gives up the slot.")
+      .def("__enter__", [](const py::object& self) { return self; })
+      .def("__exit__", [](Worker& self, const py::args& /*exception*/) { close(self, kDefaultSeconds); })
+      .def("__repr__", [](const Worker& self) {
+        return without_gil(
+            [&] { return fmt::format("<tenure.Worker head={} slot={}>", self.head(), self.slot()); });
+      });
+
+  module.def("connect", connect, "directory"_a = py::none(), "head"_a = py::none(), py::kw_only(),
+             "name"_a = "", "socket"_a = py::none(), timeout_argument(),
+             "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "
+             "this host's own.");
+}
+
+}  // namespace tenure::python

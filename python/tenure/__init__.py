@@ -1,0 +1,21 @@
+"""Claims blocks of a shared memory pool, reads and writes them, and releases them.
+
+`tenure.aio` has the same calls for asyncio, and `tenure.cache` stores values by key.
+"""
+
+from tenure._native import BLOCK_SIZE, DEFAULT_TIMEOUT, VERSION, Claim, Worker, connect
+from tenure.errors import Error, Fenced, NotOwner, Refused, Unavailable
+
+__version__ = VERSION
+__all__ = [
+    "BLOCK_SIZE",
+    "DEFAULT_TIMEOUT",
+    "Claim",
+    "Error",
+    "Fenced",
+    "NotOwner",
+    "Refused",
+    "Unavailable",
+    "Worker",
+    "connect",
+]

@@ -1,0 +1,173 @@
+"""The worker's calls for asyncio.
+
+    async with await tenure.aio.connect() as worker, await worker.claim(blocks=4) as claim:
+        await claim.write(0, b"hello")
+
+A cancelled claim is released. A cancelled read or write first runs to its end or its timeout, so that the
+caller's buffer is never in use once the `await` is over.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import functools
+import weakref
+from collections.abc import Callable
+from typing import Any
+
+from tenure import _native
+from tenure._native import DEFAULT_TIMEOUT, Completions
+from tenure._types import Buffer, StrPath
+from tenure.errors import Error, Unavailable
+
+__all__ = ["Claim", "Worker", "connect"]
+
+
+class _Calls:
+    """The calls that one event loop has under way. The loop owns this, by way of its reader."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.completions = Completions()
+        self.futures: dict[int, asyncio.Future[Any]] = {}
+        loop.add_reader(self.completions.fileno(), self._finish)
+
+    def _finish(self) -> None:
+        for serial, outcome in self.completions.drain():
+            future = self.futures.pop(serial)
+            if not future.cancelled():  # else the outcome is dropped here, which releases a claim
+                future.set_result([outcome])
+
+
+_calls: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[_Calls]] = weakref.WeakKeyDictionary()
+
+
+async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = False) -> Any:
+    loop = asyncio.get_running_loop()
+    calls = _calls[loop]() if loop in _calls else None
+    if calls is None:
+        calls = _Calls(loop)
+        _calls[loop] = weakref.ref(calls)
+    future = loop.create_future()
+    calls.futures[start(calls.completions)] = future
+    try:
+        outcome = (await (asyncio.shield(future) if lends_buffer else future)).pop()
+    except asyncio.CancelledError:
+        while not future.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.shield(future)
+        if not future.cancelled():
+            future.result().clear()  # the traceback keeps `future`, which must not keep a claim
+        raise
+    if isinstance(outcome, Error):
+        raise outcome
+    return outcome
+
+
+class _Memory:
+    """Reads and writes of a claim, by offset, or of a worker, by address."""
+
+    def __init__(self, target: _native.Claim | _native.Worker) -> None:
+        self._target = target
+
+    async def _write(self, offset: int, data: Buffer, timeout: float) -> None:
+        await _call(lambda calls: calls.write(self._target, offset, data, timeout), lends_buffer=True)
+
+    async def _read(self, offset: int, size: int, timeout: float) -> bytes:
+        data: bytes = await _call(lambda calls: calls.read(self._target, offset, size, timeout))
+        return data
+
+    async def _read_into(self, offset: int, buffer: Buffer, timeout: float) -> int:
+        size: int = await _call(
+            lambda calls: calls.read_into(self._target, offset, buffer, timeout), lends_buffer=True
+        )
+        return size
+
+
+class Claim(_Memory):
+    """`tenure.Claim` with calls to await. `blocking` is that claim itself."""
+
+    def __init__(self, blocking: _native.Claim) -> None:
+        super().__init__(blocking)
+        self.blocking = blocking
+
+    @property
+    def id(self) -> int:
+        return self.blocking.id
+
+    @property
+    def blocks(self) -> list[int]:
+        return self.blocking.blocks
+
+    @property
+    def size(self) -> int:
+        return self.blocking.size
+
+    async def write(self, offset: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await self._write(offset, data, timeout)
+
+    async def read(self, offset: int, size: int, timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        return await self._read(offset, size, timeout)
+
+    async def read_into(self, offset: int, buffer: Buffer, timeout: float = DEFAULT_TIMEOUT) -> int:
+        return await self._read_into(offset, buffer, timeout)
+
+    async def release(self, timeout: float = DEFAULT_TIMEOUT) -> bool:
+        return bool(await _call(lambda calls: calls.release(self.blocking, timeout)))
+
+    async def __aenter__(self) -> Claim:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        with contextlib.suppress(Unavailable):  # the release goes on in the background
+            await self.release()
+
+
+class Worker(_Memory):
+    """`tenure.Worker` with calls to await. `blocking` is that worker itself, and may be used alongside."""
+
+    def __init__(self, blocking: _native.Worker) -> None:
+        super().__init__(blocking)
+        self.blocking = blocking
+
+    @property
+    def head(self) -> int:
+        return self.blocking.head
+
+    @property
+    def incarnation(self) -> int:
+        return self.blocking.incarnation
+
+    async def claim(self, blocks: int = 1, contiguous: bool = False, timeout: float = DEFAULT_TIMEOUT) -> Claim:
+        return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout)))
+
+    async def store(self, address: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await self._write(address, data, timeout)
+
+    async def load(self, address: int, size: int, timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        return await self._read(address, size, timeout)
+
+    async def load_into(self, address: int, buffer: Buffer, timeout: float = DEFAULT_TIMEOUT) -> int:
+        return await self._read_into(address, buffer, timeout)
+
+    async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await asyncio.shield(asyncio.to_thread(self.blocking.close, timeout))
+
+    async def __aenter__(self) -> Worker:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+
+async def connect(
+    directory: StrPath | None = None,
+    head: int | None = None,
+    *,
+    name: str = "",
+    socket: StrPath | None = None,
+    timeout: float = DEFAULT_TIMEOUT,
+) -> Worker:
+    """As `tenure.connect`."""
+    join = functools.partial(_native.connect, directory, head, name=name, socket=socket, timeout=timeout)
+    return Worker(await asyncio.to_thread(join))
