@@ -44,6 +44,9 @@ class Reader {
   // The ring has every record of its kind from this stamp on.
   DeviceTime retained_from() const;
 
+  // Goes to so many pages before the end. Returns whether that is the start.
+  bool seek_back(uint64_t pages);
+
   // Takes in what has been written since.
   void refresh();
   // Refreshes until through() reaches `moment`, and returns true. Also true if no device has the log open.

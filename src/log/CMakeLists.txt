@@ -1,0 +1,1 @@
+tenure_component(log tenure_protocol spdlog::spdlog)

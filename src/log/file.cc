@@ -1,0 +1,154 @@
+#include "log/file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sodium.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <numeric>
+#include <system_error>
+
+namespace tenure::log {
+namespace {
+
+// The header and each tip have a disk block of their own, so that a torn write spoils only one.
+constexpr uint64_t kDiskBlockBytes = 4096;
+constexpr uint64_t kRingsOffset = 3 * kDiskBlockBytes;
+constexpr uint64_t tip_offset(uint64_t serial) { return (1 + serial % 2) * kDiskBlockBytes; }
+
+uint64_t sum_of(ByteView sealed, std::array<uint64_t, 2> key) { return hash(sealed.subspan(8), key); }
+
+template <typename T>
+std::span<std::byte> room_of(T& value) {
+  return std::as_writable_bytes(std::span(&value, 1));
+}
+
+bool is_sound(const Header& header) {
+  return header.checksum == sum_of(bytes_of(header), {}) && header.blocks > 0 &&
+         header.blocks <= kMaxPoolBlocks && std::ranges::min(header.pages) >= kFewestPages;
+}
+
+}  // namespace
+
+uint64_t hash(ByteView bytes, std::array<uint64_t, 2> key) {
+  uint64_t sum = 0;
+  crypto_shorthash_siphash24(reinterpret_cast<unsigned char*>(&sum),
+                             reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(),
+                             reinterpret_cast<const unsigned char*>(key.data()));
+  return sum;
+}
+
+uint64_t Header::file_bytes() const {
+  return kRingsOffset + std::accumulate(pages.begin(), pages.end(), uint64_t{0}) * kPageBytes;
+}
+
+File::File(std::filesystem::path path, Fd fd, const Header& header)
+    : path_(std::move(path)), fd_(std::move(fd)), header_(header) {}
+
+File::File(const std::filesystem::path& folder, int flags)
+    : path_(folder / kFileName), fd_(open_file(path_, flags)) {
+  read_at(0, room_of(header_));
+  const auto refuse = [this](std::string_view why) {
+    throw std::runtime_error(fmt::format("{} {}", path_.string(), why));
+  };
+  if (header_.magic != Header().magic) refuse("is not a Tenure log, or its header is damaged");
+  if (header_.version != kFormatVersion) {
+    refuse(fmt::format("has format {}, and this program reads format {}; use the version that wrote it",
+                       header_.version, kFormatVersion));
+  }
+  if (!is_sound(header_)) refuse("has a damaged header");
+  if (static_cast<uint64_t>(checked(lseek(fd_.get(), 0, SEEK_END), path_.native())) < header_.file_bytes()) {
+    refuse("has been cut short");
+  }
+}
+
+File File::create(const std::filesystem::path& folder, Header header) {
+  std::filesystem::create_directories(folder);
+  const std::filesystem::path draft = (folder / kFileName) += ".new";
+  randombytes_buf(&header.salt, sizeof header.salt);
+  header.checksum = sum_of(bytes_of(header), {});
+  File file(folder / kFileName, open_file(draft, O_RDWR | O_CREAT | O_TRUNC), header);
+  if (const int error = posix_fallocate(file.fd_.get(), 0, static_cast<off_t>(header.file_bytes()))) {
+    std::filesystem::remove(draft);
+    throw std::system_error(error, std::generic_category(),
+                            fmt::format("cannot reserve {} MiB for the log in {} (make room there, or give "
+                                        "the device a smaller log in cluster.toml)",
+                                        header.file_bytes() >> 20, folder.string()));
+  }
+  file.write_at(0, bytes_of(header));
+  Tip tip;
+  file.commit(tip);
+  std::filesystem::rename(draft, file.path_);
+  return file;
+}
+
+bool File::is_displaced() const {
+  struct stat mine {};
+  struct stat named {};
+  checked(fstat(fd_.get(), &mine), path_.native());
+  return stat(path_.c_str(), &named) != 0 || named.st_ino != mine.st_ino || named.st_dev != mine.st_dev;
+}
+
+Tip File::read_tip() const {
+  // A reader that is held up between the copies can catch both being written.
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    std::optional<Tip> newest;
+    for (uint64_t copy = 0; copy < 2; ++copy) {
+      Tip tip;
+      read_at(tip_offset(copy), room_of(tip));
+      const bool sound = tip.checksum == sum_of(bytes_of(tip), {header_.salt, 0}) &&
+                         std::ranges::max(tip.ends) < Position{1} << 60;
+      if (sound && (!newest || tip.serial > newest->serial)) newest = tip;
+    }
+    if (newest) return *newest;
+  }
+  throw std::runtime_error(path_.string() + " is damaged where it says how much it holds");
+}
+
+void File::commit(Tip& tip) const {
+  ++tip.serial;
+  tip.checksum = sum_of(bytes_of(tip), {header_.salt, 0});
+  write_at(tip_offset(tip.serial), bytes_of(tip));
+}
+
+Position File::start(Ring ring, const Tip& tip) const {
+  const uint64_t kept = (header_.pages[raw(ring)] - 2) * kPageBytes;
+  return std::max(page_of(tip.ends[raw(ring)]), kept) - kept;
+}
+
+uint64_t File::checksum(Ring ring, Position position, ByteView chunk) const {
+  return sum_of(chunk, {header_.salt + 1 + raw(ring), position});
+}
+
+void File::read(Ring ring, Position position, std::span<std::byte> bytes) const {
+  read_at(offset_of(ring, position), bytes);
+}
+
+void File::write(Ring ring, Position position, ByteView bytes) const {
+  write_at(offset_of(ring, position), bytes);
+}
+
+uint64_t File::offset_of(Ring ring, Position position) const {
+  const auto* mine = &header_.pages[raw(ring)];
+  return kRingsOffset + std::accumulate(header_.pages.data(), mine, uint64_t{0}) * kPageBytes +
+         position % (*mine * kPageBytes);
+}
+
+void File::read_at(uint64_t offset, std::span<std::byte> bytes) const {
+  const ssize_t got = pread(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
+  if (got < 0) throw_errno("cannot read " + path_.string());
+  std::ranges::fill(bytes.subspan(got), std::byte{});
+}
+
+void File::write_at(uint64_t offset, ByteView bytes) const {
+  for (size_t done = 0; done < bytes.size();) {
+    const ssize_t put =
+        pwrite(fd_.get(), &bytes[done], bytes.size() - done, static_cast<off_t>(offset + done));
+    if (put < 0) throw_errno("cannot write " + path_.string());
+    done += put;
+  }
+}
+
+}  // namespace tenure::log

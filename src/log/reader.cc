@@ -1,0 +1,191 @@
+#include "log/reader.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "log/file.h"
+
+namespace tenure::log {
+
+class Reader::Cursor {
+ public:
+  Cursor(std::filesystem::path folder, Ring ring)
+      : folder_(std::move(folder)), ring_(ring), file_(folder_, O_RDONLY) {
+    read_tip();
+    position_ = start();
+  }
+
+  const DeviceInfo& device() const { return device_; }
+  DeviceTime through() const { return tip_.through; }
+  Position start() const { return file_.start(ring_, tip_); }
+  Position end() const { return tip_.ends[raw(ring_)]; }
+
+  void seek(Position page) {
+    position_ = page;
+    loaded_until_ = 0;
+  }
+
+  // Goes to the last page that begins before `since`. A page that cannot be read says nothing of its time,
+  // so the search errs towards reading too much.
+  void seek(DeviceTime since) {
+    Position low = start();
+    for (Position high = page_of(end()); low < high;) {
+      const Position middle = page_of(low + (high - low) / 2 + kPageBytes / 2);
+      const auto stamp = stamp_of(middle);
+      if (stamp && *stamp < since) {
+        low = middle;
+      } else {
+        high = middle - kPageBytes;
+      }
+    }
+    seek(low);
+  }
+
+  DeviceTime retained_from() const {
+    for (Position page = start(); page < end(); page += kPageBytes) {
+      if (const auto stamp = stamp_of(page)) return *stamp;
+    }
+    return tip_.through;
+  }
+
+  std::optional<Batch> next() {
+    while (position_ < end()) {
+      if (auto batch = read_chunk()) {
+        begun_ = true;
+        in_gap_ = false;
+        return batch;
+      }
+      const Break gap = skip_unreadable();
+      // Trimming before the first record only moves the start.
+      if (gap == Break::kOverrun && !begun_) continue;
+      if (std::exchange(in_gap_, true) && gap == last_gap_) continue;
+      last_gap_ = gap;
+      return Batch{.gap = gap};
+    }
+    return std::nullopt;
+  }
+
+  void refresh() {
+    const Position known = end();
+    read_tip();
+    loaded_until_ = 0;
+    if (end() < known && position_ > end()) position_ = page_of(end());  // the disk was rolled back
+    if (position_ < end() || !file_.is_displaced() || !std::filesystem::exists(folder_ / kFileName)) return;
+    file_ = File(folder_, O_RDONLY);
+    read_tip();
+    position_ = 0;
+  }
+
+  bool has_writer() const {
+    struct flock whole = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
+    checked(fcntl(file_.fd().get(), F_OFD_GETLK, &whole), folder_.native());
+    return whole.l_type != F_UNLCK;
+  }
+
+ private:
+  void read_tip() {
+    tip_ = file_.read_tip();
+    device_ = {tip_.device, file_.header().first_block, file_.header().blocks};
+  }
+
+  // The chunk at the start of `bytes`, if it is the one that was written at `position`.
+  std::optional<Chunk> verify(Position position, ByteView bytes) const {
+    if (bytes.size() < sizeof(Chunk)) return std::nullopt;
+    const auto chunk = read_as<Chunk>(bytes);
+    const bool sound =
+        chunk.bytes <= bytes.size() - sizeof chunk && chunk.gap <= Break::kDiskLost &&
+        chunk.checksum == file_.checksum(ring_, position, bytes.first(sizeof chunk + chunk.bytes));
+    return sound ? std::optional(chunk) : std::nullopt;
+  }
+
+  std::optional<DeviceTime> stamp_of(Position page) const {
+    if (page >= end()) return std::nullopt;
+    Bytes bytes(sizeof(Chunk));
+    file_.read(ring_, page, bytes);
+    bytes.resize(std::min(sizeof(Chunk) + read_as<Chunk>(bytes).bytes, kPageBytes));
+    file_.read(ring_, page, bytes);
+    const auto chunk = verify(page, bytes);
+    return chunk ? std::optional(chunk->stamp) : std::nullopt;
+  }
+
+  std::optional<Batch> read_chunk() {
+    const Position until = std::min(end(), page_of(position_) + kPageBytes);
+    const auto rest = std::span(page_).subspan(position_ % kPageBytes, until - position_);
+    if (std::exchange(loaded_until_, until) != until) file_.read(ring_, position_, rest);
+
+    const auto chunk = verify(position_, rest);
+    if (!chunk) return std::nullopt;
+    if (chunk->fresh != 0) codec_.reset(chunk->stamp);
+    if (records_.size() < chunk->records) records_.resize(chunk->records);
+    const auto records = std::span(records_).first(chunk->records);
+    if (!codec_.decode(rest.subspan(sizeof(Chunk), chunk->bytes), records)) return std::nullopt;
+    position_ = position_after(position_, *chunk);
+    return Batch{records, chunk->gap};
+  }
+
+  // Moves to the next place where reading can start, and says why this one could not be read.
+  Break skip_unreadable() {
+    const Tip latest = file_.read_tip();
+    if (const Position oldest = file_.start(ring_, latest); position_ < oldest) {
+      // The oldest page is the next to go, so leave the writer some room.
+      seek(oldest + page_of((latest.ends[raw(ring_)] - oldest) / 16));
+      return Break::kOverrun;
+    }
+    const bool explained = position_ < latest.unsure_before[raw(ring_)];
+    seek(page_of(position_) + kPageBytes);
+    return explained ? Break::kDiskLost : Break::kDamage;
+  }
+
+  std::filesystem::path folder_;
+  Ring ring_;
+  File file_;
+  Tip tip_;
+  DeviceInfo device_;
+  Position position_ = 0;
+  Position loaded_until_ = 0;  // page_ has the bytes from position_ to here
+  Bytes page_ = Bytes(kPageBytes + kMaxRecordBytes);
+  Codec codec_;
+  std::vector<Record> records_;
+  bool begun_ = false;
+  bool in_gap_ = false;
+  Break last_gap_ = Break::kNone;
+};
+
+Reader::Reader(const std::filesystem::path& folder, Ring ring, DeviceTime since)
+    : cursor_(std::make_unique<Cursor>(folder, ring)) {
+  if (since != DeviceTime{}) cursor_->seek(since);
+}
+Reader::~Reader() = default;
+
+const DeviceInfo& Reader::device() const { return cursor_->device(); }
+std::optional<Batch> Reader::next() { return cursor_->next(); }
+DeviceTime Reader::through() const { return cursor_->through(); }
+DeviceTime Reader::retained_from() const { return cursor_->retained_from(); }
+void Reader::refresh() { cursor_->refresh(); }
+
+bool Reader::seek_back(uint64_t pages) {
+  const Position last = page_of(cursor_->end());
+  const uint64_t kept = (last - cursor_->start()) / kPageBytes;
+  cursor_->seek(last - std::min(pages, kept) * kPageBytes);
+  return pages >= kept;
+}
+
+bool Reader::catch_up(DeviceTime moment) {
+  const Instant deadline = std::chrono::steady_clock::now() + 3s;
+  for (;; std::this_thread::sleep_for(1ms)) {
+    const bool written_to = cursor_->has_writer();
+    refresh();
+    if (through() >= moment || !written_to) return true;
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+}
+
+std::string_view name_of(Break kind) {
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"none", "new-memory", "disk-lost", "overrun", "damage"});
+  return kNames.at(raw(kind));
+}
+
+}  // namespace tenure::log

@@ -1,0 +1,206 @@
+#include "log/writer.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "log/file.h"
+
+namespace tenure::log {
+namespace {
+
+constexpr uint64_t kSmallestLog = 4 << 20;
+constexpr uint64_t kLargestLog = uint64_t{1} << 44;
+
+Header header_for(const DeviceInfo& device, uint64_t bytes) {
+  if (bytes == 0) bytes = std::clamp<uint64_t>(device.blocks * 1024, 64 << 20, uint64_t{4} << 30);
+  if (bytes < kSmallestLog || bytes > kLargestLog) {
+    throw std::invalid_argument(fmt::format("a log of {} bytes is not between 4 MiB and 16 TiB", bytes));
+  }
+  const auto pages = static_cast<uint32_t>(bytes / kPageBytes);
+  const uint32_t rare = std::max(pages / 32, kFewestPages);
+  return {
+      .first_block = device.first_block, .blocks = device.blocks, .pages = {pages - 2 * rare, rare, rare}};
+}
+
+// Readers look for this lock, to know whether more is coming.
+File locked(File file, const std::filesystem::path& folder) {
+  struct flock whole = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+  checked(fcntl(file.fd().get(), F_OFD_SETLK, &whole),
+          "another device is writing the log in " + folder.string());
+  return file;
+}
+
+// A log that cannot be carried on must not keep the device down, and is still evidence: it is set aside.
+File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
+  if (!std::filesystem::exists(folder / kFileName)) return locked(File::create(folder, wanted), folder);
+  std::string obstacle = "the size of the log or of the device has changed";
+  try {
+    File file = locked(File(folder, O_RDWR), folder);
+    file.read_tip();
+    const Header& found = file.header();
+    if (found.first_block == wanted.first_block && found.blocks == wanted.blocks &&
+        found.pages == wanted.pages) {
+      return file;
+    }
+  } catch (const std::system_error&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    obstacle = error.what();
+  }
+  const std::filesystem::path aside = folder / "previous";
+  std::filesystem::create_directory(aside);
+  std::filesystem::rename(folder / kFileName, aside / kFileName);
+  spdlog::warn("{}; starting a new log, and keeping the old one in {}", obstacle, aside.string());
+  return locked(File::create(folder, wanted), folder);
+}
+
+uint32_t this_boot() { return hash(bytes_of_all(read_file("/proc/sys/kernel/random/boot_id"))); }
+
+class Writer final : public Sink {
+ public:
+  Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes)
+      : folder_(std::move(folder)),
+        file_(open_or_create(folder_, header_for(device, bytes))),
+        tip_(file_.read_tip()) {
+    const bool wiped = tip_.device != device.id;
+    if (tip_.boot != this_boot() || (wiped && tip_.closed == 0)) distrust_the_past();
+    tip_.boot = this_boot();
+    tip_.closed = 0;
+    if (wiped) {
+      tip_.device = device.id;
+      mark(Break::kNewMemory, DeviceTime{});
+    } else {
+      file_.commit(tip_);
+    }
+  }
+
+  ~Writer() override {
+    try {
+      tip_.closed = 1;
+      file_.commit(tip_);
+    } catch (const std::system_error& error) {
+      spdlog::warn("{}", error.what());
+    }
+  }
+
+  DeviceTime saved_through() const override { return tip_.through; }
+
+  void append(std::span<const Record> records, DeviceTime through) override {
+    maybe_replace_file(through);
+    // An append that threw may have committed its first slices.
+    records = {std::ranges::upper_bound(records, tip_.through, {}, &Record::stamp), records.end()};
+    do {
+      const auto slice = records.first(std::min(records.size(), kMaxChunkRecords));
+      records = records.subspan(slice.size());
+      Tip next = tip_;
+      next.through = std::max(tip_.through, records.empty() ? through : slice.back().stamp);
+      put(Ring::kTraffic, slice, next);
+      put(Ring::kRejections, select(slice, is_rejection), next);
+      put(Ring::kEvents, select(slice, is_event), next);
+      commit(next);
+    } while (!records.empty());
+  }
+
+  void lost_through(DeviceTime through) override {
+    distrust_the_past();
+    mark(Break::kDiskLost, through);
+  }
+
+ private:
+  struct Stream {
+    Codec codec;
+    std::optional<Position> resumes_at;  // where the codec's run can go on; elsewhere it starts afresh
+  };
+
+  std::span<const Record> select(std::span<const Record> records, auto wanted) {
+    selected_.clear();
+    std::ranges::copy_if(records, std::back_inserter(selected_), wanted);
+    return selected_;
+  }
+
+  void put(Ring ring, std::span<const Record> records, Tip& tip) {
+    Stream& stream = streams_[raw(ring)];
+    Position& end = tip.ends[raw(ring)];
+    while (!records.empty()) {
+      Chunk chunk{.stamp = records.front().stamp};
+      chunk.fresh = std::exchange(stream.resumes_at, std::nullopt) != end || end % kPageBytes == 0;
+      if (chunk.fresh != 0) stream.codec.reset(chunk.stamp);
+      const size_t before = records.size();
+      const auto room = std::span(page_).first(kPageBytes - end % kPageBytes);
+      chunk.bytes = stream.codec.encode(records, room.subspan(sizeof chunk));
+      chunk.records = before - records.size();
+      write(ring, chunk, end);
+      stream.resumes_at = end;
+    }
+  }
+
+  // REQUIRES: the chunk's records lie in page_, after room for `chunk`.
+  void write(Ring ring, Chunk chunk, Position& end) {
+    const auto whole = std::span(page_).first(sizeof chunk + chunk.bytes);
+    std::ranges::copy(bytes_of(chunk), whole.begin());
+    std::ranges::copy(bytes_of(file_.checksum(ring, end, whole)), whole.begin());
+    file_.write(ring, end, whole);
+    end = position_after(end, chunk);
+  }
+
+  // Nothing is synced, so after power loss any page may be torn. What follows starts on a page of its own,
+  // where a reader that skips a torn one finds it.
+  void distrust_the_past() {
+    for (const Ring ring : kRings) {
+      Position& end = tip_.ends[raw(ring)];
+      if (end % kPageBytes != 0) write(ring, kRestUnused, end);
+    }
+    tip_.unsure_before = tip_.ends;
+  }
+
+  void mark(Break gap, DeviceTime through) {
+    Tip next = tip_;
+    next.through = through;
+    for (const Ring ring : kRings) {
+      streams_[raw(ring)].resumes_at.reset();
+      write(ring, {.stamp = std::max(tip_.through, through), .gap = gap, .fresh = 1}, next.ends[raw(ring)]);
+    }
+    commit(next);
+  }
+
+  void commit(Tip& next) {
+    file_.commit(next);
+    tip_ = next;
+  }
+
+  // If the log is removed under a running device, nobody could read what it goes on to write.
+  void maybe_replace_file(DeviceTime now) {
+    if (now < next_look_) return;
+    next_look_ = now + 1s;
+    if (!file_.is_displaced()) return;
+    try {
+      file_ = locked(File::create(folder_, file_.header()), folder_);
+    } catch (const std::system_error& error) {
+      spdlog::error("the log has been removed: {}", error.what());
+      return;
+    }
+    tip_ = {
+        .serial = file_.read_tip().serial, .device = tip_.device, .through = tip_.through, .boot = tip_.boot};
+    mark(Break::kDiskLost, tip_.through);
+  }
+
+  std::filesystem::path folder_;
+  File file_;
+  Tip tip_;
+  std::array<Stream, kRings.size()> streams_;
+  Bytes page_ = Bytes(kPageBytes);
+  std::vector<Record> selected_;
+  DeviceTime next_look_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
+                                  uint64_t bytes) {
+  return std::make_unique<Writer>(folder, device, bytes);
+}
+
+}  // namespace tenure::log
