@@ -15,6 +15,10 @@ namespace tenure::cluster {
 using Path = std::filesystem::path;
 
 enum class Transport : uint8_t { kTcp, kShm };
+constexpr std::string_view name_of(Transport transport) {
+  return transport == Transport::kShm ? "shm" : "tcp";
+}
+
 inline constexpr std::array<std::string_view, 4> kLatencies = {"switched", "multi-headed", "harsh", "none"};
 
 struct DeviceConfig {
@@ -86,10 +90,14 @@ struct LocalSpec {
   bool http = true;  // whether daemons serve metrics
 };
 
+// Throws std::invalid_argument if it is past a limit.
+void check(const LocalSpec& spec);
+
 // Writes the configuration and keys of a cluster on this machine, on free loopback ports.
 Config create_local(const Path& dir, const LocalSpec& spec);
 
 // Removes what a stopped cluster keeps outside its folder: its memory above all.
+// Throws, having removed nothing, if a device is still running.
 void release_memory(const Config& config);
 
 // Makes `config.runtime`, which holds the default memory, sockets and run folders. Every daemon calls this

@@ -72,6 +72,11 @@ void write_head_key(const Path& keys, const Key& root, Head head, uint32_t gener
 }
 
 void write_new_keys(const Config& config) {
+  if (exists(config.keys / kRootFile)) {
+    throw std::invalid_argument(
+        fmt::format("{} holds the keys of an earlier cluster: restore its {}, or use an empty folder",
+                    config.keys.string(), kConfigFile));
+  }
   const Key root = random_key();
   write_root_key(config.keys, root);
   write_managers_key(config.keys, root);

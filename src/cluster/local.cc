@@ -31,9 +31,14 @@ std::vector<BlockCount> split_pool(BlockCount blocks, unsigned devices) {
   return shares;
 }
 
-Config create_local(const Path& dir, const LocalSpec& spec) {
+void check(const LocalSpec& spec) {
   check_count("hosts", spec.hosts, kMaxHeads);
   check_count("managers", spec.managers, kMaxManagers);
+  split_pool(spec.blocks, spec.devices);
+}
+
+Config create_local(const Path& dir, const LocalSpec& spec) {
+  check(spec);
   const std::vector<BlockCount> shares = split_pool(spec.blocks, spec.devices);
 
   PortPicker ports;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <fstream>
+#include <iterator>
 #include <sstream>
 
 #include "base/system.h"
@@ -18,18 +19,17 @@ Path pids_file(const Path& dir) { return default_runtime_folder(canonical_folder
 }  // namespace
 
 Process Process::of(pid_t pid) {
-  constexpr int kStateField = 3;  // of proc_pid_stat(5)
-  constexpr int kStartField = 22;
+  // Fields of proc_pid_stat(5), counted from the one after the program's name.
+  constexpr size_t kState = 0;
+  constexpr size_t kThreads = 17;
+  constexpr size_t kStart = 19;
   std::string stat;
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), stat, '\0');
-  std::istringstream fields(stat.substr(stat.rfind(')') + 1));
-  std::string state;
-  std::string skipped;
-  Process process{.pid = pid};
-  fields >> state;
-  for (int field = kStateField + 1; field < kStartField; ++field) fields >> skipped;
-  if (state != "Z") fields >> process.started;
-  return process;
+  std::istringstream words(stat.substr(stat.rfind(')') + 1));
+  const std::vector<std::string> fields(std::istream_iterator<std::string>{words}, {});
+  // A zombie holds its files and locks until its last thread has gone.
+  const bool gone = fields.size() <= kStart || (fields[kState] == "Z" && std::stoi(fields[kThreads]) <= 1);
+  return {pid, gone ? 0 : std::stoull(fields[kStart]) + 1};
 }
 
 bool Process::alive() const { return started != 0 && of(pid).started == started; }

@@ -21,7 +21,7 @@ struct Daemon {
 // A pid alone could by now be another process's.
 struct Process {
   pid_t pid = 0;
-  uint64_t started = 0;
+  uint64_t started = 0;  // when, in clock ticks from 1; 0 if there was no such process
 
   static Process of(pid_t pid);
   bool alive() const;

@@ -47,7 +47,7 @@ std::string render(const HostConfig& host) {
 
 std::string render(const Config& config) {
   std::string text = fmt::format("version = {}\n", kConfigVersion) +
-                     line("transport", config.transport == Transport::kShm ? "shm" : "tcp") +
+                     line("transport", std::string(name_of(config.transport))) +
                      line("latency", config.latency) +
                      (config.encrypt_loopback ? "encrypt_loopback = true\n" : "") +
                      line("keys", config.keys) + line("runtime", config.runtime);

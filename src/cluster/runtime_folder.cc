@@ -56,6 +56,13 @@ void make_runtime_folder(const Config& config) {
 
 void release_memory(const Config& config) {
   for (const DeviceConfig& device : config.devices) {
+    if (exists(device.memory) && flock(open_file(device.memory, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0) {
+      throw std::runtime_error(
+          fmt::format("a `tenure pool` that was started by itself still serves {}: stop it first",
+                      device.memory.string()));
+    }
+  }
+  for (const DeviceConfig& device : config.devices) {
     remove(device.memory);
     if (is_socket(device.ring_socket)) remove(device.ring_socket);
   }

@@ -1,0 +1,41 @@
+// `tenure down`: ends what `tenure up` started.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "cli/options.h"
+#include "cluster/config_file.h"
+#include "cluster/runtime_folder.h"
+#include "supervisor/supervisor.h"
+
+namespace tenure::cli {
+namespace {
+
+// A running cluster must be stoppable even when its cluster.toml has been spoilt or removed.
+cluster::Config what_is_known(const cluster::Path& dir) {
+  try {
+    return cluster::load_config(dir);
+  } catch (const std::exception&) {
+    if (!exists(cluster::default_runtime_folder(dir))) throw;
+    return {.dir = dir};
+  }
+}
+
+int down(const Common& common) {
+  const cluster::Config config = what_is_known(cluster::canonical_folder(common.dir));
+  const bool running = supervisor::stop_all(config.dir) > 0;
+  cluster::release_memory(config);
+  if (common.json) {
+    fmt::print("{}", to_line({{"dir", config.dir}, {"was_running", running}}));
+  } else {
+    fmt::print("The cluster in {} {}.\n", config.dir.string(), running ? "is down" : "was not running");
+  }
+  return 0;
+}
+
+const Command kDown("down", "Stop the cluster that `tenure up` started, and give its memory back",
+                    [](CLI::App& /*app*/) { return down; });
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,41 @@
+#include "cli/options.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "cluster/toml.h"
+
+namespace tenure::cli {
+
+CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<unsigned>& count,
+                       const std::string& help) {
+  const auto read = [&count, name](const std::string& typed) {
+    const std::string text = CLI::detail::trim_copy(typed);
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count.emplace());
+    if (error == std::errc::result_out_of_range) throw CLI::ValidationError(name, text + " is too large");
+    if (error != std::errc{} || end != text.data() + text.size()) {
+      throw CLI::ValidationError(name, fmt::format("\"{}\" is not a whole number from 0 up", typed));
+    }
+  };
+  return app.add_option_function<std::string>(name, read, help)->type_name("N");
+}
+
+CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<std::string>& choice,
+                        const std::vector<std::string_view>& choices, const std::string& help) {
+  const auto read = [&choice, name, choices](const std::string& typed) {
+    choice = CLI::detail::to_lower(CLI::detail::trim_copy(typed));
+    if (std::find(choices.begin(), choices.end(), *choice) != choices.end()) return;
+    throw CLI::ValidationError(
+        name, fmt::format("unknown value \"{}\"; {}", typed, cluster::suggest(typed, choices)));
+  };
+  return app.add_option_function<std::string>(name, read, fmt::format("{} (default: {})", help, choices[0]))
+      ->type_name(fmt::format("{}", fmt::join(choices, "|")));
+}
+
+std::string to_line(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,21 @@
+// What several commands need to read their options and print their results.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+
+namespace tenure::cli {
+
+// In decimal, where CLI11 would take 010 for eight.
+CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<unsigned>& count,
+                       const std::string& help);
+
+// In any case. The first of `choices` is shown as the default.
+CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<std::string>& choice,
+                        const std::vector<std::string_view>& choices, const std::string& help);
+
+// One line of JSON. Bytes that are not UTF-8, as in some paths, become U+FFFD.
+std::string to_line(const nlohmann::json& value);
+
+}  // namespace tenure::cli

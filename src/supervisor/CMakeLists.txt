@@ -1,0 +1,1 @@
+tenure_component(supervisor tenure_cluster spdlog::spdlog)

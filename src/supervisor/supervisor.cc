@@ -1,0 +1,181 @@
+#include "supervisor/supervisor.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "cluster/runtime_folder.h"
+
+namespace tenure::supervisor {
+
+using cluster::Daemon;
+using cluster::Kind;
+using cluster::Path;
+
+namespace {
+
+// A daemon that lived this long restarts at once; one that keeps dying young waits ever longer.
+constexpr Duration kSteady = 1s;
+constexpr Duration kFirstBackoff = 20ms;
+constexpr Duration kLongestBackoff = 2s;
+constexpr Duration kDaemonPatience = 5s;
+constexpr Duration kSupervisorPatience = 20s;
+constexpr int kSignalled = 128;
+
+struct Spelling {
+  std::string_view name, command, option;
+};
+constexpr std::array<Spelling, 4> kSpellings = {{{"supervisor"},
+                                                 {"device", "pool", "--index"},
+                                                 {"manager", "manager", "--index"},
+                                                 {"agent", "agent", "--head"}}};
+
+std::set<Daemon> daemons_of(const cluster::Config& config) {
+  std::set<Daemon> daemons;
+  for (unsigned i = 0; i < config.devices.size(); ++i) daemons.insert({Kind::kDevice, i});
+  for (unsigned i = 0; i < config.managers.size(); ++i) daemons.insert({Kind::kManager, i});
+  for (const cluster::HostConfig& host : config.hosts) daemons.insert({Kind::kAgent, raw(host.head)});
+  return daemons;
+}
+
+std::string last_line(const Path& file) {
+  std::ifstream lines(file);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) last = line;
+  return last;
+}
+
+void signal_and_wait(std::vector<cluster::Process>& processes, int number, Duration patience) {
+  for (const cluster::Process& process : processes) {
+    kill(process.pid, number);
+    kill(process.pid, SIGCONT);
+  }
+  const Instant deadline = Instant::clock::now() + patience;
+  while (!processes.empty() && Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
+    std::erase_if(processes, [](const cluster::Process& process) { return !process.alive(); });
+  }
+}
+
+size_t stop_kind(const Path& dir, Kind kind, Duration patience) {
+  std::vector<cluster::Process> running;
+  for (const auto& [daemon, process] : cluster::read_pids(dir).processes) {
+    if (daemon.kind == kind && process.pid != getpid() && process.alive()) running.push_back(process);
+  }
+  const size_t count = running.size();
+  signal_and_wait(running, SIGTERM, patience);
+  signal_and_wait(running, SIGKILL, patience);
+  if (!running.empty()) throw std::runtime_error(fmt::format("cannot stop process {}", running[0].pid));
+  return count;
+}
+
+}  // namespace
+
+std::string name_of(Daemon daemon) {
+  return fmt::format("{} {}", kSpellings.at(raw(daemon.kind)).name, daemon.index);
+}
+
+Path output_file(const Path& dir, Daemon daemon) {
+  if (daemon.kind == Kind::kSupervisor) return dir / "logs" / "up.log";
+  return dir / "logs" / fmt::format("{}-{}.log", kSpellings.at(raw(daemon.kind)).name, daemon.index);
+}
+
+size_t stop_all(const Path& dir) {
+  size_t stopped = stop_kind(dir, Kind::kSupervisor, kSupervisorPatience);
+  // Managers first, so that they fence nobody; devices last, so that agents can take their leave.
+  for (const Kind kind : {Kind::kManager, Kind::kAgent, Kind::kDevice}) {
+    stopped += stop_kind(dir, kind, kDaemonPatience);
+  }
+  return stopped;
+}
+
+Supervisor::Supervisor(cluster::Config config) : config_(std::move(config)) {
+  if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
+    spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
+  }
+  pids_.processes[{Kind::kSupervisor}] = cluster::Process::of(getpid());
+  adopt_config();
+}
+
+Supervisor::~Supervisor() {
+  try {
+    stop_all(config_.dir);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
+void Supervisor::adopt_config() {
+  cluster::PortPicker().reserve(config_);
+  const std::set<Daemon> wanted = daemons_of(config_);
+  for (const Daemon daemon : wanted) wards_.try_emplace(daemon);
+  for (auto& [daemon, ward] : wards_) {
+    if (wanted.contains(daemon)) continue;
+    spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
+    if (ward.child) ward.child->stop(kDaemonPatience);
+    pids_.processes.erase(daemon);
+  }
+  std::erase_if(wards_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
+  cluster::publish_pids(config_.dir, pids_);
+}
+
+void Supervisor::follow_config() {
+  std::error_code gone;
+  const auto time = last_write_time(config_.dir / cluster::kConfigFile, gone);
+  if (gone || std::exchange(config_time_, time) == time) return;
+  try {
+    config_ = cluster::load_config(config_.dir);
+    adopt_config();
+  } catch (const std::exception& error) {
+    spdlog::error("carrying on with the daemons as they are: {}", error.what());
+  }
+}
+
+void Supervisor::tend(Instant now) {
+  follow_config();
+  for (auto& [daemon, ward] : wards_) {
+    if (const auto status = ward.child ? ward.child->poll() : std::nullopt) ended(daemon, ward, *status, now);
+    if (!ward.child && now >= ward.start) launch(daemon, ward, now);
+  }
+}
+
+void Supervisor::launch(Daemon daemon, Ward& ward, Instant now) {
+  const Spelling& spelling = kSpellings.at(raw(daemon.kind));
+  ward.start = now;
+  try {
+    const Path output = output_file(config_.dir, daemon);
+    create_directory(output.parent_path());
+    ward.child = cluster::Child({cluster::own_executable(), std::string(spelling.command), "--dir",
+                                 config_.dir, std::string(spelling.option), std::to_string(daemon.index)},
+                                {.output = output, .own_session = true, .die_with_parent = false});
+    pids_.processes[daemon] = cluster::Process::of(ward.child->pid());
+    cluster::publish_pids(config_.dir, pids_);
+  } catch (const std::system_error& error) {
+    if (!started_) throw;
+    spdlog::error("{}: {}", name_of(daemon), error.what());
+    if (!ward.child) postpone(ward, now);
+  }
+}
+
+void Supervisor::ended(Daemon daemon, Ward& ward, int status, Instant now) {
+  ward.child.reset();
+  if (!started_ && status != 0 && status < kSignalled) {
+    const Path output = output_file(config_.dir, daemon);
+    throw std::runtime_error(
+        fmt::format("{} could not start; {} ends:\n{}", name_of(daemon), output.string(), last_line(output)));
+  }
+  spdlog::warn("{} ended with status {}; restarting it", name_of(daemon), status);
+  postpone(ward, now);
+}
+
+void Supervisor::postpone(Ward& ward, Instant now) {
+  ward.backoff =
+      now - ward.start >= kSteady ? 0s : std::clamp(2 * ward.backoff, kFirstBackoff, kLongestBackoff);
+  ward.start = now + ward.backoff;
+}
+
+}  // namespace tenure::supervisor

@@ -1,0 +1,50 @@
+// What `tenure up` leaves running: it starts a cluster's daemons on this machine, restarts those that die,
+// and follows changes to cluster.toml. The daemons outlive it if it is killed.
+#pragma once
+
+#include "cluster/pids.h"
+#include "cluster/process.h"
+
+namespace tenure::supervisor {
+
+class Supervisor {
+ public:
+  // Takes the place of any daemons that a killed supervisor left. Their memory, and so every claim, stays.
+  explicit Supervisor(cluster::Config config);
+  // Stops the daemons.
+  ~Supervisor();
+
+  // Does what is due. Call it often. Until started(), throws if a daemon gives up, with the daemon's reason.
+  void tend(Instant now);
+  void started() { started_ = true; }
+
+  const cluster::Config& config() const { return config_; }
+
+ private:
+  struct Ward {
+    std::optional<cluster::Child> child;
+    Instant start{};  // of the child, or if there is none of the next
+    Duration backoff{};
+  };
+
+  void adopt_config();
+  void follow_config();
+  void launch(cluster::Daemon daemon, Ward& ward, Instant now);
+  void ended(cluster::Daemon daemon, Ward& ward, int status, Instant now);
+  static void postpone(Ward& ward, Instant now);
+
+  cluster::Config config_;
+  std::filesystem::file_time_type config_time_;
+  std::map<cluster::Daemon, Ward> wards_;
+  cluster::Pids pids_;
+  bool started_ = false;
+};
+
+// "device 0", "manager 1", "agent 7".
+std::string name_of(cluster::Daemon daemon);
+cluster::Path output_file(const cluster::Path& dir, cluster::Daemon daemon);
+
+// Stops what `up` started for that folder, this process aside. Returns how many were running.
+size_t stop_all(const cluster::Path& dir);
+
+}  // namespace tenure::supervisor

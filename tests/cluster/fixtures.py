@@ -1,0 +1,42 @@
+"""A suite's conftest.py takes these with `from fixtures import *`."""
+
+import contextlib
+import itertools
+
+import pytest
+
+from harness import Cluster
+
+__all__ = ["cluster", "configure", "daemons", "transport"]
+
+
+@pytest.fixture(params=["tcp", "shm"])
+def transport(request):
+    """Runs the test once over each."""
+    return request.param
+
+
+@pytest.fixture
+def configure(tmp_path):
+    """Makes clusters that are closed after the test: configure(hosts=3, devices=2).up(), or .start()."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+
+        def make(directory=None, **shape):
+            made = Cluster(directory or tmp_path / f"cluster-{next(numbers)}", **shape)
+            stack.callback(made.close)
+            return made
+
+        yield make
+
+
+@pytest.fixture
+def cluster(configure, transport):
+    """Two hosts and 4 GiB, under `tenure up`, which restarts whatever dies."""
+    return configure(transport=transport).up()
+
+
+@pytest.fixture
+def daemons(configure, transport):
+    """The same, started daemon by daemon: .devices, .managers and .agents are the test's to kill and pause."""
+    return configure(transport=transport).start()

@@ -1,0 +1,286 @@
+"""Small clusters of real processes, for tests. conftest.py has the fixtures, and docs/testing.md an example.
+
+$TENURE_BUILD names the build to test; the default is build/.
+"""
+
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import time
+import tomllib
+from pathlib import Path
+
+from remote import RemoteWorker
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build")).resolve()
+TENURE = BUILD / "bin" / "tenure"
+BENCH = BUILD / "bin" / "tenure-bench"
+BLOCK = 2 << 20
+
+sys.path.insert(0, str(BUILD / "python"))
+os.environ["PYTHONPATH"] = str(BUILD / "python")
+for name in ("TENURE_DIR", "TENURE_SOCKET"):  # a test must never reach a cluster that it did not start
+    os.environ.pop(name, None)
+
+TROUBLE = re.compile(r"Sanitizer|runtime error:|terminate called|ended with status 13[2459]")
+CRASHES = {-signal.SIGILL, -signal.SIGABRT, -signal.SIGBUS, -signal.SIGSEGV}
+
+
+def native_env():
+    """For our own programs: without what Python needs to load a sanitized module, so leaks count again."""
+    return {key: value for key, value in os.environ.items() if key not in ("LD_PRELOAD", "LSAN_OPTIONS")}
+
+
+def run(*argv, check=True, timeout=120, env=None, **options):
+    """Runs a program to its end. The result has .returncode, .stdout and .stderr."""
+    env = native_env() | (env or {})
+    argv = [str(word) for word in argv]
+    done = subprocess.run(
+        argv, capture_output=True, errors="replace", timeout=timeout, env=env, check=False, **options
+    )
+    story = f"{' '.join(argv)} exited with {done.returncode}:\n{done.stdout[-4000:]}{done.stderr[-4000:]}"
+    assert done.returncode not in CRASHES, story
+    assert not TROUBLE.search(done.stderr), story
+    assert done.returncode == 0 or not check, story
+    return done
+
+
+def wait_until(condition, timeout=30, what=None):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"not within {timeout} s: {what or condition}"
+        time.sleep(0.02)
+    return value
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Daemon:
+    """One daemon that a test runs itself. Nothing restarts it but start() or restart()."""
+
+    def __init__(self, argv, output, memory=None, disk=None):
+        self.argv = argv
+        self.output = output
+        self.memory = memory  # what a boot clears: a device's memory file, an agent's run folder
+        self.disk = disk  # a device's log folder, a manager's state folder
+        self.process = None
+        self.statuses = []
+
+    @property
+    def pid(self):
+        return self.process.pid
+
+    @property
+    def running(self):
+        return self.process is not None and self.process.poll() is None
+
+    def start(self, *more_arguments):
+        assert not self.running
+        self._reap()
+        self.output.parent.mkdir(exist_ok=True)
+        with self.output.open("ab") as output:
+            argv = ["setpriv", "--pdeathsig", "KILL", *map(str, [*self.argv, *more_arguments])]
+            self.process = subprocess.Popen(argv, stdout=output, stderr=output, env=native_env())
+
+    def kill(self):
+        self._end(signal.SIGKILL)
+
+    def stop(self):
+        """SIGTERM. Returns the exit code."""
+        return self._end(signal.SIGTERM)
+
+    def restart(self):
+        self.kill()
+        self.start()
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self.pid, os.WSTOPPED)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def wipe_memory(self):
+        self._wipe(self.memory)
+
+    def wipe_disk(self):
+        self._wipe(self.disk)
+
+    def said(self):
+        return self.output.read_text(errors="replace")
+
+    def _wipe(self, path):
+        assert not self.running
+        if path.is_dir():
+            shutil.rmtree(path)
+        else:
+            path.unlink(missing_ok=True)
+
+    def _end(self, number):
+        if self.running:
+            self.process.send_signal(number)
+            self.resume()
+        return self._reap()
+
+    def _reap(self):
+        if self.process is None:
+            return None
+        self.statuses.append(self.process.wait(timeout=30))
+        self.process = None
+        return self.statuses[-1]
+
+
+class Cluster:
+    """A configured cluster. Either up() runs it, or start() does, with a Daemon for each of its parts."""
+
+    def __init__(self, directory, hosts=2, size="4GiB", devices=1, managers=1, transport="shm", latency="none"):
+        flags = {"hosts": hosts, "size": size, "devices": devices, "managers": managers}
+        flags |= {"transport": transport, "latency": latency}
+        self.dir = Path(directory)
+        self.transport = transport
+        self.workers = []
+        self.others = []
+        made = self.json("up", "--configure-only", *(f"--{flag}={value}" for flag, value in flags.items()))
+        self.runtime = Path(made["runtime"])
+        self.devices = [self.device_daemon(index) for index in range(devices)]
+        self.managers = [self.manager_daemon(index) for index in range(managers)]
+        self.agents = [self.agent_daemon(head) for head in range(hosts)]
+
+    # Daemons, not yet started. close() ends them all.
+
+    def device_daemon(self, index):
+        name = f"device-{index}"
+        return self._daemon(name, "pool", "--index", index, self.runtime / f"{name}.memory", self.dir / name)
+
+    def manager_daemon(self, index):
+        name = f"manager-{index}"
+        return self._daemon(name, "manager", "--index", index, None, self.dir / name)
+
+    def agent_daemon(self, head, directory=None):
+        """With `directory`, an agent that reads another folder's configuration, as another machine's would."""
+        run_folder = None if directory else self.runtime / f"host-{head}"
+        return self._daemon(f"agent-{head}", "agent", "--head", head, run_folder, None, directory)
+
+    def _daemon(self, name, command, option, index, memory, disk, directory=None):
+        argv = [TENURE, command, "--dir", directory or self.dir, option, index]
+        self.others.append(Daemon(argv, self.dir / "logs" / f"{name}.log", memory, disk))
+        return self.others[-1]
+
+    # Running it.
+
+    def up(self):
+        self.tenure("up", "--detach")
+        return self
+
+    def start(self):
+        for daemon in self.devices + self.managers + self.agents:
+            daemon.start()
+        self.wait_attached()
+        return self
+
+    def wait_attached(self, *heads):
+        """Until those heads, or all, are live on every device."""
+
+        def attached():
+            done = self.tenure("status", "--json", check=False)
+            hosts = json.loads(done.stdout)["hosts"] if done.returncode == 0 else []
+            live = {host["head"] for host in hosts if host["state"] == "live" and all(host["incarnations"])}
+            return live >= set(heads or [host["head"] for host in self.config["host"]])
+
+        wait_until(attached, timeout=60, what="the hosts attach")
+
+    def reboot(self, head):
+        """As a power cut would: the host's workers and agent die, and the agent starts with nothing."""
+        for worker in self.workers:
+            if worker.on_head == head:
+                worker.kill()
+        self.agents[head].kill()
+        self.agents[head].wipe_memory()
+        self.agents[head].start()
+
+    # Using it.
+
+    def connect(self, head=0, **options):
+        """A worker in this process."""
+        import tenure
+
+        self.workers.append(LocalWorker(tenure.connect(self.dir, head=head, **options)))
+        return self.workers[-1].worker
+
+    def spawn_worker(self, head=0, **options):
+        """A worker in a process of its own, with the same calls, and .pid, .kill(), .pause() and .resume()."""
+        self.workers.append(RemoteWorker(self.dir, head))
+        self.workers[-1].connect(**options)
+        return self.workers[-1]
+
+    def tenure(self, *arguments, **options):
+        return run(TENURE, *arguments, "--dir", self.dir, **options)
+
+    def json(self, *arguments, **options):
+        return json.loads(self.tenure(*arguments, "--json", **options).stdout)
+
+    def status(self):
+        return self.json("status")
+
+    def host(self, head):
+        """That head's entry in status()."""
+        return next(host for host in self.status()["hosts"] if host["head"] == head)
+
+    def log(self, *arguments):
+        return [json.loads(line) for line in self.tenure("log", "--json", *arguments).stdout.splitlines()]
+
+    def audit(self):
+        self.tenure("audit")
+
+    @property
+    def config(self):
+        return tomllib.loads((self.dir / "cluster.toml").read_text())
+
+    def set_config(self, section, index, **values):
+        """Adds keys to one entry, as in set_config("device", 0, memory_budget="8MiB"), before it starts."""
+        file = self.dir / "cluster.toml"
+        header = f"[[{section}]]\n"
+        parts = file.read_text().split(header)
+        parts[index + 1] = "".join(f"{k} = {json.dumps(v)}\n" for k, v in values.items()) + parts[index + 1]
+        file.write_text(header.join(parts))
+
+    def close(self):
+        """Ends every process, gives the memory back, and fails if a daemon crashed or a sanitizer spoke."""
+        try:
+            for worker in self.workers:
+                worker.discard()
+            for daemon in reversed(self.others):
+                daemon.stop()
+        finally:
+            for daemon in self.others:
+                if daemon.running:
+                    daemon.process.kill()
+                    daemon.process.wait()
+            self.tenure("down", check=self.runtime.exists())
+        said = {file.name: file.read_text(errors="replace") for file in sorted(self.dir.glob("logs/*.log"))}
+        for name, text in said.items():
+            print(f"--- {name}\n{text[-6000:]}")  # pytest shows it if the test failed
+        assert not [name for name, text in said.items() if TROUBLE.search(text)]
+        assert not [daemon.argv for daemon in self.others if CRASHES & set(daemon.statuses)]
+        shutil.rmtree(self.dir, ignore_errors=True)  # the logs are preallocated, and add up
+
+
+class LocalWorker:
+    on_head = None
+
+    def __init__(self, worker):
+        self.worker = worker
+
+    def discard(self):
+        self.worker.close(timeout=0.5)
