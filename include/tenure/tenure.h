@@ -27,6 +27,9 @@ namespace tenure {
 namespace library {
 class Engine;
 }
+namespace worker {
+struct Holding;
+}
 
 using Timeout = std::chrono::nanoseconds;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(10);
@@ -34,6 +37,13 @@ inline constexpr uint64_t kBlockSize = 2 << 20;
 
 template <typename T = std::monostate>
 using Callback = std::function<void(Result<T>)>;
+
+// Lets any worker of the same host reach one block of a claim, for exactly as long as that claim holds it.
+struct Permit {
+  uint64_t block = 0;
+  uint64_t word = 0;
+  uint64_t era = 0;
+};
 
 // Blocks that this worker holds. Dropping a claim releases it in the background.
 class Claim {
@@ -48,6 +58,7 @@ class Claim {
   // Pool-wide block numbers, in the order that offsets run through them.
   std::vector<uint64_t> blocks() const;
   uint64_t block(size_t index) const;
+  Permit permit(size_t index) const;
   size_t block_count() const;
   uint64_t size() const { return block_count() * kBlockSize; }
 
@@ -65,8 +76,12 @@ class Claim {
 
  private:
   friend class library::Engine;
-  struct State;
-  std::shared_ptr<State> state_;
+  friend class Worker;
+  Claim(std::shared_ptr<library::Engine> engine, std::shared_ptr<worker::Holding> holding);
+  library::Engine& engine() const;
+
+  std::shared_ptr<library::Engine> engine_;
+  std::shared_ptr<worker::Holding> holding_;
 };
 
 struct ClaimRequest {
@@ -90,6 +105,8 @@ struct ConnectOptions {
   Timeout timeout = kDefaultTimeout;
   // False: the library starts no thread, and works only inside blocking calls and poll().
   bool background_thread = true;
+  // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would.
+  std::function<bool()> interrupted;
 };
 
 class Worker {
@@ -117,6 +134,12 @@ class Worker {
   void load_async(uint64_t address, std::span<std::byte> into, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
 
+  // The same within a permit's block. NotOwner once its claim has ended.
+  void store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data, Callback<> done,
+                   Timeout timeout = kDefaultTimeout);
+  void load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
+                  Timeout timeout = kDefaultTimeout);
+
   // For a worker with no background thread: sends the calls made since the last poll, waits until there is
   // an answer or until `until`, and runs the callbacks that are due.
   void poll(std::chrono::steady_clock::time_point until);
@@ -132,6 +155,9 @@ class Worker {
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
   std::shared_ptr<library::Engine> engine_;
 };
+
+// The socket that connect() would join.
+std::filesystem::path agent_socket(const ConnectOptions& options);
 
 // Joins the host's agent. Returns once the worker may claim.
 Worker connect(const ConnectOptions& options = {});

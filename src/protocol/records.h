@@ -105,6 +105,7 @@ struct PolicyRecord {
   Setting key_floor;  // keys of a lower generation are refused
   Setting quota;      // over the whole pool, plus one; 0 is no limit. The device does not read it
   Setting share;      // this device's part of the quota, plus one; 0 is no limit. Counts owned and offered
+  Setting fence;      // the last fence ordered for the whole pool, and the incarnation that it means here
 };
 
 // Hint, anyone live may store or CAS: who is claiming in a segment, so that others keep out of the way.
@@ -148,10 +149,11 @@ enum class OfferStage : uint8_t { kUnused, kWriting, kReady, kTaken, kAccepted }
 //   ready -> taken, naming the caller          by a live slot of the inbox's head
 //   taken -> accepted, still naming it         by the party named
 //   any -> unused                              by the party named, a manager, or the inbox's live head
-// Only the party named may store to the offer's body, and only while it is `writing`.
+// Only the party named may store to the offer's body, and only while it is `writing`;
+// the store's Range.expect is that state's bits.
 class OfferState {
  public:
-  // An Owner's bits for a slot, and 0 for a manager.
+  // An Owner's bits for a slot. A manager makes one up for each offer, with the low two bits 0.
   using Party = uint32_t;
 
   constexpr OfferState() = default;

@@ -28,7 +28,10 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
     const Duration backoff = std::min<Duration>(kLongestBackoff, 1ms * ((1 << std::min(failures_, 8U)) - 1));
     dial_timer_ = runtime_.after(shut_ ? 0s : backoff, [this] { dial(); });
   }
-  if (!std::exchange(watching_, true)) watch_timer_ = runtime_.after(kTick, [this] { watch(); });
+  if (!std::exchange(watching_, true)) {
+    at_last_tick_ = progress();
+    watch_timer_ = runtime_.after(kTick, [this] { watch(); });
+  }
 }
 
 Future<Reply> Channel::call(Op op, ByteView first, ByteView second) {
@@ -63,8 +66,12 @@ void Channel::dial() {
 }
 
 void Channel::watch() {
-  const bool moved = std::exchange(progress_seen_, progress()) != progress();
-  quiet_ = moved || waiting_.empty() || !link_ ? 0s : quiet_ + kTick;
+  const Progress before = std::exchange(at_last_tick_, progress());
+  const Progress& now = at_last_tick_;
+  // New requests fill the socket's buffer whether or not the device lives, so their bytes prove nothing.
+  const bool moved =
+      now.replies != before.replies || (now.link != before.link && now.requests == before.requests);
+  quiet_ = moved || !before.waiting || !link_ ? 0s : quiet_ + kTick;
   if (quiet_ >= patience_) on_close(Status::kBroken, FenceCause::kNone);
   watching_ = !waiting_.empty() || moved;
   if (watching_) watch_timer_ = runtime_.after(kTick, [this] { watch(); });

@@ -51,8 +51,8 @@ class Channel : private Link::Observer {
   uint64_t links_opened() const { return links_opened_; }
   uint64_t requests_sent() const { return requests_sent_; }
   DeviceTime device_time() const { return device_time_; }  // in the latest reply
-  // Whether the last link failed and none has opened since, or requests have seen no progress for `limit`.
-  bool seems_down(Duration limit) const { return failures_ > 0 || (!waiting_.empty() && quiet_ >= limit); }
+  // Whether requests are waiting after a link failed, or have seen no progress for `limit`.
+  bool seems_down(Duration limit) const { return !waiting_.empty() && (failures_ > 0 || quiet_ >= limit); }
 
  private:
   void on_open(const DeviceInfo& device) override;
@@ -60,7 +60,15 @@ class Channel : private Link::Observer {
   void on_close(Status status, FenceCause cause) override;
   void dial();
   void watch();
-  uint64_t progress() const { return replies_ + (link_ ? link_->progress() : 0); }
+  struct Progress {
+    uint64_t requests = 0;
+    uint64_t replies = 0;
+    uint64_t link = 0;
+    bool waiting = false;
+  };
+  Progress progress() const {
+    return {requests_sent_, replies_, link_ ? link_->progress() : 0, !waiting_.empty()};
+  }
 
   Runtime& runtime_;
   const Endpoint endpoint_;
@@ -79,7 +87,7 @@ class Channel : private Link::Observer {
   Runtime::Timer watch_timer_;
   bool watching_ = false;
   Duration quiet_{};
-  uint64_t progress_seen_ = 0;
+  Progress at_last_tick_;
 
   DeviceInfo device_;
   DeviceTime device_time_{};

@@ -1,0 +1,1 @@
+tenure_component(library tenure_worker tenure_agent tenure_cluster tenure_net nlohmann_json::nlohmann_json)

@@ -1,0 +1,100 @@
+#include <fmt/core.h>
+
+#include "library/engine.h"
+
+namespace tenure {
+namespace {
+
+using library::checked_timeout;
+using worker::Client;
+using worker::Handle;
+
+auto accessing(const Handle& handle, uint64_t offset, worker::Buffer buffer, Timeout timeout) {
+  return [=, &handle](Client& client, worker::Done<> done) {
+    return client.access(handle, offset, buffer, checked_timeout(timeout), std::move(done));
+  };
+}
+
+auto releasing(const Handle& handle, Timeout timeout) {
+  return [=, &handle](Client& client, worker::Done<bool> done) {
+    client.release(handle, checked_timeout(timeout), std::move(done));
+    return worker::Cancel();
+  };
+}
+
+const worker::Entry& entry_at(const Handle& handle, size_t index) {
+  const size_t count = handle ? handle->entries.size() : 0;
+  if (index >= count)
+    throw std::invalid_argument(fmt::format("a claim of {} blocks has no block {}", count, index));
+  return handle->entries[index];
+}
+
+}  // namespace
+
+Claim::Claim(std::shared_ptr<library::Engine> engine, Handle holding)
+    : engine_(std::move(engine)), holding_(std::move(holding)) {}
+
+Claim::Claim(Claim&& other) noexcept = default;
+
+Claim& Claim::operator=(Claim&& other) noexcept {
+  Claim taken(std::move(other));
+  std::swap(engine_, taken.engine_);
+  std::swap(holding_, taken.holding_);
+  return *this;
+}
+
+Claim::~Claim() {
+  if (holding_) engine_->drop(std::move(holding_));
+}
+
+library::Engine& Claim::engine() const {
+  if (!engine_) throw std::invalid_argument("this Claim is empty, or was moved from");
+  return *engine_;
+}
+
+// A holding's blocks never change, so these need no lock.
+uint64_t Claim::id() const { return holding_ ? holding_->id : 0; }
+size_t Claim::block_count() const { return holding_ ? holding_->entries.size() : 0; }
+
+uint64_t Claim::block(size_t index) const {
+  const Block block = entry_at(holding_, index).block;
+  return holding_->tenant->port.pool_block(block);
+}
+
+std::vector<uint64_t> Claim::blocks() const {
+  std::vector<uint64_t> blocks(block_count());
+  for (size_t index = 0; index < blocks.size(); ++index) blocks[index] = block(index);
+  return blocks;
+}
+
+Permit Claim::permit(size_t index) const {
+  const Word word = entry_at(holding_, index).word;
+  return {block(index), word.bits(), holding_->tenant->port.era()};
+}
+
+void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
+  engine().block<std::monostate>(accessing(holding_, offset, data, timeout)).value();
+}
+
+void Claim::read(uint64_t offset, std::span<std::byte> into, Timeout timeout) {
+  engine().block<std::monostate>(accessing(holding_, offset, into, timeout)).value();
+}
+
+bool Claim::release(Timeout timeout) {
+  return holding_ && !engine_->inert() && engine_->block<bool>(releasing(holding_, timeout)).value();
+}
+
+void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done, Timeout timeout) {
+  engine().start<std::monostate>(accessing(holding_, offset, data, timeout), std::move(done));
+}
+
+void Claim::read_async(uint64_t offset, std::span<std::byte> into, Callback<> done, Timeout timeout) {
+  engine().start<std::monostate>(accessing(holding_, offset, into, timeout), std::move(done));
+}
+
+void Claim::release_async(Callback<bool> done, Timeout timeout) {
+  if (!holding_ || engine_->inert()) return done(false);
+  engine_->start<bool>(releasing(holding_, timeout), std::move(done));
+}
+
+}  // namespace tenure

@@ -1,0 +1,92 @@
+// Runs the worker's logic for a real program: joins it to the agent, and turns its calls into blocking and
+// asynchronous ones. A Worker and its Claims share one.
+#pragma once
+
+#include <map>
+
+#include "agent/client.h"
+#include "library/driver.h"
+#include "tenure/tenure.h"
+#include "worker/client.h"
+
+namespace tenure::library {
+
+class Engine : public std::enable_shared_from_this<Engine> {
+ public:
+  // Returns once the worker may claim.
+  static std::shared_ptr<Engine> join(const ConnectOptions& options);
+  void close(Timeout timeout);
+
+  // Whether this is a forked child of the process that joined. Nothing here may then be touched, not even the
+  // lock.
+  bool inert() const;
+
+  // `begin(client, done)` starts the operation; it returns a Cancel unless it may simply be left to finish.
+  template <typename T, typename Begin>
+  Result<T> block(Begin begin) {
+    Driver::Lock lock = enter();
+    struct Blocked : Driver::Waiter {
+      std::optional<Result<T>> result;
+    };
+    const auto blocked = std::make_shared<Blocked>();
+    const worker::Cancel cancel = begin(client_, [this, blocked](Result<T> result) {
+      blocked->result.emplace(std::move(result));
+      driver_.finish(*blocked);
+    });
+    if (!wait(lock, *blocked)) {
+      if (const auto call = cancel.lock()) call->cancel();
+    }
+    return blocked->result ? std::move(*blocked->result) : worker::unavailable("interrupted");
+  }
+
+  template <typename T, typename Begin, typename Finish>
+  void start(Begin begin, Finish finish) {
+    // Shared, so that the program's callback is never destroyed under the lock: it may own a Claim.
+    const auto kept = std::make_shared<Finish>(std::move(finish));
+    Driver::Lock lock = enter();
+    begin(client_, [this, kept](Result<T> result) mutable {
+      driver_.post_callback(
+          [kept = std::move(kept), result = std::move(result)]() mutable { (*kept)(std::move(result)); });
+    });
+    driver_.expect_callback();
+    driver_.dispatch(lock);
+  }
+
+  // Runs `use(client)` under the lock, for what needs no answer from a device.
+  template <typename Use>
+  auto with_client(Use use) {
+    const Driver::Lock lock = enter();
+    return use(client_);
+  }
+
+  Result<Claim> to_claim(Result<worker::Handle> result);
+  auto wrapping_claim(Callback<Claim> done) {
+    return
+        [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
+  }
+  void drop(worker::Handle handle);
+  void poll(Instant until);
+  void count(const std::string& name, uint64_t amount);
+
+ private:
+  explicit Engine(const ConnectOptions& options);
+  Driver::Lock enter();
+  bool wait(Driver::Lock& lock, Driver::Waiter& waiter);
+  void await_first_grant(const ConnectOptions& options);
+
+  const unsigned forks_at_birth_;
+  const std::function<bool()> interrupted_;
+  Driver driver_;
+  worker::Client client_;
+  std::map<std::string, uint64_t> counts_;
+  Driver::Waiter joined_;
+  std::string join_obstacle_ = "no answer";
+  Runtime::Timer join_deadline_;
+  bool closing_ = false;
+  std::optional<agent::Client> agent_;
+};
+
+// Throws std::invalid_argument if it is negative.
+Duration checked_timeout(Timeout timeout);
+
+}  // namespace tenure::library

@@ -1,0 +1,134 @@
+#include <fmt/core.h>
+
+#include "cluster/config.h"
+#include "library/engine.h"
+
+namespace tenure {
+namespace {
+
+using library::checked_timeout;
+using worker::Client;
+
+auto accessing(uint64_t address, worker::Buffer buffer, Timeout timeout,
+               std::optional<worker::Condition> condition = {}) {
+  return [=](Client& client, worker::Done<> done) {
+    return client.access_raw(address, buffer, checked_timeout(timeout), std::move(done), condition);
+  };
+}
+
+auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer, Timeout timeout) {
+  const size_t size = worker::size_of(buffer);
+  if (offset > kBlockBytes || size > kBlockBytes - offset) {
+    throw std::invalid_argument(
+        fmt::format("{} bytes at offset {} pass the end of a permit's block", size, offset));
+  }
+  if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+    throw std::invalid_argument("that is not a claim's permit");
+  return accessing(permit.block * kBlockBytes + offset, buffer, timeout,
+                   worker::Condition{Word(permit.word), permit.era});
+}
+
+auto claiming(ClaimRequest request, Timeout timeout) {
+  return [=](Client& client, worker::Done<worker::Handle> done) {
+    return client.claim(request.blocks, request.contiguous, checked_timeout(timeout), std::move(done));
+  };
+}
+
+}  // namespace
+
+std::filesystem::path agent_socket(const ConnectOptions& options) {
+  return cluster::find_agent_socket(options.socket, options.directory, options.head);
+}
+
+Worker connect(const ConnectOptions& options) { return Worker(library::Engine::join(options)); }
+
+Worker& Worker::operator=(Worker&& other) noexcept {
+  Worker taken(std::move(other));
+  std::swap(engine_, taken.engine_);
+  return *this;
+}
+
+Worker::~Worker() { close(); }
+
+void Worker::close(Timeout timeout) {
+  if (engine_) engine_->close(timeout);
+}
+
+unsigned Worker::head() const {
+  return engine_->with_client([](Client& client) { return raw(client.router().grant().head); });
+}
+
+unsigned Worker::slot() const {
+  return engine_->with_client([](Client& client) { return raw(client.router().grant().slot); });
+}
+
+uint64_t Worker::incarnation() const { return incarnations().front(); }
+
+std::vector<uint64_t> Worker::incarnations() const {
+  return engine_->with_client([](Client& client) {
+    std::vector<uint64_t> numbers;
+    for (size_t device = 0; device < client.router().devices(); ++device) {
+      const auto& tenant = client.router().tenant(device);
+      numbers.push_back(tenant ? raw(tenant->port.identity().incarnation) : 0);
+    }
+    return numbers;
+  });
+}
+
+uint64_t Worker::pool_blocks() const {
+  return engine_->with_client([](Client& client) {
+    const Ticket& last = client.router().grant().devices.back();
+    return last.first_block + last.blocks;
+  });
+}
+
+unsigned Worker::pool_hosts() const {
+  return engine_->with_client([](Client& client) { return client.router().grant().hosts; });
+}
+
+Counters Worker::counters() const {
+  const worker::Traffic traffic =
+      engine_->with_client([](Client& client) { return client.router().traffic(); });
+  return {traffic.requests, traffic.cases.sent, traffic.cases.missed};
+}
+
+Claim Worker::claim(ClaimRequest request, Timeout timeout) {
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(claiming(request, timeout))).value());
+}
+
+void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout) {
+  engine_->start<worker::Handle>(claiming(request, timeout), engine_->wrapping_claim(std::move(done)));
+}
+
+void Worker::store(uint64_t address, std::span<const std::byte> data, Timeout timeout) {
+  engine_->block<std::monostate>(accessing(address, data, timeout)).value();
+}
+
+void Worker::load(uint64_t address, std::span<std::byte> into, Timeout timeout) {
+  engine_->block<std::monostate>(accessing(address, into, timeout)).value();
+}
+
+void Worker::store_async(uint64_t address, std::span<const std::byte> data, Callback<> done,
+                         Timeout timeout) {
+  engine_->start<std::monostate>(accessing(address, data, timeout), std::move(done));
+}
+
+void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(accessing(address, into, timeout), std::move(done));
+}
+
+void Worker::store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
+                         Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(accessing(permit, offset, data, timeout), std::move(done));
+}
+
+void Worker::load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
+                        Timeout timeout) {
+  engine_->start<std::monostate>(accessing(permit, offset, into, timeout), std::move(done));
+}
+
+void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }
+
+void Worker::count(const std::string& name, uint64_t amount) { engine_->count(name, amount); }
+
+}  // namespace tenure

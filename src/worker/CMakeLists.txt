@@ -1,0 +1,1 @@
+tenure_component(worker tenure_runtime absl::any_invocable)

@@ -1,0 +1,200 @@
+#include "worker/client.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+constexpr Duration kSecondThoughts = 25ms;
+constexpr Duration kClosePoll = 200us;
+
+Error closed() { return unavailable("the worker is closed"); }
+
+// Drops the entries from `first` on that missed. Returns whether the quota was why.
+bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span<const Miss> misses) {
+  auto miss = misses.begin();
+  size_t kept = first;
+  for (size_t index = first; index < entries.size(); ++index) {
+    if (miss != misses.end() && first + miss->index == index) {
+      placement.relinquish(entries[index]);
+      ++miss;
+    } else {
+      entries[kept++] = entries[index];
+    }
+  }
+  entries.resize(kept);
+  return std::ranges::count(misses, Status::kQuota, &Miss::status) > 0;
+}
+
+}  // namespace
+
+// A transfer keeps its tenant alive from inside the tenant's channel, so the channels must be emptied.
+Client::~Client() {
+  closed_ = true;
+  router_.end_all(FenceCause::kWorkerGone);
+}
+
+void Client::update(const Grant& grant) {
+  if (closed_) return;
+  router_.update(grant);
+  const auto blocked =
+      std::ranges::find_if(grant.devices, [](auto& ticket) { return ticket.obstacle != Status::kOk; });
+  obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
+  for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
+}
+
+Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
+  if (blocks < 1 || blocks > kMaxClaimBlocks) {
+    throw std::invalid_argument(fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, blocks));
+  }
+  const auto claiming = std::make_shared<Claiming>(blocks, contiguous && blocks > 1, std::move(done));
+  claiming->began = runtime_.now();
+  claiming->call.limit(runtime_, timeout, obstacle_);
+  route(claiming);
+  return std::shared_ptr<Cancellable>(claiming, &claiming->call);
+}
+
+void Client::route(const std::shared_ptr<Claiming>& claiming) {
+  if (closed_) claiming->call.answer(closed());
+  if (claiming->call.answered()) return;
+
+  const bool hopeless = claiming->under_way.none() && !claiming->refusal;
+  std::optional<size_t> device = router_.choose(claiming->contiguous, claiming->tried, false);
+  if (!device && hopeless) device = router_.choose(claiming->contiguous, claiming->tried, true);
+  if (device) attempt(claiming, *device);
+
+  if (device || (claiming->under_way.any() && !claiming->refusal)) {
+    if (router_.devices() > 1) watch(claiming);
+  } else if (claiming->refusal) {
+    const Refused refusal(refused(*claiming->refusal, claiming->blocks));
+    ++tally_.refusals[refusal.reason()];
+    claiming->call.answer(refusal);
+  } else if (obstacle_ == Status::kBanned) {
+    claiming->call.answer(fenced(FenceCause::kBan));
+  } else {
+    while (!parked_.empty() && parked_.front()->call.answered()) parked_.pop_front();
+    parked_.push_back(claiming);
+  }
+}
+
+// A claim does not wait for a silent device while another may answer.
+void Client::watch(const std::shared_ptr<Claiming>& claiming) {
+  claiming->second_thoughts = runtime_.after(kSecondThoughts, [this, weak = std::weak_ptr(claiming)] {
+    const std::shared_ptr<Claiming> waiting = weak.lock();
+    for (size_t device = 0; device < router_.devices(); ++device) {
+      if (waiting->under_way[device] && router_.answers(device)) return watch(waiting);
+    }
+    route(waiting);
+  });
+}
+
+Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
+  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+  Port& port = tenant->port;
+  Placement& placement = tenant->placement;
+  claiming->tried[device] = claiming->under_way[device] = true;
+
+  Entries won;
+  won.reserve(claiming->blocks);
+  std::optional<Failure> failure;
+  const auto wanted = [&] { return !failure && !port.lost() && !closed_ && !claiming->call.answered(); };
+  while (won.size() < claiming->blocks && wanted()) {
+    const size_t first = won.size();
+    if (claiming->contiguous) {
+      failure = co_await placement.gather_run(claiming->blocks, won);
+    } else {
+      failure = co_await placement.gather(claiming->blocks - first, won);
+    }
+    if (!wanted()) {
+      for (const Entry& unsent : std::span(won).subspan(first)) placement.relinquish(unsent);
+      won.resize(first);
+      break;
+    }
+
+    Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
+    placement.look_ahead();
+    const std::vector<Miss> misses = co_await taking;
+    if (misses.empty()) continue;
+    if (drop_misses(placement, won, first, misses)) failure = Failure::kQuota;
+    if (claiming->contiguous) {
+      co_await give_back(*tenant, std::exchange(won, {}));
+    }
+  }
+
+  if (wanted()) {
+    router_.prefer(claiming->contiguous, device);
+    tally_.granted(runtime_.now() - claiming->began);
+    claiming->call.answer(ledger_.add(tenant, std::move(won)));
+    co_return;
+  }
+  co_await give_back(*tenant, std::move(won));
+  claiming->under_way[device] = false;
+  if (port.lost()) {
+    claiming->tried[device] = false;  // the next tenancy may grant it
+  } else if (failure) {
+    claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
+  }
+  route(claiming);
+}
+
+Job Client::release(Handle handle, Duration timeout, Done<bool> done) {
+  Call<bool> call(std::move(done));
+  Port& port = handle->tenant->port;
+  const bool held = ledger_.remove(*handle);
+  if (held) {
+    call.limit(runtime_, timeout, port.obstacle());
+    co_await handle->idle();
+    co_await give_back(*handle->tenant, handle->entries);
+    ++tally_.releases;
+  }
+  call.answer(held && !port.lost());
+}
+
+Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
+  const uint64_t size = handle->entries.size() * kBlockBytes;
+  if (offset > size || size_of(buffer) > size - offset) {
+    throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
+                                            size_of(buffer), offset, size));
+  }
+  if (closed_) return fail(done, closed());
+  return transfer(handle, offset, buffer, timeout, std::move(done));
+}
+
+Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done,
+                          std::optional<Condition> condition) {
+  const uint64_t length = size_of(buffer);
+  if (length > kMaxAccessBytes) {
+    throw std::invalid_argument(
+        fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
+  }
+  if (closed_) return fail(done, closed());
+  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
+    const Ticket& ticket = router_.grant().devices[device];
+    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
+    const uint64_t size = ticket.blocks * kBlockBytes;
+    if (address >= size || length > size - address) continue;
+    const std::shared_ptr<Tenant>& tenant = router_.tenant(device);
+    if (!tenant) return fail(done, unavailable(explain(obstacle_)));
+    if (condition && condition->era != tenant->port.era())
+      return fail(done, error_for(Status::kNotOwner, {}));
+    return transfer_raw(tenant, Address{address}, condition ? condition->word : Word(), buffer, timeout,
+                        std::move(done));
+  }
+  throw std::invalid_argument(
+      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+}
+
+Job Client::close(Duration timeout, Done<> done) {
+  closed_ = true;
+  for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
+  while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
+  const Instant deadline = runtime_.now() + timeout;
+  while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
+  router_.end_all(FenceCause::kWorkerGone);
+  while (jobs_.size() > 1) co_await sleep(runtime_, kClosePoll);
+  done(std::monostate());
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,81 @@
+// The worker's protocol logic: claims and releases, with no sockets, threads or clocks of its own.
+// library/engine.h runs it for real programs, and the simulator runs it as it is.
+//
+// A callback runs exactly once, perhaps inside the call that took it, and must not call back in.
+// Destroying the client sends nothing more. It answers some of the calls in progress and drops the rest;
+// close it first to have them all answered. No Handle may outlive the runtime.
+#pragma once
+
+#include <list>
+
+#include "runtime/job.h"
+#include "worker/router.h"
+#include "worker/tally.h"
+#include "worker/transfer.h"
+
+namespace tenure::worker {
+
+// Ties a raw access to one holding of its block, which may be another worker's on this host.
+struct Condition {
+  Word word;
+  uint64_t era = 0;  // Port::era()
+};
+
+class Client {
+ public:
+  explicit Client(Runtime& runtime) : runtime_(runtime), router_(runtime) {}
+  ~Client();
+
+  // The agent's latest word. Claims wait for the first.
+  void update(const Grant& grant);
+
+  // These three throw std::invalid_argument, and then drop `done`.
+  Cancel claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done);
+  Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
+  Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done,
+                    std::optional<Condition> condition = {});
+
+  // True if this call freed the blocks. After a timeout it goes on until they are free.
+  Job release(Handle handle, Duration timeout, Done<bool> done);
+
+  // Releases everything, ends every call, and then calls `done`. Whatever is left at `timeout` is for the
+  // agent to sweep.
+  Job close(Duration timeout, Done<> done);
+
+  const Router& router() const { return router_; }
+  const Ledger& ledger() const { return ledger_; }
+  const Tally& tally() const { return tally_; }
+  Status obstacle() const { return obstacle_; }  // why some device has given no tenancy
+  size_t calls_in_progress() const { return jobs_.size(); }
+  Jobs& jobs() { return jobs_; }
+
+ private:
+  // One claim, which may come to have attempts under way on several devices. The first to succeed answers it.
+  struct Claiming {
+    Claiming(BlockCount count, bool run, Done<Handle> done)
+        : blocks(count), contiguous(run), call(std::move(done)) {}
+    const BlockCount blocks;
+    const bool contiguous;
+    Call<Handle> call;
+    Instant began;
+    DeviceSet tried;
+    DeviceSet under_way;
+    std::optional<Failure> refusal;
+    Runtime::Timer second_thoughts;
+  };
+
+  void route(const std::shared_ptr<Claiming>& claiming);
+  void watch(const std::shared_ptr<Claiming>& claiming);
+  Job attempt(std::shared_ptr<Claiming> claiming, size_t device);
+
+  Runtime& runtime_;
+  Router router_;
+  Ledger ledger_;
+  Tally tally_;
+  std::list<std::shared_ptr<Claiming>> parked_;  // until there is a tenancy
+  Status obstacle_ = Status::kBroken;
+  bool closed_ = false;
+  Jobs jobs_;
+};
+
+}  // namespace tenure::worker

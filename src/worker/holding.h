@@ -1,0 +1,75 @@
+// What stands behind a claim's handle.
+#pragma once
+
+#include <string>
+
+#include "worker/placement.h"
+
+namespace tenure::worker {
+
+// A port, with what the worker knows of its device's free blocks.
+struct Tenant {
+  Tenant(Runtime& runtime, const Ticket& ticket) : port(runtime, ticket), placement(port) {}
+  Port port;
+  Placement placement;
+};
+
+// Frees blocks that are mine. A miss can only mean that an earlier sending of the same CAS won.
+inline Task<> give_back(Tenant& tenant, Entries entries) {
+  Port::Pass freeing = tenant.port.pass(entries, Owner());
+  co_await freeing;
+  for (const Entry& entry : entries) tenant.placement.relinquish(entry);
+}
+
+// A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
+// one.
+struct Holding {
+  uint64_t id = 0;
+  std::shared_ptr<Tenant> tenant;
+  Entries entries;  // in the order that offsets run through them; never changed
+  std::string tag;  // of the offer that it came from
+  bool let_go = false;
+  size_t place = 0;  // in the ledger
+
+  // Awaitable: until none of its accesses can still reach the device.
+  struct Idle {
+    Holding& holding;
+    bool await_ready() const { return holding.accesses == 0; }
+    void await_suspend(std::coroutine_handle<> waiter) { holding.idle_waiter = waiter; }
+    void await_resume() const {}
+  };
+  Idle idle() { return {*this}; }
+  unsigned accesses = 0;
+  std::coroutine_handle<> idle_waiter;
+};
+using Handle = std::shared_ptr<Holding>;
+
+// The handles that have not been let go.
+class Ledger {
+ public:
+  Handle add(std::shared_ptr<Tenant> tenant, Entries entries) {
+    Handle handle = std::make_shared<Holding>();
+    handle->id = ++ids_;
+    handle->tenant = std::move(tenant);
+    handle->entries = std::move(entries);
+    handle->place = handles_.size();
+    return handles_.emplace_back(std::move(handle));
+  }
+
+  // False if it was let go before.
+  bool remove(Holding& holding) {
+    if (std::exchange(holding.let_go, true)) return false;
+    handles_.back()->place = holding.place;
+    std::swap(handles_[holding.place], handles_.back());
+    handles_.pop_back();
+    return true;
+  }
+
+  const std::vector<Handle>& handles() const { return handles_; }
+
+ private:
+  std::vector<Handle> handles_;
+  uint64_t ids_ = 0;
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,146 @@
+// Scattered claims: the stock, and how it is refilled. Runs are in placement_runs.cc.
+#include "worker/placement.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+using Scope = Scout::Scope;
+
+// The stock should outlast a refill, and a refill should last long enough to be a small share of the
+// requests.
+constexpr std::chrono::duration<double> kLowWaterTime = 4ms;
+constexpr std::chrono::duration<double> kHelpingTime = 64ms;
+constexpr BlockCount kMostAhead = 1024;
+constexpr Duration kLookAheadBackoff = 10ms;
+// With less than this free, workers stop taking over each other's homes while the others are claiming too.
+constexpr double kScarceShare = 0.006;
+
+}  // namespace
+
+void Placement::Gather::await_suspend(std::coroutine_handle<> waiter) {
+  waiter_ = waiter;
+  since_survey_ = placement_.surveys_ + 1;
+  placement_.waiters_.push_back(this);
+  placement_.start_restocking();
+}
+
+bool Placement::try_take(BlockCount count, Entries& out) {
+  if (stock_.size() < count) return false;
+  stock_.take(count, out);
+  mark_taken(std::span(out).last(count));
+  taken_ += count;
+  largest_ = std::max(largest_, count);
+  return true;
+}
+
+void Placement::mark_taken(std::span<const Entry> entries) {
+  for (const Entry& entry : entries) port_.set_mine(entry.block, true);
+  scout_.count_own_claim(entries.size());
+}
+
+void Placement::relinquish(const Entry& entry) {
+  port_.set_mine(entry.block, false);
+  if (entry.word.is_free()) {
+    stock_.put_back(entry);
+  } else {
+    stock_.forget(segment_of(entry.block));
+  }
+}
+
+void Placement::look_ahead() {
+  const Instant now = port_.runtime().now();
+  scout_.renew_homes(now);
+  if (stock_.size() < low_water_ && now >= next_look_ahead_ && !scarce()) start_restocking();
+}
+
+void Placement::probe() {
+  if (!probing_.running()) probing_ = scout_.survey(Scope::kTotal).in_background();
+}
+
+void Placement::start_restocking() {
+  if (!restocking_.running()) restocking_ = restock().in_background();
+}
+
+// Each pass looks further, and only for claims that are still waiting.
+Task<> Placement::restock() {
+  update_appetite();
+  do {
+    if (scarce()) {
+      co_await restock_from(Scope::kTotal);
+      if (waiters_.empty()) break;
+    }
+    bool found = co_await restock_from(Scope::kWindow);
+    if (!found && !waiters_.empty() && !(scarce() && scout_.rivals_active())) {
+      found = co_await restock_from(Scope::kWhole);
+    }
+    if (found) continue;
+    next_look_ahead_ = port_.runtime().now() + kLookAheadBackoff;
+    refuse_waiters(0, port_.lost() ? Failure::kFenced : Failure::kFull);
+  } while (!waiters_.empty());
+}
+
+// Whether it found a segment to try.
+Task<bool> Placement::restock_from(Scope scope) {
+  ++surveys_;
+  if (port_.lost()) co_await sleep(port_.runtime(), 0s);  // a waiter must not resume inside its own await
+  const std::optional<Survey> survey = co_await scout_.survey(scope);
+  if (!survey) co_return false;
+  serve_waiters();
+  refuse_waiters(scout_.free(), Failure::kFull);
+
+  const Manners manners = scope == Scope::kWhole ? Manners::kTakeOver : Manners::kKeepOut;
+  const BlockCount wanted = shortfall() + (manners == Manners::kKeepOut && !scarce() ? helping_ : 0);
+  std::vector<Segment> homes = choose_homes(*survey, wanted, manners, port_.runtime().random());
+  if (homes.empty()) co_return false;
+  co_await scout_.move_into(*survey, std::move(homes), !scarce());
+  serve_waiters();
+  co_return true;
+}
+
+void Placement::update_appetite() {
+  const Instant now = port_.runtime().now();
+  const std::chrono::duration<double> elapsed =
+      std::max<Duration>(now - std::exchange(measured_at_, now), 1ms);
+  const double weight = std::min(1.0, elapsed / kHelpingTime / 2);
+  blocks_per_second_ +=
+      weight * (static_cast<double>(std::exchange(taken_, 0)) / elapsed.count() - blocks_per_second_);
+  const auto blocks_in = [this](auto time) {
+    return static_cast<BlockCount>(blocks_per_second_ * time.count());
+  };
+  const BlockCount burst = 3 * std::max<BlockCount>(std::exchange(largest_, 0), 8);
+  low_water_ = std::min(burst + blocks_in(kLowWaterTime), kMostAhead);
+  helping_ = std::min(burst + blocks_in(kHelpingTime), kMostAhead);
+}
+
+BlockCount Placement::shortfall() const {
+  BlockCount needed = 0;
+  for (const Gather* waiter : waiters_) needed += waiter->count_;
+  return needed - std::min(needed, stock_.size());
+}
+
+bool Placement::scarce() const { return free_share() < kScarceShare; }
+
+void Placement::serve_waiters() {
+  for (Gather* waiter : std::exchange(waiters_, {})) {
+    if (try_take(waiter->count_, waiter->out_)) {
+      waiter->waiter_.resume();
+    } else {
+      waiters_.push_back(waiter);
+    }
+  }
+}
+
+void Placement::refuse_waiters(BlockCount above, Failure failure) {
+  for (Gather* waiter : std::exchange(waiters_, {})) {
+    if (waiter->count_ > above && waiter->since_survey_ <= surveys_) {
+      waiter->failure_ = failure;
+      waiter->waiter_.resume();
+    } else {
+      waiters_.push_back(waiter);
+    }
+  }
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,91 @@
+// Chooses the blocks that a claim will try for.
+//
+// Its aims, in order: a small claim finds its blocks in stock, and so takes one round trip; workers do not
+// try for the same blocks; empty segments stay empty; and a refusal is as quick as a grant.
+#pragma once
+
+#include "tenure/error.h"
+#include "worker/scout.h"
+
+namespace tenure::worker {
+
+class Placement {
+ public:
+  explicit Placement(Port& port) : port_(port), scout_(port, stock_) {}
+
+  // Awaitable. Appends `count` scattered blocks to `out` and makes them mine, or says why not.
+  class Gather {
+   public:
+    Gather(Placement& placement, BlockCount count, Entries& out)
+        : placement_(placement), count_(count), out_(out) {}
+    bool await_ready() { return placement_.try_take(count_, out_); }
+    void await_suspend(std::coroutine_handle<> waiter);
+    std::optional<Failure> await_resume() const { return failure_; }
+
+   private:
+    friend class Placement;
+    Placement& placement_;
+    BlockCount count_;
+    Entries& out_;
+    uint64_t since_survey_ = 0;  // an earlier survey's count is no ground for refusing it
+    std::optional<Failure> failure_;
+    std::coroutine_handle<> waiter_;
+  };
+  Gather gather(BlockCount count, Entries& out) { return {*this, count, out}; }
+
+  // The same for one run of adjacent blocks.
+  Task<std::optional<Failure>> gather_run(BlockCount count, Entries& out);
+
+  // The block is no longer mine. If its word is free, it may be used again; if not, a rival is in that
+  // segment.
+  void relinquish(const Entry& entry);
+
+  // Reads ahead, if the stock is low. Call it after sending a claim, so that the claim goes first.
+  void look_ahead();
+
+  // Asks the device how much is free.
+  void probe();
+  double free_share() const {
+    return static_cast<double>(scout_.free()) / static_cast<double>(port_.layout().blocks);
+  }
+
+ private:
+  bool try_take(BlockCount count, Entries& out);
+  void mark_taken(std::span<const Entry> entries);
+  void start_restocking();
+  Task<> restock();
+  Task<bool> restock_from(Scout::Scope scope);
+  void update_appetite();
+  BlockCount shortfall() const;
+  bool scarce() const;
+  void serve_waiters();
+  void refuse_waiters(BlockCount above, Failure failure);
+  Task<std::optional<Span>> find_span(const Survey& survey, BlockCount count, Manners manners);
+
+  Port& port_;
+  Stock stock_;
+  Scout scout_;
+  std::vector<Gather*> waiters_;
+  uint64_t surveys_ = 0;
+
+  // How much to keep in stock follows how fast the worker claims.
+  BlockCount low_water_ = 0;
+  BlockCount helping_ = 0;
+  double blocks_per_second_ = 0;
+  BlockCount taken_ = 0;  // since measured_at_, as is largest_
+  BlockCount largest_ = 0;
+  Instant measured_at_;
+  Instant next_look_ahead_;
+
+  // The last search of the whole table that found no run.
+  struct {
+    BlockCount count = 0;
+    BlockCount free = 0;
+    Instant until;
+  } fruitless_;
+
+  Task<> restocking_;
+  Task<std::optional<Survey>> probing_;
+};
+
+}  // namespace tenure::worker

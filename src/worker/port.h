@@ -1,0 +1,101 @@
+// A worker's tenancy on one device: one slot, epoch and incarnation, from its grant until its fence.
+//
+// What always holds:
+//  1. A block is `mine` from before its claim is sent until its release is resolved, and a block that is
+//     mine is never claimed. So the slot has at most one unresolved CAS on any word.
+//  2. A table CAS is sent until it is answered or the tenancy is lost. The device drains the old connection
+//     before it admits the new one, so the answer to the last sending settles all of them.
+//  3. Once lost, a port stays lost. Its blocks are the sweep's business.
+#pragma once
+
+#include "base/system.h"
+#include "protocol/grant.h"
+#include "protocol/layout.h"
+#include "runtime/channel.h"
+
+namespace tenure::worker {
+
+// A block, with its table word as last seen.
+struct Entry {
+  Block block;
+  Word word;
+};
+using Entries = std::vector<Entry>;
+
+struct CasCounts {
+  uint64_t sent = 0;
+  uint64_t missed = 0;
+};
+
+class Port {
+ public:
+  // REQUIRES: the ticket has a credential.
+  Port(Runtime& runtime, const Ticket& ticket);
+
+  // Awaitable. CASes each entry's word on to `next`, and resumes with the misses once every outcome is known,
+  // or once the port is lost. Each entry then holds the word that it won or saw. It is sent at once, and must
+  // be awaited before anything else is.
+  class Pass {
+   public:
+    Pass(Port& port, std::span<Entry> entries, Owner next);
+    Pass(const Pass&) = delete;
+    Pass& operator=(const Pass&) = delete;
+    bool await_ready() const { return unanswered_ == 0; }
+    void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
+    std::vector<Miss> await_resume();
+
+   private:
+    void send(uint32_t first);
+    void settle(uint32_t first, const ReplyView& reply);
+
+    Port& port_;
+    std::span<Entry> entries_;
+    Owner next_;
+    std::vector<Miss> misses_;
+    unsigned unanswered_ = 0;
+    std::coroutine_handle<> waiter_;
+  };
+  Pass pass(std::span<Entry> entries, Owner next) { return {*this, entries, next}; }
+
+  // Loads metadata, asking again until the device answers. Nothing, if the port is lost.
+  Task<std::optional<Reply>> read(std::vector<Range> ranges);
+
+  // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
+  bool should_retry(Status status, FenceCause cause);
+  void lose(FenceCause cause);
+  bool lost() const { return loss_.has_value(); }
+  FenceCause cause() const { return loss_.value_or(FenceCause::kNone); }
+  const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
+
+  bool is_mine(Block block) const { return (mine_.as<uint8_t>()[raw(block) / 8] >> raw(block) % 8 & 1) != 0; }
+  void set_mine(Block block, bool mine) {
+    uint8_t& bits = mine_.as<uint8_t>()[raw(block) / 8];
+    bits = (bits & ~(1 << raw(block) % 8)) | static_cast<int>(mine) << raw(block) % 8;
+  }
+
+  Runtime& runtime() const { return claims_.runtime(); }
+  Channel& claims() { return claims_; }
+  Channel& bulk() { return bulk_; }
+  const Credential& credential() const { return credential_; }
+  const Identity& identity() const { return credential_.identity; }
+  const Layout& layout() const { return layout_; }
+  Owner owner() const { return Owner::holder(identity().head, identity().incarnation, identity().slot); }
+  // Tells apart the incarnations, and the lives of the device, in which one word can recur.
+  uint64_t era() const { return raw(identity().device) ^ raw(identity().incarnation); }
+  PoolBlock pool_block(Block block) const { return first_block_ + raw(block); }
+  const CasCounts& cas_counts() const { return cas_counts_; }
+
+ private:
+  const Credential credential_;
+  const Layout layout_;
+  const PoolBlock first_block_;
+  Channel claims_;
+  Channel bulk_;
+  Mapping mine_;  // a bit for each block
+  std::optional<FenceCause> loss_;
+  Status obstacle_ = Status::kBroken;
+  std::vector<Cas> batch_;  // kept, to spare an allocation for each request
+  CasCounts cas_counts_;
+};
+
+}  // namespace tenure::worker

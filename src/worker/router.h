@@ -1,0 +1,56 @@
+// A worker's tenancies over all the devices, and which device a claim should try next.
+#pragma once
+
+#include <bitset>
+
+#include "worker/holding.h"
+
+namespace tenure::worker {
+
+using DeviceSet = std::bitset<kMaxDevices>;
+
+struct Traffic {
+  uint64_t requests = 0;
+  CasCounts cases;
+};
+
+class Router {
+ public:
+  explicit Router(Runtime& runtime) : runtime_(runtime) {}
+
+  // Begins a tenancy for each new credential, and ends the one before it.
+  void update(const Grant& grant);
+  // Ends every tenancy, and so every request.
+  void end_all(FenceCause cause);
+
+  const Grant& grant() const { return grant_; }
+  size_t devices() const { return tenants_.size(); }
+  // The latest on that device, which may be lost. Null before the first.
+  const std::shared_ptr<Tenant>& tenant(size_t device) const { return tenants_[device]; }
+  bool is_live(size_t device) const { return tenants_[device] && !tenants_[device]->port.lost(); }
+  bool answers(size_t device) const;
+
+  // The next device to try that is live and not in `tried`. One that seems down only if `desperate`.
+  std::optional<size_t> choose(bool contiguous, DeviceSet tried, bool desperate);
+  // Later claims of that kind start here.
+  void prefer(bool contiguous, size_t device) { preferred_[contiguous ? 1 : 0] = device; }
+
+  Traffic traffic() const;
+
+ private:
+  void seek_room();
+  void retire(std::shared_ptr<Tenant> tenant, FenceCause cause);
+
+  Runtime& runtime_;
+  Grant grant_;
+  std::vector<std::shared_ptr<Tenant>> tenants_;
+  // Kept until nothing else refers to them, so that none is destroyed from inside its own handler.
+  std::vector<std::shared_ptr<Tenant>> retired_;
+  Traffic past_;
+  size_t usual_ = 0;
+  std::array<size_t, 2> preferred_{};
+  size_t probed_ = 0;
+  Instant next_probe_;
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,54 @@
+// Placement's requests to the device: it looks at segments, and moves into them.
+// Every task ends with nothing if the port is lost.
+#pragma once
+
+#include "worker/stock.h"
+#include "worker/survey.h"
+
+namespace tenure::worker {
+
+class Scout {
+ public:
+  enum class Scope : uint8_t {
+    kTotal,   // only the device's count of free blocks
+    kWindow,  // and some segments, at a cost that does not grow with the device
+    kWhole,   // and every segment
+  };
+
+  Scout(Port& port, Stock& stock) : port_(port), stock_(stock), free_(port.layout().blocks) {}
+
+  Task<std::optional<Survey>> survey(Scope scope);
+
+  // Makes the segments homes, and stocks their free blocks. Where the survey saw a segment as nobody's,
+  // or `insist` is false, one that another worker takes first is left to it.
+  Task<> move_into(const Survey& survey, std::vector<Segment> segments, bool insist);
+
+  // The first of the spans that has a run of `blocks`, by their tables.
+  Task<std::optional<Span>> find_run(std::span<const Span> spans, BlockCount blocks);
+
+  // Keeps the homes' hints from lapsing while the worker is claiming.
+  void renew_homes(Instant now);
+
+  // As of the last survey.
+  BlockCount free() const { return free_; }
+  // Whether others claimed between the last two surveys.
+  bool rivals_active() const { return rivals_active_; }
+  void count_own_claim(BlockCount blocks) { own_claims_ += blocks; }
+
+ private:
+  Range table_range(Segment first, uint32_t count) const;
+  Entries free_entries(Segment first, ByteView words) const;
+  Home new_home() const;
+
+  Port& port_;
+  Stock& stock_;
+  BlockCount free_;
+  BlockCount own_claims_ = 0;
+  BlockCount free_but_for_own_ = 0;
+  bool rivals_active_ = false;
+  Instant next_renewal_;
+  DeviceTime surveyed_on_device_{};
+  Instant surveyed_at_;
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,114 @@
+#include "worker/transfer.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+// Pieces that fit a core's cache, and enough of them under way to keep the link busy.
+constexpr uint64_t kPieceBytes = 256 << 10;
+constexpr unsigned kPiecesAtOnce = 8;
+
+// It lives for as long as a channel holds one of its handlers.
+class Transfer : public std::enable_shared_from_this<Transfer> {
+ public:
+  Transfer(std::shared_ptr<Tenant> tenant, Handle handle, uint64_t start, Word expect, Buffer buffer,
+           Done<> done)
+      : tenant_(std::move(tenant)),
+        handle_(std::move(handle)),
+        start_(start),
+        expect_(expect),
+        buffer_(buffer),
+        call_(std::move(done)) {}
+
+  Cancel begin(Duration timeout) {
+    call_.limit(port().runtime(), timeout, port().obstacle());
+    if (handle_) ++handle_->accesses;
+    advance();
+    return std::shared_ptr<Cancellable>(shared_from_this(), &call_);
+  }
+
+ private:
+  Port& port() const { return tenant_->port; }
+  bool writes() const { return std::holds_alternative<Source>(buffer_); }
+
+  Range range_at(uint64_t position) const {
+    const uint64_t rest = size_of(buffer_) - position;
+    if (!handle_) return {Address{start_}, rest, expect_};
+    const uint64_t offset = start_ + position;
+    const Entry& entry = handle_->entries[offset / kBlockBytes];
+    return {address_of(entry.block) + offset % kBlockBytes,
+            std::min(rest, kPieceBytes - offset % kPieceBytes), entry.word};
+  }
+
+  void advance() {
+    while (!call_.answered() && sent_ < size_of(buffer_) && unanswered_ < kPiecesAtOnce) {
+      ++unanswered_;
+      sent_ += send(sent_);
+    }
+    if (unanswered_ > 0) return;
+    call_.answer(std::monostate());
+    if (handle_ && --handle_->accesses == 0 && handle_->idle_waiter)
+      std::exchange(handle_->idle_waiter, {}).resume();
+  }
+
+  // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
+  // on a newer connection proves that it cannot, so a small load takes the store's place.
+  uint64_t send(uint64_t position) {
+    const bool stand_in = call_.answered();
+    const Range range = stand_in ? Range{port().layout().header.start, sizeof(uint64_t)} : range_at(position);
+    const bool stores = writes() && !stand_in;
+    port().bulk().send(
+        stores ? Op::kStore : Op::kLoad, bytes_of(range),
+        stores ? std::get<Source>(buffer_).subspan(position, range.length) : ByteView(),
+        [self = shared_from_this(), position](const ReplyView& reply) { self->settle(position, reply); });
+    return range.length;
+  }
+
+  void settle(uint64_t position, const ReplyView& reply) {
+    if (port().should_retry(reply.status, reply.cause)) {
+      // No handle keeps a raw store's block, so sending it again could undo a later holder's write.
+      if (writes() && !handle_)
+        call_.answer(unavailable("the connection broke; the store may or may not have landed"));
+      if (!call_.answered() || (writes() && handle_)) {
+        send(position);
+        return;
+      }
+    } else if (reply.status != Status::kOk) {
+      call_.answer(port().lost() ? fenced(port().cause()) : error_for(reply.status, reply.cause));
+    } else if (!writes() && !call_.answered()) {
+      std::ranges::copy(reply.payload.first(range_at(position).length),
+                        std::get<Target>(buffer_).subspan(position).begin());
+    }
+    --unanswered_;
+    advance();
+  }
+
+  const std::shared_ptr<Tenant> tenant_;
+  const Handle handle_;  // none for a raw access
+  const uint64_t start_;
+  const Word expect_;
+  const Buffer buffer_;
+  Call<> call_;
+  uint64_t sent_ = 0;
+  unsigned unanswered_ = 0;
+};
+
+}  // namespace
+
+Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
+  std::shared_ptr<Tenant> tenant = handle->tenant;
+  if (tenant->port.lost()) return fail(done, fenced(tenant->port.cause()));
+  if (handle->let_go) return fail(done, Error(Failure::kNotOwner, "the claim was released or given away"));
+  return std::make_shared<Transfer>(std::move(tenant), std::move(handle), offset, Word(), buffer,
+                                    std::move(done))
+      ->begin(timeout);
+}
+
+Cancel transfer_raw(std::shared_ptr<Tenant> tenant, Address address, Word expect, Buffer buffer,
+                    Duration timeout, Done<> done) {
+  return std::make_shared<Transfer>(std::move(tenant), nullptr, raw(address), expect, buffer, std::move(done))
+      ->begin(timeout);
+}
+
+}  // namespace tenure::worker
