@@ -1,1 +1,1 @@
-tenure_component(log tenure_protocol spdlog::spdlog)
+tenure_component(log tenure_protocol spdlog::spdlog absl::strings absl::time)

@@ -1,0 +1,112 @@
+#include "log/text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <absl/time/time.h>
+#include <fmt/compile.h>
+
+#include <optional>
+#include <regex>
+
+namespace tenure::log {
+namespace {
+
+std::optional<absl::Duration> parse_age(const std::string& text) {
+  static const std::regex kPart(
+      R"((\d+(?:\.\d+)?) *(?:(ms)|(s)(?:ec(?:ond)?s?)?|(m)(?:in(?:ute)?s?)?|(h)(?:(?:ou)?rs?)?|(d)(?:ays?)?|)"
+      R"((w)(?:eeks?)?)(?![a-z]) *)");
+  constexpr std::array<Duration, 6> kUnits = {1ms, 1s, 1min, 1h, 24h, 168h};
+  std::string rest(absl::StripSuffix(absl::StripPrefix(text, "-"), " ago"));
+  absl::Duration age;
+  do {
+    std::smatch part;
+    if (!std::regex_search(rest, part, kPart, std::regex_constants::match_continuous)) return std::nullopt;
+    for (size_t unit = 0; unit < kUnits.size(); ++unit) {
+      if (part[unit + 2].matched) age += std::stod(part[1]) * absl::FromChrono(kUnits[unit]);
+    }
+    rest = part.suffix();
+  } while (!rest.empty());
+  return age;
+}
+
+std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
+  const absl::TimeZone local = absl::LocalTimeZone();
+  if (text == "now") return now;
+  if (text == "today" || text == "yesterday") {
+    return absl::FromCivil(absl::ToCivilDay(now, local) - (text == "today" ? 0 : 1), local);
+  }
+  const bool time_of_day = text.find(':') <= 2;
+  if (time_of_day) text = absl::FormatTime("%F ", now, local) + text;
+  text = absl::StrReplaceAll(text, {{"utc", "z"}, {"t", " "}});
+  for (const std::string format : {"%F %H:%M:%E*S", "%F %H:%M", "%F", "@%s"}) {
+    for (const char* zone : {"", " %Ez"}) {
+      absl::Time time;
+      if (!absl::ParseTime(format + zone, text, local, &time, nullptr)) continue;
+      return time_of_day && time > now ? time - absl::Hours(24) : time;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string format_time(DeviceTime time) {
+  // The calendar is slow, and successive records share their second.
+  thread_local std::optional<std::chrono::sys_seconds> second;
+  thread_local std::string calendar;
+  time = std::max(time, DeviceTime{});
+  if (const auto wanted = std::chrono::floor<std::chrono::seconds>(time); second != wanted) {
+    second = wanted;
+    calendar = absl::FormatTime("%FT%T", absl::FromChrono(time), absl::UTCTimeZone());
+  }
+  return fmt::format(FMT_COMPILE("{}.{:09}Z"), calendar, (time - *second).count());
+}
+
+std::string format_owner(Owner owner) {
+  switch (owner.state()) {
+    case BlockState::kOffered:
+      return fmt::format(FMT_COMPILE("offered to head {} inc {}"), raw(owner.head()),
+                         owner.incarnation_bits());
+    case BlockState::kOwned:
+      return fmt::format(FMT_COMPILE("head {} inc {} slot {}"), raw(owner.head()), owner.incarnation_bits(),
+                         raw(owner.slot()));
+    default:
+      return owner == Owner() ? "free" : fmt::format("invalid word {:#x}", owner.bits());
+  }
+}
+
+std::string format_caller(const Record& record) {
+  switch (record.role) {
+    case Role::kManager:
+      return record.head == kOperator ? "operator" : fmt::format("manager {}", raw(record.head));
+    case Role::kAgent:
+      return fmt::format(FMT_COMPILE("head {} inc {} agent"), raw(record.head), raw(record.incarnation));
+    case Role::kWorker:
+      return fmt::format(FMT_COMPILE("head {} inc {} slot {}"), raw(record.head), raw(record.incarnation),
+                         raw(record.slot));
+  }
+  return "the device";
+}
+
+std::string_view name_of(Role role) {
+  constexpr auto kNames = std::to_array<std::string_view>({"device", "manager", "agent", "worker"});
+  return kNames[raw(role) < kNames.size() ? raw(role) : 0];
+}
+
+DeviceTime parse_time(std::string_view text, DeviceTime now) {
+  constexpr size_t kLongest = 64;
+  const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+  if (typed.size() <= kLongest) {
+    const auto age = parse_age(typed);
+    const auto time = age ? absl::FromChrono(now) - *age : parse_moment(typed, absl::FromChrono(now));
+    if (time) return absl::ToChronoTime(std::max(*time, absl::UnixEpoch()));
+  }
+  throw std::invalid_argument(fmt::format(
+      "\"{:.64}\" is not a time; give an age such as 90s, 10m, 2h or 1d, or a moment such as 03:15 or "
+      "2027-01-05T03:15:00Z",
+      text));
+}
+
+}  // namespace tenure::log
