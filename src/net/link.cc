@@ -1,0 +1,86 @@
+#include "net/link.h"
+
+#include "net/frame.h"
+
+namespace tenure::net {
+
+PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
+    : hub_(hub), observer_(observer) {
+  dialler_.emplace(
+      hub.runtime, hub.poller, endpoint, credential,
+      [this](Outcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
+}
+
+PipeLink::~PipeLink() { close(); }
+
+void PipeLink::dialled(Outcome outcome, std::unique_ptr<Pipe> pipe) {
+  dialler_.reset();
+  if (!pipe) return observer_.on_close(outcome.status, outcome.cause);
+  pipe_ = std::move(pipe);
+  entry_.emplace(hub_.poller, pipe_->socket().get(), EPOLLIN, [this](uint32_t events) {
+    pipe_->notice(events);
+    serve();
+  });
+  if (pipe_->ring() != nullptr) hub_.rings.push_back(this);
+  observer_.on_open(outcome.device);
+}
+
+void PipeLink::send(Op op, ByteView first, ByteView second) {
+  if (!entry_) return;
+  const RequestHeader header{.size = static_cast<uint32_t>(first.size() + second.size()), .op = op};
+  Buffer& output = pipe_->output();
+  output.prepare(sizeof header + header.size);
+  for (const ByteView part : {bytes_of(header), first, second}) output.append(part);
+  ++unanswered_;
+  if (!std::exchange(queued_, true)) hub_.unsent.push_back(this);
+}
+
+void PipeLink::flush() {
+  queued_ = false;
+  write();
+}
+
+void PipeLink::write() {
+  pipe_->send(pipe_->output().size());
+  entry_->want(pipe_->events(true));
+}
+
+void PipeLink::serve() {
+  // Keeps each payload alive through its callback, and tells whether that closed or destroyed the link.
+  const std::shared_ptr<Pipe> pipe = pipe_;
+  if (pipe->stuck()) write();
+  Buffer& input = pipe->input();
+  pipe->receive(first_frame<ReplyHeader>(input.view()).missing);
+
+  Frame<ReplyHeader> frame;
+  while ((frame = first_frame<ReplyHeader>(input.view())).whole()) {
+    input.consume(frame.size());
+    if (frame.header.status != Status::kRung && unanswered_ > 0) --unanswered_;
+    observer_.on_reply({frame.header.status, frame.header.cause, frame.header.now, frame.payload});
+    if (!pipe->socket()) return;
+  }
+  if (frame.malformed || pipe->ended()) {
+    close();
+    return observer_.on_close(Status::kBroken, FenceCause::kNone);
+  }
+  if (!trimming_) trim_when_idle();
+}
+
+void PipeLink::trim_when_idle() {
+  trimming_ = pipe_->is_large();
+  if (!trimming_) return;
+  trim_timer_ = hub_.runtime.after(1s, [this, before = progress()] {
+    trimming_ = false;
+    before == progress() ? pipe_->trim() : trim_when_idle();
+  });
+}
+
+void PipeLink::close() {
+  if (!entry_) return;
+  entry_.reset();
+  pipe_->close();
+  std::erase(hub_.unsent, this);
+  std::ranges::replace(hub_.rings, this, nullptr);
+}
+
+}  // namespace tenure::net

@@ -1,0 +1,50 @@
+// A client's connection to a device: requests into a pipe, and replies out of it.
+#pragma once
+
+#include "net/dialler.h"
+
+namespace tenure::net {
+
+class PipeLink;
+
+// What a loop and its links share.
+struct Hub {
+  Runtime& runtime;
+  Poller poller;
+  std::vector<PipeLink*> unsent;  // those with requests queued since the last flush
+  std::vector<PipeLink*> rings;   // those that are open over a ring; null where one has gone
+};
+
+class PipeLink : public Link {
+ public:
+  PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer);
+  ~PipeLink() override;
+
+  void send(Op op, ByteView first, ByteView second) override;
+  uint64_t progress() const override { return pipe_ ? pipe_->progress() : 0; }
+
+  // The rest is for the loop, and for links in the hub's lists.
+  Pipe& pipe() const { return *pipe_; }
+  bool awaits_reply() const { return unanswered_ > 0; }
+  void flush();
+  // Moves bytes both ways and calls the observer, which may destroy the link.
+  void serve();
+
+ private:
+  void dialled(Outcome outcome, std::unique_ptr<Pipe> pipe);
+  void write();
+  void trim_when_idle();
+  void close();
+
+  Hub& hub_;
+  Observer& observer_;
+  std::optional<Dialler> dialler_;
+  std::shared_ptr<Pipe> pipe_;
+  std::optional<Poller::Entry> entry_;
+  size_t unanswered_ = 0;
+  bool queued_ = false;  // in hub_.unsent
+  bool trimming_ = false;
+  Runtime::Timer trim_timer_;
+};
+
+}  // namespace tenure::net
