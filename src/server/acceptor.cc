@@ -1,0 +1,167 @@
+#include "server/acceptor.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "net/socket.h"
+
+namespace tenure::server {
+namespace {
+
+// Past this many the oldest is dropped, so that strangers can neither use up the descriptors nor, by
+// holding every place, keep hosts out.
+constexpr size_t kMaxCallers = 4096;
+constexpr unsigned kAcceptsPerRound = 64;
+constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kTidyInterval = 100ms;
+
+size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 << 10 : 32 << 10; }
+
+Instant steady_now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Acceptor::Caller::Caller(Fd accepted, const Options& options, bool wants_ring)
+    : socket(std::move(accepted)),
+      wants_ring(wants_ring),
+      handshake(options.root_key, !wants_ring && (options.encrypt_loopback || !net::is_local(socket))),
+      deadline(steady_now() + options.handshake_limit) {}
+
+Acceptor::Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
+                   Count& failures, Admitted admitted)
+    : options_(options),
+      backend_(backend),
+      lane_(lane),
+      cuts_(cuts),
+      failures_(failures),
+      admitted_(std::move(admitted)) {
+  tcp_.socket = net::listen_tcp(options.listen);
+  // Open to every user, as the port is: the key is what lets a worker in.
+  if (!options.ring_socket.empty()) rings_.socket = net::listen_unix(options.ring_socket, 0666, SOCK_STREAM);
+  thread_ = std::thread([this] { run(); });
+}
+
+Acceptor::~Acceptor() {
+  stopping_ = true;
+  poller_.wake();
+  thread_.join();
+  std::error_code ignored;
+  if (rings_.socket) std::filesystem::remove(options_.ring_socket, ignored);
+}
+
+uint16_t Acceptor::port() const { return net::port_of(tcp_.socket); }
+
+void Acceptor::run() {
+  pthread_setname_np(pthread_self(), "handshakes");
+  while (!stopping_) {
+    poller_.wait(tidy());
+    poller_.dispatch();
+  }
+}
+
+// Does what no socket will prompt, and returns how soon to do so again.
+Duration Acceptor::tidy() {
+  const Instant now = steady_now();
+  for (Listener* listener : {&tcp_, &rings_}) {
+    if (!listener->socket || listener->entry || now < resume_at_) continue;
+    listener->entry.emplace(poller_, listener->socket.get(), EPOLLIN,
+                            [this, listener](uint32_t /*events*/) { accept(*listener); });
+  }
+  for (auto next = callers_.begin(); next != callers_.end();) {
+    const auto caller = next++;
+    if (!caller->entry) {
+      caller->deadline = now + options_.handshake_limit;
+      advance(caller);
+    } else if (now >= caller->deadline) {
+      ++failures_;
+      callers_.erase(caller);
+    }
+  }
+  if (callers_.empty()) return now < resume_at_ ? kAcceptPause : Duration::max();
+  return cuts_ != nullptr ? kCutInterval : kTidyInterval;
+}
+
+void Acceptor::accept(Listener& listener) {
+  try {
+    for (unsigned i = 0; i < kAcceptsPerRound; ++i) {
+      Fd socket = net::accept_from(listener.socket);
+      if (!socket) return;
+      if (callers_.size() == kMaxCallers) {
+        ++failures_;
+        callers_.pop_front();
+      }
+      advance(callers_.emplace(callers_.end(), std::move(socket), options_, &listener == &rings_));
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}; raise the limit on open files if this lasts", error.what());
+    resume_at_ = steady_now() + kAcceptPause;
+    listener.entry.reset();
+  }
+}
+
+void Acceptor::advance(Place caller) {
+  try {
+    if (!shake_hands(caller)) return;
+    caller->entry.reset();
+    if (caller->handshake.failed() || !caller->handshake.room().empty()) {
+      ++failures_;
+    } else {
+      conclude(*caller);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("dropped a new connection: {}", error.what());
+  }
+  callers_.erase(caller);
+}
+
+// Returns whether there is nothing more to wait for. Each message fits a new socket's buffer.
+bool Acceptor::shake_hands(Place caller) {
+  net::DeviceHandshake& handshake = caller->handshake;
+  while (true) {
+    const Identity* who = handshake.identity();
+    if (cuts_ != nullptr && who != nullptr && net::well_formed(*who) && cuts_->holds(*who)) {
+      caller->entry.reset();
+      return false;
+    }
+    if (!caller->unsent.empty()) net::send_some(caller->socket, std::exchange(caller->unsent, {}), {});
+    const std::span room = handshake.room();
+    if (room.empty()) return true;
+    const ssize_t got = recv(caller->socket.get(), room.data(), room.size(), 0);
+    if (got < 0 && net::would_block()) break;
+    if (got <= 0) return true;
+    caller->unsent = handshake.received(got);
+  }
+  if (!caller->entry) {
+    caller->entry.emplace(poller_, caller->socket.get(), EPOLLIN,
+                          [this, caller](uint32_t /*events*/) { advance(caller); });
+  }
+  return false;
+}
+
+device::Admission Acceptor::admit(const Identity& who) {
+  if (!net::well_formed(who)) return {.status = Status::kBadRequest};
+  if (who.device_index != options_.index) return {.status = Status::kDenied};
+  return backend_.admit(lane_, who, device_now());
+}
+
+void Acceptor::conclude(Caller& caller) {
+  const Identity& who = *caller.handshake.identity();
+  const device::Admission admission = admit(who);
+  const net::Outcome outcome{.status = admission.status, .cause = admission.cause, .device = backend_.info()};
+  Arrival arrival{.session = admission.session, .verdict = caller.handshake.conclude(outcome)};
+  if (admission.status != Status::kOk) {
+    ++failures_;
+    net::send_some(caller.socket, bytes_of(arrival.verdict), {});
+    return;
+  }
+  std::optional<net::Ring> ring;
+  if (caller.wants_ring) {
+    arrival.ring_memory = net::Ring::make_memory(ring_capacity(who.purpose));
+    ring.emplace(arrival.ring_memory, net::Ring::Side::kDevice);
+  }
+  arrival.pipe =
+      std::make_unique<net::Pipe>(std::move(caller.socket), caller.handshake.cipher(), std::move(ring));
+  admitted_(std::move(arrival));
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,64 @@
+// The thread that takes new connections through their handshakes. Until a peer has proved its key it gets a
+// few hundred bytes and a few seconds, and no lane ever hears of it.
+#pragma once
+
+#include "net/handshake.h"
+#include "server/lane.h"
+#include "server/server.h"
+
+namespace tenure::server {
+
+class Acceptor {
+ public:
+  using Admitted = std::function<void(Arrival)>;
+
+  // Listens, or throws. `cuts` may be null.
+  Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
+           Count& failures, Admitted admitted);
+  ~Acceptor();
+
+  uint16_t port() const;
+
+ private:
+  struct Listener {
+    Fd socket;
+    std::optional<net::Poller::Entry> entry;
+  };
+
+  struct Caller {
+    Caller(Fd accepted, const Options& options, bool wants_ring);
+
+    Fd socket;
+    bool wants_ring;
+    net::DeviceHandshake handshake;
+    Instant deadline;
+    ByteView unsent;
+    std::optional<net::Poller::Entry> entry;  // none while it is cut off
+  };
+  using Place = std::list<Caller>::iterator;
+
+  void run();
+  Duration tidy();
+  void accept(Listener& listener);
+  void advance(Place caller);
+  bool shake_hands(Place caller);
+  device::Admission admit(const Identity& who);
+  void conclude(Caller& caller);
+
+  const Options& options_;
+  Backend& backend_;
+  const device::Lane lane_;
+  const net::Cuts* const cuts_;
+  Count& failures_;
+  const Admitted admitted_;
+
+  net::Poller poller_;
+  Listener tcp_;
+  Listener rings_;
+  Instant resume_at_{};        // of listeners that ran out of descriptors
+  std::list<Caller> callers_;  // oldest first
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tenure::server

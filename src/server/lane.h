@@ -1,0 +1,96 @@
+// One thread, and the connections that it serves in rounds.
+#pragma once
+
+#include <bitset>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "net/cuts.h"
+#include "net/handshake.h"
+#include "server/connection.h"
+
+namespace tenure::server {
+
+// How often a connection or a handshake that is cut off looks at its switch.
+inline constexpr Duration kCutInterval = 2ms;
+
+// A connection that has been admitted, and is yet to be told so. Its lane does that, so that nothing a client
+// sends can lie where no lane would see it.
+struct Arrival {
+  std::unique_ptr<net::Pipe> pipe;
+  device::Session session;
+  net::Verdict verdict;
+  Fd ring_memory;
+};
+
+class Lane {
+ public:
+  // `cuts` may be null. If `may_poll`, the lane stays awake for a moment after each request.
+  Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts, bool may_poll);
+  ~Lane() { stop(); }
+
+  void start(Backend& backend);
+  void stop();
+
+  // These are safe from any thread.
+  void adopt(Arrival arrival);
+  void ring(std::optional<Head> head);
+  Purpose purpose() const { return purpose_; }
+  size_t connections() const { return connections_; }
+  const Tally& tally() const { return tally_; }
+
+ private:
+  struct Client {
+    Client(std::unique_ptr<net::Pipe> pipe, const device::Session& session)
+        : connection(std::move(pipe), session) {}
+
+    Connection connection;
+    std::list<Client>::iterator place;
+    std::optional<net::Poller::Entry> entry;  // none while it is cut off
+    bool active = false;
+    uint64_t progress_seen = 0;
+    DeviceTime last_moved{};
+  };
+
+  // From other threads.
+  struct Mail {
+    std::vector<Arrival> arrivals;
+    std::bitset<kMaxHeads> agents_rung;
+    bool managers_rung = false;
+  };
+
+  void run();
+  void wait(DeviceTime until);
+  void open_mail();
+  void watch(Client& client);
+  void activate(Client& client);
+  bool is_cut(Client& client);
+  void serve_round();
+  void serve_beats_first();
+  void execute(Client& client);
+  DeviceTime settle_round();
+  DeviceTime settle(Client& client, DeviceTime now);
+
+  const device::Lane index_;
+  const Purpose purpose_;
+  const net::Cuts* const cuts_;
+  const bool may_poll_;
+  Backend* backend_ = nullptr;
+
+  net::Poller poller_;
+  std::list<Client> clients_;
+  std::vector<Client*> active_;  // those that epoll alone would not bring back in time
+  DeviceTime poll_until_{};
+  DeviceTime next_trim_{};
+  Tally tally_;
+
+  std::mutex mutex_;
+  Mail mail_;  // guarded by mutex_
+  std::atomic<bool> has_mail_ = false;
+  std::atomic<size_t> connections_ = 0;
+  std::atomic<bool> stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tenure::server

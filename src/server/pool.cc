@@ -1,0 +1,74 @@
+#include "server/pool.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "log/writer.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr Duration kDrainInterval = 2ms;
+constexpr size_t kBusyDrain = 4096;  // after this many records, more are surely waiting
+constexpr Duration kScrubInterval = 100ms;
+constexpr Duration kRetryInterval = 100ms;
+
+// Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
+void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step) {
+  pthread_setname_np(pthread_self(), job);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  bool failing = false;
+  for (bool last = false; !last;) {
+    last = stop.stop_requested();
+    Duration rest = kRetryInterval;
+    try {
+      rest = step();
+      if (std::exchange(failing, false)) spdlog::info("{}: working again", job);
+    } catch (const std::exception& error) {
+      if (!std::exchange(failing, true)) spdlog::error("{}: {}; trying again", job, error.what());
+    }
+    stopped.wait_for(lock, stop, rest, [] { return false; });
+  }
+}
+
+}  // namespace
+
+Pool::Pool(const PoolOptions& options)
+    : server_(options.server),
+      device_(complete(options), device_now()),
+      log_(log::open_writer(options.log, device_.info(), options.log_bytes)),
+      saver_([this](const std::stop_token& stop) { save_log(stop); }),
+      scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {
+  server_.start(*this);
+}
+
+// The log's thread outlasts the lanes, which may be waiting for it.
+Pool::~Pool() { server_.stop(); }
+
+device::Options Pool::complete(const PoolOptions& options) {
+  device::Options device = options.device;
+  device.lanes = options.server.lanes.total();
+  device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
+  device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  return device;
+}
+
+void Pool::save_log(const std::stop_token& stop) {
+  repeat("log", stop, [&] {
+    size_t saved = 0;
+    do {
+      saved = device_.drain_log(*log_, device_now());
+    } while (saved > 0 && stop.stop_requested());
+    return saved >= kBusyDrain ? 0s : kDrainInterval;
+  });
+}
+
+void Pool::scrub(const std::stop_token& stop) {
+  repeat("scrub", stop, [&] { return device_.scrub() ? 0s : kScrubInterval; });
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,47 @@
+// A running device: its memory, the threads that save its log and scrub it, and its server.
+#pragma once
+
+#include <thread>
+
+#include "server/server.h"
+
+namespace tenure::server {
+
+struct PoolOptions {
+  Options server;
+  device::Options device;  // all but `lanes`, `id_if_new` and `ring`
+  std::filesystem::path log;
+  uint64_t log_bytes = 0;
+};
+
+class Pool : private Backend {
+ public:
+  // Serves from now on, or throws.
+  explicit Pool(const PoolOptions& options);
+  // Stops serving, and then saves the rest of the log.
+  ~Pool() override;
+
+  DeviceInfo info() const override { return device_.info(); }
+  const Server& server() const { return server_; }
+
+ private:
+  device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now) override {
+    return device_.admit(lane, identity, now);
+  }
+  DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
+                     device::ReplyBuffer& reply, DeviceTime now) override {
+    return device_.execute(lane, session, op, payload, reply, now);
+  }
+
+  device::Options complete(const PoolOptions& options);
+  void save_log(const std::stop_token& stop);
+  void scrub(const std::stop_token& stop);
+
+  Server server_;
+  device::Device device_;
+  const std::unique_ptr<log::Sink> log_;
+  std::jthread saver_;
+  std::jthread scrubber_;
+};
+
+}  // namespace tenure::server

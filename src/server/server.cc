@@ -1,0 +1,95 @@
+#include "server/server.h"
+
+#include <fmt/core.h>
+
+#include <deque>
+
+#include "server/acceptor.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr device::Lane kAcceptorLane{0};
+
+}  // namespace
+
+DeviceTime device_now() {
+  const auto steady = [] { return std::chrono::steady_clock::now().time_since_epoch(); };
+  static const DeviceTime kOrigin = std::chrono::system_clock::now() - steady();
+  return kOrigin + steady();
+}
+
+LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
+  const unsigned cores = net::usable_cores() / devices;
+  const LaneCounts counts{.claims = claims != 0 ? claims : std::clamp(cores / 4, 1U, 8U),
+                          .bulk = std::clamp(cores / 8, 1U, 4U)};
+  if (const unsigned most = device::kMaxLanes - 2 - counts.bulk; counts.claims > most) {
+    throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
+  }
+  return counts;
+}
+
+struct Server::Parts {
+  explicit Parts(Options given);
+  void assign(Arrival arrival);
+
+  const Options options;
+  const std::unique_ptr<const net::Cuts> cuts;
+  std::deque<Lane> lanes;  // the watch lane first
+  Count failed_handshakes;
+  std::optional<Acceptor> acceptor;
+};
+
+Server::Parts::Parts(Options given)
+    : options(std::move(given)),
+      cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)) {
+  const bool spare_cores = net::usable_cores() > 2;
+  const auto add = [&](Purpose purpose, unsigned count, bool may_poll) {
+    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, cuts.get(), may_poll);
+  };
+  add(Purpose::kWatch, 1, false);
+  add(Purpose::kClaims, options.lanes.claims, spare_cores);
+  add(Purpose::kBulk, options.lanes.bulk, spare_cores);
+}
+
+void Server::Parts::assign(Arrival arrival) {
+  const auto rank = [&](const Lane& lane) {
+    return std::pair(lane.purpose() != arrival.session.identity.purpose, lane.connections());
+  };
+  std::ranges::min_element(lanes, {}, rank)->adopt(std::move(arrival));
+}
+
+Server::Server(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+Server::~Server() { stop(); }
+
+void Server::start(Backend& backend) {
+  parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),
+                           parts_->failed_handshakes, std::bind_front(&Parts::assign, parts_.get()));
+  for (Lane& lane : parts_->lanes) lane.start(backend);
+}
+
+void Server::stop() {
+  parts_->acceptor.reset();
+  for (Lane& lane : parts_->lanes) lane.stop();
+}
+
+Endpoint Server::endpoint() const {
+  const std::string& listen = parts_->options.listen;
+  return {fmt::format("{}:{}", listen.substr(0, listen.rfind(':')), parts_->acceptor->port()),
+          parts_->options.ring_socket};
+}
+
+void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
+
+Counters Server::counters() const {
+  Counters counters{.failed_handshakes = parts_->failed_handshakes.get()};
+  for (const Lane& lane : parts_->lanes) {
+    for (size_t op = 0; op < counters.requests.size(); ++op)
+      counters.requests[op] += lane.tally().requests[op].get();
+    counters.connections[raw(lane.purpose())] += lane.connections();
+    counters.malformed_frames += lane.tally().malformed_frames.get();
+  }
+  return counters;
+}
+
+}  // namespace tenure::server
