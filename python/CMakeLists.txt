@@ -1,7 +1,4 @@
 # The package, laid out in build/python/tenure, so that PYTHONPATH=build/python finds it.
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/library/CMakeLists.txt)
-  return()
-endif()
 find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
 find_package(pybind11 CONFIG REQUIRED)
 

@@ -29,5 +29,6 @@ py::object to_exception(const Error& error);
 void bind_claim(py::module_& module);
 void bind_worker(py::module_& module);
 void bind_completions(py::module_& module);
+void bind_values(py::module_& module);
 
 }  // namespace tenure::python

@@ -34,6 +34,11 @@ bool release(BoundClaim& self, double timeout) {
   return without_gil([&] { return self.claim->release(to_timeout(timeout)); });
 }
 
+std::tuple<uint64_t, uint64_t, uint64_t> permit(const BoundClaim& self, size_t index) {
+  const auto [block, word, era] = without_gil([&] { return self.claim->permit(index); });
+  return {block, word, era};
+}
+
 void leave(BoundClaim& self, const py::args& /*exception*/) {
   try {
     release(self, kDefaultSeconds);
@@ -58,6 +63,7 @@ void bind_claim(py::module_& module) {
            "Fills the whole buffer, and returns its size in bytes.")
       .def("release", release, timeout_argument(),
            "True if this call released it; False if it was released or given before, or fenced.")
+      .def("_permit", permit, "index"_a, "For tenure.cache: the block, its table word and its era.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", leave)
       .def("__repr__", [](const BoundClaim& self) {

@@ -53,6 +53,7 @@ PYBIND11_MODULE(_native, module) {
   bind_claim(module);
   bind_worker(module);
   bind_completions(module);
+  bind_values(module);
 }
 
 }  // namespace tenure::python

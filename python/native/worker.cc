@@ -9,13 +9,23 @@ namespace {
 using namespace py::literals;
 using OptionalPath = std::optional<std::filesystem::path>;
 
+ConnectOptions locating(const OptionalPath& directory, py::handle head, const OptionalPath& socket) {
+  ConnectOptions options{.socket = socket.value_or(""), .directory = directory.value_or("")};
+  if (!head.is_none()) options.head = to_unsigned<unsigned>(head, "head");
+  return options;
+}
+
+std::filesystem::path agent_socket(const OptionalPath& directory, py::handle head,
+                                   const OptionalPath& socket) {
+  return tenure::agent_socket(locating(directory, head, socket));
+}
+
 SharedWorker connect(const OptionalPath& directory, py::handle head, const std::string& name,
                      const OptionalPath& socket, double timeout) {
-  ConnectOptions options{.socket = socket.value_or(""),
-                         .directory = directory.value_or(""),
-                         .name = name,
-                         .timeout = to_timeout(timeout)};
-  if (!head.is_none()) options.head = to_unsigned<unsigned>(head, "head");
+  ConnectOptions options = locating(directory, head, socket);
+  options.name = name;
+  options.timeout = to_timeout(timeout);
+  options.interrupted = GilReleased::interrupted;
   return share(without_gil([&] { return tenure::connect(options); }));
 }
 
@@ -87,6 +97,8 @@ void bind_worker(py::module_& module) {
             [&] { return fmt::format("<tenure.Worker head={} slot={}>", self.head(), self.slot()); });
       });
 
+  module.def("agent_socket", agent_socket, "directory"_a, "head"_a, "socket"_a,
+             "The one that connect() would join.");
   module.def("connect", connect, "directory"_a = py::none(), "head"_a = py::none(), py::kw_only(),
              "name"_a = "", "socket"_a = py::none(), timeout_argument(),
              "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "

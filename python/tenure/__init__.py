@@ -3,6 +3,9 @@
 `tenure.aio` has the same calls for asyncio, and `tenure.cache` stores values by key.
 """
 
+import importlib
+from types import ModuleType
+
 from tenure._native import BLOCK_SIZE, DEFAULT_TIMEOUT, VERSION, Claim, Worker, connect
 from tenure.errors import Error, Fenced, NotOwner, Refused, Unavailable
 
@@ -19,3 +22,10 @@ __all__ = [
     "Worker",
     "connect",
 ]
+
+
+def __getattr__(name: str) -> ModuleType:
+    """So that `tenure.cache` works after a plain `import tenure`, and only its users pay for loading it."""
+    if name in ("aio", "cache"):
+        return importlib.import_module(f"tenure.{name}")
+    raise AttributeError(f"module 'tenure' has no attribute {name!r}")

@@ -39,7 +39,9 @@ class _Calls:
                 future.set_result([outcome])
 
 
-_calls: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[_Calls]] = weakref.WeakKeyDictionary()
+_calls: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[_Calls]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = False) -> Any:
@@ -138,7 +140,9 @@ class Worker(_Memory):
     def incarnation(self) -> int:
         return self.blocking.incarnation
 
-    async def claim(self, blocks: int = 1, contiguous: bool = False, timeout: float = DEFAULT_TIMEOUT) -> Claim:
+    async def claim(
+        self, blocks: int = 1, contiguous: bool = False, timeout: float = DEFAULT_TIMEOUT
+    ) -> Claim:
         return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout)))
 
     async def store(self, address: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:

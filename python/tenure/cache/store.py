@@ -1,0 +1,125 @@
+"""The keeper's dealings with the pool: how many blocks it holds, and whether they can still be reached."""
+
+from __future__ import annotations
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Coroutine
+from typing import Any
+
+from tenure import aio
+from tenure._native import BLOCK_SIZE, Claim, Worker
+from tenure.cache.index import Index, Name, Value
+from tenure.cache.space import Block, Space
+from tenure.errors import Error, Fenced, NotOwner, Unavailable
+
+ABANDON_DEVICE_AFTER = 10.0  # seconds of silence, while another device grants claims
+STAY_SMALL_FOR = 60.0  # seconds after a release request
+
+log = logging.getLogger("tenure.cache")
+
+
+class Store:
+    def __init__(self, worker: Worker) -> None:
+        self.worker = worker
+        self.space = Space()
+        self.index = Index(self.space, self._grow)
+        self._chosen_blocks: int | None = None
+        self._ceiling = (0, -math.inf)  # the blocks left by the last release request, and until when
+        self._claim_timeout = 0.0
+        self._claims_fail = False  # so only the background tries, and no user waits for it
+        self._wants_to_grow = False
+        self._unanswered_since: dict[int, float] = {}  # by era
+        self._tasks: dict[object, asyncio.Task[None]] = {}
+
+    @property
+    def capacity(self) -> int:
+        """In blocks."""
+        if self._chosen_blocks is not None:
+            return self._chosen_blocks
+        return max(1, self.worker.pool_blocks // self.worker.pool_hosts)
+
+    def set_capacity(self, size: int) -> None:
+        self._chosen_blocks = size // BLOCK_SIZE
+        self._shrink(self.space.block_count - self._chosen_blocks)
+
+    def silent_eras(self, seconds: float) -> list[int]:
+        """Those whose device has left a probe unanswered for so long."""
+        if not self._unanswered_since:
+            return []
+        horizon = time.monotonic() - seconds
+        return [era for era, since in self._unanswered_since.items() if since < horizon]
+
+    def reserve(self, name: Name, size: int, patience: float) -> Value | None:
+        if size > self.capacity * BLOCK_SIZE or self.silent_eras(patience):
+            return None
+        self._claim_timeout = patience
+        return self.index.reserve(name, size)
+
+    def tend(self) -> None:
+        """Called a few times a second."""
+        self.index.drop(self.space.empty)
+        for era in self._unanswered_since.keys() - self.space.blocks.keys():
+            del self._unanswered_since[era]
+        for era in self.space.blocks.keys() - self._tasks.keys():
+            self._start(era, self._probe(era))
+        if "claim" not in self._tasks and (self._wants_to_grow or self.silent_eras(ABANDON_DEVICE_AFTER)):
+            self._start("claim", self._try_claim())
+
+    def _shrink(self, blocks: int) -> None:
+        if blocks > 0:
+            self.index.drop(self.index.coldest_blocks()[:blocks])
+
+    def _grow(self) -> bool:
+        ceiling, until = self._ceiling
+        count = self.space.block_count
+        if count >= self.capacity or (count >= ceiling and time.monotonic() < until):
+            return False
+        if self._claims_fail:
+            self._wants_to_grow = True
+            return False
+        try:
+            claim = self.worker.claim(timeout=self._claim_timeout)
+        except Error as error:
+            log.warning("cannot grow past %d blocks: %s", count, error)
+            self._claims_fail = self._wants_to_grow = True
+            return False
+        self.space.add(Block(*claim._permit(0)), claim)
+        return True
+
+    async def _try_claim(self) -> None:
+        self._wants_to_grow = False
+        try:
+            async with await aio.Worker(self.worker).claim(timeout=1) as claim:
+                _, _, working_era = claim.blocking._permit(0)
+        except Error:
+            return
+        self._claims_fail = False
+        for era in self.silent_eras(ABANDON_DEVICE_AFTER):
+            if era != working_era:
+                self._lose(era, "its device has stopped answering")
+
+    async def _probe(self, era: int) -> None:
+        """Nothing tells a worker of a fence but an access, and the keeper makes no others."""
+        if era not in self.space.blocks:
+            return
+        claim: Claim = next(iter(self.space.blocks[era].values()))
+        self._unanswered_since.setdefault(era, time.monotonic())
+        try:
+            await aio.Claim(claim).read(0, 1, timeout=1)
+        except Unavailable:
+            return
+        except (Fenced, NotOwner) as error:
+            self._lose(era, str(error))
+        self._unanswered_since.pop(era, None)
+
+    def _lose(self, era: int, why: str) -> None:
+        blocks = self.space.blocks.get(era, {})
+        log.warning("lost %d blocks: %s", len(blocks), why)
+        self.index.drop(blocks)
+
+    def _start(self, name: object, work: Coroutine[Any, Any, None]) -> None:
+        self._tasks[name] = asyncio.create_task(work)
+        self._tasks[name].add_done_callback(lambda _: self._tasks.pop(name))

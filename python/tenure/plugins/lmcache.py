@@ -1,0 +1,92 @@
+"""A native connector for LMCache, to be loaded by its `native_plugin` L2 adapter."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import os
+import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from tenure.cache import Cache
+
+# The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
+Completion = tuple[int, bool, str, list[bool] | None]
+_Outcome = tuple[bool, str, list[bool] | None]
+
+_os: Any = os  # Debian 12's mypy knows nothing of eventfd
+
+
+class Connector:
+    """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready."""
+
+    def __init__(self, num_workers: int = 4, namespace: str = "lmcache", **options: Any) -> None:
+        self._threads = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-lmcache")
+        self._cache = Cache(namespace=namespace, **options)
+        self._ids = itertools.count(1)
+        self._lock = threading.Lock()  # guards the next two
+        self._ready: list[Completion] = []
+        self._bell: int = _os.eventfd(0, _os.EFD_NONBLOCK | _os.EFD_CLOEXEC)
+
+    def event_fd(self) -> int:
+        """Readable while drain_completions() has something to return."""
+        return self._bell
+
+    def submit_batch_get(self, keys: list[str], memoryviews: list[memoryview]) -> int:
+        pairs = list(zip(keys, memoryviews, strict=True))
+
+        def get() -> _Outcome:
+            sizes = self._cache.get_many_into((k for k, _ in pairs), (view for _, view in pairs), exact=True)
+            # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
+            return *_verdict(sizes.count(None), "found"), [size is not None for size in sizes]
+
+        return self._submit(get)
+
+    def submit_batch_set(self, keys: list[str], memoryviews: list[memoryview]) -> int:
+        pairs = list(zip(keys, memoryviews, strict=True))
+        return self._submit(lambda: (*_verdict(self._cache.set_many(pairs).count(False), "stored"), None))
+
+    def submit_batch_exists(self, keys: list[str]) -> int:
+        wanted = list(keys)
+        return self._submit(lambda: (True, "", self._cache.exists_many(wanted)))
+
+    def submit_batch_delete(self, keys: list[str]) -> int:
+        unwanted = list(keys)
+        return self._submit(lambda: (True, "", self._cache.delete_many(unwanted)))
+
+    def drain_completions(self) -> list[Completion]:
+        with self._lock:
+            ready, self._ready = self._ready, []
+            with contextlib.suppress(OSError):  # not rung, or closed
+                _os.eventfd_read(self._bell)
+        return ready
+
+    def close(self) -> None:
+        """Waits for the batches that have begun, and drops the rest."""
+        self._threads.shutdown(cancel_futures=True)
+        self._cache.close()
+        with self._lock:
+            self._ready = []
+            if self._bell >= 0:
+                os.close(self._bell)
+            self._bell = -1
+
+    def _submit(self, batch: Callable[[], _Outcome]) -> int:
+        future_id = next(self._ids)
+        self._threads.submit(self._run, future_id, batch)
+        return future_id
+
+    def _run(self, future_id: int, batch: Callable[[], _Outcome]) -> None:
+        try:
+            outcome = batch()
+        except Exception as error:  # a bad key or buffer; LMCache would wait for ever without a completion
+            outcome = (False, str(error), None)
+        with self._lock:
+            self._ready.append((future_id, *outcome))
+            _os.eventfd_write(self._bell, 1)
+
+
+def _verdict(failures: int, done: str) -> tuple[bool, str]:
+    return failures == 0, f"{failures} of the batch's values were not {done}" if failures else ""
