@@ -1,0 +1,1 @@
+tenure_component(device tenure_protocol)

@@ -1,0 +1,142 @@
+#include "device/device.h"
+
+#include "device/latency.h"
+#include "device/mailbox.h"
+#include "device/request.h"
+#include "device/table.h"
+
+namespace tenure::device {
+
+struct Device::Parts {
+  explicit Parts(Options options)
+      : latency(options.latency, checked_layout(options)),
+        memory(options),
+        staging(memory, lanes),
+        census(memory),
+        data(memory, options.memory_budget),
+        table(memory, staging, census, data),
+        control(memory, staging, census),
+        gate(memory, lanes),
+        mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring)) {}
+
+  void recover(DeviceTime now);
+  Verdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
+  Status load(const Call& call, ByteView ranges, Answer& answer);
+  Status store(const Call& call, ByteView payload);
+  Status swap(const Call& call, ByteView batch, Answer& answer);
+  Verdict refuse_malformed(const Call& call, Op op);
+  bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
+
+  Lanes lanes;
+  Latency latency;  // before the memory, so that a mistyped profile makes no file
+  Memory memory;
+  Staging staging;
+  Census census;
+  Data data;
+  Table table;
+  ControlArea control;
+  Gate gate;
+  Mailbox mailbox;
+};
+
+void Device::Parts::recover(DeviceTime now) {
+  staging.recover([this](const log::Record& record) {
+    if (record.result != Status::kOk) return true;
+    if (record.op >= Op::kAttach && record.op <= Op::kFenceSlot) return mailbox.is_committed(record);
+    // Any other record that is not settled at once comes before an effect that has not begun.
+    if (record.op != Op::kCas || !memory.layout().table.contains(Address{record.address})) return false;
+    table.redo(record);
+    return true;
+  });
+  census.recount(now);
+  mailbox.finish_fences(now);
+}
+
+Verdict Device::Parts::access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer) {
+  const Lanes::Section section(
+      lanes, call.lane, op == Op::kCas ? Lanes::Concern::kEveryone : Lanes::concern_of(call.caller.head));
+  const Verdict verdict = gate.check(session, op);
+  call.standing = verdict.status;
+  if (op == Op::kCas) return {swap(call, payload, answer), verdict.cause};
+  return {op == Op::kLoad ? load(call, payload, answer) : store(call, payload), verdict.cause};
+}
+
+Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
+  Status status = call.standing;
+  for (size_t i = 0; i < ranges.size() / sizeof(Range); ++i) {
+    const auto range = read_as<Range>(ranges, i);
+    const std::span out = answer.extend(range.length);
+    const Status result = is_data(range) ? table.load(call, range, out) : control.load(call, range, out);
+    if (status == Status::kOk) status = result;
+  }
+  return status;
+}
+
+Status Device::Parts::store(const Call& call, ByteView payload) {
+  const auto range = read_as<Range>(payload);
+  const ByteView bytes = payload.subspan(sizeof range);
+  return is_data(range) ? table.store(call, range, bytes) : control.store(call, range, bytes);
+}
+
+Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
+  for (uint32_t index = 0; index < batch.size() / sizeof(Cas);) {
+    const auto cas = read_as<Cas>(batch, index);
+    if (memory.layout().table.contains(cas.address)) {
+      index = table.swap(call, batch, index, answer);
+    } else {
+      control.swap(call, cas, index++, answer);
+    }
+  }
+  return call.standing;
+}
+
+Verdict Device::Parts::refuse_malformed(const Call& call, Op op) {
+  const Lanes::Section section(lanes, call.lane, Lanes::concern_of(call.caller.head));
+  staging.note(call, call.record(op <= Op::kRing ? op : Op{}, Status::kBadRequest));
+  return {Status::kBadRequest};
+}
+
+Device::Device(Options options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
+  if (!parts_->memory.is_new()) parts_->recover(now);
+}
+
+Device::~Device() = default;
+
+const DeviceInfo& Device::info() const { return parts_->memory.superblock().info; }
+
+Admission Device::admit(Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) {
+  return parts_->gate.admit(identity);
+}
+
+DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
+                           DeviceTime now) {
+  Parts& parts = *parts_;
+  const std::optional<Needs> needs = needs_of(parts.memory.layout(), op, payload);
+  const auto [records, reply_bytes] = needs.value_or(Needs{});
+  const std::span frame = reply.prepare(sizeof(ReplyHeader) + reply_bytes);
+  parts.staging.await_room(lane, records);
+
+  Call call{lane, Caller::of(session.identity), now};
+  Answer answer(frame.subspan(sizeof(ReplyHeader)));
+  Verdict verdict;
+  if (!needs) {
+    verdict = parts.refuse_malformed(call, op);
+  } else if (op <= Op::kCas) {
+    verdict = parts.access(call, session, op, payload, answer);
+  } else {
+    verdict = parts.mailbox.run(call, session, op, payload, answer);
+  }
+
+  const auto size = static_cast<uint32_t>(verdict.status == Status::kOk ? answer.size() : 0);
+  const ReplyHeader header{size, verdict.status, verdict.cause, 0, now};
+  std::memcpy(frame.data(), &header, sizeof header);
+  const DeviceTime done = needs ? parts.latency.charge(call, op, payload, size) : now;
+  reply.commit(sizeof header + size);
+  return done;
+}
+
+size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
+
+bool Device::scrub() { return parts_->data.scrub(); }
+
+}  // namespace tenure::device

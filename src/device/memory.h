@@ -1,0 +1,161 @@
+// The file on tmpfs that is the device: everything that must outlive the server. See docs/formats/memory.md.
+//
+// Touching a hole through a mapping kills the process when tmpfs is full. So whatever is mapped is allocated
+// before it is touched, and whatever stays sparse is reached by pread and pwrite.
+#pragma once
+
+#include <mutex>
+
+#include "device/call.h"
+#include "device/sync.h"
+
+namespace tenure::device {
+
+inline constexpr uint32_t kMemoryVersion = 1;
+
+// What ties memory to one file and one boot. A copy has another.
+struct Birth {
+  std::array<char, 40> boot_id{};
+  uint64_t filesystem = 0;
+  uint64_t inode = 0;
+  int64_t nanoseconds = 0;
+  bool operator==(const Birth&) const = default;
+};
+
+struct Format {
+  std::array<char, 8> magic{'T', 'E', 'N', 'U', 'R', 'E', 'M', '\n'};
+  uint32_t version = kMemoryVersion;
+  uint16_t incarnation_bits = kIncarnationBits;
+  uint16_t generation_bits = kGenerationBits;
+  bool operator==(const Format&) const = default;
+};
+
+struct Superblock {
+  Format format;
+  DeviceInfo info;  // its id is 0 until the memory is whole
+  Birth birth;
+  uint64_t heads_backed = 0;  // the heads below this have memory behind their slots, labels and inboxes
+  uint64_t lanes_backed = 0;  // likewise, lanes and their rings
+  DeviceTime saved{};         // the sink has taken every record up to this stamp
+  DeviceTime floor{};         // every later record has a higher stamp
+};
+
+// What only the device knows of a head.
+struct HeadNotes {
+  Incarnation clear_through{};  // no word names this incarnation or an earlier one
+  Caller fencer;                // of the fence that is under way,
+  Lane lane{};                  // whose ring has room for its record
+};
+
+// Whose bytes a block's memory holds.
+enum class Contents : uint8_t {
+  kNone,        // it has no memory
+  kOwners,      // the present owner's
+  kBlank,       // an earlier owner's: it reads as zeros
+  kDiscarding,  // blank, and someone is giving its memory back
+};
+
+// Counts of a lane's records since the memory was made. The records follow on the next page.
+struct Ring {
+  uint64_t written;
+  uint64_t settled;  // whose effect is complete: `written`, or one less
+  DeviceTime last_stamp;
+  uint64_t rejections;
+  alignas(kLineBytes) uint64_t drained;
+};
+
+static_assert(sizeof(Superblock) == 136 && sizeof(HeadNotes) == 40);
+
+// Throws std::invalid_argument if the options are out of range.
+Layout checked_layout(const Options& options);
+
+// Where each part lies in the file.
+struct FilePlan {
+  explicit FilePlan(const Layout& layout);
+
+  uint64_t ring_records;  // a power of two
+  uint64_t ring_bytes;
+  uint64_t notes = kPageBytes;
+  uint64_t contents;
+  uint64_t control;  // the address space, from the control header to the end of the table
+  uint64_t rings;
+  uint64_t bodies;  // the mapping ends here
+  uint64_t data;
+  uint64_t size;
+};
+
+class Memory {
+ public:
+  // Locks the file for life. Throws, and leaves it untouched, if it is another layout's or another size's.
+  explicit Memory(const Options& options);
+
+  const Layout& layout() const { return layout_; }
+  const FilePlan& plan() const { return plan_; }
+  bool is_new() const { return is_new_; }
+
+  Superblock& superblock() const { return *map_.as<Superblock>(); }
+  HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
+  Contents& contents(Block block) const { return map_.as<Contents>(plan_.contents)[raw(block)]; }
+  Ring& ring(Lane lane) const { return *map_.as<Ring>(ring_offset(lane)); }
+  log::Record& record(Lane lane, uint64_t number) const {
+    return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
+  }
+
+  // REQUIRES: backed metadata.
+  template <typename T>
+  T& at(Address address) const {
+    return *map_.as<T>(control_offset(address));
+  }
+  template <typename Record>
+  Record& at(const Region<Record>& region, uint64_t index) const {
+    return at<Record>(region.at(index));
+  }
+  ControlHeader& header() const { return at(layout_.header, 0); }
+  HeadRecord& head(Head head) const { return at(layout_.heads, raw(head)); }
+  PolicyRecord& policy(Head head) const { return at(layout_.policy, raw(head)); }
+  SlotRecord& slot(Head head, Slot slot) const { return at(layout_.slots, Layout::slot_index(head, slot)); }
+  Word& word(Block block) const { return at(layout_.table, raw(block)); }
+
+  // A stretch of metadata that is all backed, or all zeros that must not be touched.
+  struct Stretch {
+    Address end;
+    bool backed;
+  };
+  Stretch stretch_at(Address address) const;
+  // These return false if there is no memory.
+  [[nodiscard]] bool back(Head head);
+  [[nodiscard]] bool back(Address address, uint64_t length);
+
+  // Data blocks and offers' bodies.
+  [[nodiscard]] bool allocate(Address address, uint64_t length) const;
+  void discard(Address address, uint64_t length) const;
+  void read(Address address, std::span<std::byte> out) const;
+  void write(Address address, ByteView bytes) const;  // REQUIRES: allocated
+  void for_each_resident_range(const std::function<void(Address, uint64_t length)>& visit) const;  // of data
+
+ private:
+  // Slots, labels, release requests and offers: an array with an element for each head.
+  struct HeadArray {
+    Address start;
+    uint64_t stride;
+    Address at(uint64_t head) const { return start + head * stride; }
+  };
+
+  uint64_t ring_offset(Lane lane) const { return plan_.rings + raw(lane) * plan_.ring_bytes; }
+  uint64_t control_offset(Address address) const {
+    return plan_.control + (raw(address) - raw(layout_.header.start));
+  }
+  uint64_t sparse_offset(Address address) const;
+  std::array<HeadArray, 4> head_arrays() const;
+  bool allocate_file(uint64_t offset, uint64_t length) const;
+  void prepare(const Options& options);
+
+  Layout layout_;
+  FilePlan plan_;
+  Fd file_;
+  bool is_new_ = false;
+  Mapping map_;
+  std::mutex backing_;
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,23 @@
+// Whether what a client sent makes sense at all, whoever sent it. Nothing behind this checks it again.
+#pragma once
+
+#include <optional>
+
+#include "protocol/identity.h"
+#include "protocol/layout.h"
+#include "protocol/wire.h"
+
+namespace tenure::device {
+
+// The most that a request can produce.
+struct Needs {
+  uint32_t records = 1;
+  size_t reply_bytes = 0;
+};
+
+// None if the request is malformed.
+std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload);
+
+bool is_well_formed(const Identity& identity);
+
+}  // namespace tenure::device

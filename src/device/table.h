@@ -1,0 +1,58 @@
+// The ownership table, and the data accesses that depend on it. Here check and effect are made one step.
+//
+// A word is judged and changed under its segment's lock, which is never held across a system call.
+// A data access instead pins its blocks, and only a CAS that would change a pinned word waits for it.
+#pragma once
+
+#include "device/census.h"
+#include "device/data.h"
+#include "device/staging.h"
+
+namespace tenure::device {
+
+class Table {
+ public:
+  Table(Memory& memory, Staging& staging, Census& census, Data& data);
+
+  // Runs the CAS at `first` and those after it in the same segment, and returns the index of the next.
+  // Appends a Miss for each that fails.
+  uint32_t swap(const Call& call, ByteView batch, uint32_t first, Answer& misses);
+
+  Status load(const Call& call, const Range& range, std::span<std::byte> out);
+  Status store(const Call& call, const Range& range, ByteView bytes);
+
+  // Completes the run of CASes that a killed server had logged. REQUIRES: nothing else runs.
+  void redo(const log::Record& record);
+
+ private:
+  struct alignas(2 * kLineBytes) SegmentState {
+    SpinLock lock;
+    uint32_t pins;
+    DeviceTime last_stamp;  // of any record that concerns one of its blocks
+    std::bitset<kSegmentBlocks> pinned;
+  };
+
+  // Adjacent CASes that meet one fate, and so make one record.
+  struct Run {
+    Block first{};
+    uint32_t words = 0;
+    Transfer transfer;
+    Status status = Status::kOk;
+  };
+
+  class Access;
+
+  Run next_run(const Call& call, ByteView batch, uint32_t first) const;
+  Transfer transfer_of(Owner from, Owner to) const;
+  bool is_pinned(Block first, uint32_t blocks) const;
+  void apply(Block first, uint32_t words, Owner from, Owner to);
+  SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }
+
+  Memory& memory_;
+  Staging& staging_;
+  Census& census_;
+  Data& data_;
+  SparseArray<SegmentState> segments_;
+};
+
+}  // namespace tenure::device
