@@ -35,7 +35,7 @@ struct Outcome {
 };
 
 // The last code of each width stands for the whole field.
-constexpr size_t bytes_in(unsigned width, unsigned last) { return width + (width == last ? 1 : 0); }
+constexpr size_t width_bytes(unsigned width, unsigned last) { return width + (width == last ? 1 : 0); }
 unsigned width_of(uint64_t value, unsigned last) {
   return std::min(static_cast<unsigned>(std::bit_width(value) + 7) / 8, last);
 }
@@ -124,18 +124,18 @@ inline std::byte* Codec::put(const Record& record, std::byte* out) {
 
   const uint64_t elapsed = ticks(record.stamp) - ticks(std::exchange(stamp_, record.stamp));
   form.stamp_width = width_of(elapsed, 7);
-  store(out, elapsed, bytes_in(form.stamp_width, 7));
+  store(out, elapsed, width_bytes(form.stamp_width, 7));
 
   const auto jump = static_cast<int64_t>(record.address -
                                          std::exchange(caller.next[record.op == Op::kCas], end_of(record)));
   form.in_words = jump % 8 == 0;
   const uint64_t address = zigzag(jump >> 3 * form.in_words);
   form.address_width = width_of(address, 7);
-  store(out, address, bytes_in(form.address_width, 7));
+  store(out, address, width_bytes(form.address_width, 7));
 
   const uint32_t length = record.length - 1;
   form.length_width = width_of(length, 3);
-  store(out, length, bytes_in(form.length_width, 3));
+  store(out, length, width_bytes(form.length_width, 3));
 
   store(start, form, sizeof form);
   return out;
@@ -169,11 +169,12 @@ inline const std::byte* Codec::get(const std::byte* in, Record& record) {
   record.before = get_owner(form.before);
   record.after = get_owner(form.after);
 
-  stamp_ = DeviceTime(Duration(ticks(stamp_) + load_number(in, bytes_in(form.stamp_width, 7))));
+  stamp_ = DeviceTime(Duration(ticks(stamp_) + load_number(in, width_bytes(form.stamp_width, 7))));
   record.stamp = stamp_;
   uint64_t& next = caller.next[record.op == Op::kCas];
-  record.address = next + (unzigzag(load_number(in, bytes_in(form.address_width, 7))) << 3 * form.in_words);
-  record.length = load_number(in, bytes_in(form.length_width, 3)) + 1;
+  record.address =
+      next + (unzigzag(load_number(in, width_bytes(form.address_width, 7))) << 3 * form.in_words);
+  record.length = load_number(in, width_bytes(form.length_width, 3)) + 1;
   next = end_of(record);
   return in;
 }

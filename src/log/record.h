@@ -37,6 +37,11 @@ struct Record {
 };
 static_assert(sizeof(Record) == 48);
 
+// Of a load, a store or a CAS.
+constexpr uint64_t bytes_in(const Record& record) {
+  return uint64_t{record.length} * (record.op == Op::kCas ? sizeof(Word) : 1);
+}
+
 // A lost race is no rejection: the guard never judged it.
 constexpr bool is_rejection(const Record& record) {
   return record.result != Status::kOk && record.result != Status::kMismatch;

@@ -1,0 +1,182 @@
+// `tenure audit`: replays every device's log against the promises.
+#include "audit/audit.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "cli/log_search.h"
+#include "cli/options.h"
+#include "log/text.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Options {
+  bool follow = false;
+  std::optional<unsigned> device;
+};
+
+struct Result {
+  DeviceIndex device{};
+  audit::Report report;
+  std::string error;  // not empty: there is no report
+  size_t shown = 0;   // violations that were printed as they were found
+};
+
+double millis(Duration time) { return std::chrono::duration<double, std::milli>(time).count(); }
+
+void show_violations(Result& result, const audit::Findings& findings) {
+  for (; result.shown < findings.violations.size(); ++result.shown) {
+    const audit::Violation& violation = findings.violations[result.shown];
+    fmt::print("VIOLATION {} device {} {}: {}\n", log::format_time(violation.stamp), raw(result.device),
+               name_of(violation.rule), violation.what);
+  }
+  fflush(stdout);
+}
+
+Result audit_device(const Common& common, const Options& options, DeviceIndex device,
+                    const cluster::Path& folder, const std::stop_token& stop) {
+  Result result{.device = device};
+  const auto progress = [&](const audit::Report& so_far) {
+    if (!common.json) show_violations(result, so_far.findings);
+  };
+  try {
+    result.report = options.follow ? audit::follow_log(folder, stop, progress) : audit::audit_log(folder);
+  } catch (const std::runtime_error& error) {
+    result.error = explain_unread(device, error);
+  }
+  return result;
+}
+
+std::vector<Result> audit_pool(const Common& common, const Options& options) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
+  if (options.follow) pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  std::stop_source stop;
+  std::vector<std::future<Result>> audits;
+  for (const DeviceIndex device : devices_of(config, options.device)) {
+    audits.push_back(std::async(std::launch::async, audit_device, common, options, device,
+                                config.devices[raw(device)].log, stop.get_token()));
+  }
+  if (options.follow) {
+    fmt::print(stderr, "Following the log. Ctrl-C ends the audit and prints its result.\n");
+    // One that ends by itself has failed, and should not wait hours to say so.
+    const auto has_ended = [](const auto& audit) { return audit.wait_for(0s) == std::future_status::ready; };
+    const timespec pause{.tv_nsec = Duration(50ms).count()};
+    while (std::ranges::none_of(audits, has_ended) && sigtimedwait(&signals, nullptr, &pause) < 0) continue;
+    stop.request_stop();
+  }
+  std::vector<Result> results;
+  std::ranges::transform(audits, std::back_inserter(results), [](auto& audit) { return audit.get(); });
+  return results;
+}
+
+std::string_view explain(log::Break gap) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"", "the device came back with new memory", "its disk lost records, by power loss or by removal",
+       "the log was reused faster than it was read", "the log is damaged"});
+  return kWords.at(raw(gap));
+}
+
+void print_text(Result& result) {
+  const audit::Report& report = result.report;
+  const audit::Findings& found = report.findings;
+  show_violations(result, found);
+  fmt::print("Device {}: ", raw(result.device));
+  if (!result.error.empty()) return fmt::print("not read: {}\n", result.error);
+  fmt::print("{} records", found.records);
+  if (found.records != 0) {
+    fmt::print(" from {} ({}) to {}", log::format_time(found.first),
+               report.from_start ? "its start" : "the oldest kept", log::format_time(found.last));
+  }
+  fmt::print("\n  rejected: {}, hosts fenced: {}, slowest fence to free: {:.1f} ms, violations: {}\n",
+             found.rejections, found.fences, millis(found.slowest_reclaim), found.violation_count);
+  for (const audit::Gap& gap : report.gaps) {
+    fmt::print("  {}: {}\n",
+               gap.after == DeviceTime{} ? "Before that" : "After " + log::format_time(gap.after),
+               explain(gap.kind));
+  }
+  if (report.awaiting_sweep != 0)
+    fmt::print("  {} blocks await a sweep, and are not yet overdue\n", report.awaiting_sweep);
+  if (!report.caught_up)
+    fmt::print("  The device seems to be stalled, so its newest records may be missing\n");
+}
+
+nlohmann::json to_json(const Result& result) {
+  if (!result.error.empty()) return {{"device", raw(result.device)}, {"error", result.error}};
+  const audit::Report& report = result.report;
+  const audit::Findings& found = report.findings;
+  const auto time = [](DeviceTime stamp) {
+    return stamp == DeviceTime{} ? nlohmann::json() : nlohmann::json(log::format_time(stamp));
+  };
+  auto violations = nlohmann::json::array();
+  for (const audit::Violation& violation : found.violations) {
+    violations.push_back(
+        {{"time", time(violation.stamp)}, {"rule", name_of(violation.rule)}, {"what", violation.what}});
+  }
+  auto gaps = nlohmann::json::array();
+  for (const audit::Gap& gap : report.gaps)
+    gaps.push_back({{"after", time(gap.after)}, {"kind", name_of(gap.kind)}});
+  return {{"device", raw(result.device)},
+          {"records", found.records},
+          {"from", time(found.first)},
+          {"to", time(found.last)},
+          {"from_start", report.from_start},
+          {"caught_up", report.caught_up},
+          {"rejections", found.rejections},
+          {"fences", found.fences},
+          {"slowest_fence_to_free_ms", millis(found.slowest_reclaim)},
+          {"awaiting_sweep", report.awaiting_sweep},
+          {"gaps", gaps},
+          {"violations", found.violation_count},
+          {"first_violations", violations}};
+}
+
+int run(const Common& common, const Options& options) {
+  std::vector<Result> results = audit_pool(common, options);
+  uint64_t violations = 0;
+  std::vector<unsigned> incomplete;
+  auto devices = nlohmann::json::array();
+  for (Result& result : results) {
+    violations += result.report.findings.violation_count;
+    // Following is for seeing every record.
+    if (!result.error.empty() || (options.follow && result.report.fell_behind))
+      incomplete.push_back(raw(result.device));
+    common.json ? devices.push_back(to_json(result)) : print_text(result);
+  }
+  const bool held = violations == 0 && incomplete.empty();
+  if (common.json) {
+    fmt::print(
+        "{}",
+        to_line(
+            {{"held", held}, {"violations", violations}, {"incomplete", incomplete}, {"devices", devices}}));
+  } else if (violations != 0) {
+    fmt::print("The audit FAILED. Violations: {}. `tenure log --block B` shows a block's history.\n",
+               violations);
+  } else if (!incomplete.empty()) {
+    fmt::print("The audit is INCOMPLETE: it found no violation, but missed records of device {}.\n",
+               fmt::join(incomplete, ", "));
+  } else {
+    fmt::print("The promises held.\n");
+  }
+  return held ? 0 : 1;
+}
+
+const Command kAudit("audit", "Replay the access log against the promises; exit 0 only if they held",
+                     [](CLI::App& app) {
+                       auto options = std::make_shared<Options>();
+                       app.add_flag("--follow", options->follow,
+                                    "Go on with what the devices write, until Ctrl-C or SIGTERM");
+                       add_device(app, options->device);
+                       return [options](const Common& common) { return run(common, *options); };
+                     });
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,118 @@
+#include "cli/log_search.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/system.h"
+#include "cli/options.h"
+#include "log/line.h"
+#include "log/text.h"
+
+namespace tenure::cli {
+namespace {
+
+// False once nobody is reading, as after `| head`.
+bool flush(fmt::memory_buffer& lines) {
+  const bool written = fwrite(lines.data(), 1, lines.size(), stdout) == lines.size() && fflush(stdout) == 0;
+  if (!written && errno != EPIPE) throw_errno("cannot write the output");
+  lines.clear();
+  return written;
+}
+
+void note(DeviceIndex device, std::string_view what) {
+  fmt::print(stderr, "tenure: device {}: {}\n", raw(device), what);
+}
+
+}  // namespace
+
+void add_since(CLI::App& app, DeviceTime& since) {
+  const auto read = [&since](const std::string& typed) {
+    try {
+      since = log::parse_time(typed, std::chrono::system_clock::now());
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError("--since", error.what());
+    }
+  };
+  app.add_option_function<std::string>("--since", read,
+                                       "Only from then on: 10m, 2h, 03:15, 2027-01-05T03:15:00Z")
+      ->type_name("WHEN");
+}
+
+void add_device(CLI::App& app, std::optional<unsigned>& device) {
+  add_count(app, "--device", device, "Only this device (default: all)");
+}
+
+std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional<unsigned> device) {
+  if (device && *device >= config.devices.size()) {
+    throw std::invalid_argument(
+        fmt::format("there is no device {}; this pool's are 0 to {}", *device, config.devices.size() - 1));
+  }
+  std::vector<DeviceIndex> devices;
+  for (unsigned index = 0; index < config.devices.size(); ++index) {
+    if (device.value_or(index) == index) devices.push_back(static_cast<DeviceIndex>(index));
+  }
+  return devices;
+}
+
+DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
+  for (const DeviceIndex index : devices_of(config, {})) {
+    const cluster::DeviceConfig& device = config.devices[raw(index)];
+    if (block - device.first_block < device.blocks) return index;
+  }
+  throw std::invalid_argument(
+      fmt::format("there is no block {}; this pool's are 0 to {}", block, config.blocks() - 1));
+}
+
+std::string explain_unread(DeviceIndex device, const std::exception& error) {
+  const auto* failure = dynamic_cast<const std::system_error*>(&error);
+  if (failure == nullptr || failure->code() != std::errc::no_such_file_or_directory) return error.what();
+  return fmt::format(
+      "{}. Either the device has never run, or it is on another machine: run this there, with "
+      "--device {}",
+      error.what(), raw(device));
+}
+
+bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices, const log::Query& query,
+                 const std::function<bool(const log::Search::Hit&)>& visit) {
+  bool whole = true;
+  log::Search search(query);
+  for (const DeviceIndex device : devices) {
+    try {
+      if (!search.add(device, config.devices[raw(device)].log)) {
+        note(device, "it seems to be stalled, so its newest records may be missing");
+      }
+    } catch (const std::runtime_error& error) {
+      note(device, explain_unread(device, error));
+      whole = false;
+    }
+  }
+  while (const auto hit = search.next()) {
+    if (hit->gap == log::Break::kDiskLost) note(hit->source->index, "its disk lost some records");
+    if (hit->gap == log::Break::kOverrun)
+      note(hit->source->index, "some records were trimmed before they were read");
+    if (hit->gap == log::Break::kDamage) {
+      note(hit->source->index, "a damaged part of its log was skipped");
+      whole = false;
+    }
+    if (!visit(*hit)) break;
+  }
+  return whole;
+}
+
+int print_records(const Common& common, const cluster::Config& config, std::span<const DeviceIndex> devices,
+                  const log::Query& query, bool (*keep)(const log::Record&)) {
+  signal(SIGPIPE, SIG_IGN);
+  const auto append = common.json ? log::append_json : log::append_text;
+  const size_t enough = isatty(STDOUT_FILENO) != 0 ? 0 : 1 << 16;
+  fmt::memory_buffer lines;
+  const bool whole = search_logs(config, devices, query, [&](const log::Search::Hit& hit) {
+    if (hit.record != nullptr && (keep == nullptr || keep(*hit.record)))
+      append(lines, *hit.record, *hit.source);
+    return lines.size() <= enough || flush(lines);
+  });
+  flush(lines);
+  return whole ? 0 : 1;
+}
+
+}  // namespace tenure::cli

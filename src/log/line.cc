@@ -1,0 +1,124 @@
+#include "log/line.h"
+
+#include <fmt/compile.h>
+
+#include "log/text.h"
+
+// A log has hundreds of millions of records, and none of them holds a user's text. So the JSON is written
+// straight out, with formats that are compiled.
+#define APPEND(format, ...) fmt::format_to(fmt::appender(out), FMT_COMPILE(format), __VA_ARGS__)
+
+namespace tenure::log {
+namespace {
+
+struct Place {
+  std::string_view area;
+  uint64_t offset = 0;  // in the area, or for data in the block
+};
+
+Place place_of(const Record& record, const Layout& layout) {
+  const Address address{record.address};
+  if (address < layout.header.start) return {"data", record.address % kBlockBytes};
+  Place place{"nowhere", record.address};
+  const auto in = [&](std::string_view area, const auto& region) {
+    if (region.contains(address)) place = {area, record.address - raw(region.start)};
+  };
+  in("header", layout.header);
+  in("heads", layout.heads);
+  in("policy", layout.policy);
+  in("slots", layout.slots);
+  in("labels", layout.labels);
+  in("requests", layout.requests);
+  in("offers", layout.offers);
+  in("homes", layout.homes);
+  in("occupancy", layout.occupancy);
+  in("table", layout.table);
+  in("offer-bodies", layout.offer_bodies);
+  return place;
+}
+
+bool is_access(const Record& record) { return record.op >= Op::kLoad && record.op <= Op::kCas; }
+bool is_slot_command(const Record& record) {
+  return record.op == Op::kOpenSlot || record.op == Op::kFenceSlot;
+}
+bool is_fence(const Record& record) {
+  return is_event(record) && (record.op == Op::kFence || record.op == Op::kFenceSlot);
+}
+bool is_table_cas(const Record& record, const Layout& layout) {
+  return record.op == Op::kCas && layout.table.contains(Address{record.address});
+}
+
+void append_owner(fmt::memory_buffer& out, std::string_view key, Owner owner) {
+  if (owner.state() == BlockState::kFree) {
+    APPEND(R"(,"{}":{{"state":"free"}})", key);
+  } else if (owner.state() == BlockState::kOffered) {
+    APPEND(R"(,"{}":{{"state":"offered","head":{},"incarnation":{}}})", key, raw(owner.head()),
+           owner.incarnation_bits());
+  } else {
+    APPEND(R"(,"{}":{{"state":"{}","head":{},"incarnation":{},"slot":{}}})", key,
+           owner.state() == BlockState::kOwned ? "owned" : "invalid", raw(owner.head()),
+           owner.incarnation_bits(), raw(owner.slot()));
+  }
+}
+
+void append_access(fmt::memory_buffer& out, const Record& record, const Source& source) {
+  const Blocks blocks = blocks_of(record, source);
+  const Place place = place_of(record, source.layout);
+  if (blocks.count == 1) APPEND(" block {}", blocks.first);
+  if (blocks.count > 1) APPEND(" blocks {}-{}", blocks.first, blocks.first + blocks.count - 1);
+  if (is_table_cas(record, source.layout)) {
+    APPEND(": {} -> {}", format_owner(record.before), format_owner(record.after));
+  } else {
+    APPEND(" {}+{}, {} bytes", place.area, place.offset, bytes_in(record));
+  }
+}
+
+}  // namespace
+
+void append_text(fmt::memory_buffer& out, const Record& record, const Source& source) {
+  APPEND("{} device {:<2} {:<22} {:<10} {:<9}", format_time(record.stamp), raw(source.index),
+         format_caller(record), name_of(record.op), name_of(record.result));
+  if (is_access(record)) {
+    append_access(out, record, source);
+  } else if (is_slot_command(record)) {
+    APPEND(" head {} slot {} epoch {}", raw(record.after.head()), raw(record.after.slot()), record.address);
+  } else if (const auto party = party_of(record); party && record.op != Op::kRing) {
+    APPEND(" head {} inc {}", raw(party->head), raw(party->incarnation));
+  }
+  if (is_fence(record)) APPEND(": {}, blocks lost: {}", name_of(record.cause), record.length);
+  out.push_back('\n');
+}
+
+void append_json(fmt::memory_buffer& out, const Record& record, const Source& source) {
+  APPEND(R"({{"time":"{}","device":{},"actor":"{}","role":"{}",)", format_time(record.stamp),
+         raw(source.index), format_caller(record), name_of(record.role));
+  if (const auto party = party_of(record)) {
+    APPEND(R"("head":{},"incarnation":{})", raw(party->head), raw(party->incarnation));
+  } else {
+    out.append(std::string_view(R"("head":null,"incarnation":null)"));
+  }
+  if (is_slot_command(record)) {
+    APPEND(R"(,"slot":{},"epoch":{})", raw(record.after.slot()), record.address);
+  } else if (record.role == Role::kWorker) {
+    APPEND(R"(,"slot":{},"epoch":{})", raw(record.slot), record.epoch);
+  }
+  APPEND(R"(,"op":"{}","result":"{}")", name_of(record.op), name_of(record.result));
+
+  if (is_access(record)) {
+    const Place place = place_of(record, source.layout);
+    APPEND(R"(,"area":"{}")", place.area);
+    if (const Blocks blocks = blocks_of(record, source); blocks.count != 0) {
+      APPEND(R"(,"block":{},"blocks":{})", blocks.first, blocks.count);
+    }
+    if (is_table_cas(record, source.layout)) {
+      append_owner(out, "before", record.before);
+      append_owner(out, "after", record.after);
+    } else {
+      APPEND(R"(,"offset":{},"bytes":{})", place.offset, bytes_in(record));
+    }
+  }
+  if (is_fence(record)) APPEND(R"(,"cause":"{}","blocks_lost":{})", name_of(record.cause), record.length);
+  out.append(std::string_view("}\n"));
+}
+
+}  // namespace tenure::log

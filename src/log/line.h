@@ -1,0 +1,13 @@
+// A record as one line of `tenure log`. docs/log-and-audit.md lists the fields.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "log/search.h"
+
+namespace tenure::log {
+
+void append_text(fmt::memory_buffer& out, const Record& record, const Source& source);
+void append_json(fmt::memory_buffer& out, const Record& record, const Source& source);
+
+}  // namespace tenure::log
