@@ -1,1 +1,1 @@
-tenure_component(server tenure_net $<TARGET_NAME_IF_EXISTS:tenure_device> tenure_log spdlog::spdlog)
+tenure_component(server tenure_net tenure_device tenure_log spdlog::spdlog)
