@@ -10,14 +10,16 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release CACHE STRING "" FORCE)
 endif()
+set(CMAKE_CXX_FLAGS_CHECKED "-O1 -D_GLIBCXX_ASSERTIONS") # for the sanitizers: asserts on, and quick to compile
 
 option(TENURE_TESTS "Build the tests" ON)
 option(TENURE_NARROW "Narrow the table word's fields, so that tests wrap them" OFF)
+option(TENURE_FUZZ "Build each *_fuzz.cc; needs clang" OFF)
 set(TENURE_SANITIZE "" CACHE STRING "A value for -fsanitize=")
 
 include(cmake/Components.cmake)
 
-file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt python/CMakeLists.txt packaging/CMakeLists.txt)
+file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt python/CMakeLists.txt)
 if(TENURE_TESTS)
   file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 endif()
@@ -25,3 +27,4 @@ foreach(list_file IN LISTS components suites)
   cmake_path(GET list_file PARENT_PATH folder)
   add_subdirectory(${folder})
 endforeach()
+add_subdirectory(packaging)

@@ -26,11 +26,8 @@ int down(const Common& common) {
   const cluster::Config config = what_is_known(cluster::canonical_folder(common.dir));
   const bool running = supervisor::stop_all(config.dir) > 0;
   cluster::release_memory(config);
-  if (common.json) {
-    fmt::print("{}", to_line({{"dir", config.dir}, {"was_running", running}}));
-  } else {
-    fmt::print("The cluster in {} {}.\n", config.dir.string(), running ? "is down" : "was not running");
-  }
+  report(common, {{"dir", config.dir}, {"was_running", running}},
+         fmt::format("The cluster in {} {}.", config.dir.string(), running ? "is down" : "was not running"));
   return 0;
 }
 

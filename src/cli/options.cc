@@ -34,6 +34,11 @@ CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<st
       ->type_name(fmt::format("{}", fmt::join(choices, "|")));
 }
 
+void report(const Common& common, const nlohmann::json& json, std::string_view text) {
+  fmt::print("{}", common.json ? to_line(json) : fmt::format("{}\n", text));
+  std::fflush(stdout);
+}
+
 std::string to_line(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }

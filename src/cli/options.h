@@ -5,6 +5,8 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
+#include "cli/command.h"
+
 namespace tenure::cli {
 
 // In decimal, where CLI11 would take 010 for eight.
@@ -17,5 +19,8 @@ CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<st
 
 // One line of JSON. Bytes that are not UTF-8, as in some paths, become U+FFFD.
 std::string to_line(const nlohmann::json& value);
+
+// Prints a result: one or the other, as --json says.
+void report(const Common& common, const nlohmann::json& json, std::string_view text);
 
 }  // namespace tenure::cli

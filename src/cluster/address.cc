@@ -28,6 +28,12 @@ HostPort parse_address(std::string_view text) {
   return address;
 }
 
+bool is_loopback(const HostPort& address) {
+  const bool numeric = address.host.find_first_not_of("0123456789.") == std::string::npos;
+  return (numeric && address.host.starts_with("127.")) || address.host == "::1" ||
+         address.host == "localhost";
+}
+
 std::string format_address(const HostPort& address) {
   if (address.host.find(':') != std::string::npos) return fmt::format("[{}]:{}", address.host, address.port);
   return fmt::format("{}:{}", address.host, address.port);

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <strings.h>
-#include <sys/un.h>
 
 #include <algorithm>
 #include <charconv>
@@ -17,7 +16,6 @@ namespace tenure::cluster {
 namespace {
 
 constexpr size_t kMaxNameBytes = 63;
-constexpr size_t kMaxSocketBytes = sizeof(sockaddr_un::sun_path) - 1;
 constexpr unsigned kMaxThreads = 24;
 
 std::string lower_case(std::string text) {
@@ -75,7 +73,7 @@ class Reader {
     });
     device.memory = path(entry["memory"], config_.runtime / (stem + ".memory"));
     device.log = path(entry["log"], stem);
-    const Path ring_socket = socket(entry["ring_socket"], config_.runtime / (stem + ".sock"));
+    const Path ring_socket = path(entry["ring_socket"], config_.runtime / (stem + ".sock"));
     if (config_.transport == Transport::kShm) device.ring_socket = ring_socket;
     device.log_bytes = entry["log_size"].size(0);
     device.memory_budget = entry["memory_budget"].size(0);
@@ -101,7 +99,7 @@ class Reader {
     take(entry["name"], "name", lower_case(host.name));
     host.http = address(entry["http"], "");
     host.run = path(entry["run"], config_.runtime / fmt::format("host-{}", head));
-    host.socket = socket(entry["socket"], config_.runtime / fmt::format("host-{}.sock", head));
+    host.socket = path(entry["socket"], config_.runtime / fmt::format("host-{}.sock", head));
     config_.hosts.push_back(host);
   }
 
@@ -123,15 +121,6 @@ class Reader {
     if (text.empty()) value.fail("the path is empty; leave the key out for the default");
     if (text.starts_with('~')) value.fail("~ is not expanded here; write the whole path");
     return (config_.dir / text).lexically_normal();
-  }
-
-  Path socket(const Toml& value, const Path& fallback) const {
-    Path socket = path(value, fallback);
-    if (socket.native().size() > kMaxSocketBytes) {
-      value.fail(fmt::format("{} is longer than the {} bytes that a Unix socket's path may have",
-                             socket.string(), kMaxSocketBytes));
-    }
-    return socket;
   }
 
   void take(const Toml& value, std::string_view kind, const std::string& name) {

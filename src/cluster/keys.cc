@@ -71,7 +71,11 @@ void write_head_key(const Path& keys, const Key& root, Head head, uint32_t gener
   write_key(head_key_file(keys, head), {generation, head_key(root, head, generation)});
 }
 
-void write_new_keys(const Config& config) {
+Key write_new_keys(const Config& config) {
+  if (exists(config.dir / kConfigFile)) {
+    throw std::invalid_argument(
+        fmt::format("{} has a cluster already: use an empty folder", config.dir.string()));
+  }
   if (exists(config.keys / kRootFile)) {
     throw std::invalid_argument(
         fmt::format("{} holds the keys of an earlier cluster: restore its {}, or use an empty folder",
@@ -81,6 +85,7 @@ void write_new_keys(const Config& config) {
   write_root_key(config.keys, root);
   write_managers_key(config.keys, root);
   for (const HostConfig& host : config.hosts) write_head_key(config.keys, root, host.head, 0);
+  return root;
 }
 
 }  // namespace tenure::cluster

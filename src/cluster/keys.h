@@ -10,8 +10,8 @@ void write_root_key(const Path& keys, const Key& root);
 void write_managers_key(const Path& keys, const Key& root);
 void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation);
 
-// Every key of a cluster that is new.
-void write_new_keys(const Config& config);
+// Every key of a new cluster; returns the root key. Throws if the folder has, or had, a cluster already.
+Key write_new_keys(const Config& config);
 
 Path head_key_file(const Path& keys, Head head);
 

@@ -42,8 +42,6 @@ Config create_local(const Path& dir, const LocalSpec& spec) {
   const std::vector<BlockCount> shares = split_pool(spec.blocks, spec.devices);
 
   PortPicker ports;
-  const Path file = canonical_folder(dir) / kConfigFile;
-  if (exists(file)) throw std::invalid_argument(file.string() + " exists already");
   const auto http = [&] { return spec.http ? ports.pick() : ""; };
   Config draft{
       .transport = spec.transport, .latency = spec.latency, .encrypt_loopback = spec.encrypt_loopback};
@@ -54,7 +52,6 @@ Config create_local(const Path& dir, const LocalSpec& spec) {
 
   const std::string text = render(draft);
   Config config = parse_config(dir, text);
-  create_directories(config.dir);
   write_new_keys(config);
   ports.reserve(config);
   write_config(config.dir, text);

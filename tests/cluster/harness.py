@@ -144,7 +144,9 @@ class Daemon:
 class Cluster:
     """A configured cluster. Either up() runs it, or start() does, with a Daemon for each of its parts."""
 
-    def __init__(self, directory, hosts=2, size="4GiB", devices=1, managers=1, transport="shm", latency="none"):
+    def __init__(
+        self, directory, hosts=2, size="4GiB", devices=1, managers=1, transport="shm", latency="none"
+    ):
         flags = {"hosts": hosts, "size": size, "devices": devices, "managers": managers}
         flags |= {"transport": transport, "latency": latency}
         self.dir = Path(directory)

@@ -1,0 +1,98 @@
+# The usual jobs. `make help` lists them; CMake does the building.
+
+FLAVOR ?= release
+JOBS ?= $(shell nproc)
+PYTHON ?= /usr/bin/python3
+PYTEST_ARGS ?=
+FUZZ_SECONDS ?= 20
+
+export PATH := $(PATH):$(CURDIR)/.tools/bin
+export CCACHE_BASEDIR := $(CURDIR)
+
+cmake_release :=
+cmake_narrow := -DTENURE_NARROW=ON
+cmake_asan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=address,undefined
+cmake_tsan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=thread
+cmake_fuzz := $(cmake_asan) -DTENURE_FUZZ=ON -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
+ifeq ($(origin cmake_$(FLAVOR)),undefined)
+$(error FLAVOR is one of release, narrow, asan, tsan and fuzz)
+endif
+BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
+
+# Python is not built with the sanitizers, so it must load their run time first; and it leaks by design.
+library = $(shell g++ -print-file-name=$(1))
+python_asan = LD_PRELOAD=$(call library,libasan.so):$(call library,libstdc++.so) LSAN_OPTIONS=detect_leaks=0
+python_tsan = LD_PRELOAD=$(call library,libtsan.so)
+export UBSAN_OPTIONS := print_stacktrace=1
+
+# A cluster test keeps several processes busy.
+pytest = TENURE_BUILD=$(CURDIR)/$(BUILD) $(python_$(FLAVOR)) $(PYTHON) -m pytest -q -p no:cacheprovider \
+	-n $$(( ($(JOBS) + 3) / 4 ))
+sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
+
+.PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
+	format package clean help
+
+all: configure ## Build the programs into build/bin, and the Python package into build/python
+	cmake --build $(BUILD) -j $(JOBS) --target product
+
+everything: configure ## Build the tests as well
+	cmake --build $(BUILD) -j $(JOBS)
+
+configure:
+	@scripts/setup $(if $(filter fuzz,$(FLAVOR)),lint) $(if $(filter-out all demo soak package,$(MAKECMDGOALS)),test)
+	cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache \
+		-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold -DPython3_EXECUTABLE=$(PYTHON) $(cmake_$(FLAVOR))
+
+test: ## Run the tests. FLAVOR=asan, tsan or narrow runs them on such a build
+	$(MAKE) --no-print-directory -j1 --keep-going test-unit test-cluster
+
+test-unit: everything ## Only the unit tests, the model and the simulation
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error --label-exclude long
+
+test-cluster: everything ## Only the tests on real processes
+	$(pytest) $(if $(filter-out release,$(FLAVOR)),-m "not long and not release_only") $(PYTEST_ARGS)
+
+test-long: everything ## The long forms of the model, the simulation and the fault tests
+	ctest --test-dir $(BUILD) --output-on-failure --label-regex long
+	$(pytest) -m long --timeout=0 $(PYTEST_ARGS)
+
+soak: all ## 30 minutes of random faults under full load, audited
+	$(BUILD)/bin/tenure-bench workloads/soak.toml
+
+demo: all ## Pause a host under load, and watch it be fenced
+	PATH=$(CURDIR)/$(BUILD)/bin:$$PATH PYTHONPATH=$(BUILD)/python $(PYTHON) scripts/demo.py
+
+fuzz: ## Run each *_fuzz.cc for FUZZ_SECONDS
+	$(MAKE) --no-print-directory FLAVOR=fuzz configure
+	cmake --build build-fuzz -j $(JOBS) --target fuzzers
+	scripts/fuzz build-fuzz $(FUZZ_SECONDS) $(JOBS)
+
+lint: lint-quick tidy ## Check the format, the types and clang-tidy's findings
+
+lint-quick:
+	scripts/setup lint
+	clang-format --dry-run --Werror $(call sources,'*.h' '*.cc' '*.c')
+	ruff check --quiet
+	ruff format --check --quiet
+	mypy
+	shellcheck .ci/run $$(grep -lr '^#!.*sh$$' scripts)
+
+tidy: configure
+	scripts/setup lint
+	echo $(or $(FILES),$(call sources,'*.cc')) | xargs -n 1 -P $(JOBS) scripts/tidy $(BUILD)
+
+format: ## Format the C++ and the Python
+	scripts/setup lint
+	clang-format -i $(call sources,'*.h' '*.cc' '*.c')
+	ruff check --quiet --select I --fix
+	ruff format --quiet
+
+package: all ## Make a Debian package in dist/
+	cpack --config $(BUILD)/CPackConfig.cmake -B dist
+
+clean: ## Remove what was built
+	rm -rf build build-*/ dist
+
+help:
+	@sed -n 's/^\([a-z-]*\):.*## /\1\t/p' Makefile | expand -t 14
