@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "tenure/error.h"
+#include "tenure/request.h"
 
 namespace tenure {
 
@@ -67,12 +68,22 @@ class Claim {
   // True if this call released it; false if it was released or given before, or fenced.
   bool release(Timeout timeout = kDefaultTimeout);
 
+  // Releases those of `blocks` that the claim holds, and returns how many. They stay in blocks(), so that
+  // the others keep their offsets; an access to one is NotOwner.
+  uint64_t release_blocks(std::span<const uint64_t> blocks, Timeout timeout = kDefaultTimeout);
+  // Offers the blocks, in order and with their contents, to a worker of `head` that accepts `tag` within 60
+  // s. The claim ends even if this fails with an Error.
+  void give(unsigned head, const std::string& tag, Timeout timeout = kDefaultTimeout);
+
   // The Claim object itself may be moved or dropped while these are under way.
   void write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done,
                    Timeout timeout = kDefaultTimeout);
   void read_async(uint64_t offset, std::span<std::byte> into, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
   void release_async(Callback<bool> done, Timeout timeout = kDefaultTimeout);
+  void release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done,
+                            Timeout timeout = kDefaultTimeout);
+  void give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout = kDefaultTimeout);
 
  private:
   friend class library::Engine;
@@ -87,6 +98,12 @@ class Claim {
 struct ClaimRequest {
   uint64_t blocks = 1;      // 1 to 65,536
   bool contiguous = false;  // one run of adjacent blocks
+};
+
+struct AcceptRequest {
+  std::string tag;  // 1 to 127 bytes
+  uint64_t blocks =
+      UINT64_MAX;  // the most to take, from the offer's start. The rest goes back; 0 declines it
 };
 
 struct Counters {
@@ -125,6 +142,13 @@ class Worker {
 
   Claim claim(ClaimRequest request, Timeout timeout = kDefaultTimeout);
   void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+
+  // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
+  Claim accept(const AcceptRequest& request, Timeout timeout = kDefaultTimeout);
+  void accept_async(const AcceptRequest& request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+
+  // `listener` hears once of each request that stands and concerns this worker. It runs as a callback does.
+  void on_release_request(std::function<void(const ReleaseRequest&)> listener);
 
   // Raw accesses, of up to 8 MiB, which the device alone judges. An address is block * kBlockSize + offset.
   void store(uint64_t address, std::span<const std::byte> data, Timeout timeout = kDefaultTimeout);

@@ -26,6 +26,9 @@ ByteView bytes_of_all(const Items& items) {
   return std::as_bytes(std::span(items));
 }
 
+inline Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
+inline void append(Bytes& to, ByteView bytes) { to.insert(to.end(), bytes.begin(), bytes.end()); }
+
 // REQUIRES: `bytes` holds at least index + 1 values.
 template <typename T>
 requires std::is_trivially_copyable_v<T> T read_as(ByteView bytes, size_t index = 0) {

@@ -22,6 +22,20 @@ auto releasing(const Handle& handle, Timeout timeout) {
   };
 }
 
+auto releasing(const Handle& handle, std::span<const uint64_t> blocks, Timeout timeout) {
+  return [=, &handle](Client& client, worker::Done<uint64_t> done) {
+    client.release_part(handle, blocks, checked_timeout(timeout), std::move(done));
+    return worker::Cancel();
+  };
+}
+
+auto giving(const Handle& handle, unsigned head, const std::string& tag, Timeout timeout) {
+  return [=, &handle, &tag](Client& client, worker::Done<> done) {
+    client.give(handle, head, tag, checked_timeout(timeout), std::move(done));
+    return worker::Cancel();
+  };
+}
+
 const worker::Entry& entry_at(const Handle& handle, size_t index) {
   const size_t count = handle ? handle->entries.size() : 0;
   if (index >= count)
@@ -82,6 +96,22 @@ void Claim::read(uint64_t offset, std::span<std::byte> into, Timeout timeout) {
 
 bool Claim::release(Timeout timeout) {
   return holding_ && !engine_->inert() && engine_->block<bool>(releasing(holding_, timeout)).value();
+}
+
+uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout) {
+  return engine().block<uint64_t>(releasing(holding_, blocks, timeout)).value();
+}
+
+void Claim::give(unsigned head, const std::string& tag, Timeout timeout) {
+  engine().block<std::monostate>(giving(holding_, head, tag, timeout)).value();
+}
+
+void Claim::release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done, Timeout timeout) {
+  engine().start<uint64_t>(releasing(holding_, blocks, timeout), std::move(done));
+}
+
+void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout) {
+  engine().start<std::monostate>(giving(holding_, head, tag, timeout), std::move(done));
 }
 
 void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done, Timeout timeout) {

@@ -56,7 +56,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
       driver_.finish(joined_);
     if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);
   };
-  events.rung = [](DeviceIndex) {};
+  events.rung = [this](DeviceIndex device) { client_.ring(raw(device)); };
   events.failed = [this](const std::string& why, bool lasting) {
     join_obstacle_ = why;
     if (lasting) driver_.finish(joined_);
@@ -75,6 +75,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
 
 void Engine::close(Timeout timeout) {
   if (inert()) return;
+  listen(nullptr);
   Driver::Lock lock = driver_.lock();
   if (std::exchange(closing_, true)) return;
   Driver::Waiter closed;
@@ -113,6 +114,19 @@ void Engine::drop(worker::Handle handle) {
   Driver::Lock lock = driver_.lock();
   if (handle->let_go) return;
   client_.release(std::move(handle), kDefaultTimeout, [](const Result<bool>&) {});
+  driver_.dispatch(lock);
+}
+
+void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {
+  // Declared before the lock, since the old listener may own a Claim.
+  auto shared = listener ? std::make_shared<decltype(listener)>(std::move(listener)) : nullptr;
+  Driver::Lock lock = enter();
+  std::swap(listener_, shared);
+  if (!listener_) return client_.on_release_request(nullptr);
+  client_.on_release_request([this](ReleaseRequest request) {
+    driver_.expect_callback();
+    driver_.post_callback([listener = listener_, request = std::move(request)] { (*listener)(request); });
+  });
   driver_.dispatch(lock);
 }
 

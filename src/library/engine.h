@@ -65,6 +65,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
         [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
   }
   void drop(worker::Handle handle);
+  void listen(std::function<void(const ReleaseRequest&)> listener);
   void poll(Instant until);
   void count(const std::string& name, uint64_t amount);
 
@@ -78,6 +79,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   const std::function<bool()> interrupted_;
   Driver driver_;
   worker::Client client_;
+  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_;
   std::map<std::string, uint64_t> counts_;
   Driver::Waiter joined_;
   std::string join_obstacle_ = "no answer";

@@ -11,7 +11,8 @@ Json runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) {
   std::vector<PoolBlock> blocks;
   for (const worker::Handle& handle : ledger.handles()) {
     if (handle->tenant.get() != &tenant) continue;
-    for (const worker::Entry& entry : handle->entries) blocks.push_back(tenant.port.pool_block(entry.block));
+    handle->for_each_held(
+        [&](const worker::Entry& entry) { blocks.push_back(tenant.port.pool_block(entry.block)); });
   }
   std::ranges::sort(blocks);
   std::vector<std::pair<PoolBlock, BlockCount>> runs;

@@ -34,6 +34,12 @@ auto claiming(ClaimRequest request, Timeout timeout) {
   };
 }
 
+auto accepting(const AcceptRequest& request, Timeout timeout) {
+  return [&request, timeout](Client& client, worker::Done<worker::Handle> done) {
+    return client.accept(request.tag, request.blocks, checked_timeout(timeout), std::move(done));
+  };
+}
+
 }  // namespace
 
 std::filesystem::path agent_socket(const ConnectOptions& options) {
@@ -98,6 +104,18 @@ Claim Worker::claim(ClaimRequest request, Timeout timeout) {
 
 void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout) {
   engine_->start<worker::Handle>(claiming(request, timeout), engine_->wrapping_claim(std::move(done)));
+}
+
+Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(accepting(request, timeout))).value());
+}
+
+void Worker::accept_async(const AcceptRequest& request, Callback<Claim> done, Timeout timeout) {
+  engine_->start<worker::Handle>(accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
+}
+
+void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {
+  engine_->listen(std::move(listener));
 }
 
 void Worker::store(uint64_t address, std::span<const std::byte> data, Timeout timeout) {

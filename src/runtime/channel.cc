@@ -20,8 +20,7 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
   if (state_ == State::kOpen) {
     link_->send(op, first, second);
   } else {
-    Bytes& payload = unsent_.emplace_back(op, Bytes(first.begin(), first.end())).second;
-    payload.insert(payload.end(), second.begin(), second.end());
+    append(unsent_.emplace_back(op, copy_of(first)).second, second);
   }
   if (state_ == State::kIdle) {
     state_ = State::kDialling;
@@ -37,7 +36,7 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
 Future<Reply> Channel::call(Op op, ByteView first, ByteView second) {
   Future<Reply> future(runtime_);
   send(op, first, second, [set = future.setter()](const ReplyView& reply) {
-    set({reply.status, reply.cause, reply.now, Bytes(reply.payload.begin(), reply.payload.end())});
+    set({reply.status, reply.cause, reply.now, copy_of(reply.payload)});
   });
   return future;
 }

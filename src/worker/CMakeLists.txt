@@ -1,1 +1,1 @@
-tenure_component(worker tenure_runtime absl::any_invocable)
+tenure_component(worker tenure_offers absl::any_invocable)

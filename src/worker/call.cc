@@ -21,6 +21,9 @@ Error fenced(FenceCause cause) {
 
 Error unavailable(std::string_view why) { return {Failure::kUnavailable, std::string(why)}; }
 
+Error not_held() { return {Failure::kNotOwner, "those blocks were released or given away"}; }
+Error worker_closed() { return unavailable("the worker is closed"); }
+
 Error error_for(Status status, FenceCause cause) {
   switch (status) {
     case Status::kFenced:

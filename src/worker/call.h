@@ -15,6 +15,8 @@ using Done = absl::AnyInvocable<void(Result<T>)>;
 Error refused(Failure failure, BlockCount blocks);
 Error fenced(FenceCause cause);
 Error unavailable(std::string_view why);
+Error not_held();
+Error worker_closed();
 Error error_for(Status status, FenceCause cause);
 
 class Cancellable {

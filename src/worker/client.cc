@@ -10,8 +10,6 @@ namespace {
 constexpr Duration kSecondThoughts = 25ms;
 constexpr Duration kClosePoll = 200us;
 
-Error closed() { return unavailable("the worker is closed"); }
-
 // Drops the entries from `first` on that missed. Returns whether the quota was why.
 bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span<const Miss> misses) {
   auto miss = misses.begin();
@@ -43,6 +41,7 @@ void Client::update(const Grant& grant) {
       std::ranges::find_if(grant.devices, [](auto& ticket) { return ticket.obstacle != Status::kOk; });
   obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
   for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
+  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
 }
 
 Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
@@ -57,7 +56,7 @@ Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<
 }
 
 void Client::route(const std::shared_ptr<Claiming>& claiming) {
-  if (closed_) claiming->call.answer(closed());
+  if (closed_) claiming->call.answer(worker_closed());
   if (claiming->call.answered()) return;
 
   const bool hopeless = claiming->under_way.none() && !claiming->refusal;
@@ -139,17 +138,37 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
   route(claiming);
 }
 
-Job Client::release(Handle handle, Duration timeout, Done<bool> done) {
-  Call<bool> call(std::move(done));
-  Port& port = handle->tenant->port;
-  const bool held = ledger_.remove(*handle);
-  if (held) {
-    call.limit(runtime_, timeout, port.obstacle());
-    co_await handle->idle();
-    co_await give_back(*handle->tenant, handle->entries);
-    ++tally_.releases;
+void Client::release(Handle handle, Duration timeout, Done<bool> done) {
+  if (!ledger_.remove(*handle)) return done(false);
+  Entries entries = handle->held();
+  free_entries(std::move(handle), std::move(entries), timeout, std::move(done));
+}
+
+// Answers with how many it freed, or with whether it freed any.
+template <typename Freed>
+Job Client::free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done) {
+  Call<Freed> call(std::move(done));
+  const Port& port = handle->tenant->port;
+  const BlockCount count = entries.size();
+  call.limit(runtime_, timeout, port.obstacle());
+  co_await handle->idle();
+  co_await give_back(*handle->tenant, std::move(entries));
+  ++tally_.releases;
+  call.answer(static_cast<Freed>(port.lost() ? 0 : count));
+}
+
+void Client::release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
+                          Done<BlockCount> done) {
+  const std::set<PoolBlock> named(blocks.begin(), blocks.end());
+  Entries part;
+  for (size_t index = 0; index < handle->entries.size() && !handle->let_go; ++index) {
+    const Entry& entry = handle->entries[index];
+    if (!handle->holds(index) || !named.contains(handle->tenant->port.pool_block(entry.block))) continue;
+    handle->gaps.resize(handle->entries.size());
+    handle->gaps[index] = true;
+    part.push_back(entry);
   }
-  call.answer(held && !port.lost());
+  free_entries(handle, std::move(part), timeout, std::move(done));
 }
 
 Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
@@ -158,7 +177,7 @@ Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Dura
     throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
                                             size_of(buffer), offset, size));
   }
-  if (closed_) return fail(done, closed());
+  if (closed_) return fail(done, worker_closed());
   return transfer(handle, offset, buffer, timeout, std::move(done));
 }
 
@@ -169,7 +188,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
     throw std::invalid_argument(
         fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
   }
-  if (closed_) return fail(done, closed());
+  if (closed_) return fail(done, worker_closed());
   for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
     const Ticket& ticket = router_.grant().devices[device];
     const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
@@ -189,6 +208,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
   for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
+  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
   while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
   const Instant deadline = runtime_.now() + timeout;
   while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);

@@ -8,7 +8,9 @@
 
 #include <list>
 
+#include "offers/request.h"
 #include "runtime/job.h"
+#include "tenure/request.h"
 #include "worker/router.h"
 #include "worker/tally.h"
 #include "worker/transfer.h"
@@ -36,7 +38,17 @@ class Client {
                     std::optional<Condition> condition = {});
 
   // True if this call freed the blocks. After a timeout it goes on until they are free.
-  Job release(Handle handle, Duration timeout, Done<bool> done);
+  void release(Handle handle, Duration timeout, Done<bool> done);
+  // Releases those of `blocks` that the handle holds, and answers how many. The others keep their offsets.
+  void release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
+                    Done<BlockCount> done);
+
+  // These two throw std::invalid_argument as well. Otherwise a given handle is dead, whatever the answer.
+  void give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout, Done<> done);
+  Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done);
+  void on_release_request(std::function<void(ReleaseRequest)> listener);
+  // There may be offers or release requests on that device.
+  void ring(size_t device);
 
   // Releases everything, ends every call, and then calls `done`. Whatever is left at `timeout` is for the
   // agent to sweep.
@@ -64,9 +76,34 @@ class Client {
     Runtime::Timer second_thoughts;
   };
 
+  struct Accepting {
+    Accepting(std::string_view under, BlockCount at_most, Done<Handle> done)
+        : tag(under), most(at_most), call(std::move(done)) {}
+    const std::string tag;
+    const BlockCount most;
+    Call<Handle> call;
+    Runtime::Timer deadline;
+    bool taking = false;
+  };
+
+  // The reading of one device's offers and release requests.
+  struct Mailbox {
+    bool rung = false;
+    bool reading = false;
+    std::set<DeviceTime> heard;
+    Runtime::Timer poll;
+  };
+
   void route(const std::shared_ptr<Claiming>& claiming);
   void watch(const std::shared_ptr<Claiming>& claiming);
   Job attempt(std::shared_ptr<Claiming> claiming, size_t device);
+  template <typename Freed>
+  Job free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done);
+
+  Job hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done);
+  Job read_mail(size_t device);
+  Task<> read_offers(std::shared_ptr<Tenant> tenant);
+  Task<> read_requests(Tenant& tenant, Mailbox& mailbox);
 
   Runtime& runtime_;
   Router router_;
@@ -74,6 +111,9 @@ class Client {
   Tally tally_;
   std::list<std::shared_ptr<Claiming>> parked_;  // until there is a tenancy
   Status obstacle_ = Status::kBroken;
+  std::list<std::shared_ptr<Accepting>> accepting_;
+  std::function<void(ReleaseRequest)> listener_;
+  std::array<Mailbox, kMaxDevices> mailboxes_;
   bool closed_ = false;
   Jobs jobs_;
 };

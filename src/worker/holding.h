@@ -26,21 +26,36 @@ inline Task<> give_back(Tenant& tenant, Entries entries) {
 struct Holding {
   uint64_t id = 0;
   std::shared_ptr<Tenant> tenant;
-  Entries entries;  // in the order that offsets run through them; never changed
-  std::string tag;  // of the offer that it came from
+  Entries entries;         // in the order that offsets run through them; never changed
+  std::string tag;         // of the offer that it came from
+  std::vector<bool> gaps;  // by entry: released on its own. Empty if none was
   bool let_go = false;
   size_t place = 0;  // in the ledger
+
+  bool holds(size_t index) const { return gaps.empty() || !gaps[index]; }
+  template <typename Visit>
+  void for_each_held(Visit visit) const {
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (holds(index)) visit(entries[index]);
+    }
+  }
+  Entries held() const {
+    Entries all;
+    all.reserve(entries.size());
+    for_each_held([&all](const Entry& entry) { all.push_back(entry); });
+    return all;
+  }
 
   // Awaitable: until none of its accesses can still reach the device.
   struct Idle {
     Holding& holding;
     bool await_ready() const { return holding.accesses == 0; }
-    void await_suspend(std::coroutine_handle<> waiter) { holding.idle_waiter = waiter; }
+    void await_suspend(std::coroutine_handle<> waiter) { holding.idle_waiters.push_back(waiter); }
     void await_resume() const {}
   };
   Idle idle() { return {*this}; }
   unsigned accesses = 0;
-  std::coroutine_handle<> idle_waiter;
+  std::vector<std::coroutine_handle<>> idle_waiters;
 };
 using Handle = std::shared_ptr<Holding>;
 

@@ -40,6 +40,8 @@ class Placement {
   // segment.
   void relinquish(const Entry& entry);
 
+  void forget(Segment segment) { stock_.forget(segment); }
+
   // Reads ahead, if the stock is low. Call it after sending a claim, so that the claim goes first.
   void look_ahead();
 

@@ -48,13 +48,26 @@ void Port::lose(FenceCause cause) {
   if (!lost()) loss_ = cause;
 }
 
-Task<std::optional<Reply>> Port::read(std::vector<Range> ranges) {
+Task<std::optional<Reply>> Port::ask(Op op, Bytes payload) {
   while (!lost()) {
-    Reply reply = co_await claims_.load(ranges);
-    if (reply.ok()) co_return reply;
-    should_retry(reply.status, reply.cause);
+    Reply reply = co_await claims_.call(op, payload);
+    if (!should_retry(reply.status, reply.cause) && !lost()) co_return reply;
   }
   co_return std::nullopt;
+}
+
+Task<std::optional<Reply>> Port::read(std::span<const Range> ranges) {
+  const Bytes payload = copy_of(bytes_of_all(ranges));
+  for (;;) {
+    std::optional<Reply> reply = co_await ask(Op::kLoad, payload);
+    if (!reply || reply->ok()) co_return reply;
+  }
+}
+
+Task<bool> Port::reachable() {
+  const Range anything{layout_.header.start, sizeof(uint64_t)};
+  const std::optional<Reply> reply = co_await read(std::span(&anything, 1));
+  co_return reply.has_value();
 }
 
 Port::Pass::Pass(Port& port, std::span<Entry> entries, Owner next)

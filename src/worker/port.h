@@ -8,6 +8,8 @@
 //  3. Once lost, a port stays lost. Its blocks are the sweep's business.
 #pragma once
 
+#include <set>
+
 #include "base/system.h"
 #include "protocol/grant.h"
 #include "protocol/layout.h"
@@ -57,8 +59,12 @@ class Port {
   };
   Pass pass(std::span<Entry> entries, Owner next) { return {*this, entries, next}; }
 
-  // Loads metadata, asking again until the device answers. Nothing, if the port is lost.
-  Task<std::optional<Reply>> read(std::vector<Range> ranges);
+  // Sends a request that is safe to repeat, until the device answers. Nothing, if the port is lost.
+  Task<std::optional<Reply>> ask(Op op, Bytes payload);
+  // The same for a load of metadata, which the device always allows.
+  Task<std::optional<Reply>> read(std::span<const Range> ranges);
+  // Waits until the device answers, or the port is lost.
+  Task<bool> reachable();
 
   // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
   bool should_retry(Status status, FenceCause cause);
@@ -76,6 +82,7 @@ class Port {
   Runtime& runtime() const { return claims_.runtime(); }
   Channel& claims() { return claims_; }
   Channel& bulk() { return bulk_; }
+  std::set<uint64_t>& offers_in_hand() { return offers_in_hand_; }
   const Credential& credential() const { return credential_; }
   const Identity& identity() const { return credential_.identity; }
   const Layout& layout() const { return layout_; }
@@ -91,7 +98,8 @@ class Port {
   const PoolBlock first_block_;
   Channel claims_;
   Channel bulk_;
-  Mapping mine_;  // a bit for each block
+  Mapping mine_;                       // a bit for each block
+  std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
   std::optional<FenceCause> loss_;
   Status obstacle_ = Status::kBroken;
   std::vector<Cas> batch_;  // kept, to spare an allocation for each request

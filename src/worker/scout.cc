@@ -28,7 +28,7 @@ Task<std::optional<Survey>> Scout::survey(Scope scope) {
     ranges.push_back({layout.occupancy.at(raw(survey.first)), count * sizeof(Occupancy)});
   }
   const BlockCount own_claims = own_claims_;
-  const std::optional<Reply> reply = co_await port_.read(std::move(ranges));
+  const std::optional<Reply> reply = co_await port_.read(ranges);
   if (!reply) co_return std::nullopt;
 
   const ByteView payload = reply->payload;

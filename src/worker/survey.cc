@@ -29,9 +29,12 @@ uint32_t rank(const Survey::Site& site, bool empties_to_spare) {
 // Calls `visit(begin, end)` for each longest stretch of empty sites, those of no length too.
 template <typename Visit>
 void for_each_stretch(const Survey& survey, Manners manners, Visit visit) {
+  const auto usable = [manners](const Survey::Site& site) {
+    return site.empty && (open_to(site, manners) || site.home.is_evacuating());
+  };
   const auto size = static_cast<uint32_t>(survey.sites.size());
   for (uint32_t begin = 0, end = 0; begin <= size; begin = ++end) {
-    while (end < size && survey.sites[end].empty && open_to(survey.sites[end], manners)) ++end;
+    while (end < size && usable(survey.sites[end])) ++end;
     visit(begin, end);
   }
 }

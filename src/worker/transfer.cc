@@ -48,8 +48,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     }
     if (unanswered_ > 0) return;
     call_.answer(std::monostate());
-    if (handle_ && --handle_->accesses == 0 && handle_->idle_waiter)
-      std::exchange(handle_->idle_waiter, {}).resume();
+    if (!handle_ || --handle_->accesses > 0) return;
+    for (const std::coroutine_handle<> waiter : std::exchange(handle_->idle_waiters, {})) waiter.resume();
   }
 
   // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
@@ -99,7 +99,10 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
   std::shared_ptr<Tenant> tenant = handle->tenant;
   if (tenant->port.lost()) return fail(done, fenced(tenant->port.cause()));
-  if (handle->let_go) return fail(done, Error(Failure::kNotOwner, "the claim was released or given away"));
+  if (handle->let_go) return fail(done, not_held());
+  for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
+    if (!handle->holds(index)) return fail(done, not_held());
+  }
   return std::make_shared<Transfer>(std::move(tenant), std::move(handle), offset, Word(), buffer,
                                     std::move(done))
       ->begin(timeout);

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+namespace tenure {
+
+// An operator or a manager would like blocks back. A worker that ignores it loses nothing.
+struct ReleaseRequest {
+  uint64_t amount = 0;           // how many blocks of this worker's
+  std::vector<uint64_t> blocks;  // which; empty if any will do
+  std::vector<uint64_t> claims;  // the Claim::id() of each claim that has some of `blocks`
+  std::string tag;               // if it asks for an extent by its tag
+  bool to_defragment = false;    // only the place is wanted: the worker may claim as many again
+};
+
+}  // namespace tenure

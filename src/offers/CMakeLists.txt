@@ -1,0 +1,1 @@
+tenure_component(offers tenure_runtime)

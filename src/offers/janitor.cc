@@ -1,0 +1,108 @@
+#include "offers/janitor.h"
+
+#include <algorithm>
+#include <cstddef>
+
+namespace tenure::offers {
+namespace {
+
+constexpr Duration kManagersRound = 250ms;
+constexpr Duration kAgentsRound = 1s;
+// Records that tie up no blocks can wait.
+constexpr uint64_t kRoundsPerFullCheck = 16;
+// Writing and taking are a few round trips. Cutting a slow one short is safe: it fails as a whole.
+constexpr Duration kStepLimit = 3s;
+constexpr BlockCount kScanBlocks = 32768;
+
+}  // namespace
+
+Task<> Janitor::run(std::optional<Head> only) {
+  const Duration round_time = only ? kAgentsRound : kManagersRound;
+  until_next_ = round_time;
+  for (uint64_t round = 1;; ++round) {
+    co_await sleep(channel_.runtime(), std::exchange(until_next_, round_time));
+    uint64_t count = 1;
+    if (!only) {
+      const Reply seen =
+          co_await channel_.load(layout_.header.start + offsetof(ControlHeader, heads_seen), sizeof count);
+      count = seen.ok() ? read_as<uint64_t>(seen.payload) : 0;
+      if (count == 0) continue;
+    }
+    const Head first = only.value_or(Head{});
+    const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
+    for (uint64_t index = 0; heads.ok() && index < count; ++index) {
+      const bool full_check = (round + index) % kRoundsPerFullCheck == 0;
+      if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0) co_await tend(first + index);
+    }
+  }
+}
+
+Task<> Janitor::tend(Head head) {
+  const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
+  if (!inbox) co_return;
+  BlockCount listed = 0;
+  for (const Offer& offer : inbox->offers) {
+    if (offer.is_open()) listed += offer.terms.count;
+    const bool spent = co_await is_spent(*inbox, offer);
+    if (spent) co_await withdraw(channel_, layout_, offer);
+  }
+  // The count and the records are not one snapshot, so a scan waits for a second sighting.
+  if (inbox->head.offered <= listed) {
+    may_have_orphans_.erase(head);
+  } else if (!may_have_orphans_.insert(head).second) {
+    may_have_orphans_.erase(head);
+    co_await free_orphans(head, inbox->head.tenancy.number());
+  }
+}
+
+Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
+  const OfferStage stage = offer.state.stage();
+  if (stage == OfferStage::kWriting || stage == OfferStage::kTaken) {
+    Sighting& sighting = unfinished_[offer.index];
+    if (sighting.state != offer.state) sighting = {offer.state, inbox.now};
+    co_return inbox.now - sighting.first >= kStepLimit;
+  }
+  if (!inbox.is_for_live_head(offer)) co_return true;
+  if (inbox.now < offer.terms.deadline) {
+    if (offer.is_open()) until_next_ = std::min(until_next_, offer.terms.deadline - inbox.now);
+    co_return false;
+  }
+  if (offer.is_open()) co_return true;
+  const std::optional<BlockCount> held = co_await count_held(channel_, layout_, offer);
+  co_return held == 0U;
+}
+
+// The table is read before the records. A word's record is written before the word, so one that no record
+// lists afterwards has lost it.
+Task<> Janitor::free_orphans(Head head, Incarnation incarnation) {
+  std::map<Block, Word> orphans;
+  for (BlockCount first = 0; first < layout_.blocks; first += kScanBlocks) {
+    const BlockCount count = std::min(kScanBlocks, layout_.blocks - first);
+    const Reply words = co_await channel_.load(layout_.table.at(first), count * sizeof(Word));
+    if (!words.ok()) co_return;
+    for (BlockCount index = 0; index < count; ++index) {
+      const auto word = read_as<Word>(words.payload, index);
+      if (word.owner() == Owner::offeree(head, incarnation)) orphans.emplace(Block{} + (first + index), word);
+    }
+  }
+  const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
+  if (!inbox) co_return;
+  for (const Offer& offer : inbox->offers) {
+    if (!offer.is_open()) continue;
+    // Its state moved on between the two reads, so what it lists is unknown.
+    if (offer.terms.count == 0 && offer.state.stage() != OfferStage::kWriting) co_return;
+    const std::optional<std::vector<Item>> items = co_await read_items(channel_, layout_, offer);
+    if (!items) co_return;
+    for (const Item& item : *items) {
+      const auto orphan = orphans.find(item.block);
+      if (orphan != orphans.end() && orphan->second == offer.word_of(item)) orphans.erase(orphan);
+    }
+  }
+  std::vector<Cas> freeing;
+  freeing.reserve(orphans.size());
+  for (const auto& [block, word] : orphans)
+    freeing.push_back({layout_.table.at(raw(block)), word.bits(), word.freed().bits()});
+  co_await cas_all(channel_, std::move(freeing));
+}
+
+}  // namespace tenure::offers

@@ -1,0 +1,93 @@
+#include "offers/offer.h"
+
+#include <algorithm>
+
+namespace tenure::offers {
+
+Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms) {
+  const uint64_t first = Layout::offer_index(head, 0);
+  std::vector<Range> ranges;
+  ranges.push_back({layout.heads.at(raw(head)), sizeof(HeadRecord)});
+  ranges.push_back({layout.offers.at(first), kOffersPerHead * sizeof(OfferState)});
+  const Reply states = co_await channel.load(ranges);
+  if (!states.ok()) co_return std::nullopt;
+
+  Inbox inbox{read_as<HeadRecord>(states.payload), states.now};
+  ranges.clear();
+  for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
+    const auto state = read_as<OfferState>(ByteView(states.payload).subspan(sizeof(HeadRecord)), entry);
+    const bool used = state.stage() != OfferStage::kUnused;
+    (used ? inbox.offers : inbox.unused).push_back({first + entry, state});
+    if (used) ranges.push_back({layout.offer_bodies.at(first + entry), sizeof(Terms)});
+  }
+  if (!terms || ranges.empty()) co_return inbox;
+
+  const Reply bodies = co_await channel.load(ranges);
+  if (!bodies.ok()) co_return std::nullopt;
+  for (size_t index = 0; index < inbox.offers.size(); ++index) {
+    Offer& offer = inbox.offers[index];
+    const auto stored = read_as<Terms>(bodies.payload, index);
+    const uint64_t steps_since_writing = raw(offer.state.stage()) - raw(OfferStage::kWriting);
+    if (stored.serial + steps_since_writing == offer.state.serial() && stored.count <= kMaxClaimBlocks)
+      offer.terms = stored;
+  }
+  co_return inbox;
+}
+
+Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer) {
+  std::vector<Item> items;
+  if (offer.terms.count == 0) co_return items;
+  const Reply reply = co_await channel.load(layout.offer_bodies.at(offer.index) + sizeof(Terms),
+                                            offer.terms.count * sizeof(Item));
+  if (!reply.ok()) co_return std::nullopt;
+  items = read_all<Item>(reply.payload);
+  // Another host wrote them, and the device does not check what a body says.
+  std::erase_if(items, [&](const Item& item) { return raw(item.block) >= layout.blocks; });
+  co_return items;
+}
+
+Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer) {
+  const std::optional<std::vector<Item>> items = co_await read_items(channel, layout, offer);
+  if (!items) co_return std::nullopt;
+  const Owner acceptor = Owner::from_bits(offer.state.party());
+  BlockCount held = 0;
+  for (size_t first = 0; first < items->size(); first += kMaxBatch) {
+    const auto some = std::span(*items).subspan(first, std::min<size_t>(kMaxBatch, items->size() - first));
+    std::vector<Range> ranges;
+    for (const Item& item : some) ranges.push_back({layout.table.at(raw(item.block)), sizeof(Word)});
+    const Reply words = co_await channel.load(ranges);
+    if (!words.ok()) co_return std::nullopt;
+    for (size_t index = 0; index < some.size(); ++index) {
+      if (read_as<Word>(words.payload, index) == offer.word_of(some[index]).passed_to(acceptor)) ++held;
+    }
+  }
+  co_return held;
+}
+
+Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer) {
+  const std::optional<std::vector<Item>> items = co_await read_items(channel, layout, offer);
+  if (!items) co_return false;
+  const Cas ending = offer.moved_to(layout, OfferStage::kUnused, 0);
+  const Reply ended = co_await channel.cas(ending.address, ending.expect, ending.desired);
+  if (!won(ended)) co_return false;
+
+  std::vector<Cas> freeing;
+  for (const Item& item : offer.is_open() ? std::span(*items) : std::span<const Item>()) {
+    const Word word = offer.word_of(item);
+    // Whatever a body lists, only an offered word may be taken back.
+    if (word.owner().state() == BlockState::kOffered)
+      freeing.push_back({layout.table.at(raw(item.block)), word.bits(), word.freed().bits()});
+  }
+  co_await cas_all(channel, std::move(freeing));
+  co_return true;
+}
+
+Task<> cas_all(Channel& channel, std::vector<Cas> batch) {
+  for (size_t first = 0; first < batch.size(); first += kMaxBatch) {
+    Future<Reply> sent =
+        channel.cas(std::span(batch).subspan(first, std::min<size_t>(kMaxBatch, batch.size() - first)));
+    co_await sent;
+  }
+}
+
+}  // namespace tenure::offers

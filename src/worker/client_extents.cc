@@ -1,0 +1,153 @@
+// The client's part in extents: giving, accepting, and hearing release requests.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "worker/client.h"
+#include "worker/offering.h"
+
+namespace tenure::worker {
+namespace {
+
+// A ring usually comes first. These are for when it is lost.
+constexpr Duration kAcceptPoll = 250ms;
+constexpr Duration kRequestPoll = 1s;
+
+Task<bool> still_wanted(const Call<>& call) { co_return !call.answered(); }
+
+ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, const Ledger& ledger) {
+  using offers::Wish;
+  const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
+  const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
+  ReleaseRequest asked{.tag = std::string(request.tag.view()),
+                       .to_defragment = request.wish == Wish::kDefragment};
+  BlockCount held = 0;
+  for (const Handle& handle : ledger.handles()) {
+    if (handle->tenant.get() != &tenant) continue;
+    const bool by_tag = request.wish == Wish::kTag && handle->tag == asked.tag;
+    const size_t before = asked.blocks.size();
+    handle->for_each_held([&](const Entry& entry) {
+      ++held;
+      if (by_tag || (by_place && in_range(entry.block)))
+        asked.blocks.push_back(tenant.port.pool_block(entry.block));
+    });
+    if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
+  }
+  const BlockCount keep = request.keep[raw(tenant.port.identity().slot)];
+  asked.amount = request.wish == Wish::kAmount ? held - std::min(held, keep) : asked.blocks.size();
+  return asked;
+}
+
+}  // namespace
+
+void Client::give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout, Done<> done) {
+  if (head >= kMaxHeads)
+    throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
+  hand_over(handle, static_cast<Head>(head), offers::Tag::of(tag, "a tag"), timeout, std::move(done));
+}
+
+Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done) {
+  Call<> call(std::move(done));
+  Port& port = handle->tenant->port;
+  if (!ledger_.remove(*handle) || port.lost()) {
+    call.answer(port.lost() ? fenced(port.cause()) : not_held());
+    co_return;
+  }
+  call.limit(runtime_, timeout, port.obstacle());
+  co_await handle->idle();
+  Proposal proposal{.to = head, .tag = tag, .confirm = [&call] { return still_wanted(call); }};
+  const Published outcome = co_await publish(*handle->tenant, handle->held(), std::move(proposal));
+  if (outcome == Published::kReady) call.answer(std::monostate());
+  if (port.lost()) call.answer(fenced(port.cause()));
+  if (outcome == Published::kQuota) call.answer(refused(Failure::kQuota, handle->entries.size()));
+  call.answer(unavailable(fmt::format("hand-over to head {} failed, and the blocks are given up: {}",
+                                      raw(head), explain(outcome))));
+}
+
+Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
+  offers::Tag::of(tag, "a tag");
+  if (closed_) return fail(done, worker_closed());
+  const auto accepting = std::make_shared<Accepting>(tag, most, std::move(done));
+  accepting->deadline = runtime_.after(timeout, [self = accepting.get()] {
+    self->call.answer(
+        unavailable(fmt::format("timed out: nothing was offered under the tag \"{}\"", self->tag)));
+  });
+  accepting_.push_back(accepting);
+  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+  return std::shared_ptr<Cancellable>(accepting, &accepting->call);
+}
+
+void Client::on_release_request(std::function<void(ReleaseRequest)> listener) {
+  listener_ = std::move(listener);
+  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+}
+
+void Client::ring(size_t device) {
+  std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
+  if (closed_ || device >= router_.devices() || (accepting_.empty() && !listener_)) return;
+  Mailbox& mailbox = mailboxes_[device];
+  mailbox.rung = true;
+  if (!mailbox.reading) read_mail(device);
+}
+
+Job Client::read_mail(size_t device) {
+  Mailbox& mailbox = mailboxes_[device];
+  mailbox.reading = true;
+  while (std::exchange(mailbox.rung, false) && router_.is_live(device)) {
+    const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+    if (!accepting_.empty()) co_await read_offers(tenant);
+    // A device that it never used holds nothing to ask for, and needs no connection.
+    if (listener_ && tenant->port.cas_counts().sent > 0) co_await read_requests(*tenant, mailbox);
+  }
+  mailbox.reading = false;
+  mailbox.poll =
+      runtime_.after(accepting_.empty() ? kRequestPoll : kAcceptPoll, [this, device] { ring(device); });
+}
+
+Task<> Client::read_offers(std::shared_ptr<Tenant> tenant) {
+  Port& port = tenant->port;
+  std::optional<offers::Inbox> inbox =
+      co_await offers::read_inbox(port.claims(), port.layout(), port.identity().head);
+  if (!inbox) co_return;
+  std::ranges::stable_sort(inbox->offers, {},
+                           [](const offers::Offer& offer) { return offer.terms.deadline; });
+  for (const offers::Offer& offer : inbox->offers) {
+    if (offer.state.stage() != OfferStage::kReady || offer.terms.deadline <= inbox->now) continue;
+    const auto match = std::ranges::find_if(accepting_, [&](const auto& accepting) {
+      return !accepting->taking && !accepting->call.answered() && accepting->tag == offer.terms.tag.view();
+    });
+    if (match == accepting_.end()) continue;
+    const std::shared_ptr<Accepting> accepting = *match;
+    accepting->taking = true;
+    std::optional<Entries> taken = co_await take_offer(*tenant, offer, accepting->most);
+    accepting->taking = false;
+    if (!taken) continue;
+    if (accepting->call.answered()) {
+      co_await give_back(*tenant, std::move(*taken));
+      continue;
+    }
+    const Handle handle = ledger_.add(tenant, std::move(*taken));
+    handle->tag = accepting->tag;
+    accepting->call.answer(handle);
+  }
+}
+
+Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {
+  Port& port = tenant.port;
+  const auto requests = co_await offers::read_requests(port.claims(), port.layout(), port.identity().head);
+  if (!requests || port.lost()) co_return;
+  const std::set<DeviceTime> heard = std::exchange(mailbox.heard, {});
+  for (const offers::Request& request : *requests) {
+    mailbox.heard.insert(request.until);
+    const bool for_another =
+        request.incarnation != Incarnation{} && request.incarnation != port.identity().incarnation;
+    if (heard.contains(request.until) || for_another) continue;
+    // Or its next claims would take the very blocks that it gives back.
+    for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks)
+      tenant.placement.forget(segment_of(request.first + offset));
+    ReleaseRequest asked = interpret(request, tenant, ledger_);
+    if (asked.amount > 0 && listener_) listener_(std::move(asked));
+  }
+}
+
+}  // namespace tenure::worker

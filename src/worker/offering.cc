@@ -1,0 +1,180 @@
+#include "worker/offering.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+using offers::Offer;
+
+// Whether the offer reached that stage through this call.
+Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party party) {
+  const Cas step = offer.moved_to(port.layout(), stage, party);
+  const std::optional<Reply> reply = co_await port.ask(Op::kCas, copy_of(bytes_of(step)));
+  if (!reply || !reply->ok()) co_return false;
+  const OfferState seen(won(*reply) ? step.desired : read_as<Miss>(reply->payload).seen);
+  const OfferState desired(step.desired);
+  // A receiver may take it between a `ready` that won unanswered and its repeat.
+  const bool taken_since = stage == OfferStage::kReady && seen.stage() == OfferStage::kTaken &&
+                           seen.serial() == desired.serial() + 1;
+  if (seen != desired && !taken_since) co_return false;
+  offer.state = desired;
+  co_return true;
+}
+
+// Wins a record in the receiver's inbox, and stores in it the words that the blocks are about to have.
+Task<Published> write_record(Port& port, const Entries& entries, const Proposal& proposal,
+                             OfferState::Party party, Offer& offer) {
+  for (bool won = false; !won;) {
+    const std::optional<offers::Inbox> inbox =
+        co_await offers::read_inbox(port.claims(), port.layout(), proposal.to, false);
+    if (!inbox) {
+      const bool alive = co_await port.reachable();
+      if (alive) continue;
+      co_return Published::kLost;
+    }
+    if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
+    if (inbox->unused.empty()) co_return Published::kInboxFull;
+    // Among the first few, so that few bodies are ever backed by memory.
+    offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
+    offer.terms = {offer.state.serial() + 1,
+                   inbox->now + proposal.lifetime,
+                   Owner::offeree(proposal.to, inbox->head.tenancy.number()),
+                   static_cast<uint32_t>(entries.size()),
+                   proposal.id,
+                   proposal.tag};
+    // Two calls of one slot would send the same CAS, and each could take the other's for its own.
+    if (!port.offers_in_hand().insert(offer.index).second) continue;
+    won = co_await advance(port, offer, OfferStage::kWriting, party);
+    port.offers_in_hand().erase(offer.index);
+  }
+
+  const Range body{port.layout().offer_bodies.at(offer.index),
+                   sizeof offer.terms + entries.size() * sizeof(offers::Item), Word(offer.state.bits())};
+  Bytes request = copy_of(bytes_of(body));
+  append(request, bytes_of(offer.terms));
+  for (const Entry& entry : entries) {
+    append(request,
+           bytes_of(offers::Item{entry.block, entry.word.passed_to(offer.terms.offeree).generation()}));
+  }
+  const std::optional<Reply> stored = co_await port.ask(Op::kStore, std::move(request));
+  if (!stored) co_return Published::kLost;
+  if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
+  co_return stored->ok() ? Published::kReady : Published::kBeaten;
+}
+
+}  // namespace
+
+std::string_view explain(Published outcome) {
+  switch (outcome) {
+    case Published::kReady:
+      return "it is offered";
+    case Published::kNoReceiver:
+      return "the receiving host is not attached";
+    case Published::kInboxFull:
+      return "the receiving host has 256 offers and extents on that device already";
+    case Published::kQuota:
+      return "the receiving host is at its quota";
+    case Published::kNoMemory:
+      return explain(Status::kNoMemory);
+    case Published::kLost:
+      return explain(Status::kBroken);
+    default:
+      return "the offer was withdrawn before it was complete";
+  }
+}
+
+Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
+  Port& port = tenant.port;
+  const bool giver = port.identity().role == Role::kWorker;
+  const auto party =
+      giver ? port.owner().bits() : static_cast<OfferState::Party>(port.runtime().random() << 2);
+  Offer offer;
+  Published outcome = co_await write_record(port, entries, proposal, party, offer);
+  if (outcome == Published::kReady) {
+    const bool confirmed = co_await proposal.confirm();
+    if (!confirmed) outcome = Published::kCalledOff;
+  }
+  if (outcome == Published::kReady) {
+    Port::Pass offering = port.pass(entries, offer.terms.offeree);
+    const std::vector<Miss> misses = co_await offering;
+    if (!misses.empty())
+      outcome = misses.front().status == Status::kQuota ? Published::kQuota : Published::kBeaten;
+  }
+
+  Entries still_owned;
+  for (const Entry& entry : entries) {
+    if (giver && entry.word.owner() == port.owner()) {
+      still_owned.push_back(entry);
+    } else {
+      tenant.placement.relinquish(entry);
+    }
+  }
+  co_await give_back(tenant, std::move(still_owned));
+
+  if (outcome == Published::kReady) {
+    const bool ready = co_await advance(port, offer, OfferStage::kReady, party);
+    if (ready) {
+      port.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
+      co_return outcome;
+    }
+    outcome = Published::kBeaten;
+  }
+  // A giver may not free offered words. With their record gone, a janitor does.
+  if (offer.state.stage() == OfferStage::kWriting) {
+    if (giver) {
+      co_await advance(port, offer, OfferStage::kUnused, 0);
+    } else {
+      co_await offers::withdraw(port.claims(), port.layout(), offer);
+    }
+  }
+  co_return port.lost() ? Published::kLost : outcome;
+}
+
+Task<std::optional<Entries>> take_offer(Tenant& tenant, Offer offer, BlockCount most) {
+  Port& port = tenant.port;
+  const std::optional<std::vector<offers::Item>> items =
+      co_await offers::read_items(port.claims(), port.layout(), offer);
+  const bool sound = items && items->size() == offer.terms.count &&
+                     offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
+  if (!sound) co_return std::nullopt;
+
+  // Making them mine first keeps out this slot's other calls, and a block that is listed twice.
+  Entries entries;
+  for (const offers::Item& item : *items) {
+    if (port.is_mine(item.block)) break;
+    port.set_mine(item.block, true);
+    tenant.placement.forget(segment_of(item.block));
+    entries.push_back({item.block, offer.word_of(item)});
+  }
+  bool taken = entries.size() == items->size();
+  if (taken) taken = co_await advance(port, offer, OfferStage::kTaken, port.owner().bits());
+  if (!taken) {
+    for (const Entry& entry : entries) port.set_mine(entry.block, false);
+    co_return std::nullopt;
+  }
+
+  const auto kept = static_cast<ptrdiff_t>(std::min<BlockCount>(most, entries.size()));
+  Port::Pass owning = port.pass(std::span(entries).first(kept), port.owner());
+  const std::vector<Miss> misses = co_await owning;
+  const bool whole = misses.empty() && !port.lost();
+
+  Entries unwanted;
+  for (auto entry = entries.begin() + (whole ? kept : 0); entry != entries.end(); ++entry) {
+    const Word offered = offer.word_of((*items)[entry - entries.begin()]);
+    if (entry->word == offered || entry->word == offered.passed_to(port.owner())) {
+      unwanted.push_back(*entry);
+    } else {
+      port.set_mine(entry->block, false);
+    }
+  }
+  co_await give_back(tenant, std::move(unwanted));
+  const bool listed = whole && offer.terms.is_extent();
+  co_await advance(port, offer, listed ? OfferStage::kAccepted : OfferStage::kUnused,
+                   listed ? port.owner().bits() : 0);
+  if (!whole || port.lost()) co_return std::nullopt;
+  entries.resize(kept);
+  co_return entries;
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,36 @@
+// The two ends of an offer on one device. A giver and a manager publish in the same way.
+#pragma once
+
+#include "offers/offer.h"
+#include "worker/holding.h"
+
+namespace tenure::worker {
+
+struct Proposal {
+  Head to{};
+  offers::Id id;
+  offers::Tag tag;
+  Duration lifetime = offers::kDefaultLifetime;
+  // Asked once the record is written and before any block is offered. False calls the offer off.
+  std::function<Task<bool>()> confirm;
+};
+
+enum class Published : uint8_t {
+  kReady,
+  kNoReceiver,
+  kInboxFull,
+  kQuota,
+  kNoMemory,
+  kCalledOff,
+  kBeaten,  // a block was taken first, or the record was withdrawn under it
+  kLost,
+};
+std::string_view explain(Published outcome);
+
+// Offers the blocks, which are mine to begin with and not afterwards. Unless it is kReady they become free.
+Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal);
+
+// Takes the first `most` blocks of a ready offer, or none if anything goes wrong. The rest become free.
+Task<std::optional<Entries>> take_offer(Tenant& tenant, offers::Offer offer, BlockCount most);
+
+}  // namespace tenure::worker
