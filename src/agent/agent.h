@@ -63,6 +63,7 @@ class Agent {
   std::vector<Status> standings() const;
 
  private:
+  void members_changed();
   Task<> watch_workers();
   Task<> send_grants();
   std::optional<Slot> vacant_slot() const;

@@ -48,6 +48,8 @@ struct PoolStatus {
   BlockCount owned = 0;
   BlockCount offered = 0;
   BlockCount stale = 0;
+
+  Duration suspension() const;  // how much longer nobody is fenced for silence
 };
 
 class Operator {
@@ -82,7 +84,8 @@ class Operator {
   using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
 
   Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout);
-  Task<> pursue(Edit edit, bool needs_disk, Outcome& outcome);
+  Task<bool> pursue(Edit edit, bool needs_disk, Outcome& outcome);
+  Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;
   Replicas replicas_;

@@ -7,8 +7,9 @@
 #include <span>
 #include <string>
 
+#include "base/bytes.h"
 #include "control/site.h"
-#include "protocol/records.h"
+#include "protocol/layout.h"
 
 namespace tenure::control {
 
@@ -16,12 +17,17 @@ inline constexpr Duration kDefaultSilence = 3s;
 inline constexpr Duration kShortestSilence = 1s;
 inline constexpr Duration kLongestSilence = 24h;
 
+constexpr uint8_t author_of(Setting setting) { return static_cast<uint8_t>(setting.bits() >> 32); }
+
 struct HeadPolicy {
   Setting banned;
-  Setting key_floor;
-  Setting quota;  // plus one; 0 is no limit
-  Setting fence;  // the latest ordered: its author is the FenceCause, and it has no value
+  Setting key_floor;  // has no counter, so that it only rises
+  Setting quota;      // plus one; 0 is no limit
+  Setting fence;      // the latest ordered: its author is the FenceCause, and it has no value
 
+  std::optional<BlockCount> limit() const {
+    return quota.value() == 0 ? std::nullopt : std::optional<BlockCount>(quota.value() - 1);
+  }
   bool operator==(const HeadPolicy&) const = default;
 };
 
@@ -43,6 +49,8 @@ struct Policy {
   // Takes the larger of each setting, so the order of merges does not matter.
   void merge(const Policy& other);
   uint32_t highest_counter() const;
+  // A setting that overrides `current`, and all that a manager's disk may hold in its place.
+  Setting successor(Setting current, uint8_t author, uint32_t value) const;
   bool operator==(const Policy&) const = default;
 };
 
@@ -53,7 +61,10 @@ struct Board {
   DeviceTime saved;  // the latest `asked` that a manager has served
   std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
 
-  static Board of(const ControlHeader& header);
+  static Board of(const ControlHeader& header) { return read_as<Board>(bytes_of(header.managers)); }
+  static Address at(const Layout& layout, size_t offset) {
+    return layout.header.start + offsetof(ControlHeader, managers) + offset;
+  }
 };
 
 // Parts of `quota`, by device and in proportion to size, that add up to it.

@@ -29,6 +29,10 @@ class Port {
   // A channel that fails with kWrongDevice once the memory `id` is gone. Whatever was decided from a read
   // goes through one of these, since incarnations and policy start over in new memory.
   Channel pinned(DeviceId id, Purpose purpose) const;
+  static constexpr DeviceId kAnyMemory{};
+
+  // kOk once all of them are complete.
+  Task<Status> fence(DeviceId id, std::vector<Fence> fences) const;
 
   const Site site;
   const Layout layout;

@@ -16,9 +16,12 @@ struct Swept {
 
 // Sweepers that run at once should begin at different parts of the table. `start` is in [0, 1).
 using Start = double;
+inline Start random_start(Runtime& runtime) { return static_cast<Start>(runtime.random() % 1024) / 1024; }
 
 // Whether there are blocks to free or a sweep mark to raise.
 inline bool needs_sweep(const HeadRecord& record) {
+  if (record.tenancy.standing() == Standing::kFencing)
+    return false;  // its count includes what is not yet fenced
   return record.stale != 0 || record.swept < record.tenancy.fenced_through();
 }
 

@@ -1,0 +1,63 @@
+// `tenure agent`: an Agent with a real run folder, socket, clock and network.
+#pragma once
+
+#include <list>
+
+#include "agent/agent.h"
+#include "agent/messages.h"
+#include "agent/run_folder.h"
+#include "net/loop.h"
+
+namespace tenure::agent {
+
+class Daemon : private Environment {
+ public:
+  Daemon(net::Loop& loop, Options options, const cluster::HostConfig& host);
+
+  Agent& agent() { return agent_; }
+
+  // Asks every worker, and waits up to 2 s for them:
+  // {"head", "workers": [{"slot", "name", "version", "answer"}]}, with no "answer" from one that was silent.
+  Task<Json> ask_workers(std::string topic);
+
+ private:
+  struct Peer {
+    Fd socket;
+    std::unique_ptr<net::Loop::Watch> watch;
+    Use use{};
+    bool joined = false;
+    std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
+    Task<> query;                                             // its own
+  };
+
+  bool save(const State& state) override;
+  bool lives(Use use) override { return folder_.is_locked(use); }
+  void forget(Use use) override { folder_.remove_lock(use); }
+  void grant(Use use, const Grant& grant) override;
+  void ring(DeviceIndex device) override;
+  void report(const std::string& event) override;
+
+  void listen();
+  void accept();
+  void receive(std::list<Peer>::iterator peer);
+  void handle(Peer& peer, Letter& letter);
+  void join(Peer& peer, const Member& member);
+  void drop_unused_lock(const Peer& peer);
+  Task<> answer(Peer& peer, std::string topic);
+  Peer* peer_of(Use use);
+
+  net::Loop& loop_;
+  const Head head_;
+  RunFolder folder_;
+  Fd listener_;
+  std::unique_ptr<net::Loop::Watch> listening_;
+  Runtime::Timer listen_again_;
+  uint64_t questions_asked_ = 0;
+  Agent agent_;
+  std::list<Peer> peers_;
+};
+
+// Returns on SIGTERM or SIGINT.
+void run_daemon(const cluster::Config& config, Head head);
+
+}  // namespace tenure::agent

@@ -1,0 +1,57 @@
+#include "agent/janitor.h"
+
+#include <fmt/core.h>
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kLook = 250ms;  // two of these pass before a new incarnation clears its predecessor
+constexpr Duration kOverdue = 3s;
+
+// Whether at this rate, others will be done within 2 s. If all agents joined in, they would only slow it
+// down.
+bool in_hand(BlockCount earlier, BlockCount now) {
+  return earlier > now && now != 0 && (earlier - now) * (2s / kLook) >= now;
+}
+
+bool is_our_turn(const control::Heads& heads, Head own) {
+  for (size_t head = 0; head < heads.records.size(); ++head) {
+    const HeadRecord& record = heads.records[head];
+    if (control::needs_sweep(record) && (head == raw(own) || heads.now - record.fenced_at >= kOverdue))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool succeeds) {
+  Runtime& runtime = shared.runtime;
+  // Agents that start together must not look together.
+  Duration pause = succeeds ? kLook : Duration(runtime.random() % shared.scan_interval().count());
+  Duration waited{};  // a head that is fenced again and again never has an old fence
+  uint64_t count = 0;
+  for (;;) {
+    co_await sleep(runtime, pause);
+    const control::Heads first = co_await control::read_heads(bulk, layout, count);
+    count = first.records.size();
+    waited = std::ranges::any_of(first.records, control::needs_sweep) ? waited + pause : 0s;
+    pause = shared.scan_interval();
+    if (waited < kOverdue + pause && !is_our_turn(first, shared.options.head)) continue;
+
+    co_await sleep(runtime, kLook);
+    const control::Heads second = co_await control::read_heads(bulk, layout, count);
+    if (in_hand(first.stale(), second.stale())) {
+      pause = kLook;
+      continue;
+    }
+    const control::Swept swept =
+        co_await control::sweep_heads(bulk, layout, second, control::random_start(runtime));
+    if (!second.ok() || swept.status != Status::kOk) pause = kLook;
+    if (swept.freed == 0) continue;
+    shared.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
+                                          raw(bulk.identity().device_index), swept.freed));
+  }
+}
+
+}  // namespace tenure::agent

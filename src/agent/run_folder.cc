@@ -1,0 +1,162 @@
+#include "agent/run_folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "agent/messages.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr int kStateVersion = 1;
+constexpr std::string_view kStateFile = "state.json";
+constexpr std::string_view kLockPrefix = "worker-";
+
+template <typename Unit>
+Unit below(const Json& number, uint64_t limit) {
+  if (number.get<uint64_t>() >= limit)
+    throw std::runtime_error(fmt::format("{} is out of range", dump(number)));
+  return number;
+}
+
+State state_of(const Json& file) {
+  State state;
+  for (const Json& worker : file.at("workers")) {
+    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {worker.at("use"), worker.at("name"),
+                                                                worker.at("version")};
+  }
+  for (const Json& device : file.at("devices")) {
+    Attachment& attachment = state.attachments[below<DeviceIndex>(device.at("index"), kMaxDevices)];
+    attachment = {device.at("id"), device.at("incarnation"), device.at("nonce"), device.at("served")};
+    for (const Json& seat : device.at("seats")) {
+      attachment.seats[below<Slot>(seat.at("slot"), kMaxSlots)] = {seat.at("use"), seat.at("epoch")};
+    }
+  }
+  return state;
+}
+
+// An agent that was just killed may hold the lock for a moment more.
+Fd lock_folder(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  Fd lock = open_file(folder / "lock", O_RDWR | O_CREAT);
+  for (int tries = 0; flock(lock.get(), LOCK_EX | LOCK_NB) < 0; ++tries) {
+    if (tries == 200) {
+      throw std::runtime_error(fmt::format("another agent is running in {}; stop it first", folder.string()));
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+  return lock;
+}
+
+}  // namespace
+
+std::string format_state(const State& state, Head head, std::string_view boot) {
+  Json workers = Json::array();
+  for (const auto& [slot, member] : state.members) {
+    workers.push_back(
+        {{"slot", slot}, {"use", member.use}, {"name", member.name}, {"version", member.version}});
+  }
+  Json devices = Json::array();
+  for (const auto& [index, attachment] : state.attachments) {
+    Json seats = Json::array();
+    for (const auto& [slot, seat] : attachment.seats) {
+      seats.push_back({{"slot", slot}, {"use", seat.use}, {"epoch", seat.epoch}});
+    }
+    devices.push_back({{"index", index},
+                       {"id", attachment.device},
+                       {"incarnation", attachment.incarnation},
+                       {"nonce", attachment.nonce},
+                       {"served", attachment.served},
+                       {"seats", std::move(seats)}});
+  }
+  return dump({{"version", kStateVersion},
+               {"boot", boot},
+               {"head", head},
+               {"workers", workers},
+               {"devices", devices}});
+}
+
+State parse_state(std::string_view text, Head head, std::string_view boot) {
+  // Saves are atomic, so only a power loss can leave a torn file, and a boot has followed that.
+  const Json file = Json::parse(text, nullptr, false);
+  try {
+    if (file.is_discarded() || file.at("boot") != boot || file.at("head") != raw(head)) return {};
+    if (file.at("version") != kStateVersion) {
+      throw std::runtime_error(fmt::format("it is of version {}, and this program reads version {}",
+                                           dump(file.at("version")), kStateVersion));
+    }
+    return state_of(file);
+  } catch (const Json::exception& error) {
+    throw std::runtime_error(error.what());
+  }
+}
+
+RunFolder::RunFolder(std::filesystem::path folder, Head head)
+    : folder_(std::move(folder)),
+      head_(head),
+      boot_(read_file("/proc/sys/kernel/random/boot_id").substr(0, 36)),
+      own_lock_(lock_folder(folder_)) {}
+
+State RunFolder::load() {
+  const std::filesystem::path file = folder_ / kStateFile;
+  State state;
+  try {
+    if (std::filesystem::exists(file)) state = parse_state(read_file(file), head_, boot_);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot resume from {}: {}. Removing it starts afresh, at the cost of this host's claims",
+                    file.string(), error.what()));
+  }
+  std::map<std::filesystem::path, Use> members;
+  for (const auto& [slot, member] : state.members) members.emplace(lock_path(member.use), member.use);
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder_)) {
+    if (const auto member = members.find(path); member != members.end()) {
+      locks_[member->second] = open_file(path, O_RDWR);
+    } else if (path.filename().string().starts_with(kLockPrefix)) {
+      std::filesystem::remove(path);
+    }
+  }
+  return state;
+}
+
+// No fsync: the state need only outlive this process, and a wait for the disk would hold up the beats.
+void RunFolder::save(const State& state) {
+  const std::filesystem::path draft = folder_ / "state.new";
+  const std::string text = format_state(state, head_, boot_);
+  const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
+  for (std::string_view rest = text; !rest.empty();) {
+    rest.remove_prefix(
+        checked(write(file.get(), rest.data(), rest.size()), "cannot write " + draft.string()));
+  }
+  std::filesystem::rename(draft, folder_ / kStateFile);
+}
+
+std::filesystem::path RunFolder::lock_path(Use use) const {
+  return folder_ / fmt::format("{}{:016x}", kLockPrefix, raw(use));
+}
+
+const Fd& RunFolder::make_lock(Use use) {
+  Fd file = open_file(lock_path(use), O_RDWR | O_CREAT | O_EXCL);
+  return locks_[use] = std::move(file);
+}
+
+// F_OFD_GETLK sees a POSIX lock whoever holds it, in whatever PID namespace.
+bool RunFolder::is_locked(Use use) const {
+  const auto file = locks_.find(use);
+  if (file == locks_.end()) return false;
+  struct flock probe {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  checked(fcntl(file->second.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
+  return probe.l_type != F_UNLCK;
+}
+
+void RunFolder::remove_lock(Use use) {
+  if (locks_.erase(use) != 0) unlink(lock_path(use).c_str());
+}
+
+}  // namespace tenure::agent

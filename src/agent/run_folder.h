@@ -1,0 +1,39 @@
+// An agent's run folder: its saved state, and a file for each worker to lock. docs/formats/agent.md has both.
+#pragma once
+
+#include "agent/state.h"
+#include "base/system.h"
+
+namespace tenure::agent {
+
+// `boot` tells one boot from another, in case the folder outlives one. Parsing gives an empty state for
+// another boot or head, and throws std::runtime_error for what it cannot read.
+std::string format_state(const State& state, Head head, std::string_view boot);
+State parse_state(std::string_view text, Head head, std::string_view boot);
+
+class RunFolder {
+ public:
+  // Makes it if need be, and locks it. Throws if another agent has it.
+  RunFolder(std::filesystem::path folder, Head head);
+
+  // Removes the files of workers that are not members.
+  State load();
+  void save(const State& state);  // throws std::system_error
+
+  // The file that the worker must lock to show that it lives.
+  const Fd& make_lock(Use use);
+  bool is_locked(Use use) const;
+  void remove_lock(Use use);
+
+ private:
+  std::filesystem::path lock_path(Use use) const;
+
+  const std::filesystem::path folder_;
+  const Head head_;
+  const std::string boot_;
+  Fd own_lock_;
+  std::map<Use, Fd>
+      locks_;  // kept open, so that neither a shortage of descriptors nor `rm` looks like a death
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,29 @@
+// What all parts of one agent have in common.
+#pragma once
+
+#include <algorithm>
+
+#include "agent/agent.h"
+
+namespace tenure::agent {
+
+struct Shared {
+  Runtime& runtime;
+  Options options;
+  Environment& environment;
+  State state;  // as saved, but for members that have died since
+  Signal grants_due{runtime};
+
+  // Nothing may be done on the strength of a change that could not be saved.
+  [[nodiscard]] bool commit(State next) {
+    if (next != state && !environment.save(next)) return false;
+    state = std::move(next);
+    return true;
+  }
+
+  // Large clusters beat and look around less often, to bound the load on a device.
+  Duration beat_interval() const { return options.hosts <= 256 ? 100ms : 200ms; }
+  Duration scan_interval() const { return 1s * std::clamp(options.hosts / 256, 1U, 4U); }
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,138 @@
+#include "agent/tenant.h"
+
+#include <fmt/core.h>
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kFirstRetry = 2ms;
+constexpr Duration kPatience = 2s;
+
+// The two words are not read together, but only this agent's own Attach can have written its nonce.
+bool is_ours(const HeadRecord& record, const Attachment& attachment) {
+  return record.tenancy == Tenancy(attachment.incarnation, Standing::kLive) &&
+         record.nonce == attachment.nonce;
+}
+
+}  // namespace
+
+Tenant::Tenant(Shared& shared, DeviceIndex index, control::Site site)
+    : shared_(shared), index_(index), site_(std::move(site)), layout_(site_.blocks) {
+  shared_.state.attachments.try_emplace(index_);
+  task_ = run().in_background();
+}
+
+Credential Tenant::credential(DeviceId device, Incarnation incarnation) const {
+  return {{.device = device,
+           .incarnation = incarnation,
+           .key_generation = shared_.options.key_generation,
+           .head = shared_.options.head,
+           .role = Role::kAgent,
+           .purpose = Purpose::kWatch,
+           .device_index = index_},
+          shared_.options.key};
+}
+
+Ticket Tenant::ticket(Slot slot, Use use) const {
+  Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
+  if (!term_) return ticket;
+  const std::optional<Epoch> epoch = term_->slots().epoch_of(slot, use);
+  if (!epoch) {
+    ticket.obstacle = term_->slots().obstacle();
+    return ticket;
+  }
+  Identity worker = term_->identity();
+  worker.role = Role::kWorker;
+  worker.slot = slot;
+  worker.epoch = *epoch;
+  worker.purpose = {};
+  ticket.credential = {worker, slot_key(shared_.options.key, worker)};
+  return ticket;
+}
+
+Task<> Tenant::run() {
+  for (;;) {
+    const Look look = co_await attach();
+    const Incarnation incarnation = look.record.tenancy.number();
+    report(fmt::format("attached as incarnation {}", raw(incarnation)));
+    set_obstacle(Status::kOk);
+    term_ = std::make_unique<Term>(shared_, site_, credential(look.device, incarnation), look.record);
+    const Reply last = co_await term_->beat();
+    term_.reset();
+    cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost
+             : last.status == Status::kBadKey    ? FenceCause::kKeyRevoked
+                                                 : last.cause;
+    report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
+    shared_.grants_due.notify();
+  }
+}
+
+Task<Tenant::Look> Tenant::attach() {
+  Channel channel(shared_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, shared_.beat_interval())) {
+    const Look look = co_await try_to_attach(channel);
+    if (look.status == Status::kOk) co_return look;
+    if (look.status != Status::kMismatch) set_obstacle(look.status);
+    co_await sleep(shared_.runtime, pause);
+  }
+}
+
+// kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
+Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
+  const uint64_t head = raw(shared_.options.head);
+  const std::array<Range, 3> ranges{{{layout_.header.start + offsetof(ControlHeader, admitting), 8},
+                                     {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
+                                     {layout_.heads.at(head), sizeof(HeadRecord)}}};
+  const Reply reply = co_await channel.load(ranges);
+  if (!reply.ok()) co_return Look{reply.status};
+  const Look look{Status::kOk, channel.device().id, read_as<HeadRecord>(ByteView(reply.payload).subspan(16))};
+
+  State next = shared_.state;
+  Attachment& attachment = next.attachments.at(index_);
+  if (is_ours(look.record, attachment)) {
+    attachment.device = look.device;
+    attachment.served = true;
+    co_return shared_.commit(std::move(next)) ? look : Look{Status::kMismatch};
+  }
+  if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
+    cause_ = attachment.device != look.device ? FenceCause::kDeviceLost
+                                              : static_cast<FenceCause>(look.record.cause);
+  }
+  // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
+  if (read_as<uint64_t>(reply.payload, 0) == 0) co_return Look{Status::kNotReady};
+  if (read_as<Setting>(reply.payload, 1).value() != 0) co_return Look{Status::kBanned};
+  if (attachment.served && look.record.tenancy.is_live()) co_return Look{Status::kFenced};
+
+  const std::optional<Attach> request = prepare(look);
+  if (!request) co_return Look{Status::kMismatch};
+  const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
+  co_return Look{answer.ok() ? Status::kMismatch : answer.status};
+}
+
+// An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce.
+std::optional<Attach> Tenant::prepare(const Look& look) {
+  State next = shared_.state;
+  Attachment& attachment = next.attachments.at(index_);
+  const Incarnation incarnation = look.record.tenancy.number() + 1;
+  if (attachment.device != look.device || attachment.incarnation != incarnation) {
+    attachment = {look.device, incarnation, shared_.runtime.random() | 1, attachment.served};
+  }
+  const Attach request{look.record.tenancy, attachment.nonce};
+  return shared_.commit(std::move(next)) ? std::optional(request) : std::nullopt;
+}
+
+void Tenant::set_obstacle(Status obstacle) {
+  if (std::exchange(obstacle_, obstacle) == obstacle) return;
+  shared_.grants_due.notify();
+  if (obstacle == Status::kFenced) {
+    report("another agent has attached with this head's number; waiting for it to stop");
+  } else if (obstacle != Status::kOk) {
+    report(fmt::format("cannot attach: {}", explain(obstacle)));
+  }
+}
+
+void Tenant::report(const std::string& event) const {
+  shared_.environment.report(fmt::format("device {}: {}", raw(index_), event));
+}
+
+}  // namespace tenure::agent

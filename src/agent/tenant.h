@@ -1,0 +1,42 @@
+// An agent's standing on one device, which waits for no other device: it attaches, serves a term, and
+// attaches again.
+#pragma once
+
+#include "agent/term.h"
+
+namespace tenure::agent {
+
+class Tenant {
+ public:
+  Tenant(Shared& shared, DeviceIndex index, control::Site site);
+
+  Ticket ticket(Slot slot, Use use) const;
+  Term* term() const { return term_.get(); }  // null while it is not attached
+  Status obstacle() const { return obstacle_; }
+
+ private:
+  struct Look {
+    Status status = Status::kBroken;
+    DeviceId device{};
+    HeadRecord record{};
+  };
+
+  Task<> run();
+  Task<Look> attach();
+  Task<Look> try_to_attach(Channel& channel);
+  std::optional<Attach> prepare(const Look& look);
+  void set_obstacle(Status obstacle);
+  void report(const std::string& event) const;
+  Credential credential(DeviceId device, Incarnation incarnation) const;
+
+  Shared& shared_;
+  const DeviceIndex index_;
+  const control::Site site_;
+  const Layout layout_;
+  Status obstacle_ = Status::kOk;
+  FenceCause cause_ = FenceCause::kNone;
+  std::unique_ptr<Term> term_;
+  Task<> task_;
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,81 @@
+#include "agent/term.h"
+
+#include "agent/janitor.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kBeatPatience = 200ms;
+constexpr Duration kPatience = 2s;
+
+Credential for_purpose(Credential credential, Purpose purpose) {
+  credential.identity.purpose = purpose;
+  return credential;
+}
+
+bool ends_term(Status status) {
+  return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
+}
+
+}  // namespace
+
+Term::Term(Shared& shared, const control::Site& site, const Credential& credential, const HeadRecord& record)
+    : shared_(shared),
+      layout_(site.blocks),
+      record_(layout_.heads.at(raw(shared.options.head))),
+      beat_(record.beat),
+      owes_grace_(record.grace_until != DeviceTime()),
+      rung_(shared.runtime),
+      beats_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kBeatPatience),
+      commands_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kPatience),
+      bulk_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kBulk), kPatience),
+      slots_(shared, layout_, commands_, bulk_) {
+  beats_.on_ring([this] {
+    rung_.notify();
+    shared_.environment.ring(identity().device_index);
+  });
+  duties_.push_back(sweep_up(shared, layout_, bulk_, control::needs_sweep(record)).in_background());
+}
+
+Task<Reply> Term::beat() {
+  for (;;) {
+    const Instant began = shared_.runtime.now();
+    ++beat_;
+    Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
+    if (reply.ok() && owes_grace_) {
+      reply = co_await store_grace(DeviceTime());
+      if (reply.ok()) owes_grace_ = false;
+    }
+    if (ends_term(reply.status)) co_return reply;
+    if (!reply.ok()) beat_patiently();
+    if (last_word_) co_return *last_word_;
+    co_await rung_.wait(std::max<Duration>(0s, began + shared_.beat_interval() - shared_.runtime.now()));
+  }
+}
+
+// A link that is merely slow never gets through a handshake within the beats' patience.
+void Term::beat_patiently() {
+  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
+    if (ends_term(reply.status)) last_word_ = Reply{reply.status, reply.cause};
+  });
+}
+
+Future<Reply> Term::store_grace(DeviceTime until) {
+  return beats_.store(record_ + offsetof(HeadRecord, grace_until), bytes_of(until));
+}
+
+bool Term::seek_grace() {
+  if (!grace_) grace_ = ask_for_grace().in_background();
+  return !grace_->running();
+}
+
+Task<> Term::ask_for_grace() {
+  owes_grace_ = false;
+  for (;;) {
+    Reply reply = co_await beats_.load(record_, sizeof(uint64_t));  // for the device's time
+    if (reply.ok()) reply = co_await store_grace(reply.now + Agent::kGrace);
+    if (reply.status != Status::kBroken) co_return;
+  }
+}
+
+}  // namespace tenure::agent

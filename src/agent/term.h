@@ -1,0 +1,42 @@
+// An agent's work on one device for as long as one incarnation lasts.
+#pragma once
+
+#include "agent/slots.h"
+
+namespace tenure::agent {
+
+class Term {
+ public:
+  // `record`: the head's, showing the incarnation of `credential` as live.
+  Term(Shared& shared, const control::Site& site, const Credential& credential, const HeadRecord& record);
+
+  // Beats until the device says that the incarnation is over, and returns that reply.
+  Task<Reply> beat();
+  // Asks for grace, unless it has already. Returns whether the device has answered.
+  bool seek_grace();
+
+  const Identity& identity() const { return beats_.identity(); }
+  Slots& slots() { return slots_; }
+
+ private:
+  Range beat_range() const { return {record_ + offsetof(HeadRecord, beat), sizeof beat_}; }
+  void beat_patiently();
+  Task<> ask_for_grace();
+  Future<Reply> store_grace(DeviceTime until);
+
+  Shared& shared_;
+  const Layout layout_;
+  const Address record_;
+  uint64_t beat_;
+  bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
+  std::optional<Reply> last_word_;
+  Signal rung_;    // a fence rings too, and the next beat finds it
+  Channel beats_;  // nothing else, so that nothing delays them
+  Channel commands_;
+  Channel bulk_;
+  Slots slots_;
+  std::optional<Task<>> grace_;
+  std::vector<Task<>> duties_;  // each runs for the whole term; last, so that they end first
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,71 @@
+#include "cli/change.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "cli/options.h"
+
+namespace tenure::cli {
+
+Console::Console(const Common& common)
+    : config(cluster::load_config(common.dir)),
+      pool(loop, control::sites_of(config), config.managers_key()) {}
+
+control::PoolStatus Console::status(Duration timeout) {
+  control::PoolStatus status = loop.run(pool.status(timeout));
+  if (status.unreached.size() < status.devices.size()) return status;
+  const Status why = status.unreached[0].why;
+  throw std::runtime_error(fmt::format(
+      "cannot reach any device; at {}, {}", config.devices[0].address,
+      why == Status::kBroken
+          ? "nothing answers. Start the cluster with `tenure up`, or the device with `tenure pool`"
+          : explain(why)));
+}
+
+void ChangeOptions::add_host(CLI::App& app) {
+  app.add_option("host", host, "A host's name or head")->required()->type_name("HOST");
+}
+
+void ChangeOptions::add_timeout(CLI::App& app) {
+  const auto read = [this](const std::string& text) { timeout = parse_duration(text); };
+  app.add_option_function<std::string>("--timeout", read, "How long to keep trying (default: 5s)")
+      ->type_name("TIME");
+}
+
+Duration parse_duration(std::string_view text) {
+  static const std::map<std::string, Duration> kUnits = {{"ms", 1ms}, {"", 1s},      {"s", 1s}, {"sec", 1s},
+                                                         {"m", 1min}, {"min", 1min}, {"h", 1h}};
+  const std::string typed = CLI::detail::to_lower(CLI::detail::trim_copy(std::string(text)));
+  double count = 0;
+  const auto [end, error] = std::from_chars(typed.data(), typed.data() + typed.size(), count);
+  const auto unit = kUnits.find(CLI::detail::trim_copy(end));
+  if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {
+    throw std::invalid_argument(
+        fmt::format("\"{}\" is not a time; write it like 500ms, 3s, 10m or 1h", text));
+  }
+  if (count * unit->second > 24h)
+    throw std::invalid_argument(fmt::format("\"{}\" is more than 24 hours", text));
+  return std::chrono::round<Duration>(count * unit->second);
+}
+
+std::string describe(const cluster::HostConfig& host) {
+  return fmt::format("{} (head {})", host.name, raw(host.head));
+}
+
+int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,
+             nlohmann::json facts) {
+  if (common.json) {
+    facts["complete"] = outcome.complete();
+    facts["recorded"] = outcome.recorded;
+    facts["unreachable"] = nlohmann::json::array();
+    for (const control::Unreached& device : outcome.unreached) facts["unreachable"].push_back(device.device);
+    fmt::print("{}", to_line(facts));
+  } else if (outcome.complete()) {
+    fmt::print("{}\n", done);
+  }
+  if (!outcome.complete()) throw std::runtime_error("not complete. " + outcome.shortfall());
+  return 0;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,44 @@
+// What the commands that change the pool's policy have in common.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "control/summary.h"
+#include "net/loop.h"
+
+namespace tenure::cli {
+
+using control::or_null;
+
+// A command's connection to the pool, with the managers' key.
+struct Console {
+  explicit Console(const Common& common);
+
+  // Throws if no device answers.
+  control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
+
+  const cluster::Config config;
+  net::Loop loop;
+  control::Operator pool;
+};
+
+struct ChangeOptions {
+  std::string host;
+  Duration timeout = control::Operator::kTimeout;
+
+  void add_host(CLI::App& app);
+  void add_timeout(CLI::App& app);
+};
+
+// "3s", "500 ms", "10m", "1.5h", or seconds. Throws std::invalid_argument.
+Duration parse_duration(std::string_view text);
+
+// "gpu-7 (head 3)"
+std::string describe(const cluster::HostConfig& host);
+
+// Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
+int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,
+             nlohmann::json facts);
+
+}  // namespace tenure::cli

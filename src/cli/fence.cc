@@ -1,0 +1,37 @@
+// `tenure fence`, `tenure ban` and `tenure unban`.
+#include <fmt/core.h>
+
+#include "cli/change.h"
+
+namespace tenure::cli {
+namespace {
+
+using Change = std::function<Task<control::Outcome>(control::Operator&, Head, Duration)>;
+
+std::function<Action(CLI::App&)> on_one_host(const Change& change, const std::string& result) {
+  return [=](CLI::App& app) -> Action {
+    auto options = std::make_shared<ChangeOptions>();
+    options->add_host(app);
+    options->add_timeout(app);
+    return [=](const Common& common) {
+      Console console(common);
+      const cluster::HostConfig& host = console.config.host(options->host);
+      const control::Outcome outcome = console.loop.run(change(console.pool, host.head, options->timeout));
+      return conclude(common, outcome, fmt::format("{} {}.", describe(host), result),
+                      {{"head", host.head}, {"name", host.name}});
+    };
+  };
+}
+
+Task<control::Outcome> fence(control::Operator& pool, Head head, Duration timeout) {
+  return pool.fence(head, FenceCause::kOperator, timeout);
+}
+
+const Command kFence("fence", "Take all of a host's blocks; if it is running, it rejoins empty",
+                     on_one_host(fence, "is fenced"));
+const Command kBan("ban", "Fence a host and keep it off the pool",
+                   on_one_host(&control::Operator::ban, "is fenced and banned"));
+const Command kUnban("unban", "Let a banned host back", on_one_host(&control::Operator::unban, "may attach"));
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,24 @@
+// `tenure manager`: runs one manager.
+#include "cli/command.h"
+#include "cli/options.h"
+#include "manager/daemon.h"
+
+namespace tenure::cli {
+namespace {
+
+const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action {
+  auto index = std::make_shared<std::optional<unsigned>>();
+  add_count(app, "--index", *index,
+            "Which of the configured managers, counted from 0 (default: the only one)");
+  return [index](const Common& common) {
+    const cluster::Config config = cluster::load_config(common.dir);
+    if (!*index && config.managers.size() > 1) {
+      throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
+    }
+    manager::run_daemon(config, index->value_or(0));
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,295 @@
+#include "control/operator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "control/within.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr Duration kRetry = 50ms;
+constexpr Duration kDiskPoll = 10ms;
+constexpr unsigned kDiskPolls = 50;
+
+using Copies = std::vector<Replica>;
+
+void check(Head head) {
+  if (raw(head) >= kMaxHeads) {
+    throw std::invalid_argument(
+        fmt::format("there is no head {}: heads end at {}", raw(head), kMaxHeads - 1));
+  }
+}
+
+bool serves(const Replica& copy) { return copy.ok() && copy.admitting(); }
+
+// Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
+class Assignment {
+ public:
+  void apply(const Policy& policy, Setting& setting, uint32_t value) {
+    const bool stands =
+        made_ && setting.value() == value && setting.counter() > policy.pool.counter_floor.counter();
+    if (!stands) setting = policy.successor(setting, raw(kOperator), value);
+    made_ = true;
+  }
+
+ private:
+  bool made_ = false;
+};
+
+auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
+  check(head);
+  return [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.heads[head].*field, value);
+  };
+}
+
+// Orders one fence. It orders another only if a rival's order, with the same counter, took its place and was
+// tied to an incarnation that had already ended.
+class FenceOrder {
+ public:
+  FenceOrder(Head head, FenceCause cause) : head_(head), cause_(cause) { check(head); }
+
+  void operator()(Policy& policy, const Copies& copies) {
+    if (!first_.empty() && !overtaken(copies)) return;
+    first_ = copies;
+    Setting& order = policy.heads[head_].fence;
+    order = policy.successor(order, raw(cause_), 0);
+  }
+
+ private:
+  bool overtaken(const Copies& copies) const {
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Heads& then = first_[device].heads;
+      if (!copies[device].ok() || copies[device].heads.id != then.id || raw(head_) >= then.records.size())
+        continue;
+      const auto meant = static_cast<uint32_t>(raw(then.records[raw(head_)].tenancy.number()));
+      if (copies[device].records[raw(head_)].fence.value() < meant) return true;
+    }
+    return false;
+  }
+
+  Head head_;
+  FenceCause cause_;
+  Copies first_;
+};
+
+template <size_t kSize>
+std::string text_of(const std::array<char, kSize>& padded) {
+  return {padded.begin(), std::ranges::find(padded, '\0')};
+}
+
+Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
+  const uint64_t count = heads.records.size() * kMaxSlots;
+  const Loaded<SlotRecord> slots = co_await read_region(port.reader, port.layout.slots, count);
+  Loaded<WorkerStatus> workers{slots.status};
+  std::vector<Range> labels;
+  for (size_t index = 0; index < slots.records.size(); ++index) {
+    const SlotRecord& slot = slots.records[index];
+    if (!heads.records[index / kMaxSlots].tenancy.is_live() || (!slot.tenancy.is_live() && slot.owned == 0))
+      continue;
+    workers.records.push_back(
+        {static_cast<Head>(index / kMaxSlots), static_cast<Slot>(index % kMaxSlots), slot});
+    labels.push_back({port.layout.labels.at(index), sizeof(SlotLabel)});
+  }
+  for (size_t first = 0; first < labels.size(); first += kMaxBatch) {
+    const auto batch = std::span(labels).subspan(first, std::min<size_t>(kMaxBatch, labels.size() - first));
+    const Reply reply = co_await port.reader.load(batch);
+    if (!reply.ok()) co_return Loaded<WorkerStatus>{reply.status};
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const auto label = read_as<SlotLabel>(reply.payload, index);
+      workers.records[first + index].name = text_of(label.name);
+      workers.records[first + index].version = text_of(label.version);
+    }
+  }
+  co_return workers;
+}
+
+Task<DeviceStatus> read_device(Port& port, Policy& policy) {
+  Replica copy = co_await read_replica(port.reader, port.layout);
+  if (copy.ok()) policy.merge(copy.policy());
+  Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
+  DeviceStatus device{std::move(copy.heads), std::move(workers.records)};
+  if (!workers.ok()) device.heads = Heads{workers.status};
+  co_return device;
+}
+
+// Counts that are read while they change need not add up, so `owned` is what the others leave.
+void add_up(PoolStatus& pool, const Heads& heads, BlockCount blocks) {
+  BlockCount offered = 0;
+  for (const HeadRecord& record : heads.records) offered += record.offered;
+  const BlockCount free = std::min(heads.header.free, blocks);
+  offered = std::min(offered, blocks - free);
+  pool.total += blocks;
+  pool.free += free;
+  pool.offered += offered;
+  pool.owned += blocks - free - offered;
+  pool.stale += heads.stale();
+}
+
+}  // namespace
+
+std::string Outcome::shortfall() const {
+  std::string text;
+  for (const Unreached& device : unreached) {
+    text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
+  }
+  if (!recorded) return text + "No device is known to have the change; run the command again.";
+  if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
+  if (!saved)
+    text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
+  if (!text.empty()) text.pop_back();
+  return text;
+}
+
+Duration PoolStatus::suspension() const {
+  Duration left{};
+  for (const DeviceStatus& device : devices) {
+    if (device.heads.ok()) left = std::max(left, policy.pool.suspension_end() - device.heads.now);
+  }
+  return left;
+}
+
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
+    : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
+  replicas_.extend(sites);
+}
+
+Task<PoolStatus> Operator::status(Duration timeout) {
+  PoolStatus pool;
+  std::vector<Task<std::optional<DeviceStatus>>> reads;
+  for (Port& port : replicas_.ports())
+    reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));
+  for (size_t index = 0; index < reads.size(); ++index) {
+    std::optional<DeviceStatus> read = co_await reads[index];
+    const Heads& heads = pool.devices.emplace_back(std::move(read).value_or(DeviceStatus())).heads;
+    if (heads.ok()) {
+      add_up(pool, heads, replicas_.ports()[index].site.blocks);
+    } else {
+      pool.unreached.push_back({static_cast<DeviceIndex>(index), heads.status});
+    }
+  }
+  co_return pool;
+}
+
+Task<Heads> Operator::heads(DeviceIndex device, Duration timeout) {
+  auto reading = within(runtime_, timeout, read_heads(port(device).reader, port(device).layout));
+  std::optional<Heads> heads = co_await reading;
+  co_return std::move(heads).value_or(Heads());
+}
+
+Task<Loaded<Word>> Operator::table(DeviceIndex device, Duration timeout) {
+  const Region<Word> region = port(device).layout.table;
+  auto reading = within(runtime_, timeout, read_region(port(device).reader, region, region.count));
+  std::optional<Loaded<Word>> words = co_await reading;
+  co_return std::move(words).value_or(Loaded<Word>());
+}
+
+Task<Outcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
+  return change(FenceOrder(head, cause), false, timeout);
+}
+
+Task<Outcome> Operator::ban(Head head, Duration timeout) {
+  return change(assign(head, &HeadPolicy::banned, 1), true, timeout);
+}
+
+Task<Outcome> Operator::unban(Head head, Duration timeout) {
+  return change(assign(head, &HeadPolicy::banned, 0), true, timeout);
+}
+
+Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
+  if (blocks > kMaxPoolBlocks) throw std::invalid_argument("a quota cannot be larger than 128 TiB");
+  return change(assign(head, &HeadPolicy::quota, blocks ? *blocks + 1 : 0), true, timeout);
+}
+
+Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
+  auto edit = [=, order = FenceOrder(head, FenceCause::kKeyRevoked)](Policy& policy,
+                                                                     const Copies& copies) mutable {
+    Setting& floor = policy.heads[head].key_floor;
+    floor = std::max(floor, Setting(0, 0, generation));
+    order(policy, copies);
+  };
+  return change(std::move(edit), true, timeout);
+}
+
+Task<Outcome> Operator::set_silence(Duration silence, Duration timeout) {
+  if (silence < kShortestSilence || silence > kLongestSilence) {
+    throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
+  }
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.pool.silence_ms, silence / 1ms);
+  };
+  return change(edit, true, timeout);
+}
+
+Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
+  if (period < 0s || period > kLongestSilence)
+    throw std::invalid_argument("a suspension lasts at most 24 hours");
+  auto edit = [=, assignment = Assignment(), until = 0U](Policy& policy, const Copies& copies) mutable {
+    if (until == 0 && period > 0s) {
+      const DeviceTime end = std::ranges::find_if(copies, serves)->heads.now + period;
+      until = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+    }
+    assignment.apply(policy, policy.pool.suspended_until, until);
+  };
+  return change(edit, true, timeout);
+}
+
+Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout) {
+  Outcome outcome;
+  for (size_t device = 0; device < replicas_.ports().size(); ++device) {
+    outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
+  }
+  Task<std::optional<bool>> pursuit = within(runtime_, timeout, pursue(std::move(edit), needs_disk, outcome));
+  co_await pursuit;
+  co_return outcome;
+}
+
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, Outcome& outcome) {
+  Policy policy;
+  for (;;) {
+    const Copies copies = co_await replicas_.settle(policy);
+    if (policy.pool.split.value() > copies.size()) {
+      throw std::runtime_error(
+          fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
+                      policy.pool.split.value(), copies.size()));
+    }
+    outcome.unreached.clear();
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Status why = copies[device].ok() ? Status::kNotReady : copies[device].heads.status;
+      if (!serves(copies[device])) outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
+    }
+    // Only a device that has the policy can tell which counter comes next.
+    if (std::ranges::any_of(copies, serves)) {
+      const Policy before = policy;
+      edit(policy, copies);
+      if (policy != before) {
+        outcome.saved = false;
+        continue;
+      }
+      outcome.recorded = true;
+      if (!outcome.saved) outcome.saved = !needs_disk && outcome.unreached.empty();
+      if (!outcome.saved) outcome.saved = co_await ask_for_disk(copies);
+      if (outcome.complete()) co_return true;
+    }
+    co_await sleep(runtime_, kRetry);
+  }
+}
+
+// Managers have no address: they learn of the question, and answer it, through a device.
+Task<bool> Operator::ask_for_disk(const Copies& copies) {
+  const auto copy = std::ranges::find_if(copies, serves);
+  const Port& port = replicas_.ports()[copy - copies.begin()];
+  Channel channel = port.pinned(copy->heads.id, Purpose::kBulk);
+  const DeviceTime asked = copy->heads.now;
+  Reply reply = co_await channel.store(Board::at(port.layout, offsetof(Board, asked)), bytes_of(asked));
+  for (unsigned poll = 0; reply.ok() && poll < kDiskPolls; ++poll) {
+    co_await sleep(runtime_, kDiskPoll);
+    reply = co_await channel.load(Board::at(port.layout, offsetof(Board, saved)), sizeof(DeviceTime));
+    if (reply.ok() && read_as<DeviceTime>(reply.payload) >= asked) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace tenure::control

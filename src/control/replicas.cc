@@ -1,0 +1,283 @@
+#include "control/replicas.h"
+
+#include <algorithm>
+
+#include "control/within.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr unsigned kMostRounds = 16;
+constexpr Duration kReadLimit = 10s;
+constexpr Duration kReadLimitIfDown = 150ms;  // so that one dead device does not slow each round
+
+// A wiped device takes with it the changes that had reached no other, though a manager's disk may have them.
+// Counters then leap by this much, so that such a change cannot override a later one.
+constexpr uint32_t kCounterLeap = 256;
+
+Setting order_of(Setting fence) { return {fence.counter(), author_of(fence), 0}; }
+
+// Below the quota's author lies the number of devices, so a split among more overrides one among fewer.
+Setting share_of(Setting quota, size_t device, std::span<const Site> sites, size_t split) {
+  if (quota == Setting()) return {};
+  const bool has_part = device < split;
+  const auto author = static_cast<uint8_t>(author_of(quota) << 4 | (has_part ? sites.size() - 1 : 0));
+  if (quota.value() == 0) return {quota.counter(), author, 0};
+  const BlockCount part = has_part ? split_quota(quota.value() - 1, sites)[device] : 0;
+  return {quota.counter(), author, static_cast<uint32_t>(part + 1)};
+}
+
+void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
+  if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
+}
+
+Tenancy<Incarnation> tenancy_of(const Replica& copy, Head head) {
+  return raw(head) < copy.heads.records.size() ? copy.heads.records[raw(head)].tenancy
+                                               : Tenancy<Incarnation>();
+}
+
+// An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
+std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const Policy& policy) {
+  std::vector<Cas> writes;
+  for (const auto& [head, wanted] : policy.heads) {
+    const Setting held = copy.records[raw(head)].fence;
+    if (order_of(held) >= wanted.fence) continue;
+    const auto incarnation = static_cast<uint32_t>(raw(tenancy_of(copy, head).number()));
+    raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
+             {wanted.fence.counter(), author_of(wanted.fence), incarnation});
+  }
+  return writes;
+}
+
+std::vector<Fence> fences_due(const Replica& copy) {
+  std::vector<Fence> fences;
+  for (size_t head = 0; head < copy.heads.records.size(); ++head) {
+    const Tenancy<Incarnation> tenancy = copy.heads.records[head].tenancy;
+    if (tenancy.fenced_through() == tenancy.number()) continue;
+    const PolicyRecord& record = copy.records[head];
+    const bool ordered =
+        record.fence != Setting() && record.fence.value() == static_cast<uint32_t>(raw(tenancy.number()));
+    if (!ordered && record.banned.value() == 0) continue;
+    const FenceCause cause = ordered ? FenceCause{author_of(record.fence)} : FenceCause::kBan;
+    fences.push_back({.incarnation = tenancy.number(), .head = static_cast<Head>(head), .cause = cause});
+  }
+  return fences;
+}
+
+// One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
+class Settlement {
+ public:
+  Settlement(std::deque<Port>& ports, Policy& policy, Head party, unsigned managers)
+      : ports_(ports), policy_(policy), party_(party), managers_(managers) {
+    for (const Port& port : ports) sites_.push_back(port.site);
+    copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
+    known_.resize(sites_.size());
+  }
+
+  Task<std::vector<Replica>> run() {
+    for (unsigned round = 1; round <= kMostRounds; ++round) {
+      co_await on_each(&Settlement::read);
+      review();
+      last_round_ = round == kMostRounds;
+      unsettled_ = false;
+      co_await on_each(&Settlement::write);
+      if (!unsettled_) break;
+    }
+    co_await on_each(&Settlement::enforce);
+    co_return std::move(copies_);
+  }
+
+ private:
+  // A device that has failed once is left out from then on.
+  Task<> on_each(Task<> (Settlement::*step)(size_t)) {
+    std::vector<Task<>> steps;
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      if (copies_[device].ok()) steps.push_back((this->*step)(device));
+    }
+    for (Task<>& task : steps) co_await task;
+  }
+
+  void fail(size_t device, Status why) { copies_[device] = {.heads = {why}}; }
+
+  Task<> read(size_t device) {
+    Port& port = ports_[device];
+    const Duration limit = port.reader.seems_down(1s) ? kReadLimitIfDown : kReadLimit;
+    Task<std::optional<Replica>> reading =
+        within(port.reader.runtime(), limit, read_replica(port.reader, port.layout));
+    std::optional<Replica> copy = co_await reading;
+    known_[device] = copy && copy->heads.id == copies_[device].heads.id;
+    copies_[device] = std::move(copy).value_or(Replica());
+  }
+
+  size_t split() const { return std::max<size_t>(1, policy_.pool.split.value()); }
+
+  void review() {
+    bool blank = false;
+    survivor_ = false;
+    for (const Replica& copy : copies_) {
+      if (!copy.ok()) continue;
+      policy_.merge(copy.policy());
+      (copy.admitting() ? survivor_ : blank) = true;
+    }
+    if (survivor_ && blank && !std::exchange(leapt_, true)) {
+      policy_.pool.counter_floor =
+          policy_.successor({policy_.highest_counter() + kCounterLeap - 1, 0, 0}, 0, 0);
+    }
+    // An added device gets its shares only once the others have given them up.
+    bool lowered = split() < sites_.size();
+    for (size_t device = 0; lowered && device < split(); ++device) {
+      lowered = copies_[device].ok() && settings_missing(device).empty();
+    }
+    if (lowered) policy_.pool.split = Setting(0, 0, sites_.size());
+  }
+
+  std::vector<Cas> settings_missing(size_t device) const {
+    const Layout& layout = ports_[device].layout;
+    const Replica& copy = copies_[device];
+    std::vector<Cas> writes;
+    const Board board = Board::of(copy.heads.header);
+    for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
+      raise_to(writes, Board::at(layout, offsetof(Board, policy) + index * sizeof(Setting)),
+               read_as<Setting>(bytes_of(board.policy), index),
+               read_as<Setting>(bytes_of(policy_.pool), index));
+    }
+    for (const auto& [head, wanted] : policy_.heads) {
+      const PolicyRecord& held = copy.records[raw(head)];
+      const Address record = layout.policy.at(raw(head));
+      raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
+      raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
+      raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
+      if (!knows_all_devices()) continue;
+      raise_to(writes, record + offsetof(PolicyRecord, share), held.share,
+               share_of(wanted.quota, device, sites_, split()));
+    }
+    return writes;
+  }
+
+  bool knows_all_devices() const { return sites_.size() >= split(); }
+
+  // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
+  std::optional<Cas> step_to_admit(size_t device) const {
+    if (copies_[device].admitting() || !knows_all_devices()) return std::nullopt;
+    const Layout& layout = ports_[device].layout;
+    const Cas admit{layout.header.start + offsetof(ControlHeader, admitting), 0, 1};
+    if (survivor_) return admit;
+    if (party_ == kOperator) return std::nullopt;
+    const Board board = Board::of(copies_[device].heads.header);
+    if (board.merged.at(raw(party_)) == 0) {
+      return Cas{Board::at(layout, offsetof(Board, merged) + raw(party_) * sizeof(uint64_t)), 0, 1};
+    }
+    const auto merged = std::span(board.merged).first(managers_);
+    return std::ranges::count(merged, 0) == 0 ? std::optional(admit) : std::nullopt;
+  }
+
+  // Fences are tied in a round after the settings, so that a revoked key cannot attach in between.
+  Task<> write(size_t device) {
+    std::vector<Cas> writes = settings_missing(device);
+    if (writes.empty() && known_[device])
+      writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
+    if (writes.empty() && known_[device]) {
+      const std::optional<Cas> step = step_to_admit(device);
+      if (!step) co_return;
+      writes.push_back(*step);
+    }
+    unsettled_ = true;
+    if (last_round_) co_return fail(device, Status::kMismatch);
+    if (writes.empty()) co_return;
+    writes.resize(std::min<size_t>(writes.size(), kMaxBatch));
+    Channel channel = ports_[device].pinned(copies_[device].heads.id, Purpose::kBulk);
+    const Reply reply = co_await channel.cas(writes);
+    if (!reply.ok()) fail(device, reply.status);
+  }
+
+  Task<> enforce(size_t device) {
+    const Status status =
+        co_await ports_[device].fence(copies_[device].heads.id, fences_due(copies_[device]));
+    if (status != Status::kOk) fail(device, status);
+  }
+
+  std::deque<Port>& ports_;
+  Policy& policy_;
+  const Head party_;
+  const unsigned managers_;
+  std::vector<Site> sites_;
+  std::vector<Replica> copies_;
+  std::vector<bool> known_;  // the round before read the same memory
+  bool survivor_ = false;    // some device that was read this round admits hosts
+  bool leapt_ = false;
+  bool unsettled_ = false;
+  bool last_round_ = false;
+};
+
+Credential for_purpose(Credential credential, Purpose purpose, DeviceId id) {
+  credential.identity.purpose = purpose;
+  credential.identity.device = id;
+  return credential;
+}
+
+}  // namespace
+
+Policy Replica::policy() const {
+  Policy policy{.pool = Board::of(heads.header).policy};
+  for (size_t head = 0; head < records.size(); ++head) {
+    const PolicyRecord& record = records[head];
+    const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
+    if (settings != HeadPolicy()) policy.heads.emplace(static_cast<Head>(head), settings);
+  }
+  return policy;
+}
+
+// Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
+Task<Replica> read_replica(Channel& channel, const Layout& layout) {
+  Future<Reply> policy = channel.load(layout.policy.start, kMaxHeads * sizeof(PolicyRecord));
+  Replica copy;
+  copy.heads = co_await read_heads(channel, layout, kMaxHeads);
+  const Reply reply = co_await policy;
+  if (!reply.ok()) copy.heads = Heads{reply.status};
+  if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
+  co_return copy;
+}
+
+Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
+    : site(where),
+      layout(where.blocks),
+      reader(runtime, where.tcp(), for_purpose(credential, Purpose::kBulk, kAnyMemory)),
+      credential_(credential) {}
+
+Channel Port::pinned(DeviceId id, Purpose purpose) const {
+  return {reader.runtime(), site.tcp(), for_purpose(credential_, purpose, id)};
+}
+
+Task<Status> Port::fence(DeviceId id, std::vector<Fence> fences) const {
+  Channel channel = pinned(id, Purpose::kWatch);
+  std::vector<Future<Reply>> replies;
+  replies.reserve(fences.size());
+  for (const Fence& fence : fences) replies.push_back(channel.call(Op::kFence, bytes_of(fence)));
+  Status worst = Status::kOk;
+  for (Future<Reply>& future : replies) {
+    const Reply reply = co_await future;
+    if (!reply.ok()) worst = reply.status;
+  }
+  co_return worst;
+}
+
+Replicas::Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers)
+    : runtime_(runtime),
+      credential_{{.head = party, .role = Role::kManager}, managers_key},
+      managers_(managers) {}
+
+void Replicas::extend(std::span<const Site> sites) {
+  while (ports_.size() < sites.size()) {
+    Credential credential = credential_;
+    credential.identity.device_index = static_cast<DeviceIndex>(ports_.size());
+    ports_.emplace_back(runtime_, sites[ports_.size()], credential);
+  }
+}
+
+Task<std::vector<Replica>> Replicas::settle(Policy& policy) {
+  Settlement settlement(ports_, policy, credential_.identity.head, managers_);
+  std::vector<Replica> copies = co_await settlement.run();
+  co_return copies;
+}
+
+}  // namespace tenure::control

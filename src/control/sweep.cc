@@ -1,0 +1,203 @@
+#include "control/sweep.h"
+
+#include <algorithm>
+
+namespace tenure::control {
+namespace {
+
+// A chunk is read just before it is CASed, so sweepers that overlap seldom send the same CAS.
+constexpr size_t kChunkSegments = 64;
+constexpr unsigned kChunksInFlight = 4;
+
+// What a pass is after.
+struct Quarry {
+  std::array<bool, kMaxHeads> heads{};  // a filter that spares most words the call of `wants`
+  std::function<bool(Owner)> wants;
+  std::vector<Range> counts;  // the device's counts of those words
+};
+
+constexpr Head head_of(Home home) { return static_cast<Head>(home.bits() / kMaxSlots % kMaxHeads); }
+static_assert(head_of(Home(Head{1023}, Slot{31}, DeviceTime(1h))) == Head{1023});
+
+// The segments that are not empty. Those that the quarry last called home come first, since that is where
+// most of its blocks are, and often all.
+std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView occupancy, Start start) {
+  std::vector<Segment> route;
+  std::vector<Segment> rest;
+  for (uint32_t index = 0; index < homes.size() / sizeof(Home); ++index) {
+    if (read_as<Occupancy>(occupancy, index) == 0) continue;
+    const auto home = read_as<Home>(homes, index);
+    (home != Home() && quarry.heads[raw(head_of(home))] ? route : rest).push_back(Segment{index});
+  }
+  for (std::vector<Segment>* part : {&route, &rest}) {
+    std::ranges::rotate(*part,
+                        part->begin() + static_cast<ptrdiff_t>(start * static_cast<double>(part->size())));
+  }
+  route.insert(route.end(), rest.begin(), rest.end());
+  return route;
+}
+
+Loaded<Cas> find_victims(const Quarry& quarry, std::span<const Range> ranges, const ReplyView& reply) {
+  Loaded<Cas> victims{reply.status};
+  if (!victims.ok()) return victims;
+  size_t index = 0;
+  for (const Range& range : ranges) {
+    for (uint64_t offset = 0; offset < range.length; offset += sizeof(Word)) {
+      const auto word = read_as<Word>(reply.payload, index++);
+      if (quarry.heads[raw(word.owner().head())] && !word.is_free() && quarry.wants(word.owner())) {
+        victims.records.push_back({range.address + offset, word.bits(), word.freed().bits()});
+      }
+    }
+  }
+  return victims;
+}
+
+class Pass {
+ public:
+  Pass(Channel& channel, const Layout& layout, Quarry quarry)
+      : channel_(channel), layout_(layout), quarry_(std::make_shared<const Quarry>(std::move(quarry))) {}
+
+  Task<Swept> run(Start start) {
+    co_await check_counts();
+    if (over_) co_return swept_;
+
+    const uint64_t home_bytes = layout_.segments() * sizeof(Home);
+    const std::array<Range, 2> maps{{{layout_.homes.start, home_bytes},
+                                     {layout_.occupancy.start, layout_.segments() * sizeof(Occupancy)}}};
+    const Reply reply = co_await channel_.load(maps);
+    if (!reply.ok()) co_return Swept{reply.status};
+    const ByteView bytes = reply.payload;
+    route_ = plan_route(*quarry_, bytes.first(home_bytes), bytes.subspan(home_bytes), start);
+
+    std::vector<Task<>> lanes;
+    for (unsigned lane = 0; lane < kChunksInFlight; ++lane) lanes.push_back(take_chunks(lane == 0));
+    for (Task<>& lane : lanes) co_await lane;
+    if (!over_) co_await check_counts();
+    end(Status::kUnswept);
+    co_return swept_;
+  }
+
+ private:
+  void end(Status status) {
+    if (!std::exchange(over_, true)) swept_.status = status;
+  }
+
+  // Other sweepers lower the counts too, so between them they read the table about once.
+  Task<> check_counts() {
+    const Reply reply = co_await channel_.load(quarry_->counts);
+    if (std::ranges::all_of(reply.payload, [](std::byte b) { return b == std::byte{}; })) end(reply.status);
+  }
+
+  Task<> take_chunks(bool checks_counts) {
+    while (!over_ && taken_ < route_.size()) {
+      const Loaded<Cas> victims = co_await scan_next_chunk();
+      if (!victims.ok()) end(victims.status);
+      co_await free_all(victims.records);
+      if (checks_counts && !over_) co_await check_counts();
+    }
+  }
+
+  // Scans in the link's own buffer: a copy would cost as much as the scan.
+  Future<Loaded<Cas>> scan_next_chunk() {
+    std::vector<Range> ranges;
+    for (const size_t last = std::min(taken_ + kChunkSegments, route_.size()); taken_ < last; ++taken_) {
+      const Address address = layout_.table.at(raw(first_block_of(route_[taken_])));
+      if (ranges.empty() || ranges.back().address + ranges.back().length != address)
+        ranges.push_back({address});
+      ranges.back().length += layout_.blocks_in(route_[taken_]) * sizeof(Word);
+      ++swept_.segments_read;
+    }
+    Future<Loaded<Cas>> victims(channel_.runtime());
+    channel_.send(Op::kLoad, bytes_of_all(ranges), {},
+                  [quarry = quarry_, ranges, set = victims.setter()](const ReplyView& reply) {
+                    set(find_victims(*quarry, ranges, reply));
+                  });
+    return victims;
+  }
+
+  Task<> free_all(std::span<const Cas> victims) {
+    while (!over_ && !victims.empty()) {
+      const std::span<const Cas> batch = victims.first(std::min<size_t>(kMaxBatch, victims.size()));
+      victims = victims.subspan(batch.size());
+      const Reply reply = co_await channel_.cas(batch);
+      if (reply.ok()) {
+        swept_.freed += batch.size() - reply.payload.size() / sizeof(Miss);
+      } else {
+        end(reply.status);
+      }
+    }
+  }
+
+  Channel& channel_;
+  const Layout& layout_;
+  const std::shared_ptr<const Quarry> quarry_;  // shared with handlers, which may outlive a cancelled pass
+  std::vector<Segment> route_;
+  size_t taken_ = 0;
+  bool over_ = false;
+  Swept swept_;
+};
+
+// Whether `owner` names a fenced incarnation. The sweep mark plays no part, since any host can raise it.
+bool awaits_sweep(const HeadRecord& record, Owner owner) {
+  const Incarnation newest = record.tenancy.fenced_through();
+  if (newest != record.tenancy.number() && owner.names(owner.head(), record.tenancy.number())) return false;
+  const uint32_t age = Owner::low_bits(Incarnation{raw(newest) - owner.incarnation_bits()});
+  return age < raw(newest);
+}
+
+Quarry fenced_incarnations(const Layout& layout, const std::vector<HeadRecord>& records) {
+  Quarry quarry{.wants = [records](Owner owner) { return awaits_sweep(records[raw(owner.head())], owner); }};
+  for (size_t head = 0; head < records.size(); ++head) {
+    if (!needs_sweep(records[head])) continue;
+    quarry.heads[head] = true;
+    quarry.counts.push_back({layout.heads.at(head) + offsetof(HeadRecord, stale), sizeof(BlockCount)});
+  }
+  return quarry;
+}
+
+// A mark rises to what was fenced `before`, once a later read has counted none of its words.
+std::vector<Cas> marks_to_raise(const Layout& layout, const Heads& before, const Heads& after) {
+  std::vector<Cas> marks;
+  for (size_t head = 0; head < std::min(before.records.size(), after.records.size()); ++head) {
+    const Incarnation fenced = before.records[head].tenancy.fenced_through();
+    const HeadRecord& record = after.records[head];
+    if (record.stale == 0 && record.swept < fenced) {
+      marks.push_back({layout.heads.at(head) + offsetof(HeadRecord, swept), raw(record.swept), raw(fenced)});
+    }
+  }
+  return marks;
+}
+
+}  // namespace
+
+Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads, Start start) {
+  Quarry quarry = fenced_incarnations(layout, heads.records);
+  if (quarry.counts.empty()) co_return Swept{};
+  Pass pass(channel, layout, std::move(quarry));
+  Swept swept = co_await pass.run(start);
+
+  const Heads after = co_await read_heads(channel, layout, heads.records.size());
+  const std::vector<Cas> marks = marks_to_raise(layout, heads, after);
+  if (!marks.empty()) co_await channel.cas(marks);
+  if (!after.ok()) swept.status = after.status;
+  co_return swept;
+}
+
+Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMaxSlots> slots, Start start) {
+  const Identity self = channel.identity();
+  Quarry quarry;
+  quarry.heads[raw(self.head)] = true;
+  quarry.wants = [self, slots](Owner owner) {
+    return slots[raw(owner.slot())] && owner == Owner::holder(self.head, self.incarnation, owner.slot());
+  };
+  for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
+    const Address record = layout.slots.at(Layout::slot_index(self.head, Slot{slot}));
+    if (slots[slot]) quarry.counts.push_back({record + offsetof(SlotRecord, owned), sizeof(BlockCount)});
+  }
+  if (quarry.counts.empty()) co_return Swept{};
+  Pass pass(channel, layout, std::move(quarry));
+  const Swept swept = co_await pass.run(start);
+  co_return swept;
+}
+
+}  // namespace tenure::control

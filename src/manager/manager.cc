@@ -1,0 +1,65 @@
+#include "manager/manager.h"
+
+#include "manager/warden.h"
+
+namespace tenure::manager {
+namespace {
+
+// Commands ask for a settling. This one finishes the work of a command that died before it could.
+constexpr Duration kSettleInterval = 1s;
+
+}  // namespace
+
+Manager::Manager(Runtime& runtime, const Options& options, Environment& environment, control::Policy saved)
+    : runtime_(runtime),
+      environment_(environment),
+      sweep_start_(static_cast<double>(options.index) / options.managers),
+      policy_(saved),
+      on_disk_(std::move(saved)),
+      replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
+      policy_due_(runtime) {
+  extend(options.devices);
+  policy_task_ = keep_policy().in_background();
+}
+
+Manager::~Manager() = default;
+
+void Manager::extend(std::span<const control::Site> devices) {
+  replicas_.extend(devices);
+  while (wardens_.size() < replicas_.ports().size()) {
+    wardens_.push_back(std::make_unique<Warden>(replicas_.ports()[wardens_.size()], environment_, policy_due_,
+                                                sweep_start_));
+  }
+}
+
+std::vector<control::Heads> Manager::polls() const {
+  std::vector<control::Heads> polls;
+  polls.reserve(wardens_.size());
+  for (const auto& warden : wardens_) polls.push_back(warden->latest_poll());
+  return polls;
+}
+
+Task<> Manager::keep_policy() {
+  for (;;) {
+    co_await policy_due_.wait(kSettleInterval);
+    // Only a question that was seen before the policy was read may be answered.
+    const std::vector<control::Heads> questions = polls();
+    const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
+    if (policy_ != on_disk_ && !environment_.save(policy_)) {
+      co_await sleep(runtime_, kSettleInterval);
+      continue;
+    }
+    on_disk_ = policy_;
+    for (size_t device = 0; device < questions.size(); ++device) {
+      const control::Board board = control::Board::of(questions[device].header);
+      if (board.asked <= board.saved || !copies[device].ok() ||
+          copies[device].heads.id != questions[device].id)
+        continue;
+      control::Port& port = replicas_.ports()[device];
+      co_await port.reader.store(control::Board::at(port.layout, offsetof(control::Board, saved)),
+                                 bytes_of(board.asked));
+    }
+  }
+}
+
+}  // namespace tenure::manager

@@ -1,0 +1,45 @@
+#include "manager/silence.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr int64_t kSuspectPolls = 500ms / kPollInterval;  // longer than any gap between healthy beats
+constexpr size_t kFewestForMass = 8;
+constexpr Duration kMassSilence = 30s;
+
+}  // namespace
+
+std::vector<Fence> Silence::observe(const control::Heads& poll) {
+  const control::PoolPolicy policy = control::Board::of(poll.header).policy;
+  if (poll.now < policy.suspension_end()) start_over();
+
+  heads_.resize(poll.records.size());
+  size_t live = 0;
+  size_t suspects = 0;
+  for (size_t head = 0; head < heads_.size(); ++head) {
+    const HeadRecord& record = poll.records[head];
+    Watched& watched = heads_[head];
+    const bool same =
+        record.tenancy.is_live() && record.tenancy == watched.tenancy && record.beat == watched.beat;
+    watched = {record.tenancy, record.beat, same ? watched.quiet + 1 : 0};
+    live += record.tenancy.is_live() ? 1 : 0;
+    suspects += watched.quiet >= kSuspectPolls && poll.now >= record.grace_until ? 1 : 0;
+  }
+
+  // Hosts do not all come back in the same poll, so the stragglers get a whole timeout.
+  const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live);
+  if (was_mass && !mass_) start_over();
+
+  const Duration timeout = mass_ ? std::max(policy.silence(), kMassSilence) : policy.silence();
+  std::vector<Fence> fences;
+  for (size_t head = 0; head < heads_.size(); ++head) {
+    const Watched& watched = heads_[head];
+    if (watched.quiet * kPollInterval >= timeout && poll.now >= poll.records[head].grace_until) {
+      fences.push_back(
+          {watched.tenancy.number(), watched.beat, static_cast<Head>(head), FenceCause::kSilence});
+    }
+  }
+  return fences;
+}
+
+}  // namespace tenure::manager

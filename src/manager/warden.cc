@@ -1,0 +1,87 @@
+#include "manager/warden.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tenure::manager {
+namespace {
+
+constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
+
+}  // namespace
+
+Warden::Warden(control::Port& port, Environment& environment, Signal& policy_due, control::Start sweep_start)
+    : runtime_(port.reader.runtime()),
+      port_(port),
+      environment_(environment),
+      policy_due_(policy_due),
+      sweep_start_(sweep_start),
+      polls_(port.pinned(control::Port::kAnyMemory, Purpose::kWatch)),
+      sweep_due_(runtime_) {
+  polls_.on_ring([this] { sweep_due_.notify(); });
+  duties_.push_back(watch().in_background());
+  duties_.push_back(sweep().in_background());
+}
+
+Task<> Warden::watch() {
+  uint64_t link = 0;
+  for (;;) {
+    control::Heads poll = co_await control::read_heads(polls_, port_.layout, latest_.records.size());
+    const bool reconnected = std::exchange(link, polls_.links_opened()) != polls_.links_opened();
+    if (reconnected || !poll.ok()) silence_.start_over();
+    take_in(std::move(poll), reconnected);
+    if (!latest_.ok()) {
+      co_await sleep(runtime_, kRedial);
+      continue;
+    }
+
+    const bool suspected = silence_.suspects_network();
+    const std::vector<Fence> fences = silence_.observe(latest_);
+    if (silence_.suspects_network() && !suspected)
+      report("most hosts fell silent together; suspecting the network");
+    for (const Fence& fence : fences) {
+      report(fmt::format("fencing head {}, incarnation {}, for silence", raw(fence.head),
+                         raw(fence.incarnation)));
+    }
+    if (!fences.empty()) {
+      co_await port_.fence(latest_.id, fences);
+      sweep_due_.notify();
+    }
+    co_await sleep(runtime_, kPollInterval);
+  }
+}
+
+void Warden::take_in(control::Heads poll, bool reconnected) {
+  if (poll.status != latest_.status) report(poll.ok() ? "connected" : std::string(explain(poll.status)));
+  const control::Board before = control::Board::of(latest_.header);
+  latest_ = std::move(poll);
+  if (!latest_.ok()) return;
+  const control::Board board = control::Board::of(latest_.header);
+  if (reconnected || latest_.header.admitting == 0 || board.asked != before.asked ||
+      board.asked > board.saved) {
+    policy_due_.notify();
+  }
+  if (std::ranges::any_of(latest_.records, control::needs_sweep)) sweep_due_.notify();
+}
+
+// Whatever a pass leaves, the next poll finds.
+Task<> Warden::sweep() {
+  for (;;) {
+    co_await sweep_due_.wait(1h);
+    if (!latest_.ok()) continue;
+    const Instant began = runtime_.now();
+    Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
+    const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
+    const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads, sweep_start_);
+    if (swept.segments_read == 0) continue;
+    report(fmt::format("swept {} of {} blocks in {:.1f} ms, reading {} segments", swept.freed, heads.stale(),
+                       (runtime_.now() - began) / 1.0ms, swept.segments_read));
+  }
+}
+
+void Warden::report(const std::string& event) {
+  environment_.report(fmt::format("device {}: {}", raw(polls_.identity().device_index), event));
+}
+
+}  // namespace tenure::manager

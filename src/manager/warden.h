@@ -1,0 +1,35 @@
+// A manager's work on one device, which waits for no other device.
+#pragma once
+
+#include "control/sweep.h"
+#include "manager/manager.h"
+#include "manager/silence.h"
+
+namespace tenure::manager {
+
+class Warden {
+ public:
+  // Notifies `policy_due` when the device may lack some of the policy, or have news of it.
+  Warden(control::Port& port, Environment& environment, Signal& policy_due, control::Start sweep_start);
+
+  const control::Heads& latest_poll() const { return latest_; }
+
+ private:
+  Task<> watch();
+  Task<> sweep();
+  void take_in(control::Heads poll, bool reconnected);
+  void report(const std::string& event);
+
+  Runtime& runtime_;
+  control::Port& port_;
+  Environment& environment_;
+  Signal& policy_due_;
+  const control::Start sweep_start_;
+  Channel polls_;
+  Silence silence_;
+  control::Heads latest_;
+  Signal sweep_due_;
+  std::vector<Task<>> duties_;  // each runs for ever; last, so that they end first
+};
+
+}  // namespace tenure::manager
