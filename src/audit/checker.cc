@@ -23,6 +23,16 @@ void Checker::Replay::Host::vacate_slots() {
   slots.fill({Tenant::vacant()});
 }
 
+// Most of a replay's time would go to waiting for the owners of blocks, so it asks for them early.
+void Checker::Replay::feed(std::span<const Record> records) {
+  constexpr size_t kAhead = 16;
+  for (size_t index = 0; index < records.size(); ++index) {
+    const Address soon{records[std::min(index + kAhead, records.size() - 1)].address};
+    if (layout_.table.contains(soon)) owners_.prefetch(layout_.table.index_of(soon));
+    feed(records[index]);
+  }
+}
+
 void Checker::Replay::feed(const Record& record) {
   if (findings_.records++ == 0) findings_.first = record.stamp;
   findings_.last = record.stamp;
@@ -163,9 +173,7 @@ void Checker::Replay::report(Violation violation) {
 Checker::Checker(const DeviceInfo& device, Start start) : replay_(std::make_unique<Replay>(device, start)) {}
 Checker::~Checker() = default;
 
-void Checker::feed(std::span<const log::Record> records) {
-  for (const log::Record& record : records) replay_->feed(record);
-}
+void Checker::feed(std::span<const log::Record> records) { replay_->feed(records); }
 
 void Checker::restart(Start start) {
   replay_ = std::make_unique<Replay>(replay_->device(), start, std::move(replay_->findings()));

@@ -29,6 +29,7 @@ class Owners {
 
   bool were_unknown() const { return initial_ != 0; }
   Owner of(uint64_t block) const { return Owner::from_bits(memory_.as<uint32_t>()[block] ^ initial_); }
+  void prefetch(uint64_t block) const { __builtin_prefetch(&memory_.as<uint32_t>()[block], 1); }
   void set(uint64_t block, Owner owner) { memory_.as<uint32_t>()[block] = owner.bits() ^ initial_; }
 
  private:

@@ -14,7 +14,7 @@ class Checker::Replay {
  public:
   Replay(const DeviceInfo& device, Start start, Findings findings = {});
 
-  void feed(const log::Record& record);
+  void feed(std::span<const log::Record> records);
   void report(Violation violation);
 
   const DeviceInfo& device() const { return device_; }
@@ -38,6 +38,7 @@ class Checker::Replay {
     bool is_named_by(Owner owner) const;
   };
 
+  void feed(const Record& record);
   bool is_possible(const Record& record) const;
   void check_caller(const Record& record);
   void check_reclaims(const Record& record);

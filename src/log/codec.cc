@@ -37,7 +37,8 @@ struct Outcome {
 // The last code of each width stands for the whole field.
 constexpr size_t width_bytes(unsigned width, unsigned last) { return width + (width == last ? 1 : 0); }
 unsigned width_of(uint64_t value, unsigned last) {
-  return std::min(static_cast<unsigned>(std::bit_width(value) + 7) / 8, last);
+  const unsigned bytes = (std::bit_width(value | 1) + 7) / 8 - static_cast<unsigned>(value == 0);
+  return std::min(bytes, last);
 }
 
 constexpr uint64_t zigzag(int64_t value) { return static_cast<uint64_t>(value) << 1 ^ (value >> 63); }
@@ -74,12 +75,12 @@ uint64_t end_of(const Record& record) {
 
 }  // namespace
 
-Codec::Codec() : callers_(kCallers), rows_used_(kCallers / kRowCallers) {}
+Codec::Codec() : callers_(kCallers * sizeof(Caller)), rows_used_(kCallers / kRowCallers) {}
 
 void Codec::reset(DeviceTime stamp) {
   for (size_t row = 0; row < rows_used_.size(); ++row) {
     if (std::exchange(rows_used_[row], 0) != 0)
-      std::fill_n(&callers_[row * kRowCallers], kRowCallers, Caller{});
+      std::fill_n(&callers_.as<Caller>()[row * kRowCallers], kRowCallers, Caller{});
   }
   stamp_ = stamp;
   caller_ = 0;
@@ -89,7 +90,7 @@ void Codec::reset(DeviceTime stamp) {
 inline Codec::Caller& Codec::use(uint16_t index) {
   caller_ = index;
   rows_used_[index / kRowCallers] = 1;
-  return callers_[index];
+  return callers_.as<Caller>()[index];
 }
 
 inline std::byte* Codec::put(const Record& record, std::byte* out) {
@@ -112,12 +113,12 @@ inline std::byte* Codec::put(const Record& record, std::byte* out) {
   store(out, outcome, form.has_outcome * sizeof outcome);
 
   const auto put_owner = [&, self = self_of(record)](Owner owner) {
-    const unsigned someone = owner != Owner();
-    const unsigned other = someone & (owner != self);
-    const unsigned spelled = other & (owner != other_);
-    if (spelled != 0) [[unlikely]]
+    const uint32_t unlike_either = std::min(owner.bits(), owner.bits() ^ self.bits());
+    if (std::min(unlike_either, owner.bits() ^ other_.bits()) != 0) [[unlikely]] {
       store(out, other_ = owner, sizeof owner);
-    return someone + other + spelled;
+      return unsigned{kSpelled};
+    }
+    return static_cast<unsigned>(owner != Owner()) + static_cast<unsigned>(unlike_either != 0);
   };
   form.before = put_owner(record.before);
   form.after = put_owner(record.after);

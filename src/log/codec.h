@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/system.h"
 #include "log/record.h"
 
 namespace tenure::log {
@@ -44,7 +45,7 @@ class Codec {
   const std::byte* get(const std::byte* in, Record& record);
   Caller& use(uint16_t index);
 
-  std::vector<Caller> callers_;
+  Mapping callers_;                 // Caller[], of which few are ever touched
   std::vector<uint8_t> rows_used_;  // so that a reset clears only the few rows of callers_ that need it
   DeviceTime stamp_{};
   uint16_t caller_ = 0;

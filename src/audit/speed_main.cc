@@ -1,0 +1,59 @@
+// Times writing, reading and auditing a log: that in FOLDER, or else one of made-up claims and releases.
+// Usage: log-speed [FOLDER]
+#include <fcntl.h>
+#include <fmt/core.h>
+
+#include <ctime>
+
+#include "audit/audit.h"
+#include "log/testing.h"
+#include "log/writer.h"
+
+namespace tenure::log {
+namespace {
+
+constexpr size_t kRecords = 20'000'000;
+
+void time(std::string_view what, size_t records, const auto& work) {
+  const std::clock_t start = std::clock();
+  work();
+  const double nanoseconds =
+      1e9 * static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC / static_cast<double>(records);
+  fmt::print("{:<26} {:6.1f} ns of CPU a record, {:5.0f} million/s\n", what, nanoseconds, 1e3 / nanoseconds);
+}
+
+void measure(const DeviceInfo& device, std::span<const Record> records) {
+  for (const size_t step : {400, 40'000}) {
+    const testing::Folder folder;
+    auto sink = open_writer(folder.path(), device, 1 << 30);
+    time(fmt::format("append, {} at a time", step), records.size(), [&] {
+      for (auto rest = records; !rest.empty(); rest = rest.subspan(std::min(step, rest.size()))) {
+        const auto some = rest.first(std::min(step, rest.size()));
+        sink->append(some, some.back().stamp);
+      }
+    });
+    sink.reset();
+    const auto bytes = static_cast<double>(File(folder.path(), O_RDONLY).read_tip().ends[0]);
+    fmt::print("  on disk {:22.2f} bytes a record\n", bytes / static_cast<double>(records.size()));
+    time("  read", records.size(), [&] {
+      for (Reader reader(folder.path()); reader.next();) continue;
+    });
+    time("  read and audit", records.size(), [&] { audit::audit_log(folder.path()); });
+  }
+}
+
+}  // namespace
+}  // namespace tenure::log
+
+int main(int argc, char** argv) try {
+  using namespace tenure::log;  // NOLINT(google-build-using-namespace)
+  if (argc > 1) {
+    measure(Reader(argv[1]).device(), recent(argv[1], Ring::kTraffic, kRecords));
+  } else {
+    const tenure::DeviceInfo device{.id = testing::kDevice.id, .blocks = 1 << 22};
+    measure(device, testing::Traffic(device, 64).take(kRecords));
+  }
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "log-speed: %s\n", error.what());
+  return 1;
+}
