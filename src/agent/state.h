@@ -31,7 +31,7 @@ struct Attachment {
   DeviceId device{};
   Incarnation incarnation{};
   uint64_t nonce = 0;
-  bool served = false;  // some Attach since boot is known to have won, so this agent may unseat nobody
+  bool served = false;  // it has had the turn that a boot gives it, and may unseat nobody again
   std::map<Slot, Seat> seats;
   bool operator==(const Attachment&) const = default;
 };

@@ -14,6 +14,11 @@ bool is_ours(const HeadRecord& record, const Attachment& attachment) {
          record.nonce == attachment.nonce;
 }
 
+// Its Attach won, or two have won since it looked, which takes a rival that it must not fight.
+bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
+  return record.nonce == attachment.nonce || record.tenancy.number() > attachment.incarnation;
+}
+
 }  // namespace
 
 Tenant::Tenant(Shared& shared, DeviceIndex index, control::Site site)
@@ -89,11 +94,12 @@ Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
 
   State next = shared_.state;
   Attachment& attachment = next.attachments.at(index_);
-  if (is_ours(look.record, attachment)) {
-    attachment.device = look.device;
-    attachment.served = true;
-    co_return shared_.commit(std::move(next)) ? look : Look{Status::kMismatch};
-  }
+  const bool ours = is_ours(look.record, attachment);
+  if (ours) attachment.device = look.device;
+  attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
+  if (!shared_.commit(next)) co_return Look{Status::kMismatch};
+  if (ours) co_return look;
+
   if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
     cause_ = attachment.device != look.device ? FenceCause::kDeviceLost
                                               : static_cast<FenceCause>(look.record.cause);

@@ -1,6 +1,6 @@
 #include "agent/term.h"
 
-#include "agent/janitor.h"
+#include "agent/sweep_up.h"
 
 namespace tenure::agent {
 namespace {
@@ -29,12 +29,14 @@ Term::Term(Shared& shared, const control::Site& site, const Credential& credenti
       beats_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kBeatPatience),
       commands_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kPatience),
       bulk_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kBulk), kPatience),
-      slots_(shared, layout_, commands_, bulk_) {
+      slots_(shared, layout_, commands_, bulk_),
+      offers_(bulk_, layout_) {
   beats_.on_ring([this] {
     rung_.notify();
     shared_.environment.ring(identity().device_index);
   });
   duties_.push_back(sweep_up(shared, layout_, bulk_, control::needs_sweep(record)).in_background());
+  duties_.push_back(offers_.run(shared.options.head).in_background());
 }
 
 Task<Reply> Term::beat() {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/slots.h"
+#include "offers/janitor.h"
 
 namespace tenure::agent {
 
@@ -35,6 +36,7 @@ class Term {
   Channel commands_;
   Channel bulk_;
   Slots slots_;
+  offers::Janitor offers_;
   std::optional<Task<>> grace_;
   std::vector<Task<>> duties_;  // each runs for the whole term; last, so that they end first
 };

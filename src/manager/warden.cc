@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "offers/defragmenter.h"
+
 namespace tenure::manager {
 namespace {
 
@@ -18,10 +20,14 @@ Warden::Warden(control::Port& port, Environment& environment, Signal& policy_due
       policy_due_(policy_due),
       sweep_start_(sweep_start),
       polls_(port.pinned(control::Port::kAnyMemory, Purpose::kWatch)),
+      chores_(port.pinned(control::Port::kAnyMemory, Purpose::kBulk)),
+      offers_(chores_, port.layout),
       sweep_due_(runtime_) {
   polls_.on_ring([this] { sweep_due_.notify(); });
   duties_.push_back(watch().in_background());
   duties_.push_back(sweep().in_background());
+  duties_.push_back(offers_.run(std::nullopt).in_background());
+  duties_.push_back(offers::defragment(chores_, port.layout).in_background());
 }
 
 Task<> Warden::watch() {

@@ -4,6 +4,7 @@
 #include "control/sweep.h"
 #include "manager/manager.h"
 #include "manager/silence.h"
+#include "offers/janitor.h"
 
 namespace tenure::manager {
 
@@ -26,6 +27,8 @@ class Warden {
   Signal& policy_due_;
   const control::Start sweep_start_;
   Channel polls_;
+  Channel chores_;
+  offers::Janitor offers_;
   Silence silence_;
   control::Heads latest_;
   Signal sweep_due_;

@@ -1,4 +1,4 @@
-#include "agent/janitor.h"
+#include "agent/sweep_up.h"
 
 #include <fmt/core.h>
 
