@@ -1,0 +1,44 @@
+#include "cli/attached.h"
+
+#include <fmt/core.h>
+
+#include "control/operator.h"
+
+namespace tenure::cli {
+namespace {
+
+// Empty if nothing is.
+std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
+  for (size_t device = 0; device < status.devices.size(); ++device) {
+    const control::Heads& heads = status.devices[device].heads;
+    if (!heads.ok()) return fmt::format("device {} does not answer", device);
+    if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
+    for (const cluster::HostConfig& host : config.hosts) {
+      const auto policy = status.policy.heads.find(host.head);
+      if (policy != status.policy.heads.end() && policy->second.banned.value() != 0) continue;
+      if (raw(host.head) < heads.records.size() && heads.records[raw(host.head)].tenancy.is_live()) continue;
+      return fmt::format("{} (head {}) is not attached to device {}", host.name, raw(host.head), device);
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
+  const std::vector<control::Site> sites = control::sites_of(config);
+  control::Operator pool(runtime, sites, config.managers_key());
+  const Instant deadline = runtime.now() + patience;
+  for (;;) {
+    const control::PoolStatus status = co_await pool.status();
+    const std::string missing = what_is_missing(config, status);
+    if (missing.empty()) co_return;
+    if (runtime.now() >= deadline) {
+      throw std::runtime_error(fmt::format("after {} s, {}; see the daemons' output in {}", patience / 1s,
+                                           missing, (config.dir / "logs").string()));
+    }
+    co_await sleep(runtime, 20ms);
+  }
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,50 @@
+#include "cluster/process.h"
+
+#include <csignal>
+#include <thread>
+
+#include "base/system.h"
+#include "cluster/pids.h"
+#include "cluster/testing.h"
+
+namespace tenure::cluster {
+namespace {
+
+TEST(Child, ReportsHowItEndedAndWhatItSaid) {
+  const Scratch scratch;
+  const Path output = scratch.dir() / "output";
+  EXPECT_EQ(Child({"sh", "-c", "echo out; echo err >&2; exit 3"}, {.output = output}).wait(), 3);
+  EXPECT_EQ(read_file(output), "out\nerr\n");
+}
+
+TEST(Child, ThatCannotBeRunThrows) {
+  EXPECT_THAT([] { return Child({"/no/such/program"}); },
+              complains("cannot run /no/such/program: No such file"));
+}
+
+TEST(Child, StopsEvenWhenPaused) {
+  Child child({"sleep", "600"});
+  child.signal(SIGSTOP);
+  EXPECT_EQ(child.wait_for(10ms), std::nullopt);
+  EXPECT_EQ(child.stop(), 128 + SIGTERM);
+}
+
+TEST(Child, DiesWithTheThreadThatStartedIt) {
+  std::optional<Child> child;
+  std::thread([&child] { child = Child({"sleep", "600"}); }).join();
+  EXPECT_EQ(child->wait_for(30s), 128 + SIGKILL);
+}
+
+TEST(Process, IsNotAnotherWithItsPid) {
+  Process process;
+  {
+    const Child child({"sleep", "600"});
+    process = Process::of(child.pid());
+    EXPECT_TRUE(process.alive());
+    EXPECT_FALSE((Process{process.pid, process.started - 1}).alive());
+  }
+  EXPECT_FALSE(process.alive());
+}
+
+}  // namespace
+}  // namespace tenure::cluster
