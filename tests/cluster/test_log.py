@@ -1,0 +1,179 @@
+"""`tenure log`, `events`, `who` and `audit`, on a running cluster."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import BLOCK, TENURE, native_env, wait_until
+
+import tenure
+
+
+@pytest.fixture
+def pool(configure):
+    return configure().start()
+
+
+def lines(done):
+    return [json.loads(line) for line in done.stdout.splitlines()]
+
+
+def churn(worker, rounds):
+    for _ in range(rounds):
+        worker.claim(blocks=3).release()
+
+
+def test_an_access_is_in_the_log_as_soon_as_it_returns(pool):
+    worker = pool.connect(head=1)
+    claim = worker.claim(blocks=1)
+    claim.write(7, b"hello")
+    claim.release()
+
+    records = pool.log("--block", claim.blocks[0])
+    assert [(r["op"], r["result"], r["area"]) for r in records] == [
+        ("cas", "ok", "table"),
+        ("store", "ok", "data"),
+        ("cas", "ok", "table"),
+    ]
+    assert {(r["head"], r["incarnation"]) for r in records} == {(1, worker.incarnation)}
+    assert (records[1]["offset"], records[1]["bytes"]) == (7, 5)
+    assert (records[0]["before"]["state"], records[0]["after"]["head"]) == ("free", 1)
+    assert pool.log("--block", claim.blocks[0], "--since", records[1]["time"]) == records[1:]
+
+
+def test_rejections_by_head_or_by_name(pool):
+    claim = pool.connect(head=0).claim(blocks=1)
+    with pytest.raises(tenure.NotOwner):
+        pool.connect(head=1).store(claim.blocks[0] * BLOCK, b"mine")
+
+    (rejected,) = pool.log("--rejected")
+    assert (rejected["head"], rejected["op"], rejected["result"]) == (1, "store", "not-owner")
+    assert pool.log("--rejected", "--head", pool.config["host"][1]["name"]) == [rejected]
+    assert pool.log("--rejected", "--head", 0) == []
+    assert {record["head"] for record in pool.log("--head", 1)} == {1}
+
+
+def test_events_and_who_tell_the_story_of_a_fence(pool):
+    claim = pool.connect(head=1, name="decode\x1b[2J").claim(blocks=5)
+    block = claim.blocks[0]
+    held = pool.json("who", block)
+    assert (held["state"], held["head"], held["worker"], held["fenced"]) == ("owned", 1, "decode\x1b[2J", False)
+    assert "\x1b" not in pool.tenure("who", block).stdout
+
+    pool.tenure("fence", 1)
+    wait_until(lambda: pool.json("who", block)["state"] == "free")
+    (spell,) = pool.json("who", block)["history"]
+    assert (spell["head"], spell["from"]) == (1, held["history"][0]["from"])
+    assert spell["end"].startswith("swept by")
+
+    (fence,) = lines(pool.tenure("events", "--json", "--since", "10m"))
+    assert (fence["op"], fence["head"], fence["incarnation"]) == ("fence", 1, 1)
+    assert (fence["cause"], fence["blocks_lost"]) == ("operator", 5)
+    assert spell["from"] < fence["time"] < spell["until"]
+    assert pool.json("audit")["devices"][0]["fences"] == 1
+
+
+def test_blocks_are_numbered_over_the_whole_pool(configure):
+    pool = configure(devices=2, size="64MiB").start()
+    worker = pool.connect()
+    claims = [worker.claim(blocks=16), worker.claim(blocks=16)]
+    assert max(block for claim in claims for block in claim.blocks) == 31
+    assert [(r["device"], r["after"]["state"]) for r in pool.log("--block", 31)] == [(1, "owned")]
+    assert pool.json("who", 31)["device"] == 1
+    times = [record["time"] for record in pool.log()]
+    assert times == sorted(times)
+
+
+def test_a_missing_log_is_named_and_the_audit_does_not_pass(configure):
+    pool = configure(devices=2).start()
+    pool.devices[1].kill()
+    pool.devices[1].wipe_disk()
+    done = pool.tenure("audit", "--json", check=False)
+    assert (done.returncode, json.loads(done.stdout)["incomplete"]) == (1, [1])
+    done = pool.tenure("log", check=False)
+    assert (done.returncode, "device 1" in done.stderr, "device 0" in done.stdout) == (1, True, True)
+    pool.tenure("audit", "--device", 0)
+
+
+def test_following_across_kills_a_lost_disk_and_a_wipe(pool):
+    worker = pool.connect()
+    argv = [TENURE, "audit", "--follow", "--json", "--dir", pool.dir]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
+        try:
+            assert b"Following" in follower.stderr.readline()
+            for _ in range(3):
+                churn(worker, 200)
+                pool.devices[0].restart()
+            (whole,) = pool.json("audit")["devices"]
+            assert (whole["gaps"], whole["from_start"]) == ([], True)
+
+            for wipe in (pool.devices[0].wipe_disk, pool.devices[0].wipe_memory):
+                pool.devices[0].kill()
+                wipe()
+                pool.devices[0].start()
+                pool.wait_attached()
+                churn(pool.connect(), 200)
+                pool.audit()
+        finally:
+            follower.send_signal(signal.SIGINT)
+        report = json.loads(follower.communicate(timeout=60)[0])
+    assert (follower.returncode, report["violations"]) == (0, 0)
+    assert [gap["kind"] for gap in report["devices"][0]["gaps"]] == ["disk-lost", "new-memory"]
+
+
+def test_damage_fails_the_audit(pool):
+    churn(pool.connect(), 200)
+    pool.audit()
+    with (pool.devices[0].disk / "access.log").open("r+b") as file:
+        file.seek(3 * 4096 + 1000)
+        file.write(b"damaged!")
+    done = pool.tenure("audit", check=False)
+    assert (done.returncode, "log-intact" in done.stdout) == (1, True)
+
+
+def test_a_paused_or_dead_device_does_not_hang_the_commands(pool):
+    block = pool.connect().claim(blocks=1).blocks[0]
+    pool.audit()
+    pool.devices[0].pause()
+    assert "stalled" in pool.tenure("audit").stdout
+    pool.devices[0].kill()
+    assert pool.json("audit")["devices"][0]["caught_up"]
+    answer = pool.json("who", block, check=False)
+    assert (answer["state"], answer["history"][0]["head"]) == ("unknown", 0)
+
+
+def test_a_closed_pipe_is_no_error(pool):
+    churn(pool.connect(), 2000)
+    argv = [TENURE, "log", "--dir", pool.dir]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as printer:
+        assert printer.stdout.readline()
+        printer.stdout.close()
+        assert (printer.stderr.read(), printer.wait()) == (b"", 0)
+
+
+def test_a_time_without_a_zone_is_local(pool):
+    def since(offset):
+        moment = time.strftime("%Y-%m-%d %H:%M", time.gmtime(time.time() + 9 * 3600 + offset))
+        return pool.tenure("events", "--all", "--since", moment, env={"TZ": "Asia/Tokyo"}).stdout
+
+    assert "attach" in since(-600)
+    assert since(600) == ""
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["log", "--since", "10"], "such as 90s"),
+        (["log", "--block", "2048"], "0 to 2047"),
+        (["log", "--head", "nobody"], "nobody"),
+        (["who", "-3"], "block"),
+        (["audit", "--device", "1"], "no device 1"),
+        (["audit"], "never run"),
+    ],
+)
+def test_bad_input_is_named(configure, arguments, message):
+    done = configure().tenure(*arguments, check=False)
+    assert done.returncode != 0
+    assert message in done.stdout + done.stderr
