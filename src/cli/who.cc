@@ -43,9 +43,11 @@ struct Present {
 std::string how_it_ended(const log::Record& change) {
   if (change.after.state() == BlockState::kOwned) return "accepted";
   if (change.after.state() == BlockState::kOffered) return "handed over";
-  const bool by_holder = change.role == Role::kWorker && change.before == Owner::holder(change.head, change.incarnation, change.slot);
+  const bool by_holder = change.role == Role::kWorker &&
+                         change.before == Owner::holder(change.head, change.incarnation, change.slot);
   if (by_holder) return "released";
-  return (change.before.state() == BlockState::kOffered ? "withdrawn by " : "swept by ") + log::format_caller(change);
+  return (change.before.state() == BlockState::kOffered ? "withdrawn by " : "swept by ") +
+         log::format_caller(change);
 }
 
 History history_of(const cluster::Config& config, DeviceIndex device, const Options& options) {
@@ -56,8 +58,11 @@ History history_of(const cluster::Config& config, DeviceIndex device, const Opti
   history.whole = search_logs(config, {&device, 1}, query, [&](const log::Search::Hit& hit) {
     const log::Record* change = hit.record;
     if (change == nullptr) {
-      if (goes_on()) spells.back().end = hit.gap == log::Break::kNewMemory ? "the device lost its memory" : "the log has a gap";
-    } else if (change->op == Op::kCas && change->result == Status::kOk && hit.source->layout.table.contains(Address{change->address})) {
+      if (goes_on())
+        spells.back().end =
+            hit.gap == log::Break::kNewMemory ? "the device lost its memory" : "the log has a gap";
+    } else if (change->op == Op::kCas && change->result == Status::kOk &&
+               hit.source->layout.table.contains(Address{change->address})) {
       if (change->before != Owner()) {
         if (!goes_on()) spells.push_back({change->before});
         spells.back().until = change->stamp;
@@ -135,15 +140,19 @@ void print_text(const cluster::Config& config, const Present& present, const His
   if (present.status != Status::kOk) {
     fmt::print("unknown: {}", explain(present.status));
   } else {
-    fmt::print("{}{}", present.owner.state() == BlockState::kOwned ? "held by " : "", describe(config, present.owner));
+    fmt::print("{}{}", present.owner.state() == BlockState::kOwned ? "held by " : "",
+               describe(config, present.owner));
     if (!present.worker.empty()) fmt::print(", worker {:?}", present.worker);
     if (present.fenced) fmt::print(", which is fenced: it awaits a sweep");
   }
-  fmt::print(".\n{}\n", history.spells.empty() ? "The log has no change of its owner." : fmt::format("{:<30}  {:<30}  OWNER", "FROM", "UNTIL"));
+  fmt::print(".\n{}\n", history.spells.empty() ? "The log has no change of its owner."
+                                               : fmt::format("{:<30}  {:<30}  OWNER", "FROM", "UNTIL"));
   if (history.omitted != 0) fmt::print("({} earlier; --last N shows more)\n", history.omitted);
   for (const Spell& spell : history.spells) {
     fmt::print("{:<30}  {:<30}  {}{}\n", spell.from ? log::format_time(*spell.from) : "earlier",
-               spell.until ? log::format_time(*spell.until) : spell.end.empty() ? "now" : "unknown",
+               spell.until         ? log::format_time(*spell.until)
+               : spell.end.empty() ? "now"
+                                   : "unknown",
                describe(config, spell.owner), spell.end.empty() ? "" : "; " + spell.end);
   }
 }

@@ -63,18 +63,13 @@ class Writer final : public Sink {
  public:
   Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes)
       : folder_(std::move(folder)),
+        device_(device.id),
         file_(open_or_create(folder_, header_for(device, bytes))),
         tip_(file_.read_tip()) {
-    const bool wiped = tip_.device != device.id;
-    if (tip_.boot != this_boot() || (wiped && tip_.closed == 0)) distrust_the_past();
+    if (tip_.boot != this_boot() || (is_new_device() && tip_.closed == 0)) distrust_the_past();
     tip_.boot = this_boot();
     tip_.closed = 0;
-    if (wiped) {
-      tip_.device = device.id;
-      mark(Break::kNewMemory, DeviceTime{});
-    } else {
-      file_.commit(tip_);
-    }
+    file_.commit(tip_);
   }
 
   ~Writer() override {
@@ -86,9 +81,11 @@ class Writer final : public Sink {
     }
   }
 
-  DeviceTime saved_through() const override { return tip_.through; }
+  DeviceTime saved_through() const override { return is_new_device() ? DeviceTime{} : tip_.through; }
 
   void append(std::span<const Record> records, DeviceTime through) override {
+    // Not before now: memory that is new to this log may yet say that it has had another.
+    if (is_new_device()) mark(Break::kNewMemory, DeviceTime{});
     maybe_replace_file(through);
     // An append that threw may have committed its first slices.
     records = {std::ranges::upper_bound(records, tip_.through, {}, &Record::stamp), records.end()};
@@ -114,6 +111,8 @@ class Writer final : public Sink {
     Codec codec;
     std::optional<Position> resumes_at;  // where the codec's run can go on; elsewhere it starts afresh
   };
+
+  bool is_new_device() const { return tip_.device != device_; }
 
   std::span<const Record> select(std::span<const Record> records, auto wanted) {
     selected_.clear();
@@ -158,6 +157,7 @@ class Writer final : public Sink {
 
   void mark(Break gap, DeviceTime through) {
     Tip next = tip_;
+    next.device = device_;
     next.through = through;
     for (const Ring ring : kRings) {
       streams_[raw(ring)].resumes_at.reset();
@@ -188,6 +188,7 @@ class Writer final : public Sink {
   }
 
   std::filesystem::path folder_;
+  DeviceId device_;
   File file_;
   Tip tip_;
   std::array<Stream, kRings.size()> streams_;

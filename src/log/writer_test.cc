@@ -269,6 +269,7 @@ TEST_F(Log, AChangedByteIsDamageAndCostsOnlyItsPage) {
   write(100'000);
   folder_.spoil(kTrafficOffset + kPageBytes + 5000);
   reopen(kWiped);  // an orderly wipe excuses nothing
+  write(1);
   const auto contents = read_log(folder_);
   EXPECT_THAT(contents.gaps, ElementsAre(kNewMemory, kDamage, kNewMemory));
   EXPECT_GT(contents.records.size(), 60'000);
@@ -322,7 +323,8 @@ TEST_F(Log, OneThatCannotBeCarriedOnIsSetAside) {
   folder_.spoil(40);
   EXPECT_THAT([&] { read_log(folder_); }, ThrowsMessage<std::runtime_error>(HasSubstr("damaged header")));
   reopen();
-  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory));
+  sink_->lost_through(traffic_.now());
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kDiskLost));
 }
 
 TEST_F(Log, OtherVersionsAndShortFilesAreNamed) {

@@ -43,14 +43,16 @@ def test_an_access_is_in_the_log_as_soon_as_it_returns(pool):
     assert pool.log("--block", claim.blocks[0], "--since", records[1]["time"]) == records[1:]
 
 
-def test_rejections_by_head_or_by_name(pool):
-    claim = pool.connect(head=0).claim(blocks=1)
+def test_rejections_by_head_or_by_name(configure):
+    pool = configure()
+    pool.set_config("host", 1, name="gpu-b")
+    claim = pool.start().connect(head=0).claim(blocks=1)
     with pytest.raises(tenure.NotOwner):
         pool.connect(head=1).store(claim.blocks[0] * BLOCK, b"mine")
 
     (rejected,) = pool.log("--rejected")
     assert (rejected["head"], rejected["op"], rejected["result"]) == (1, "store", "not-owner")
-    assert pool.log("--rejected", "--head", pool.config["host"][1]["name"]) == [rejected]
+    assert pool.log("--rejected", "--head", "gpu-b") == [rejected]
     assert pool.log("--rejected", "--head", 0) == []
     assert {record["head"] for record in pool.log("--head", 1)} == {1}
 
