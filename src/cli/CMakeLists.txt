@@ -5,7 +5,7 @@ set_target_properties(tenure_cli PROPERTIES OUTPUT_NAME tenure)
 # Commands parse arguments and print. Optimizing CLI11 again in each file would double the time to compile it.
 target_compile_options(tenure_cli PRIVATE -O0)
 
-foreach(name cluster net device server log audit control agent manager supervisor)
+foreach(name cluster net device server log audit control agent manager supervisor extents)
   target_link_libraries(tenure_cli PRIVATE $<TARGET_NAME_IF_EXISTS:tenure_${name}>)
 endforeach()
 target_link_libraries(tenure_cli PRIVATE spdlog::spdlog nlohmann_json::nlohmann_json)

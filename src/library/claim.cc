@@ -5,7 +5,7 @@
 namespace tenure {
 namespace {
 
-using library::checked_timeout;
+using worker::checked_timeout;
 using worker::Client;
 using worker::Handle;
 

@@ -63,7 +63,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
   };
   events.asked = [this](const std::string& topic) { return report(topic, client_, counts_); };
 
-  join_deadline_ = give_up_after(checked_timeout(options.timeout));
+  join_deadline_ = give_up_after(worker::checked_timeout(options.timeout));
   agent_.emplace(driver_.loop(), socket, options.name, std::move(events));
   wait(lock, joined_);
   join_deadline_ = {};
@@ -79,7 +79,7 @@ void Engine::close(Timeout timeout) {
   Driver::Lock lock = driver_.lock();
   if (std::exchange(closing_, true)) return;
   Driver::Waiter closed;
-  client_.close(checked_timeout(timeout), [&](const Result<>&) { driver_.finish(closed); });
+  client_.close(worker::checked_timeout(timeout), [&](const Result<>&) { driver_.finish(closed); });
   driver_.wait(lock, closed, Instant::max());
   agent_.reset();
   driver_.stop(std::move(lock));
@@ -138,12 +138,6 @@ void Engine::poll(Instant until) {
 void Engine::count(const std::string& name, uint64_t amount) {
   const Driver::Lock lock = enter();
   counts_[name] += amount;
-}
-
-Duration checked_timeout(Timeout timeout) {
-  if (timeout < 0s) throw std::invalid_argument("a timeout cannot be negative");
-  return std::min<Duration>(timeout,
-                            std::chrono::years(10));  // so that adding it to the clock cannot overflow
 }
 
 }  // namespace tenure::library

@@ -88,7 +88,4 @@ class Engine : public std::enable_shared_from_this<Engine> {
   std::optional<agent::Client> agent_;
 };
 
-// Throws std::invalid_argument if it is negative.
-Duration checked_timeout(Timeout timeout);
-
 }  // namespace tenure::library

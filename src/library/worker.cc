@@ -6,7 +6,7 @@
 namespace tenure {
 namespace {
 
-using library::checked_timeout;
+using worker::checked_timeout;
 using worker::Client;
 
 auto accessing(uint64_t address, worker::Buffer buffer, Timeout timeout,

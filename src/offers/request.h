@@ -17,6 +17,8 @@ struct Request {
   Tag tag;
   std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding
   DeviceTime written{};                    // equal to `until` once the rest is stored
+
+  bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
 };
 inline constexpr size_t kRequestsPerHead = kRequestAreaBytes / sizeof(Request);
 

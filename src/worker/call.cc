@@ -39,4 +39,10 @@ Error error_for(Status status, FenceCause cause) {
   }
 }
 
+Duration checked_timeout(Duration timeout) {
+  if (timeout < 0s) throw std::invalid_argument("a timeout cannot be negative");
+  return std::min<Duration>(timeout,
+                            std::chrono::years(10));  // so that adding it to the clock cannot overflow
+}
+
 }  // namespace tenure::worker

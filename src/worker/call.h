@@ -19,6 +19,9 @@ Error not_held();
 Error worker_closed();
 Error error_for(Status status, FenceCause cause);
 
+// Throws std::invalid_argument if it is negative.
+Duration checked_timeout(Duration timeout);
+
 class Cancellable {
  public:
   virtual ~Cancellable() = default;

@@ -139,9 +139,7 @@ Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {
   const std::set<DeviceTime> heard = std::exchange(mailbox.heard, {});
   for (const offers::Request& request : *requests) {
     mailbox.heard.insert(request.until);
-    const bool for_another =
-        request.incarnation != Incarnation{} && request.incarnation != port.identity().incarnation;
-    if (heard.contains(request.until) || for_another) continue;
+    if (heard.contains(request.until) || !request.concerns(port.identity().incarnation)) continue;
     // Or its next claims would take the very blocks that it gives back.
     for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks)
       tenant.placement.forget(segment_of(request.first + offset));

@@ -91,7 +91,7 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
       giver ? port.owner().bits() : static_cast<OfferState::Party>(port.runtime().random() << 2);
   Offer offer;
   Published outcome = co_await write_record(port, entries, proposal, party, offer);
-  if (outcome == Published::kReady) {
+  if (outcome == Published::kReady && proposal.confirm) {
     const bool confirmed = co_await proposal.confirm();
     if (!confirmed) outcome = Published::kCalledOff;
   }

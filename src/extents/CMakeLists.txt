@@ -1,0 +1,1 @@
+tenure_component(extents tenure_worker tenure_control tenure_cluster tenure_net)

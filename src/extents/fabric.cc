@@ -1,0 +1,80 @@
+#include "tenure/fabric.h"
+
+#include <thread>
+
+#include "control/within.h"
+#include "extents/desk.h"
+#include "net/loop.h"
+#include "worker/call.h"
+
+namespace tenure {
+namespace {
+
+constexpr Duration kReleasePoll = 10ms;
+
+template <typename T>
+Task<bool> done(Task<T> task) {
+  co_await task;
+  co_return true;
+}
+
+}  // namespace
+
+struct Fabric::Parts {
+  explicit Parts(const std::filesystem::path& directory)
+      : config(cluster::load_config(directory)),
+        pool(loop, control::sites_of(config), config.managers_key()),
+        desk(loop, pool, config.devices.size(), config.managers_key()) {}
+
+  template <typename T>
+  T run(Task<T> task, Timeout timeout) {
+    std::optional<T> result =
+        loop.run(control::within(loop, worker::checked_timeout(timeout), std::move(task)));
+    if (!result) worker::unavailable(std::string("timed out: ").append(explain(Status::kBroken))).raise();
+    return std::move(*result);
+  }
+
+  const cluster::Config config;
+  net::Loop loop;
+  control::Operator pool;
+  extents::Desk desk;
+};
+
+Fabric::Fabric(const std::filesystem::path& directory) : parts_(std::make_unique<Parts>(directory)) {}
+Fabric::Fabric(Fabric&&) noexcept = default;
+Fabric& Fabric::operator=(Fabric&&) noexcept = default;
+Fabric::~Fabric() = default;
+
+Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeout) {
+  return parts_->run(parts_->desk.add(parts_->config.host(host).head, order), timeout);
+}
+
+uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {
+  const Head head = parts_->config.host(host).head;
+  const Instant until = parts_->loop.now() + worker::checked_timeout(wait);
+  const auto posted = parts_->run(parts_->desk.request_release(head, order), kDefaultTimeout);
+  for (;;) {
+    const BlockCount left = parts_->run(parts_->desk.outstanding(head, posted), kDefaultTimeout);
+    if (left == 0 || parts_->loop.now() >= until) return left;
+    std::this_thread::sleep_for(kReleasePoll);
+  }
+}
+
+uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
+  const size_t head = raw(parts_->config.host(host).head);
+  const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
+  uint64_t held = 0;
+  for (const control::DeviceStatus& device : status.devices) {
+    if (head < device.heads.records.size())
+      held += device.heads.records[head].owned + device.heads.records[head].offered;
+  }
+  return held;
+}
+
+void Fabric::reclaim(const std::string& host, Timeout timeout) {
+  parts_->run(done(parts_->desk.reclaim(parts_->config.host(host).head)), timeout);
+}
+
+Listing Fabric::list(Timeout timeout) { return parts_->run(parts_->desk.list(), timeout); }
+
+}  // namespace tenure
