@@ -5,8 +5,9 @@
 namespace tenure::agent {
 namespace {
 
-constexpr Duration kFirstRetry = 2ms;
+constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kPatience = 2s;
+constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
 bool is_ours(const HeadRecord& record, const Attachment& attachment) {
@@ -77,7 +78,11 @@ Task<Tenant::Look> Tenant::attach() {
   for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, shared_.beat_interval())) {
     const Look look = co_await try_to_attach(channel);
     if (look.status == Status::kOk) co_return look;
-    if (look.status != Status::kMismatch) set_obstacle(look.status);
+    if (look.status == Status::kMismatch) {
+      pause = kFirstRetry;
+    } else {
+      set_obstacle(look.status);
+    }
     co_await sleep(shared_.runtime, pause);
   }
 }
@@ -97,7 +102,7 @@ Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
-  if (!shared_.commit(next)) co_return Look{Status::kMismatch};
+  if (!shared_.commit(next)) co_return Look{kUnsaved};
   if (ours) co_return look;
 
   if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
@@ -110,7 +115,8 @@ Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
   if (attachment.served && look.record.tenancy.is_live()) co_return Look{Status::kFenced};
 
   const std::optional<Attach> request = prepare(look);
-  if (!request) co_return Look{Status::kMismatch};
+  if (!request) co_return Look{kUnsaved};
+  if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);
   const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
   co_return Look{answer.ok() ? Status::kMismatch : answer.status};
 }

@@ -27,11 +27,25 @@ Task<control::Outcome> fence(control::Operator& pool, Head head, Duration timeou
   return pool.fence(head, FenceCause::kOperator, timeout);
 }
 
+// A running agent needs a moment to notice, and until then its workers would be told that they are banned.
+Task<control::Outcome> unban(control::Operator& pool, Head head, Duration timeout) {
+  control::Outcome outcome = co_await pool.unban(head, timeout);
+  const auto is_back = [head](const control::DeviceStatus& device) {
+    return raw(head) < device.heads.records.size() && device.heads.records[raw(head)].tenancy.is_live();
+  };
+  for (int look = 0; outcome.complete() && look < 25; ++look) {
+    const control::PoolStatus status = co_await pool.status(timeout);
+    if (!status.unreached.empty() || std::ranges::all_of(status.devices, is_back)) break;
+    co_await sleep(pool.runtime(), 20ms);
+  }
+  co_return outcome;
+}
+
 const Command kFence("fence", "Take all of a host's blocks; if it is running, it rejoins empty",
                      on_one_host(fence, "is fenced"));
 const Command kBan("ban", "Fence a host and keep it off the pool",
                    on_one_host(&control::Operator::ban, "is fenced and banned"));
-const Command kUnban("unban", "Let a banned host back", on_one_host(&control::Operator::unban, "may attach"));
+const Command kUnban("unban", "Let a banned host back", on_one_host(unban, "may attach"));
 
 }  // namespace
 }  // namespace tenure::cli

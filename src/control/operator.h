@@ -75,6 +75,7 @@ class Operator {
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<Outcome> suspend_silence(Duration period, Duration timeout = kTimeout);
 
+  Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.
   Port& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
 

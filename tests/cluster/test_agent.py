@@ -1,0 +1,179 @@
+"""The agent and its workers, as real processes: restarts, deaths, limits and the socket."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import time
+
+import pytest
+
+from harness import TENURE, run, wait_until
+
+import tenure  # isort: skip
+
+
+def dial(cluster, head=0):
+    peer = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    peer.settimeout(30)
+    peer.connect(str(next(cluster.runtime.glob(f"host-{head}*.sock"))))
+    return peer
+
+
+def query(cluster, topic):
+    with dial(cluster) as peer:
+        peer.send(json.dumps({"v": 1, "type": "query", "topic": topic}).encode())
+        text, files, _, _ = socket.recv_fds(peer, 1 << 17, 1)
+    for file in files:
+        text = os.pread(file, 1 << 28, 0)
+        os.close(file)
+    return json.loads(text)
+
+
+def test_workers_notice_nothing_when_the_agent_restarts(daemons):
+    worker = daemons.connect(head=0)
+    claim = worker.claim(blocks=3)
+    claim.write(0, b"kept")
+    doomed = daemons.spawn_worker(head=0)
+    doomed.claim(blocks=50)
+    daemons.agents[0].kill()
+    doomed.kill()
+    meanwhile = worker.claim(blocks=1)
+    daemons.agents[0].start()
+    wait_until(lambda: daemons.status()["owned"] == 4, what="only the dead worker's blocks return")
+    assert claim.read(0, 4) == b"kept"
+    assert meanwhile.release()
+    assert daemons.host(0)["incarnation"] == 1
+
+
+def test_a_stopped_agent_has_grace_only_while_workers_run(configure):
+    cluster = configure().start()
+    claim = cluster.connect(head=0).claim(blocks=1)
+    assert [agent.stop() for agent in cluster.agents] == [0, 0]
+    wait_until(lambda: cluster.host(1)["state"] == "fenced")
+    time.sleep(0.5)
+    assert (cluster.host(0)["state"], cluster.host(0)["in_grace"]) == ("live", True)
+    cluster.agents[0].start()
+    wait_until(lambda: not cluster.host(0)["in_grace"])
+    assert claim.release()
+
+
+def test_a_reboot_with_no_manager_clears_its_own_predecessor(configure):
+    cluster = configure(hosts=1).start()
+    cluster.spawn_worker(head=0).claim(blocks=700)
+    cluster.managers[0].kill()
+    cluster.reboot(0)
+    wait_until(lambda: cluster.status()["owned"] == 0)
+    assert (cluster.host(0)["incarnation"], cluster.host(0)["last_fence"]) == (2, "reattached")
+
+
+def test_a_paused_worker_keeps_its_blocks_and_a_dead_one_does_not_though_its_child_lives(daemons):
+    paused, parent = daemons.spawn_worker(head=0), daemons.spawn_worker(head=0)
+    kept = paused.claim(blocks=2)
+    parent.claim(blocks=30)
+    child = parent.execute("import os, time\nresult = os.fork()\nif not result: time.sleep(60); os._exit(0)")
+    try:
+        paused.pause()
+        parent.kill()
+        wait_until(lambda: daemons.status()["owned"] == 2)
+    finally:
+        os.kill(child, signal.SIGKILL)
+    paused.resume()
+    assert kept.release()
+    assert daemons.host(0)["incarnation"] == 1
+
+
+def test_a_child_that_closes_the_worker_does_not_harm_its_parent(daemons):
+    parent = daemons.spawn_worker(head=0)
+    claim = parent.claim(blocks=1)
+    parent.execute("import os\nif not (pid := os.fork()): worker.close(); os._exit(0)\nos.waitpid(pid, 0)")
+    time.sleep(0.3)
+    assert claim.release()
+    daemons.tenure("fence", 0)
+    assert parent.claim(blocks=1).release()  # it still hears its agent
+
+
+def test_the_33rd_worker_is_refused_until_one_leaves(configure):
+    cluster = configure(transport="tcp").start()
+    workers = [cluster.connect(head=0) for _ in range(31)]
+    last = cluster.spawn_worker(head=0)
+    last.claim(blocks=1000)
+    with pytest.raises(tenure.Error, match="32 workers"):
+        cluster.connect(head=0)
+    last.kill()
+    assert cluster.connect(head=0).claim(blocks=1).release()
+    assert workers[0].claim(blocks=1).release()
+    assert len(list(cluster.agents[0].memory.glob("worker-*"))) == 32
+
+
+def test_a_second_agent_in_one_run_folder_is_refused(configure):
+    cluster = configure().start()
+    claim = cluster.connect(head=0).claim(blocks=1)
+    done = cluster.tenure("agent", "--head", 0, check=False)
+    assert done.returncode == 1
+    assert "another agent is running" in done.stderr
+    assert cluster.connect(head=0).claim(blocks=1).release()
+    assert claim.release()
+
+
+def test_two_machines_with_one_head_do_not_keep_unseating_each_other(configure, tmp_path):
+    cluster = configure(transport="tcp").start()
+    other = tmp_path / "other"
+    shutil.copytree(cluster.dir / "keys", other / "keys")
+    shutil.copy(cluster.dir / "cluster.toml", other)
+    rival = cluster.agent_daemon(0, other)
+    try:
+        rival.start()
+        wait_until(lambda: "another agent has attached" in cluster.agents[0].said())
+        time.sleep(1)
+        assert cluster.host(0)["incarnation"] == 2
+    finally:
+        rival.stop()
+        run(TENURE, "down", "--dir", other)
+    wait_until(lambda: cluster.host(0)["incarnation"] == 3, what="the first takes over again")
+
+
+def test_workers_join_afresh_when_the_run_folder_is_lost(daemons):
+    worker = daemons.connect(head=0)
+    claim = worker.claim(blocks=5)
+    daemons.agents[0].kill()
+    daemons.agents[0].wipe_memory()
+    daemons.agents[0].start()
+    wait_until(lambda: daemons.host(0)["incarnation"] == 2)
+    assert not claim.release()
+    assert worker.claim(blocks=1).release()
+
+
+def test_a_query_reaches_every_worker_and_outlasts_a_paused_one(configure):
+    cluster = configure(size="64GiB").start()
+    worker = cluster.connect(head=0, name="scattered")
+    claims = [worker.claim(blocks=1) for _ in range(10000)]
+    del claims[::2]  # more runs than one message holds
+    wait_until(lambda: cluster.status()["owned"] == 5000)
+    cluster.spawn_worker(head=0, name="paused").pause()
+    scattered, paused = query(cluster, "holdings")["workers"]
+    assert sum(count for _, count in scattered["answer"]["devices"][0]["runs"]) == 5000
+    assert (paused["name"], "answer" in paused) == ("paused", False)
+
+
+def test_nonsense_on_the_socket_costs_only_that_connection(configure):
+    cluster = configure().start()
+    claim = cluster.connect(head=0).claim(blocks=1)
+    for message in [
+        b"\xff\xfe",
+        b"[]",
+        b"[" * 100000,
+        b'{"v":1,"type":"enclosed"}',
+        b'{"v":1,"type":"join"}',
+        b'{"v":1,"type":"join","use":"x","name":3,"version":[]}',
+        b'{"v":1,"type":"answer","id":{}}',
+        b'{"v":99,"type":"join"}',
+    ]:
+        with dial(cluster) as peer:
+            peer.send(message)
+            reply = peer.recv(4096)
+            assert reply == b"" or json.loads(reply)["type"] == "refused"
+    assert b"upgrade the agent" in reply
+    assert claim.release()
+    assert cluster.agents[0].running
