@@ -1,4 +1,4 @@
-"""Pauses a host under load, and shows its blocks reissued and its late write rejected. `make demo` runs it."""
+"""Pauses a host under load, and shows its blocks reissued and its late write rejected."""
 
 import json
 import multiprocessing
@@ -44,7 +44,7 @@ class Demo:
         assert process.pid is not None
         return process.pid, ours
 
-    def wait_until(self, condition: Callable[[Any], bool]) -> None:
+    def wait_until(self, condition: Callable[[Any], object]) -> None:
         deadline = time.monotonic() + 30
         while not condition(self.status()):
             expect(time.monotonic() < deadline, "the pool did not get there within 30 s")

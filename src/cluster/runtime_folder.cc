@@ -67,7 +67,10 @@ void release_memory(const Config& config) {
     if (is_socket(device.ring_socket)) remove(device.ring_socket);
   }
   for (const HostConfig& host : config.hosts) {
-    if (is_socket(host.socket)) remove(host.socket);
+    // The host's cache service ends when its socket goes.
+    for (const Path& socket : {host.socket, Path(host.socket).replace_extension(".cache.sock")}) {
+      if (is_socket(socket)) remove(socket);
+    }
   }
   // Only this one is known to hold nothing of anyone else's.
   remove_all(default_runtime_folder(config.dir));

@@ -38,5 +38,5 @@ def cluster(configure, transport):
 
 @pytest.fixture
 def daemons(configure, transport):
-    """The same, started daemon by daemon: .devices, .managers and .agents are the test's to kill and pause."""
+    """The same, started daemon by daemon: .devices, .managers and .agents can be killed and paused."""
     return configure(transport=transport).start()

@@ -170,7 +170,7 @@ class Cluster:
         return self._daemon(name, "manager", "--index", index, None, self.dir / name)
 
     def agent_daemon(self, head, directory=None):
-        """With `directory`, an agent that reads another folder's configuration, as another machine's would."""
+        """With `directory`, an agent that reads another folder's configuration, as on another machine."""
         run_folder = None if directory else self.runtime / f"host-{head}"
         return self._daemon(f"agent-{head}", "agent", "--head", head, run_folder, None, directory)
 
@@ -221,7 +221,7 @@ class Cluster:
         return self.workers[-1].worker
 
     def spawn_worker(self, head=0, **options):
-        """A worker in a process of its own, with the same calls, and .pid, .kill(), .pause() and .resume()."""
+        """A worker in a process of its own, with the same calls, and .pid, .kill(), .pause(), .resume()."""
         self.workers.append(RemoteWorker(self.dir, head))
         self.workers[-1].connect(**options)
         return self.workers[-1]
