@@ -26,13 +26,17 @@ void measure(const DeviceInfo& device, std::span<const Record> records) {
   for (const size_t step : {400, 40'000}) {
     const testing::Folder folder;
     auto sink = open_writer(folder.path(), device, 1 << 30);
+    Duration longest{};
     time(fmt::format("append, {} at a time", step), records.size(), [&] {
       for (auto rest = records; !rest.empty(); rest = rest.subspan(std::min(step, rest.size()))) {
         const auto some = rest.first(std::min(step, rest.size()));
+        const Instant start = std::chrono::steady_clock::now();
         sink->append(some, some.back().stamp);
+        longest = std::max(longest, std::chrono::steady_clock::now() - start);
       }
     });
     sink.reset();
+    fmt::print("  the longest took {} us\n", longest / 1us);
     const auto bytes = static_cast<double>(File(folder.path(), O_RDONLY).read_tip().ends[0]);
     fmt::print("  on disk {:22.2f} bytes a record\n", bytes / static_cast<double>(records.size()));
     time("  read", records.size(), [&] {

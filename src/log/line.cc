@@ -85,7 +85,7 @@ void append_text(fmt::memory_buffer& out, const Record& record, const Source& so
   } else if (const auto party = party_of(record); party && record.op != Op::kRing) {
     APPEND(" head {} inc {}", raw(party->head), raw(party->incarnation));
   }
-  if (is_fence(record)) APPEND(": {}, blocks lost: {}", name_of(record.cause), record.length);
+  if (is_fence(record)) APPEND(", cause: {}, blocks lost: {}", name_of(record.cause), record.length);
   out.push_back('\n');
 }
 

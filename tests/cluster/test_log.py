@@ -6,9 +6,9 @@ import subprocess
 import time
 
 import pytest
-from harness import BLOCK, TENURE, native_env, wait_until
 
 import tenure
+from harness import BLOCK, TENURE, native_env, wait_until
 
 
 @pytest.fixture
@@ -61,7 +61,12 @@ def test_events_and_who_tell_the_story_of_a_fence(pool):
     claim = pool.connect(head=1, name="decode\x1b[2J").claim(blocks=5)
     block = claim.blocks[0]
     held = pool.json("who", block)
-    assert (held["state"], held["head"], held["worker"], held["fenced"]) == ("owned", 1, "decode\x1b[2J", False)
+    assert (held["state"], held["head"], held["worker"], held["fenced"]) == (
+        "owned",
+        1,
+        "decode\x1b[2J",
+        False,
+    )
     assert "\x1b" not in pool.tenure("who", block).stdout
 
     pool.tenure("fence", 1)
