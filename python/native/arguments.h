@@ -39,6 +39,16 @@ T to_unsigned(py::handle value, const char* name) {
   return static_cast<T>(number);
 }
 
+inline std::vector<uint64_t> to_blocks(const py::iterable& numbers) {
+  std::vector<uint64_t> blocks;
+  for (const py::handle number : numbers) blocks.push_back(to_unsigned(number, "a block"));
+  return blocks;
+}
+
+inline AcceptRequest to_accept_request(const std::string& tag, py::handle blocks) {
+  return blocks.is_none() ? AcceptRequest{tag} : AcceptRequest{tag, to_unsigned(blocks, "blocks")};
+}
+
 // The memory of a Python object, which cannot move or be resized while this lives. Needs the GIL to die.
 class Buffer {
  public:

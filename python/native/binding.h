@@ -12,6 +12,7 @@ namespace tenure::python {
 inline constexpr uint64_t kLargestRawAccess = 8 << 20;
 
 using SharedWorker = std::shared_ptr<Worker>;
+using WorkerClass = py::class_<Worker, SharedWorker>;
 
 // Python's Claim. It keeps its worker open: `connect().claim()` would otherwise be released at once.
 struct BoundClaim {
@@ -27,7 +28,8 @@ inline py::arg_v timeout_argument() { return py::arg("timeout") = kDefaultSecond
 py::object to_exception(const Error& error);
 
 void bind_claim(py::module_& module);
-void bind_worker(py::module_& module);
+WorkerClass bind_worker(py::module_& module);
+void bind_requests(py::module_& module, WorkerClass& worker);
 void bind_completions(py::module_& module);
 void bind_values(py::module_& module);
 

@@ -34,6 +34,16 @@ bool release(BoundClaim& self, double timeout) {
   return without_gil([&] { return self.claim->release(to_timeout(timeout)); });
 }
 
+uint64_t release_blocks(BoundClaim& self, const py::iterable& numbers, double timeout) {
+  const std::vector<uint64_t> blocks = to_blocks(numbers);
+  return without_gil([&] { return self.claim->release_blocks(blocks, to_timeout(timeout)); });
+}
+
+void give(BoundClaim& self, py::handle head, const std::string& tag, double timeout) {
+  const auto receiver = to_unsigned<unsigned>(head, "head");
+  without_gil([&] { self.claim->give(receiver, tag, to_timeout(timeout)); });
+}
+
 std::tuple<uint64_t, uint64_t, uint64_t> permit(const BoundClaim& self, size_t index) {
   const auto [block, word, era] = without_gil([&] { return self.claim->permit(index); });
   return {block, word, era};
@@ -63,6 +73,10 @@ void bind_claim(py::module_& module) {
            "Fills the whole buffer, and returns its size in bytes.")
       .def("release", release, timeout_argument(),
            "True if this call released it; False if it was released or given before, or fenced.")
+      .def("release_blocks", release_blocks, "blocks"_a, timeout_argument(),
+           "Releases those of `blocks` that it holds, and returns how many. The others keep their offsets.")
+      .def("give", give, "head"_a, "tag"_a, timeout_argument(),
+           "Offers the blocks, with their contents, to a worker of `head` that accepts `tag`.")
       .def("_permit", permit, "index"_a, "For tenure.cache: the block, its table word and its era.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", leave)

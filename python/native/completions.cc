@@ -1,48 +1,24 @@
 // Asynchronous calls for an event loop. Callbacks only queue their outcomes and ring a descriptor; Python
 // objects are made later, by drain(), on the loop's own thread.
-#include <sys/eventfd.h>
-
-#include <condition_variable>
-#include <mutex>
 #include <unordered_map>
 
-#include "base/system.h"
 #include "binding.h"
+#include "mailbox.h"
 
 namespace tenure::python {
 namespace {
 
 using namespace py::literals;
 
-using Outcome = std::variant<std::monostate, bool, Claim, Error>;
-
-// The part that callbacks touch.
-struct Mailbox {
-  Fd bell{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
-  std::mutex mutex;
-  std::condition_variable arrived;
-  std::vector<std::pair<uint64_t, Outcome>> outcomes;
-
-  void post(uint64_t serial, Outcome outcome) {
-    const std::lock_guard lock(mutex);
-    if (outcomes.empty()) eventfd_write(bell.get(), 1);
-    outcomes.emplace_back(serial, std::move(outcome));
-    arrived.notify_all();
-  }
-
-  std::vector<std::pair<uint64_t, Outcome>> take() {
-    const std::lock_guard lock(mutex);
-    eventfd_t rings = 0;
-    eventfd_read(bell.get(), &rings);
-    return std::exchange(outcomes, {});
-  }
-};
+using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, Error>;
+using Outcomes = Mailbox<std::pair<uint64_t, Outcome>>;  // by serial
 
 // What must outlive a call.
 struct Call {
   SharedWorker worker;
   std::optional<Buffer> buffer;
-  py::object result = py::none();  // of a call that delivers no value of its own
+  py::object result = py::none();      // of a call that delivers no value of its own
+  std::function<void()> stop = [] {};  // ends a wait for something that may never come
 };
 
 class Completions {
@@ -58,13 +34,12 @@ class Completions {
       return;
     }
     const GilReleased released;
-    std::unique_lock lock(mailbox_->mutex);
-    mailbox_->arrived.wait(lock, [&] { return mailbox_->outcomes.size() == calls_.size(); });
-    lock.unlock();
+    for (const auto& [serial, call] : calls_) call.stop();
+    mailbox_->wait_for(calls_.size(), std::chrono::steady_clock::time_point::max());
     mailbox_.reset();
   }
 
-  int fileno() const { return mailbox_->bell.get(); }
+  int fileno() const { return mailbox_->fileno(); }
 
   // `begin` is given the callback, and makes the library's call. Returns the serial that drain() will name.
   template <typename T = std::monostate, typename Begin>
@@ -74,7 +49,7 @@ class Completions {
     try {
       const GilReleased released;
       begin([mailbox = mailbox_.get(), serial](Result<T> result) {
-        mailbox->post(serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(result.error()));
+        mailbox->post({serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(result.error())});
       });
     } catch (const std::exception&) {
       calls_.erase(serial);
@@ -83,9 +58,16 @@ class Completions {
     return serial;
   }
 
+  void set_stop(uint64_t serial, std::function<void()> stop) { calls_.at(serial).stop = std::move(stop); }
+
+  void stop(uint64_t serial) {
+    if (const auto call = calls_.find(serial); call != calls_.end()) without_gil(call->second.stop);
+  }
+
   py::list drain() {
     py::list finished;
-    for (auto& [serial, outcome] : mailbox_->take()) {
+    while (auto item = mailbox_->take()) {
+      auto& [serial, outcome] = *item;
       const auto call = calls_.extract(serial);
       finished.append(py::make_tuple(serial, to_python(call.mapped(), outcome)));
     }
@@ -98,11 +80,12 @@ class Completions {
     if (auto* claim = std::get_if<Claim>(&outcome))
       return py::cast(BoundClaim(call.worker, std::move(*claim)));
     if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
+    if (const auto* number = std::get_if<uint64_t>(&outcome)) return py::int_(*number);
     return call.result;
   }
 
   const pid_t process_ = getpid();
-  std::unique_ptr<Mailbox> mailbox_ = std::make_unique<Mailbox>();
+  std::unique_ptr<Outcomes> mailbox_ = std::make_unique<Outcomes>();
   std::unordered_map<uint64_t, Call> calls_;  // guarded by the GIL
   uint64_t last_serial_ = 0;
 };
@@ -133,6 +116,31 @@ uint64_t claim(Completions& self, const SharedWorker& worker, py::handle blocks,
 uint64_t release(Completions& self, const BoundClaim& bound, double timeout) {
   return self.start<bool>({bound.worker},
                           [&](auto done) { bound.claim->release_async(done, to_timeout(timeout)); });
+}
+
+uint64_t accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
+                double timeout) {
+  const AcceptRequest request = to_accept_request(tag, blocks);
+  std::function<void()> stop = [] {};
+  const uint64_t serial = self.start<Claim>(
+      {worker}, [&](auto done) { worker->accept_async(request, done, to_timeout(timeout)); });
+  self.set_stop(serial, std::move(stop));
+  return serial;
+}
+
+uint64_t release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
+                        double timeout) {
+  const std::vector<uint64_t> blocks = to_blocks(numbers);
+  return self.start<uint64_t>({bound.worker}, [&](auto done) {
+    bound.claim->release_blocks_async(blocks, done, to_timeout(timeout));
+  });
+}
+
+uint64_t give(Completions& self, const BoundClaim& bound, py::handle head, const std::string& tag,
+              double timeout) {
+  const auto receiver = to_unsigned<unsigned>(head, "head");
+  return self.start({bound.worker},
+                    [&](auto done) { bound.claim->give_async(receiver, tag, done, to_timeout(timeout)); });
 }
 
 uint64_t write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
@@ -176,6 +184,10 @@ void bind_completions(py::module_& module) {
       .def(py::init<>())
       .def("fileno", &Completions::fileno, "Readable while drain() has something to return.")
       .def("drain", &Completions::drain, "The calls that have ended: (serial, result or exception).")
+      .def("stop", &Completions::stop, "serial"_a, "Ends an accept now. Other calls run on.")
+      .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)
+      .def("release_blocks", release_blocks, "claim"_a, "blocks"_a, "timeout"_a)
+      .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a)
       .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
       .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)

@@ -51,7 +51,8 @@ PYBIND11_MODULE(_native, module) {
   module.attr("DEFAULT_TIMEOUT") = kDefaultSeconds;
   py::register_local_exception_translator(translate);
   bind_claim(module);
-  bind_worker(module);
+  WorkerClass worker = bind_worker(module);
+  bind_requests(module, worker);
   bind_completions(module);
   bind_values(module);
 }

@@ -34,6 +34,11 @@ BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, d
   return {self, without_gil([&] { return self->claim(request, to_timeout(timeout)); })};
 }
 
+BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
+  const AcceptRequest request = to_accept_request(tag, blocks);
+  return {self, without_gil([&] { return self->accept(request, to_timeout(timeout)); })};
+}
+
 void store(Worker& self, py::handle address, py::handle data, double timeout) {
   const uint64_t start = to_unsigned(address, "address");
   const Buffer buffer = Buffer::to_send(data);
@@ -73,9 +78,9 @@ auto get(const Worker& self) {
 
 }  // namespace
 
-void bind_worker(py::module_& module) {
-  py::class_<Worker, SharedWorker>(module, "Worker", "A slot on a host. Any number of threads may share it.")
-      .def_property_readonly("head", get<&Worker::head>)
+WorkerClass bind_worker(py::module_& module) {
+  WorkerClass worker(module, "Worker", "A slot on a host. Any number of threads may share it.");
+  worker.def_property_readonly("head", get<&Worker::head>)
       .def_property_readonly("slot", get<&Worker::slot>)
       .def_property_readonly("incarnation", get<&Worker::incarnation>, "The host's, on device 0.")
       .def_property_readonly("incarnations", get<&Worker::incarnations>, "The host's, on each device.")
@@ -83,6 +88,8 @@ void bind_worker(py::module_& module) {
       .def_property_readonly("pool_hosts", get<&Worker::pool_hosts>)
       .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(),
            "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused.")
+      .def("accept", accept, "tag"_a, timeout_argument(), py::kw_only(), "blocks"_a = py::none(),
+           "Waits for an extent or a hand-over under that tag, and takes all of it or its first `blocks`.")
       .def("store", store, "address"_a, "data"_a, timeout_argument(),
            "A raw store of up to 8 MiB. An address is block * BLOCK_SIZE + offset.")
       .def("load", load, "address"_a, "size"_a, timeout_argument(), "A raw load of up to 8 MiB.")
@@ -103,6 +110,7 @@ void bind_worker(py::module_& module) {
              "name"_a = "", "socket"_a = py::none(), timeout_argument(),
              "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "
              "this host's own.");
+  return worker;
 }
 
 }  // namespace tenure::python

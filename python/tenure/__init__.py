@@ -6,7 +6,16 @@
 import importlib
 from types import ModuleType
 
-from tenure._native import BLOCK_SIZE, DEFAULT_TIMEOUT, VERSION, Claim, Worker, connect
+from tenure._native import (
+    BLOCK_SIZE,
+    DEFAULT_TIMEOUT,
+    VERSION,
+    Claim,
+    ReleaseRequest,
+    ReleaseRequests,
+    Worker,
+    connect,
+)
 from tenure.errors import Error, Fenced, NotOwner, Refused, Unavailable
 
 __version__ = VERSION
@@ -18,6 +27,8 @@ __all__ = [
     "Fenced",
     "NotOwner",
     "Refused",
+    "ReleaseRequest",
+    "ReleaseRequests",
     "Unavailable",
     "Worker",
     "connect",

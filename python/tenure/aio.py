@@ -13,7 +13,7 @@ import asyncio
 import contextlib
 import functools
 import weakref
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any
 
 from tenure import _native
@@ -51,10 +51,12 @@ async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = Fal
         calls = _Calls(loop)
         _calls[loop] = weakref.ref(calls)
     future = loop.create_future()
-    calls.futures[start(calls.completions)] = future
+    serial = start(calls.completions)
+    calls.futures[serial] = future
     try:
         outcome = (await (asyncio.shield(future) if lends_buffer else future)).pop()
     except asyncio.CancelledError:
+        calls.completions.stop(serial)
         while not future.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.shield(future)
@@ -117,6 +119,12 @@ class Claim(_Memory):
     async def release(self, timeout: float = DEFAULT_TIMEOUT) -> bool:
         return bool(await _call(lambda calls: calls.release(self.blocking, timeout)))
 
+    async def release_blocks(self, blocks: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> int:
+        return int(await _call(lambda calls: calls.release_blocks(self.blocking, blocks, timeout)))
+
+    async def give(self, head: int, tag: str, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await _call(lambda calls: calls.give(self.blocking, head, tag, timeout))
+
     async def __aenter__(self) -> Claim:
         return self
 
@@ -144,6 +152,24 @@ class Worker(_Memory):
         self, blocks: int = 1, contiguous: bool = False, timeout: float = DEFAULT_TIMEOUT
     ) -> Claim:
         return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout)))
+
+    async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
+        return Claim(await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout)))
+
+    async def release_requests(self) -> AsyncIterator[_native.ReleaseRequest]:
+        """Each request as it comes, without end."""
+        requests = self.blocking.release_requests()
+        loop = asyncio.get_running_loop()
+        rung = asyncio.Event()
+        while True:
+            while request := requests.get(timeout=0):
+                yield request
+            rung.clear()
+            loop.add_reader(requests, rung.set)
+            try:
+                await rung.wait()
+            finally:
+                loop.remove_reader(requests)
 
     async def store(self, address: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
         await self._write(address, data, timeout)

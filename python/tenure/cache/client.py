@@ -36,8 +36,8 @@ class Stats(NamedTuple):
 class Cache:
     """Values by key, shared by all processes of one host. Any number of threads may use it.
 
-    Once it is open, only a bad argument raises. A fence, a refusal, or a device or keeper that is out of reach
-    makes reads miss and writes return False.
+    Once it is open, only a bad argument raises. A fence, a refusal, or a device or keeper that is out of
+    reach makes reads miss and writes return False.
 
     `directory`, `head` and `socket` find the agent, as for `tenure.connect`. `capacity` sets the size of the
     host's whole cache, in bytes. `timeout` is how many seconds a call waits for any one answer.
@@ -112,7 +112,7 @@ class Cache:
     def get_many_into(
         self, keys: Iterable[Key], buffers: Iterable[Buffer], *, exact: bool = False
     ) -> list[int | None]:
-        """A value too large for its buffer is a ValueError. With `exact`, any other size is a miss instead."""
+        """A value too large for its buffer is a ValueError. With `exact`, any other size is a miss."""
         texts, targets = _texts(keys), list(buffers)
         if len(texts) != len(targets):
             raise ValueError(f"there are {len(texts)} keys but {len(targets)} buffers")
@@ -181,7 +181,7 @@ class Cache:
     def _in_batches(
         self, sizes: Sequence[int], run: Callable[[Worker, Link, slice], list[T]], failed: T
     ) -> list[T]:
-        """Gives `run` the items, a part at a time. Those left when the keeper is out of reach have `failed`."""
+        """Gives `run` the items, a part at a time. Those left when the keeper is lost have `failed`."""
         host = self._host
         if host is None:
             raise ValueError("the cache is closed")

@@ -166,12 +166,14 @@ class Keeper:
             lambda: Session(self), sock=_bind(path, agent_socket), backlog=1024
         )
         log.info("serving head %d at %s", self.store.worker.head, path)
+        answering = asyncio.create_task(self.store.answer_release_requests())
         needed = time.monotonic()
         while path.exists() and not stop.is_set() and time.monotonic() < needed + LINGER:
             await asyncio.sleep(TICK)
             self.store.tend()
             if self.users or self.store.index.values or not on_demand:
                 needed = time.monotonic()
+        answering.cancel()
         server.close()
         path.unlink(missing_ok=True)
 

@@ -17,7 +17,7 @@ MAX_KEY_BYTES = 1024
 MAX_BATCH = 256  # keys in one request
 MAX_REQUEST_BYTES = 2 << 20  # a full batch of the longest keys, with every byte escaped
 
-# Where a value lies: (block, word, era, offset, length) for each piece, in order. The first three are a permit.
+# Where a value lies: (block, word, era, offset, length) for each piece. The first three are a permit.
 Plan = list[tuple[int, int, int, int, int]]
 
 _encode = json.JSONEncoder(separators=(",", ":"), check_circular=False).encode

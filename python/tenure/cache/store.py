@@ -10,7 +10,7 @@ from collections.abc import Coroutine
 from typing import Any
 
 from tenure import aio
-from tenure._native import BLOCK_SIZE, Claim, Worker
+from tenure._native import BLOCK_SIZE, Claim, ReleaseRequest, Worker
 from tenure.cache.index import Index, Name, Value
 from tenure.cache.space import Block, Space
 from tenure.errors import Error, Fenced, NotOwner, Unavailable
@@ -67,6 +67,20 @@ class Store:
             self._start(era, self._probe(era))
         if "claim" not in self._tasks and (self._wants_to_grow or self.silent_eras(ABANDON_DEVICE_AFTER)):
             self._start("claim", self._try_claim())
+
+    async def answer_release_requests(self) -> None:
+        async for request in aio.Worker(self.worker).release_requests():
+            self._answer(request)
+
+    def _answer(self, request: ReleaseRequest) -> None:
+        log.info("giving back %d of %d blocks, as asked", request.amount, self.space.block_count)
+        if claims := set(request.claims):
+            held = (pair for era in self.space.blocks.values() for pair in era.items())
+            self.index.drop(block for block, claim in held if claim.id in claims)
+        else:
+            self._shrink(request.amount)
+        if not request.to_defragment:  # or the next sets would take back what was asked for
+            self._ceiling = (self.space.block_count, time.monotonic() + STAY_SMALL_FOR)
 
     def _shrink(self, blocks: int) -> None:
         if blocks > 0:

@@ -1,0 +1,103 @@
+/* Tenure's worker library for C, and for languages that call C. tenure.h has each call's full contract.
+ *
+ * Any number of threads may use a worker and its claims at once, but not while one frees them.
+ * A timeout is in nanoseconds. A call that fails leaves its results alone.
+ */
+#ifndef TENURE_TENURE_C_H_
+#define TENURE_TENURE_C_H_
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+#define TENURE_BLOCK_SIZE UINT64_C(2097152)
+#define TENURE_DEFAULT_TIMEOUT INT64_C(10000000000)
+
+typedef struct tenure_worker tenure_worker;
+typedef struct tenure_claim tenure_claim;
+
+typedef enum tenure_status {
+  TENURE_OK = 0,
+  TENURE_FULL = 1,       /* refused: too few blocks are free */
+  TENURE_FRAGMENTED = 2, /* refused: enough are free, but not side by side */
+  TENURE_QUOTA = 3,      /* refused: the host is at its limit */
+  TENURE_FENCED = 4,
+  TENURE_NOT_OWNER = 5,
+  TENURE_UNAVAILABLE = 6,
+  TENURE_BAD_ARGUMENT = 7,
+  TENURE_FAILED = 8, /* anything else, such as a configuration that cannot be read */
+} tenure_status;
+
+/* Why this thread's latest failed call failed. Valid until its next one fails. */
+const char* tenure_last_error(void);
+
+/* Joins the agent at `socket`; for NULL, the one at $TENURE_SOCKET or the default. `name` may be NULL. */
+tenure_status tenure_connect(const char* socket, const char* name, int64_t timeout, tenure_worker** worker);
+/* Joins the agent of `head` in the cluster's `directory`. */
+tenure_status tenure_connect_head(const char* directory, unsigned head, const char* name, int64_t timeout,
+                                  tenure_worker** worker);
+/* Releases every claim, gives up the slot, and frees the worker. Its claims must still be freed. */
+void tenure_worker_close(tenure_worker* worker, int64_t timeout);
+
+typedef struct tenure_worker_info {
+  unsigned head;
+  unsigned slot;
+  uint64_t incarnation; /* on device 0 */
+  uint64_t pool_blocks;
+  unsigned pool_hosts;
+} tenure_worker_info;
+
+tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_info* info);
+tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
+                                  tenure_claim** claim);
+
+/* Waits for an offer under `tag`, and takes its first `most_blocks` (UINT64_MAX: all). The rest goes back. */
+tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,
+                                   int64_t timeout, tenure_claim** claim);
+
+/* Valid only until the listener returns. */
+typedef struct tenure_release_request {
+  uint64_t amount;        /* how many blocks of this worker's are wanted back */
+  const uint64_t* blocks; /* which; none if any will do */
+  size_t block_count;
+  const char* tag;    /* "" unless it asks for an extent by its tag */
+  bool to_defragment; /* only the place is wanted: the worker may claim as many again */
+} tenure_release_request;
+
+typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);
+
+/* `listener` runs on the library's thread, or inside a call to this worker. NULL stops listening. */
+tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_release_listener listener,
+                                               void* context);
+
+/* Raw accesses, of up to 8 MiB. An address is block * TENURE_BLOCK_SIZE + offset. */
+tenure_status tenure_worker_store(tenure_worker* worker, uint64_t address, const void* data, size_t size,
+                                  int64_t timeout);
+tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* into, size_t size,
+                                 int64_t timeout);
+
+/* Returns how many blocks the claim has, and puts the first `room` of their numbers in `blocks`. */
+size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room);
+tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const void* data, size_t size,
+                                 int64_t timeout);
+tenure_status tenure_claim_read(tenure_claim* claim, uint64_t offset, void* into, size_t size,
+                                int64_t timeout);
+/* `released`, unless NULL, is false if the claim was released or given before, or fenced. */
+tenure_status tenure_claim_release(tenure_claim* claim, int64_t timeout, bool* released);
+/* Releases those of `blocks` that the claim holds. The others keep their offsets. `released` may be NULL. */
+tenure_status tenure_claim_release_blocks(tenure_claim* claim, const uint64_t* blocks, size_t count,
+                                          int64_t timeout, uint64_t* released);
+/* Offers the blocks, with their contents, to a worker of `head` that accepts `tag`. */
+tenure_status tenure_claim_give(tenure_claim* claim, unsigned head, const char* tag, int64_t timeout);
+/* Frees the handle. If it still holds blocks, they are released in the background. */
+void tenure_claim_free(tenure_claim* claim);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* TENURE_TENURE_C_H_ */

@@ -1,0 +1,69 @@
+// Release requests, as a queue with a descriptor. A Python callback would need the GIL on the library's
+// thread.
+#include <pybind11/stl.h>
+
+#include "binding.h"
+#include "mailbox.h"
+
+namespace tenure::python {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kMostUnread = 1024;
+constexpr auto kInterruptCheck = std::chrono::milliseconds(100);
+
+class ReleaseRequests {
+ public:
+  explicit ReleaseRequests(SharedWorker worker) : worker_(std::move(worker)) {
+    without_gil([&] {
+      worker_->on_release_request(
+          [mailbox = mailbox_](const ReleaseRequest& request) { mailbox->post(request, kMostUnread); });
+    });
+  }
+
+  int fileno() const { return mailbox_->fileno(); }
+
+  std::optional<ReleaseRequest> get(double timeout) {
+    const Clock::time_point deadline = Clock::now() + to_timeout(timeout);
+    return without_gil([&] {
+      std::ignore =
+          worker_->head();  // throws in a forked child, which must not touch the parent's descriptor
+      std::optional<ReleaseRequest> request;
+      while (!(request = mailbox_->take()) && Clock::now() < deadline && !GilReleased::interrupted()) {
+        mailbox_->wait_for(1, std::min(deadline, Clock::now() + kInterruptCheck));
+      }
+      return request;
+    });
+  }
+
+ private:
+  SharedWorker worker_;
+  std::shared_ptr<Mailbox<ReleaseRequest>> mailbox_ = std::make_shared<Mailbox<ReleaseRequest>>();
+};
+
+}  // namespace
+
+void bind_requests(py::module_& module, WorkerClass& worker) {
+  py::class_<ReleaseRequest>(module, "ReleaseRequest", "An operator or a manager would like blocks back.")
+      .def_readonly("amount", &ReleaseRequest::amount, "How many blocks of this worker's.")
+      .def_readonly("blocks", &ReleaseRequest::blocks, "Which; empty if any will do.")
+      .def_readonly("claims", &ReleaseRequest::claims, "The id of each claim that has some of `blocks`.")
+      .def_readonly("tag", &ReleaseRequest::tag, "If it asks for an extent by its tag.")
+      .def_readonly("to_defragment", &ReleaseRequest::to_defragment,
+                    "Only the place is wanted: the worker may claim as many again.")
+      .def("__repr__", [](const ReleaseRequest& self) {
+        return fmt::format("<tenure.ReleaseRequest amount={}>", self.amount);
+      });
+
+  py::class_<ReleaseRequests>(module, "ReleaseRequests", "A worker's queue of release requests.")
+      .def("fileno", &ReleaseRequests::fileno, "Readable while get() has a request to return.")
+      .def("get", &ReleaseRequests::get, timeout_argument(),
+           "The next request, or None if none comes in time.");
+
+  worker.def(
+      "release_requests", [](const SharedWorker& self) { return ReleaseRequests(self); },
+      "Starts listening. A worker has one listener: an earlier queue hears no more.");
+}
+
+}  // namespace tenure::python

@@ -1,0 +1,1 @@
+tenure_component(capi tenure_library)

@@ -1,0 +1,190 @@
+#include "tenure/tenure_c.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "tenure/tenure.h"
+
+struct tenure_worker : tenure::Worker {};
+struct tenure_claim : tenure::Claim {};
+
+namespace {
+
+using tenure::Failure;
+using tenure::Timeout;
+
+static_assert(TENURE_BLOCK_SIZE == tenure::kBlockSize);
+static_assert(Timeout(TENURE_DEFAULT_TIMEOUT) == tenure::kDefaultTimeout);
+
+thread_local std::string last_error;
+
+tenure_status status_of(Failure failure) {
+  switch (failure) {
+    case Failure::kFull:
+      return TENURE_FULL;
+    case Failure::kFragmented:
+      return TENURE_FRAGMENTED;
+    case Failure::kQuota:
+      return TENURE_QUOTA;
+    case Failure::kFenced:
+      return TENURE_FENCED;
+    case Failure::kNotOwner:
+      return TENURE_NOT_OWNER;
+    case Failure::kUnavailable:
+      return TENURE_UNAVAILABLE;
+  }
+  return TENURE_FAILED;
+}
+
+tenure_status fail(tenure_status status, const std::exception& error) {
+  last_error = error.what();
+  return status;
+}
+
+template <typename Call>
+tenure_status guarded(Call call) {
+  try {
+    call();
+    return TENURE_OK;
+  } catch (const tenure::Error& error) {
+    return fail(status_of(error.failure()), error);
+  } catch (const std::invalid_argument& error) {
+    return fail(TENURE_BAD_ARGUMENT, error);
+  } catch (const std::exception& error) {
+    return fail(TENURE_FAILED, error);
+  }
+}
+
+template <typename T>
+T* required(T* pointer, const char* name) {
+  if (pointer == nullptr) throw std::invalid_argument(fmt::format("`{}` must not be NULL", name));
+  return pointer;
+}
+
+template <typename T, typename Pointer>
+std::span<T> span_at(Pointer* first, size_t count, const char* name) {
+  return {static_cast<T*>(count == 0 ? first : required(first, name)), count};
+}
+
+void connect(tenure::ConnectOptions options, const char* name, int64_t timeout, tenure_worker** worker) {
+  required(worker, "worker");
+  if (name != nullptr) options.name = name;
+  options.timeout = Timeout(timeout);
+  *worker = new tenure_worker{tenure::connect(options)};
+}
+
+}  // namespace
+
+const char* tenure_last_error() { return last_error.c_str(); }
+
+tenure_status tenure_connect(const char* socket, const char* name, int64_t timeout, tenure_worker** worker) {
+  return guarded([&] { connect({.socket = socket == nullptr ? "" : socket}, name, timeout, worker); });
+}
+
+tenure_status tenure_connect_head(const char* directory, unsigned head, const char* name, int64_t timeout,
+                                  tenure_worker** worker) {
+  return guarded(
+      [&] { connect({.directory = required(directory, "directory"), .head = head}, name, timeout, worker); });
+}
+
+void tenure_worker_close(tenure_worker* worker, int64_t timeout) {
+  if (worker != nullptr) guarded([&] { worker->close(Timeout(std::max<int64_t>(timeout, 0))); });
+  delete worker;
+}
+
+tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_info* info) {
+  return guarded([&] {
+    required(worker, "worker");
+    *required(info, "info") = {worker->head(), worker->slot(), worker->incarnation(), worker->pool_blocks(),
+                               worker->pool_hosts()};
+  });
+}
+
+tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
+                                  tenure_claim** claim) {
+  return guarded([&] {
+    required(claim, "claim");
+    *claim = new tenure_claim{required(worker, "worker")->claim({blocks, contiguous}, Timeout(timeout))};
+  });
+}
+
+tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,
+                                   int64_t timeout, tenure_claim** claim) {
+  return guarded([&] {
+    required(claim, "claim");
+    const tenure::AcceptRequest request{required(tag, "tag"), most_blocks};
+    *claim = new tenure_claim{required(worker, "worker")->accept(request, Timeout(timeout))};
+  });
+}
+
+tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_release_listener listener,
+                                               void* context) {
+  return guarded([&] {
+    required(worker, "worker");
+    if (listener == nullptr) return worker->on_release_request(nullptr);
+    worker->on_release_request([=](const tenure::ReleaseRequest& asked) {
+      const tenure_release_request request{asked.amount, asked.blocks.data(), asked.blocks.size(),
+                                           asked.tag.c_str(), asked.to_defragment};
+      listener(&request, context);
+    });
+  });
+}
+
+tenure_status tenure_worker_store(tenure_worker* worker, uint64_t address, const void* data, size_t size,
+                                  int64_t timeout) {
+  return guarded([&] {
+    required(worker, "worker")
+        ->store(address, span_at<const std::byte>(data, size, "data"), Timeout(timeout));
+  });
+}
+
+tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* into, size_t size,
+                                 int64_t timeout) {
+  return guarded([&] {
+    required(worker, "worker")->load(address, span_at<std::byte>(into, size, "into"), Timeout(timeout));
+  });
+}
+
+size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room) {
+  const size_t count = claim == nullptr ? 0 : claim->block_count();
+  for (size_t index = 0; blocks != nullptr && index < std::min(room, count); ++index)
+    blocks[index] = claim->block(index);
+  return count;
+}
+
+tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const void* data, size_t size,
+                                 int64_t timeout) {
+  return guarded([&] {
+    required(claim, "claim")->write(offset, span_at<const std::byte>(data, size, "data"), Timeout(timeout));
+  });
+}
+
+tenure_status tenure_claim_read(tenure_claim* claim, uint64_t offset, void* into, size_t size,
+                                int64_t timeout) {
+  return guarded([&] {
+    required(claim, "claim")->read(offset, span_at<std::byte>(into, size, "into"), Timeout(timeout));
+  });
+}
+
+tenure_status tenure_claim_release(tenure_claim* claim, int64_t timeout, bool* released) {
+  return guarded([&] {
+    const bool by_this_call = required(claim, "claim")->release(Timeout(timeout));
+    if (released != nullptr) *released = by_this_call;
+  });
+}
+
+tenure_status tenure_claim_release_blocks(tenure_claim* claim, const uint64_t* blocks, size_t count,
+                                          int64_t timeout, uint64_t* released) {
+  return guarded([&] {
+    const auto listed = span_at<const uint64_t>(blocks, count, "blocks");
+    const uint64_t by_this_call = required(claim, "claim")->release_blocks(listed, Timeout(timeout));
+    if (released != nullptr) *released = by_this_call;
+  });
+}
+
+tenure_status tenure_claim_give(tenure_claim* claim, unsigned head, const char* tag, int64_t timeout) {
+  return guarded([&] { required(claim, "claim")->give(head, required(tag, "tag"), Timeout(timeout)); });
+}
+
+void tenure_claim_free(tenure_claim* claim) { delete claim; }

@@ -1,0 +1,95 @@
+/* Drives the C header on the two-host, 4 GiB cluster in argv[1]. Run by test_capi.py. */
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <tenure/tenure_c.h>
+
+#define CHECK(condition) check((condition), #condition, __LINE__)
+#define WAIT TENURE_DEFAULT_TIMEOUT
+
+static void check(bool holds, const char* text, int line) {
+  if (holds) return;
+  fprintf(stderr, "line %d: not %s; the last error is \"%s\"\n", line, text, tenure_last_error());
+  exit(1);
+}
+
+/* Has the test do something to the cluster, and waits until it has. */
+static void ask_for(const char* action) {
+  puts(action);
+  fflush(stdout);
+  CHECK(getchar() == '\n');
+}
+
+static void claims_are_written_read_and_released(tenure_worker* worker) {
+  tenure_claim* claim = NULL;
+  uint64_t blocks[3] = {0, 0, UINT64_MAX};
+  char text[6] = "";
+  CHECK(tenure_worker_claim(worker, 3, true, WAIT, &claim) == TENURE_OK);
+  CHECK(tenure_claim_blocks(claim, blocks, 2) == 3 && blocks[1] == blocks[0] + 1 && blocks[2] == UINT64_MAX);
+  CHECK(tenure_claim_write(claim, TENURE_BLOCK_SIZE - 2, "hello", 5, WAIT) == TENURE_OK);
+  CHECK(tenure_worker_store(worker, blocks[1] * TENURE_BLOCK_SIZE, "LL", 2, WAIT) == TENURE_OK);
+  CHECK(tenure_claim_read(claim, TENURE_BLOCK_SIZE - 2, text, 5, WAIT) == TENURE_OK &&
+        strcmp(text, "heLLo") == 0);
+
+  uint64_t count = 0;
+  bool released = false;
+  CHECK(tenure_claim_release_blocks(claim, blocks, 1, WAIT, &count) == TENURE_OK && count == 1);
+  CHECK(tenure_worker_load(worker, blocks[0] * TENURE_BLOCK_SIZE, text, 1, WAIT) == TENURE_NOT_OWNER);
+  CHECK(tenure_claim_release(claim, WAIT, &released) == TENURE_OK && released);
+  CHECK(tenure_claim_release(claim, WAIT, &released) == TENURE_OK && !released);
+  tenure_claim_free(claim);
+}
+
+static void mistakes_are_statuses(tenure_worker* worker) {
+  tenure_claim* claim = NULL;
+  CHECK(tenure_worker_claim(worker, 2049, false, WAIT, &claim) == TENURE_FULL);
+  CHECK(tenure_worker_claim(worker, 0, false, WAIT, &claim) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_claim(worker, 1, false, -1, &claim) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_claim(worker, 1, false, WAIT, NULL) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_accept(worker, "never", UINT64_MAX, 1000, &claim) == TENURE_UNAVAILABLE &&
+        claim == NULL);
+  CHECK(tenure_worker_store(worker, 0, NULL, 1, WAIT) == TENURE_BAD_ARGUMENT);
+  CHECK(strcmp(tenure_last_error(), "`data` must not be NULL") == 0);
+  CHECK(tenure_claim_release(NULL, WAIT, NULL) == TENURE_BAD_ARGUMENT);
+  tenure_claim_free(NULL);
+  tenure_worker_close(NULL, WAIT);
+}
+
+static tenure_claim* handed_over(tenure_worker* giver, tenure_worker* receiver) {
+  tenure_claim* claim = NULL;
+  char text[3] = "";
+  CHECK(tenure_worker_claim(giver, 2, false, WAIT, &claim) == TENURE_OK);
+  CHECK(tenure_claim_write(claim, TENURE_BLOCK_SIZE, "kv", 2, WAIT) == TENURE_OK);
+  CHECK(tenure_claim_give(claim, 1, "kv-42", WAIT) == TENURE_OK);
+  tenure_claim_free(claim);
+  CHECK(tenure_worker_accept(receiver, "kv-42", UINT64_MAX, WAIT, &claim) == TENURE_OK);
+  CHECK(tenure_claim_read(claim, TENURE_BLOCK_SIZE, text, 2, WAIT) == TENURE_OK && strcmp(text, "kv") == 0);
+  return claim;
+}
+
+static void give_one_back(const tenure_release_request* request, void* claim) {
+  CHECK(request->amount == 2 && request->block_count == 2 && strcmp(request->tag, "kv-42") == 0);
+  CHECK(tenure_claim_release_blocks(claim, request->blocks, 1, WAIT, NULL) == TENURE_OK);
+}
+
+int main(int argc, char** argv) {
+  tenure_worker* first = NULL;
+  tenure_worker* second = NULL;
+  tenure_worker_info info;
+  CHECK(argc == 2 && tenure_connect(NULL, NULL, WAIT, &first) == TENURE_OK);
+  CHECK(tenure_connect_head(argv[1], 1, "in C", WAIT, &second) == TENURE_OK);
+  CHECK(tenure_worker_describe(second, &info) == TENURE_OK && info.head == 1 && info.pool_blocks == 2048);
+  claims_are_written_read_and_released(first);
+  mistakes_are_statuses(first);
+
+  tenure_claim* claim = handed_over(first, second);
+  CHECK(tenure_worker_on_release_request(second, give_one_back, claim) == TENURE_OK);
+  ask_for("release");
+  ask_for("fence");
+  CHECK(tenure_claim_write(claim, TENURE_BLOCK_SIZE, "late", 4, WAIT) == TENURE_FENCED);
+
+  tenure_worker_close(first, WAIT);
+  tenure_worker_close(second, WAIT);
+  tenure_claim_free(claim);
+  return 0;
+}

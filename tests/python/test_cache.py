@@ -1,0 +1,233 @@
+import os
+import socket
+import subprocess
+import sys
+import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from values import KIB, MIB, REAL_SIZES, spawn_user, value_of
+
+import tenure
+from harness import BLOCK, is_running, wait_until
+from tenure.cache import Cache, protocol
+
+
+def keeper_socket(cluster):
+    return protocol.beside(tenure._native.agent_socket(cluster.dir, 0, None), "sock")
+
+
+def test_set_get_replace_and_delete(cluster, open_cache):
+    cache = open_cache(cluster)
+    assert (cache.get("key"), "key" in cache, cache.delete("key")) == (None, False, False)
+    for size in [0, 1, 100, BLOCK, BLOCK + 1, *REAL_SIZES, 5]:
+        assert cache.set("key", value_of(size, size))
+        assert cache.get("key") == value_of(size, size)
+    assert ("key" in cache, cache.delete("key"), cache.get("key")) == (True, True, None)
+    wait_until(lambda: cluster.status()["owned"] == 0)
+
+
+def test_one_process_sets_and_seven_get_also_after_the_writer_is_killed(cluster, open_cache):
+    writer = spawn_user(cluster)  # it starts the keeper, too
+    readers = [spawn_user(cluster) for _ in range(7)]
+    sizes = [10, *REAL_SIZES]
+    assert writer.execute(f"result = all(cache.set(str(n), value_of(n, n)) for n in {sizes})")
+    writer.kill()
+    for reader in [*readers, spawn_user(cluster)]:
+        assert reader.execute(f"result = all(cache.get(str(n)) == value_of(n, n) for n in {sizes})")
+    assert open_cache(cluster).stats().hits == 8 * len(sizes)
+    assert open_cache(cluster, head=1).get("10") is None
+
+
+def test_users_that_start_at_once_agree_on_one_keeper(one_cluster):
+    users = [one_cluster.spawn_worker() for _ in range(4)]
+    for user in users:
+        user.begin(f"result = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20).stats().keeper_pid")
+    assert len({user.finish() for user in users}) == 1
+
+
+def test_namespaces_and_keys_stay_apart(one_cluster, open_cache):
+    caches = [open_cache(one_cluster, namespace=name) for name in ["a", "a/b", "", *map(str, range(40))]]
+    keys = ["b/c", "c", "", 'q"\\\n', "ключ", "\ud800", b"\xff\0", "\xff\0", "k" * 1024]
+    for n, cache in enumerate(caches):
+        assert all(cache.set_many((key, ascii((n, key)).encode()) for key in keys))
+    assert caches[0].clear()
+    assert caches[0].get_many(keys) == [None] * len(keys)
+    for n, cache in enumerate(caches[1:], 1):
+        assert cache.get_many(keys) == [ascii((n, key)).encode() for key in keys]
+    assert caches[1].exists("ключ".encode())
+
+
+def test_arrays_go_in_and_out_without_copies(cluster, open_cache):
+    cache = open_cache(cluster)
+    keys, values = np.random.default_rng(1).random((2, 1000, 999))
+    both, tail = np.zeros((2, 1000, 999)), np.zeros(3)
+    tracemalloc.start()
+    try:
+        assert cache.set("kv", [keys, b"", values])
+        assert cache.get_into("kv", [both, tail]) == both.nbytes
+        assert tracemalloc.get_traced_memory()[1] < MIB
+    finally:
+        tracemalloc.stop()
+    assert (both == [keys, values]).all()
+    assert not tail.any()
+
+
+def test_batches_may_be_longer_than_one_request(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    items = {bytes(1000) + b"%d" % n: value_of(n, n) for n in range(1000)}
+    keys = [*items, "absent"]
+    assert cache.set_many(items) == [True] * 1000
+    assert cache.get_many(keys) == [*items.values(), None]
+    assert cache.exists_many(keys) == [True] * 1000 + [False]
+    buffers = [bytearray(500) for _ in keys]
+    assert cache.get_many_into(keys, buffers, exact=True) == [None] * 500 + [500] + [None] * 500
+    assert cache.delete_many(keys) == [True] * 1000 + [False]
+    assert cache.set_many([]) == cache.get_many([]) == []
+
+
+@pytest.mark.parametrize("size", REAL_SIZES)
+def test_values_fill_nine_tenths_of_what_is_claimed_within_the_fair_share(configure, open_cache, size):
+    cluster = configure(hosts=2, size="768MiB").start()
+    cache = open_cache(cluster)
+    count = 512 * MIB // size
+    value = value_of(0, size)
+    for n in range(count):
+        assert cache.set(str(n), value)
+        cache.get_into(str(n // 2), bytearray(size))  # so that eviction leaves holes
+    wait_until(lambda: cache.stats().claimed_bytes == cluster.host(0)["blocks"] * BLOCK)
+    held = sum(cache.exists_many(map(str, range(count)))) * size
+    assert 0.9 * 384 * MIB <= held <= cluster.host(0)["blocks"] * BLOCK <= 384 * MIB
+
+
+def test_the_least_recently_used_goes_first(one_cluster, open_cache):
+    cache = open_cache(one_cluster, capacity=4 * MIB)  # room for six
+    for key in "abcdef":
+        assert cache.set(key, value_of(key, 643 * KIB))
+    assert cache.get("a") and cache.get("c")
+    for key in "ghi":
+        assert cache.set(key, value_of(key, 643 * KIB))
+    kept = [key for key in "abcdefghi" if cache.get(key) == value_of(key, 643 * KIB)]
+    assert (kept, cache.stats().evictions) == (list("acfghi"), 3)
+
+
+def test_a_value_too_large_is_not_stored_and_hides_the_one_it_would_replace(one_cluster, open_cache):
+    cache = open_cache(one_cluster, capacity=BLOCK)
+    assert cache.set_many({"other": b"stays", "key": b"old"}) == [True, True]
+    assert not cache.set("key", bytes(BLOCK + 1))
+    assert cache.get_many(["other", "key"]) == [b"stays", None]
+
+
+def test_lowering_the_capacity_gives_the_coldest_blocks_back(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many((key, bytes(BLOCK)) for key in "abcd"))
+    cache.get("a")
+    open_cache(one_cluster, capacity=2 * BLOCK)
+    assert cache.exists_many(list("abcd")) == [True, False, False, True]
+    wait_until(lambda: one_cluster.status()["owned"] == 2)
+
+
+def test_bad_arguments_name_their_cause_and_lose_nothing(one_cluster, open_cache, tmp_path):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    closed = open_cache(one_cluster)
+    closed.close()
+    for error, words, call in [
+        (TypeError, "str or bytes, not int", lambda: cache.get(7)),
+        (ValueError, "1024 bytes", lambda: cache.set("k" * 1025, b"")),
+        (TypeError, "bytes-like", lambda: cache.set("key", "text")),
+        (ValueError, "contiguous", lambda: cache.set_many([("key", b"new"), ("k", np.ones(8)[::2])])),
+        (TypeError, "read-only", lambda: cache.get_into("absent", b"12345")),
+        (ValueError, "5 bytes, but its buffer only 4", lambda: cache.get_into("key", bytearray(4))),
+        (ValueError, "1 keys but 0 buffers", lambda: cache.get_many_into(["key"], [])),
+        (TypeError, "list of keys", lambda: cache.delete_many("key")),
+        (ValueError, "closed", lambda: closed.get("key")),
+        (ValueError, "in bytes", lambda: open_cache(one_cluster, capacity=100)),
+        (ValueError, "timeout", lambda: open_cache(one_cluster, timeout=0)),
+        (tenure.Unavailable, "no agent at .*typo", lambda: Cache(socket=tmp_path / "typo")),
+    ]:
+        with pytest.raises(error, match=words):
+            call()
+    assert cache.get("key") == b"value"
+
+
+def test_the_keeper_drops_a_client_that_talks_nonsense_and_serves_the_rest(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    for line in [
+        b"\xff",
+        b"[]",
+        b'["__init__"]',
+        b'["pin"]',
+        b'["reserve","",["k"],[-1]]',
+        b'["commit",[true]]',
+    ]:
+        with socket.socket(socket.AF_UNIX) as client:
+            client.connect(str(keeper_socket(one_cluster)))
+            client.sendall(line + b"\n")
+            assert client.recv(1) == b""
+    assert cache.get("key") == b"value"
+
+
+def test_threads_and_forked_children_share_a_cache(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+
+    def job(n):
+        return cache.set(str(n), value_of(n, 50_000)) and cache.get(str(n)) == value_of(n, 50_000)
+
+    with ThreadPoolExecutor(8) as threads:
+        assert all(threads.map(job, range(200)))
+    assert spawn_user(one_cluster).execute("""
+if os.fork() == 0:
+    os._exit(0 if cache.get("7") == value_of(7, 50_000) and cache.set("child", b"hello") else 1)
+result = os.wait()[1] == 0 and cache.get("child") == b"hello"
+""")
+
+
+def test_a_keeper_may_run_as_a_service_and_only_once(one_cluster):
+    command = [sys.executable, "-m", "tenure.cache", "--dir", one_cluster.dir, "--head", "0"]
+    with subprocess.Popen(command) as service:
+        try:
+            wait_until(keeper_socket(one_cluster).exists)
+            with Cache(one_cluster.dir, 0, timeout=20) as cache:
+                assert cache.set("key", b"value")
+                assert cache.stats().keeper_pid == service.pid
+            second = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert (second.returncode, "already serves" in second.stderr) == (1, True)
+        finally:
+            service.terminate()
+    assert (service.returncode, one_cluster.status()["owned"]) == (0, 0)
+
+
+def test_the_keeper_is_nobodys_child_and_ends_with_its_cluster(configure):
+    cluster = configure().up()
+    with Cache(cluster.dir, 0, timeout=20) as cache:
+        assert cache.set("key", b"value")
+        keeper = cache.stats().keeper_pid
+    assert os.getsid(keeper) != os.getsid(0)
+    with pytest.raises(ChildProcessError):
+        os.waitpid(keeper, os.WNOHANG)
+    cluster.tenure("down")
+    wait_until(lambda: not is_running(keeper))
+
+
+def test_a_release_request_gets_the_coldest_blocks_and_they_are_not_taken_back(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many((key, bytes(BLOCK)) for key in "abcde"))
+    cache.get("a")
+    one_cluster.tenure("extent", "release", "--head", 0, "--size", "6MiB")
+    wait_until(lambda: one_cluster.status()["owned"] == 2)
+    assert cache.exists_many(list("abcde")) == [True, False, False, False, True]
+    assert cache.set("f", bytes(BLOCK))
+    assert one_cluster.status()["owned"] == 2
+
+
+def test_a_request_for_a_range_costs_only_the_values_in_it(configure, open_cache):
+    cluster = configure(hosts=1, size="8MiB").start()
+    cache = open_cache(cluster)
+    assert all(cache.set_many((key, value_of(key, BLOCK)) for key in "abcd"))
+    cluster.tenure("extent", "release", "--head", 0, "--range", "1-1")
+    wait_until(lambda: cluster.status()["owned"] == 3)
+    assert sum(cache.get(key) == value_of(key, BLOCK) for key in "abcd") == 3
+    assert cluster.connect().claim().blocks == [1]

@@ -1,0 +1,150 @@
+"""The plug-ins on a real cluster, called as their stacks call them. The stacks themselves are not here."""
+
+import ctypes
+import importlib
+import select
+import sys
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from values import KIB, value_of
+
+from tenure.plugins.lmcache import Connector
+
+
+@pytest.fixture
+def connector(one_cluster):
+    made = Connector(directory=str(one_cluster.dir), head=0, timeout=20)  # its adapter_params
+    yield made
+    made.close()
+
+
+def completions(connector, count):
+    done = {}
+    while len(done) < count:
+        assert select.select([connector.event_fd()], [], [], 60)[0]
+        done |= {future_id: tuple(rest) for future_id, *rest in connector.drain_completions()}
+    assert not select.select([connector.event_fd()], [], [], 0)[0]
+    return done
+
+
+def complete(connector, future_id):
+    ok, error, results = completions(connector, 1)[future_id]
+    assert ok == (error == "")
+    return ok, results
+
+
+def view(data):
+    """LMCache's buffers are views of ctypes arrays."""
+    return memoryview((ctypes.c_ubyte * len(data)).from_buffer_copy(data))
+
+
+def test_lmcache_sets_finds_gets_and_deletes(connector):
+    keys = [f"model@00000000@{n:064x}" for n in range(3)]
+    values = [value_of(key, 643 * KIB) for key in keys]
+    assert complete(connector, connector.submit_batch_set(keys, [*map(view, values)])) == (True, None)
+    assert complete(connector, connector.submit_batch_exists([keys[0], "no"])) == (True, [True, False])
+    targets = [view(bytes(643 * KIB)) for _ in keys]
+    assert complete(connector, connector.submit_batch_get(keys, targets)) == (True, [True] * 3)
+    assert [*map(bytes, targets)] == values
+    assert complete(connector, connector.submit_batch_delete([keys[1], "no"])) == (True, [True, False])
+    targets[2] = view(bytes(644 * KIB))
+    assert complete(connector, connector.submit_batch_get(keys, targets)) == (False, [True, False, False])
+
+
+def test_lmcache_gets_one_completion_for_every_batch(one_cluster, connector):
+    ids = [connector.submit_batch_set([str(n)], [view(b"value")]) for n in range(100)]
+    assert completions(connector, 100) == dict.fromkeys(ids, (True, "", None))
+    assert complete(connector, connector.submit_batch_get(["0"], [memoryview(b"read-only")])) == (False, None)
+    one_cluster.tenure("ban", 0)
+    assert complete(connector, connector.submit_batch_get(["0"], [view(b"value")])) == (False, [False])
+    assert complete(connector, connector.submit_batch_set(["0"], [view(b"value")])) == (False, None)
+
+
+class Tensor:
+    """The few methods of torch.Tensor that the backend uses."""
+
+    device = SimpleNamespace(type="cpu")
+
+    def __init__(self, array):
+        self.array = array
+        self.data_ptr = lambda: array.ctypes.data
+        self.numel = lambda: array.size
+        self.element_size = lambda: array.itemsize
+        self.is_contiguous = lambda: array.flags.c_contiguous
+        self.contiguous = lambda: Tensor(np.ascontiguousarray(array))
+
+
+class HostPool:
+    """K and V of eight pages, for each of three layers."""
+
+    layout, page_size = "layer_first", 4
+
+    def __init__(self, dtype=np.float16):
+        self.dtype = dtype
+        self.kv = np.zeros((2, 3, 8 * self.page_size, 50), dtype)
+
+    def get_page_buffer_meta(self, indices):
+        starts = indices[:: self.page_size]
+        parts = [self.kv[kv, layer, at : at + 4] for at in starts for layer in range(3) for kv in range(2)]
+        return [part.ctypes.data for part in parts], [part.nbytes for part in parts]
+
+
+@pytest.fixture
+def make_storage(one_cluster, monkeypatch):
+    class HiCacheStorage:
+        def register_mem_pool_host(self, mem_pool_host):
+            self.mem_pool_host = mem_pool_host
+
+    base = SimpleNamespace(HiCacheStorage=HiCacheStorage)
+    monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", base)
+    backend = importlib.import_module("tenure.plugins.sglang").Storage
+    made = []
+
+    def make(pool=None, interface_v1=0, **changes):
+        extra = {"backend_name": "tenure", "directory": str(one_cluster.dir), "head": 0, "timeout": 20}
+        config = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "is_mla_model": False, "model_name": "a/b"}
+        extra["interface_v1"] = interface_v1
+        made.append(backend(SimpleNamespace(**config | changes, extra_config=extra), {}))
+        made[-1].register_mem_pool_host(pool or HostPool())
+        return made[-1]
+
+    yield make
+    for storage in made:
+        storage.close()
+
+
+def test_sglang_moves_pages_straight_between_host_pools(make_storage):
+    source, target = HostPool(), HostPool()
+    source.kv[:] = np.random.default_rng(1).random(source.kv.shape)
+    assert make_storage(source, interface_v1=1).batch_set_v1(["a", "b"], range(4, 12)) == [True, True]
+    storage = make_storage(target, interface_v1=1)
+    assert [storage.batch_exists(list(keys)) for keys in ["ab", "axb", "xa", ""]] == [2, 1, 0, 0]
+    assert storage.batch_get_v1(["a", "b", "x"], range(20, 32)) == [True, True, False]
+    assert (target.kv[:, :, 20:28] == source.kv[:, :, 4:12]).all()
+    assert not target.kv[:, :, :20].any()
+
+
+def test_sglang_moves_tensors(make_storage):
+    storage = make_storage()
+    page = np.arange(600, dtype=np.float16).reshape(20, 30).T
+    assert storage.batch_set(["a", "b"], [Tensor(page), Tensor(page + 1)])
+    targets = [Tensor(np.zeros(600, np.float16)) for _ in range(2)]
+    assert storage.batch_get(["b", "x"], targets) == [targets[0], None]
+    assert (targets[0].array == page.flatten() + 1).all()
+    assert storage.get("a", Tensor(np.zeros(599, np.float16))) is None
+    with pytest.raises(ValueError, match="contiguous"):
+        storage.get("a", Tensor(page))
+    storage.clear()
+    assert not storage.exists("a")
+
+
+def test_sglang_shares_pages_only_where_their_bytes_agree(make_storage):
+    page = Tensor(np.ones(8))
+    assert make_storage().set("a", page)
+    for changes in [{"tp_rank": 1}, {"pp_rank": 1}, {"model_name": "a-b"}, {"interface_v1": 1}]:
+        assert not make_storage(**changes).exists("a")
+    assert not make_storage(HostPool(np.uint16)).exists("a")
+    assert make_storage(is_mla_model=True).set("latent", page)
+    assert make_storage(is_mla_model=True, tp_rank=1).exists("latent")

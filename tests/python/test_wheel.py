@@ -1,0 +1,60 @@
+"""Installing as a user would: with no network, into a fresh environment, outside the checkout."""
+
+import re
+import sys
+
+import pytest
+
+from harness import ROOT, run
+
+MAIN_JOB = """
+import sys, tenure, tenure.cache
+assert tenure.__file__.startswith(sys.prefix), tenure.__file__
+with tenure.connect(sys.argv[1], head=0) as worker, worker.claim(blocks=2) as claim:
+    claim.write(0, b"hello")
+    cache = tenure.cache.Cache(sys.argv[1], head=0, timeout=20)
+    cache.set("key", claim.read(0, 5))
+    print((cache.get("key") or b"").decode())
+"""
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)
+def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp_path):
+    repository = tmp_path / "repository"  # of the working tree, committed or not
+    git = [
+        "git",
+        f"--git-dir={repository}",
+        f"--work-tree={ROOT}",
+        "-c",
+        "user.name=t",
+        "-c",
+        "user.email=t@t",
+    ]
+    run("git", "init", "--bare", repository)
+    run(*git, "add", "--all", cwd=ROOT)
+    run(*git, "commit", "--message", "Snapshot", cwd=ROOT)
+
+    outside = {"cwd": tmp_path, "env": {"PYTHONPATH": "", "PIP_NO_INDEX": "1"}}
+    python = tmp_path / "venv" / "bin" / "python"
+    run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)
+    run(python, "-m", "pip", "wheel", "--no-cache-dir", f"git+file://{repository}", timeout=1500, **outside)
+    (wheel,) = tmp_path.glob("tenure-*.whl")
+    run(python, "-m", "pip", "install", wheel, **outside)
+    assert run(python, "-c", MAIN_JOB, configure().up().dir, **outside).stdout == "hello\n"
+
+    mistake = "import tenure; tenure.connect().claim().read(0, 1) + 1"
+    mypy = [sys.executable, "-m", "mypy", "--strict", "--python-executable", python, "-c", MAIN_JOB + mistake]
+    findings = run(*mypy, check=False, **outside).stdout
+    assert 'types for + ("bytes" and "int")' in findings
+    assert "Found 1 error" in findings
+
+
+def test_the_stubs_name_all_that_the_module_has():
+    import tenure
+
+    stubs = (ROOT / "python" / "tenure" / "_native.pyi").read_text()
+    native = tenure._native
+    classes = [value for value in vars(native).values() if isinstance(value, type)]
+    names = {name for space in [native, *classes] for name in vars(space) if not name.startswith("__")}
+    assert not [name for name in names if not re.search(rf"^ *(def |class )?{name}[(:]", stubs, re.M)]

@@ -1,0 +1,24 @@
+"""Cached values that prove what they are, and processes that use a cache."""
+
+import random
+from pathlib import Path
+
+KIB, MIB = 1 << 10, 1 << 20
+REAL_SIZES = [643 * KIB, int(3.12 * MIB), 32 * MIB + 28]
+
+
+def value_of(key, size):
+    """Its period is prime, so that bytes from a wrong offset are wrong bytes."""
+    return (random.Random(key).randbytes(1021) * (size // 1021 + 1))[:size]
+
+
+def spawn_user(cluster, head=0, timeout=20):
+    """A process in which execute() has `cache` and `value_of`."""
+    user = cluster.spawn_worker(head)
+    user.execute(f"""
+import os, random, signal, sys, time
+sys.path.append({str(Path(__file__).parent)!r})
+from values import value_of
+cache = tenure.cache.Cache({str(cluster.dir)!r}, {head}, timeout={timeout})
+""")
+    return user
