@@ -145,7 +145,9 @@ class Worker {
 
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
   Claim accept(const AcceptRequest& request, Timeout timeout = kDefaultTimeout);
-  void accept_async(const AcceptRequest& request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+  // Calling the result ends the wait as a timeout would.
+  std::function<void()> accept_async(const AcceptRequest& request, Callback<Claim> done,
+                                     Timeout timeout = kDefaultTimeout);
 
   // `listener` hears once of each request that stands and concerns this worker. It runs as a callback does.
   void on_release_request(std::function<void(const ReleaseRequest&)> listener);

@@ -109,6 +109,13 @@ Result<Claim> Engine::to_claim(Result<worker::Handle> result) {
   return Claim(shared_from_this(), std::move(result.value()));
 }
 
+void Engine::cancel(const worker::Cancel& cancel) {
+  if (inert()) return;
+  Driver::Lock lock = driver_.lock();
+  if (const auto call = cancel.lock()) call->cancel();
+  driver_.dispatch(lock);
+}
+
 void Engine::drop(worker::Handle handle) {
   if (inert()) return;
   Driver::Lock lock = driver_.lock();

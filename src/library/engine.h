@@ -40,17 +40,19 @@ class Engine : public std::enable_shared_from_this<Engine> {
   }
 
   template <typename T, typename Begin, typename Finish>
-  void start(Begin begin, Finish finish) {
+  worker::Cancel start(Begin begin, Finish finish) {
     // Shared, so that the program's callback is never destroyed under the lock: it may own a Claim.
     const auto kept = std::make_shared<Finish>(std::move(finish));
     Driver::Lock lock = enter();
-    begin(client_, [this, kept](Result<T> result) mutable {
+    worker::Cancel cancel = begin(client_, [this, kept](Result<T> result) mutable {
       driver_.post_callback(
           [kept = std::move(kept), result = std::move(result)]() mutable { (*kept)(std::move(result)); });
     });
     driver_.expect_callback();
     driver_.dispatch(lock);
+    return cancel;
   }
+  void cancel(const worker::Cancel& cancel);
 
   // Runs `use(client)` under the lock, for what needs no answer from a device.
   template <typename Use>

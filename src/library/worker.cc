@@ -110,8 +110,13 @@ Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
   return std::move(engine_->to_claim(engine_->block<worker::Handle>(accepting(request, timeout))).value());
 }
 
-void Worker::accept_async(const AcceptRequest& request, Callback<Claim> done, Timeout timeout) {
-  engine_->start<worker::Handle>(accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
+std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
+                                           Timeout timeout) {
+  const worker::Cancel cancel =
+      engine_->start<worker::Handle>(accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
+  return [weak = std::weak_ptr(engine_), cancel] {
+    if (const auto engine = weak.lock()) engine->cancel(cancel);
+  };
 }
 
 void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {

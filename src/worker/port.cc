@@ -31,9 +31,11 @@ bool Port::should_retry(Status status, FenceCause cause) {
     case Status::kWrongDevice:
       lose(FenceCause::kDeviceLost);
       return false;
+    case Status::kBadKey:
+      if (cause == FenceCause::kKeyRevoked) lose(cause);
+      [[fallthrough]];
     // None of these proves a fence, and giving up a live tenancy would leak its blocks.
     case Status::kBroken:
-    case Status::kBadKey:
     case Status::kBadVersion:
     case Status::kNotReady:
       obstacle_ = status;

@@ -1,0 +1,110 @@
+#include "worker/survey.h"
+
+#include <gmock/gmock.h>
+#include <rapidcheck/gtest.h>
+
+#include "worker/stock.h"
+
+namespace tenure::worker {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// A negative count of free blocks means that the segment is somebody's home.
+Survey survey_of(const std::vector<int>& free_counts) {
+  Survey survey;
+  for (const int count : free_counts) {
+    const auto free = static_cast<uint16_t>(std::abs(count));
+    survey.sites.push_back({.free = free, .empty = free == kSegmentBlocks, .taken = count < 0});
+  }
+  return survey;
+}
+
+std::vector<Segment> choose(const std::vector<int>& free_counts, BlockCount wanted,
+                            Manners manners = Manners::kKeepOut) {
+  return choose_homes(survey_of(free_counts), wanted, manners, 0);
+}
+
+TEST(ChooseHomes, TheFullestWorthwhileSegmentComesFirst) {
+  EXPECT_THAT(choose({400, 100, 512, 20, 200}, 250), ElementsAre(Segment{1}, Segment{4}));
+}
+
+TEST(ChooseHomes, EmptySegmentsOpenFromTheLowEndWhilePlentiful) {
+  EXPECT_THAT(choose({20, 512, 512, 512}, 1), ElementsAre(Segment{1}));
+}
+
+TEST(ChooseHomes, TheLastEmptySegmentsAreKept) {
+  std::vector<int> counts(20, 0);
+  counts[3] = 512;
+  counts[7] = 20;
+  EXPECT_THAT(choose(counts, 1), ElementsAre(Segment{7}));
+  EXPECT_THAT(choose(counts, 21), ElementsAre(Segment{7}, Segment{3}));
+}
+
+TEST(ChooseHomes, OthersHomesAreTheLastResort) {
+  EXPECT_THAT(choose({-300, 0}, 1), IsEmpty());
+  EXPECT_THAT(choose({-300, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
+}
+
+TEST(EmptySpan, TheShortestStretchThatFitsIsUsed) {
+  const Survey survey = survey_of({512, 512, 512, 0, 512, 512, 3, 512});
+  EXPECT_EQ(empty_span(survey, 512, Manners::kKeepOut), (Span{Segment{7}, 1}));
+  EXPECT_EQ(empty_span(survey, 513, Manners::kKeepOut), (Span{Segment{4}, 2}));
+  EXPECT_EQ(empty_span(survey, 1537, Manners::kKeepOut), std::nullopt);
+}
+
+RC_GTEST_PROP(Spans, EveryRunThatExistsIsCovered, ()) {
+  const auto first = *rc::gen::inRange<uint32_t>(0, 1500);
+  const auto count = *rc::gen::inRange<uint32_t>(2, 1500);
+  std::vector<int> free(6);
+  for (uint32_t block = first; block < first + count; ++block) ++free[block / kSegmentBlocks];
+  for (int& blocks : free) blocks = std::min<int>(kSegmentBlocks, blocks + *rc::gen::inRange(0, 200));
+  const Survey survey = survey_of(free);
+
+  const auto covers = [&](const Span& span) {
+    return raw(span.first) * kSegmentBlocks <= first &&
+           first + count <= (raw(span.first) + span.count) * kSegmentBlocks;
+  };
+  RC_ASSERT(empty_span(survey, count, Manners::kTakeOver).has_value() ||
+            std::ranges::any_of(likely_spans(survey, count, Manners::kTakeOver), covers));
+}
+
+Stock::Shelf shelf_of(const std::vector<uint32_t>& blocks) {
+  Stock::Shelf shelf{.segment = segment_of(Block{blocks.front()})};
+  for (const uint32_t block : blocks) shelf.free.insert(shelf.free.begin(), {Block{block}});
+  return shelf;
+}
+
+std::vector<uint32_t> numbers(const Entries& entries) {
+  std::vector<uint32_t> blocks;
+  for (const Entry& entry : entries) blocks.push_back(raw(entry.block));
+  return blocks;
+}
+
+TEST(Stock, ABareShelfIsLeft) {
+  Stock stock;
+  stock.put(shelf_of({1, 5}));
+  stock.put(shelf_of({512, 513}));
+  Entries taken;
+  stock.take(3, taken);
+  EXPECT_THAT(numbers(taken), ElementsAre(1, 5, 512));
+  EXPECT_THAT(stock.take_left(), ElementsAre(std::pair(Segment{0}, Home())));
+  stock.put_back(taken[0]);
+  stock.put_back(taken[2]);
+  EXPECT_EQ(stock.size(), 2);
+}
+
+TEST(Stock, ARunMayCrossSegments) {
+  Stock stock;
+  stock.put(shelf_of({512, 513, 515}));
+  stock.put(shelf_of({508, 510, 511}));
+  Entries taken;
+  EXPECT_FALSE(stock.take_run(5, taken));
+  EXPECT_TRUE(stock.take_run(4, taken));
+  EXPECT_THAT(numbers(taken), ElementsAre(510, 511, 512, 513));
+  EXPECT_EQ(stock.size(), 2);
+}
+
+}  // namespace
+}  // namespace tenure::worker

@@ -1,0 +1,303 @@
+"""Add, release, reclaim, hand-over and defragmentation, on real processes."""
+
+import concurrent.futures
+import queue
+import random
+import subprocess
+import time
+
+import pytest
+import tenure
+
+from harness import BLOCK, TENURE, native_env, wait_until
+
+
+def add(cluster, head, tag, *arguments):
+    return cluster.json("extent", "add", "--head", head, "--tag", tag, *arguments)
+
+
+def listed(cluster):
+    return cluster.json("extent", "list")
+
+
+def blocks_of(extent):
+    return [run["first"] + index for run in extent["ranges"] for index in range(run["count"])]
+
+
+def settles_at(cluster, owned):
+    wait_until(lambda: (cluster.status()["owned"], cluster.status()["offered"]) == (owned, 0), what="no leak")
+
+
+def requests_to(worker):
+    heard = queue.Queue()
+    worker.on_release_request(heard.put)
+    return heard
+
+
+@pytest.mark.parametrize(
+    "selection", [["--size", "80MiB"], ["--size", "80MiB", "--contiguous"], ["--range", "700-719,5,90-108"]]
+)
+def test_an_accepted_extent_is_an_ordinary_claim(cluster, selection):
+    extent = add(cluster, 1, "weights", *selection)
+    assert cluster.status()["offered"] == 40
+    with pytest.raises(tenure.Unavailable):
+        cluster.connect(0).accept("weights", timeout=0.2)
+
+    claim = cluster.connect(1).accept("weights")
+    assert claim.blocks == blocks_of(extent)
+    claim.write(BLOCK - 2, b"hello")
+    assert claim.read(BLOCK - 3, 7) == b"\0hello\0"
+    assert [(e["tag"], e["state"], e["blocks"]) for e in listed(cluster)["extents"]] == [("weights", "accepted", 40)]
+    assert claim.release()
+    assert listed(cluster)["extents"] == []
+    cluster.audit()
+
+
+@pytest.mark.parametrize("taken", [0, 3])
+def test_what_is_not_accepted_goes_back(cluster, taken):
+    extent = add(cluster, 0, "t", "--size", "16MiB")
+    claim = cluster.connect(0).accept("t", blocks=taken)
+    assert claim.blocks == blocks_of(extent)[:taken]
+    assert (cluster.status()["owned"], cluster.status()["offered"]) == (taken, 0)
+
+
+@pytest.mark.parametrize("managers_run", [True, False])
+def test_an_offer_ends_at_its_deadline(daemons, managers_run):
+    if not managers_run:
+        daemons.managers[0].kill()
+    add(daemons, 0, "t", "--size", "1GiB", "--deadline", "500ms")
+    settles_at(daemons, 0)
+    with pytest.raises(tenure.Unavailable):
+        daemons.connect(0).accept("t", timeout=0.2)
+
+
+def test_adds_with_one_id_are_one_offer_even_at_once_and_after_it_is_accepted(configure):
+    cluster = configure(devices=2).up()
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        extents = list(pool.map(lambda _: add(cluster, 0, "t", "--size", "8MiB", "--id", "job-1"), range(6)))
+    claim = cluster.connect(0).accept("t")
+    extents.append(add(cluster, 0, "t", "--size", "8MiB", "--id", "job-1"))
+
+    assert [blocks_of(extent) for extent in extents] == [claim.blocks] * 7
+    settles_at(cluster, 4)
+    other = cluster.tenure("extent", "add", "--head", 0, "--tag", "u", "--size", "8MiB", "--id", "job-1", check=False)
+    assert "names another offer" in other.stderr
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["--size", "3MiB"], "whole number"),
+        (["--size", "5GiB"], "refused (full)"),
+        (["--size", "129GiB"], "1 to 65536"),
+        (["--range", "9-3"], "not a range"),
+        (["--range", "2047-2048"], "one device"),
+        (["--range", "1-2,2-3"], "listed twice"),
+        (["--range", "1-2", "--size", "4MiB"], "not both"),
+        ([], "1 to 65536"),
+    ],
+)
+def test_a_bad_add_says_why_and_changes_nothing(configure, arguments, message):
+    cluster = configure().up()
+    done = cluster.tenure("extent", "add", "--head", 0, "--tag", "t", *arguments, check=False)
+    assert done.returncode != 0
+    assert message in done.stderr
+    assert cluster.status()["free"] == 2048
+
+
+def test_an_add_respects_the_quota(cluster):
+    cluster.tenure("quota", 0, "8MiB")
+    done = cluster.tenure("extent", "add", "--head", 0, "--tag", "t", "--size", "16MiB", check=False)
+    assert "quota" in done.stderr
+    settles_at(cluster, 0)
+
+
+def test_an_add_that_is_killed_at_any_moment_leaks_nothing(configure):
+    cluster = configure(size="64GiB", latency="harsh").up()
+    chance = random.Random(1)
+    began = time.monotonic()
+    add(cluster, 0, "t", "--size", "8GiB", "--deadline", "1s")
+    took = time.monotonic() - began
+    argv = [TENURE, "extent", "add", "--dir", cluster.dir, "--head", "0", "--tag", "t", "--size", "1GiB"]
+    for _ in range(40):
+        with subprocess.Popen([*argv, "--deadline", "1s"], env=native_env(), stdout=subprocess.DEVNULL) as adder:
+            time.sleep(took * chance.random() ** 3)
+            adder.kill()
+    settles_at(cluster, 0)
+    cluster.audit()
+
+
+def test_a_release_by_tag_is_a_request_that_may_be_met_in_part(cluster):
+    worker = cluster.connect(0)
+    heard = requests_to(worker)
+    unrelated = worker.claim(2)
+    add(cluster, 0, "weights", "--size", "16MiB")
+    claim = worker.accept("weights")
+    claim.write(7 * BLOCK, b"kept")
+
+    assert cluster.json("extent", "release", "--head", 0, "--tag", "weights") == {"outstanding": 8}
+    request = heard.get(timeout=30)
+    assert (request.tag, request.blocks, request.claims) == ("weights", claim.blocks, [claim.id])
+    assert claim.release_blocks(claim.blocks[:5]) == 5
+    assert [asked["outstanding"] for asked in listed(cluster)["releases"]] == [3]
+    assert claim.read(7 * BLOCK, 4) == b"kept"
+    with pytest.raises(tenure.NotOwner):
+        claim.read(0, 1)
+    claim.release()
+    assert listed(cluster)["releases"] == []
+    assert cluster.status()["owned"] == len(unrelated.blocks)
+
+
+def test_releases_by_range_and_by_amount_can_be_waited_for(cluster):
+    worker = cluster.connect(0)
+    claim = worker.claim(100, contiguous=True)
+    first = claim.blocks[0]
+    worker.on_release_request(lambda request: claim.release_blocks(request.blocks or claim.blocks[-request.amount :]))
+
+    cluster.tenure("extent", "release", "--head", 0, "--range", f"{first + 10}-{first + 19}", "--wait", "30s")
+    assert cluster.status()["owned"] == 90
+    cluster.tenure("extent", "release", "--head", 0, "--size", "60MiB", "--wait", "30s")
+    assert cluster.status()["owned"] == 60
+
+
+def test_a_request_that_was_missed_is_learned_from_the_pool_and_ignoring_it_costs_nothing(daemons):
+    worker = daemons.connect(0)
+    claim = worker.claim(4)
+    daemons.agents[0].stop()
+    ignored = daemons.tenure("extent", "release", "--head", 0, "--size", "4MiB", "--wait", "100ms", check=False)
+    assert ignored.returncode == 1
+    assert requests_to(worker).get(timeout=30).amount == 2
+    claim.write(0, b"still mine")
+    assert daemons.status()["owned"] == 4
+
+
+def test_reclaim_says_what_is_lost_and_frees_it_with_no_manager(daemons):
+    daemons.managers[0].kill()
+    claim = daemons.connect(1).claim(7)
+    add(daemons, 1, "t", "--size", "4MiB")
+    assert daemons.tenure("extent", "reclaim", "--head", 1).stdout.startswith("Host 1 will lose 9 blocks")
+    assert daemons.status()["free"] == 2048
+    with pytest.raises(tenure.Fenced) as fenced:
+        claim.read(0, 1)
+    assert fenced.value.cause == "reclaim"
+
+
+def test_a_hand_over_passes_blocks_and_contents_in_order(cluster):
+    giver, receiver = cluster.connect(0), cluster.connect(1)
+    claim = giver.claim(600)
+    for index in (0, 299, 599):
+        claim.write(index * BLOCK, b"%03d" % index)
+    blocks = claim.blocks
+    claim.give(head=1, tag="kv-42 <é>")
+    with pytest.raises(tenure.NotOwner):
+        giver.load(blocks[0] * BLOCK, 1)
+    assert not claim.release()
+    giver.close()
+
+    received = receiver.accept("kv-42 <é>")
+    assert received.blocks == blocks
+    assert [received.read(index * BLOCK, 3) for index in (0, 299, 599)] == [b"000", b"299", b"599"]
+    cluster.audit()
+
+
+def test_each_hand_over_goes_to_exactly_one_of_many_acceptors(cluster):
+    giver = cluster.connect(0)
+    receivers = [cluster.connect(1) for _ in range(3)]
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        accepting = [pool.submit(receivers[index % 3].accept, "kv", timeout=60) for index in range(12)]
+        given = []
+        for _ in accepting:
+            claim = giver.claim(5)
+            given.append(claim.blocks)
+            claim.give(1, "kv")
+        assert sorted(future.result().blocks for future in accepting) == sorted(given)
+
+
+def test_a_failed_hand_over_frees_the_blocks_and_a_bad_argument_keeps_them(cluster):
+    claim = cluster.connect(0).claim(4)
+    with pytest.raises(ValueError, match="tag"):
+        claim.give(1, "")
+    claim.write(0, b"x")
+    cluster.tenure("ban", 1)
+    with pytest.raises(tenure.Unavailable, match="not attached"):
+        claim.give(1, "t")
+    assert cluster.status()["owned"] == 0
+
+
+def test_hand_overs_are_whole_or_nothing_while_givers_and_receivers_are_killed(daemons):
+    give = """
+while True:
+    claim = worker.claim(20)
+    for index in (0, 19): claim.write(index * (2 << 20), repr(claim.blocks).encode().ljust(200))
+    claim.give(1, "kv")
+    worker.accept("ack", timeout=60).release()
+"""
+    accept = """
+while True:
+    with worker.accept("kv", timeout=60) as claim:
+        expected = repr(claim.blocks).encode().ljust(200)
+        assert len(claim.blocks) == 20 and claim.read(0, 200) == claim.read(19 * (2 << 20), 200) == expected
+        worker.claim().give(0, "ack")
+"""
+    chance = random.Random(2)
+    for _ in range(8):
+        pair = [daemons.spawn_worker(0), daemons.spawn_worker(1)]
+        pair[0].begin(give)
+        pair[1].begin(accept)
+        time.sleep(0.1 + chance.random() / 10)
+        chance.shuffle(pair)
+        for worker in pair:
+            worker.kill()
+            with pytest.raises(EOFError):  # rather than a failure of its own
+                worker.finish()
+    drains = {"ack": daemons.connect(0), "kv": daemons.connect(1)}
+    for tag, worker in drains.items():
+        while True:
+            try:
+                worker.accept(tag, timeout=0.5).release()
+            except tenure.Unavailable:
+                break
+    settles_at(daemons, 0)
+    daemons.audit()
+
+
+def aged_pool(configure):
+    """85% full, with blocks of both hosts in every segment."""
+    cluster = configure(size="32GiB").up()
+    workers = [cluster.connect(head) for head in (0, 1)]
+    claims = {}
+    everything = workers[0].claim(32 * 512)
+    everything.release_blocks(range(1, 32 * 512, 2))
+    claims[workers[0]], claims[workers[1]] = everything, workers[1].claim(16 * 512)
+    chance = random.Random(3)
+    for claim in claims.values():
+        claim.release_blocks([block for block in claim.blocks if chance.random() < 0.15])
+    return cluster, claims
+
+
+def try_extent(worker):
+    try:
+        return worker.claim(512, contiguous=True)
+    except tenure.Refused as refusal:
+        assert refusal.reason == "fragmented"
+        return None
+
+
+def test_workers_that_comply_make_room_for_an_extent(configure):
+    cluster, claims = aged_pool(configure)
+    for worker, claim in claims.items():
+        worker.on_release_request(lambda request, claim=claim: claim.release_blocks(request.blocks))
+    claimer = cluster.connect(0)
+    assert try_extent(claimer) is None
+    assert len(wait_until(lambda: try_extent(claimer)).blocks) == 512
+
+
+def test_workers_that_ignore_defragmentation_lose_nothing(configure):
+    cluster, claims = aged_pool(configure)
+    owned = cluster.status()["owned"]
+    heard = requests_to(next(iter(claims)))
+    claimer = cluster.connect(0)
+    assert try_extent(claimer) is None
+    assert heard.get(timeout=30).to_defragment
+    assert try_extent(claimer) is None
+    assert cluster.status()["owned"] == owned

@@ -1,0 +1,107 @@
+"""Whatever fits is granted, however the pool got into its state."""
+
+import random
+
+import pytest
+import tenure
+
+from harness import BLOCK, wait_until
+
+SEGMENT = 512
+
+
+def claim_until_refused(worker, blocks=1, contiguous=False):
+    claims = []
+    while True:
+        try:
+            claims.append(worker.claim(blocks, contiguous))
+        except tenure.Refused as refusal:
+            return claims, refusal.reason
+
+
+def is_run(blocks):
+    return blocks == list(range(blocks[0], blocks[0] + len(blocks)))
+
+
+def test_one_hungry_worker_gets_every_block_among_idle_and_paused_hosts(configure, transport):
+    cluster = configure(hosts=5, size="9GiB", transport=transport).start()
+    cluster.tenure("silence", "1h")
+    others = [cluster.spawn_worker(head) for head in range(1, 5)]
+    held = [block for other in others for block in other.claim(3).blocks]
+    others[0].pause()
+    cluster.agents[1].pause()
+
+    claims, reason = claim_until_refused(cluster.connect(0))
+
+    assert reason == "full"
+    assert sorted(held + [claim.blocks[0] for claim in claims]) == list(range(9 * SEGMENT))
+
+
+def test_a_release_makes_room_at_once_for_a_worker_that_was_refused(cluster):
+    first, second = cluster.connect(0), cluster.connect(1)
+    claims, _ = claim_until_refused(first, 4)
+    for _ in range(20):
+        with pytest.raises(tenure.Refused):
+            second.claim()
+        gone = claims.pop(random.Random(len(claims)).randrange(len(claims)))
+        gone.release()
+        claims.append(second.claim(4))
+        assert sorted(claims[-1].blocks) == sorted(gone.blocks)
+
+
+@pytest.mark.parametrize("ending", ["release", "fence"])
+def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configure, ending):
+    cluster = configure(hosts=3, size="16GiB").up()
+    workers = [cluster.connect(head) for head in (0, 1)]
+    claims = [workers[index % 2].claim() for index in range(16 * SEGMENT)]
+    if ending == "release":
+        random.Random(1).shuffle(claims)
+        assert all(claim.release() for claim in claims)
+    else:
+        for head in (0, 1):
+            cluster.tenure("fence", head)
+        wait_until(lambda: cluster.status()["owned"] == 0)
+
+    extents, reason = claim_until_refused(cluster.connect(2), SEGMENT, True)
+
+    assert (len(extents), reason) == (16, "full")
+    assert all(is_run(extent.blocks) for extent in extents)
+
+
+@pytest.mark.parametrize("blocks", [17, 40, 700, 2048])
+def test_runs_of_other_sizes_waste_next_to_nothing(configure, blocks):
+    cluster = configure(size="24GiB").up()
+    claims, _ = claim_until_refused(cluster.connect(), blocks, True)
+    assert all(is_run(claim.blocks) for claim in claims)
+    assert len(claims) * blocks >= 0.7 * 24 * SEGMENT
+
+
+def test_the_one_gap_that_fits_is_found_and_a_longer_run_is_refused_as_fragmented(configure):
+    cluster = configure(size="32GiB").up()
+    filler = cluster.connect(0)
+    everything = filler.claim(32 * SEGMENT)
+    gap = list(range(20 * SEGMENT - 9, 20 * SEGMENT + 8))
+    scattered = [block for block in range(0, 32 * SEGMENT, 3) if not 19 * SEGMENT <= block < 21 * SEGMENT]
+    everything.release_blocks(gap + scattered)
+
+    worker = cluster.connect(1)
+    with pytest.raises(tenure.Refused) as refusal:
+        worker.claim(18, contiguous=True)
+    assert refusal.value.reason == "fragmented"
+    assert worker.claim(17, contiguous=True).blocks == gap
+
+
+def test_a_short_last_segment_is_used_and_never_passed(configure):
+    cluster = configure(size=str(1023 * BLOCK)).up()
+    worker = cluster.connect()
+    with worker.claim(1023, contiguous=True) as claim:
+        assert claim.blocks == list(range(1023))
+    with pytest.raises(tenure.Refused):
+        worker.claim(1024)
+    assert cluster.status()["owned"] == 0
+
+
+def test_claims_spill_over_to_the_other_devices(configure):
+    cluster = configure(size="8GiB", devices=4).up()
+    claims, reason = claim_until_refused(cluster.connect(), 8)
+    assert (len(claims) * 8, reason) == (8 * SEGMENT, "full")
