@@ -9,6 +9,8 @@ import pytest
 from harness import ROOT
 
 MASK = 2**64 - 1
+AGENT, WORKER = 2, 3
+CAS, OPEN_SLOT = 3, 6
 RINGS = 12288
 TABLE = 0x100EAD000  # its address on a 4 GiB device (src/protocol/layout.h)
 
@@ -41,18 +43,22 @@ def sealed(key, data):
     return struct.pack("<Q", siphash(key, data)) + data
 
 
-def append_claim(path, address, head, incarnation):
-    """A claim of the word at `address`, by the first worker in slot 0."""
-    form = 0b11 | 1 << 6 | 1 << 8 | 7 << 11  # a new caller, from nobody to itself; widths of 1 and 8
-    record = struct.pack("<HHQIHBBBQ", form, head, incarnation, 1, head, 3, 0, 1, 2 * address)
+def append_claim(path, address, head, incarnation, slot=9):
+    """The host's agent opens a slot, which then claims the word at `address`."""
+    form = 0b111 | 1 << 6 | 1 << 8 | 7 << 11  # spelled out in full, from nobody to the caller
+    records = b""
+    for index, (role, op, subject) in enumerate([(AGENT, OPEN_SLOT, 1), (WORKER, CAS, address)]):
+        records += struct.pack(
+            "<HHQIHBBIBQ", form, index, incarnation, 1, head, role, slot, op, 1, 2 * subject
+        )
     log = bytearray(path.read_bytes())
     (salt,) = struct.unpack_from("<Q", log, 24)
     serial, device, through, boot, end, *rest = max(
         struct.unpack_from("<10Q", log, at + 8) for at in (4096, 8192)
     )
-    chunk = sealed((salt + 1, end), struct.pack("<QIHBB", through, len(record), 1, 0, 1) + record)
+    chunk = sealed((salt + 1, end), struct.pack("<QIHBB", through, len(records), 2, 0, 1) + records)
     log[RINGS + end : RINGS + end + len(chunk)] = chunk
-    tip = struct.pack("<10Q", serial + 1, device, through + 1, boot, end + len(chunk), *rest)
+    tip = struct.pack("<10Q", serial + 1, device, through + 2, boot, end + len(chunk), *rest)
     at = 4096 * (1 + (serial + 1) % 2)
     log[at : at + 88] = sealed((salt, 0), tip)
     path.write_bytes(log)
@@ -79,7 +85,7 @@ def test_the_sample_opens(sample):
 def test_a_planted_double_grant_fails_the_audit(sample):
     word_of_block_7 = TABLE + 7 * 8
     append_claim(sample.file, word_of_block_7, head=0, incarnation=1)
-    assert sample.log("--block", 7)[0]["after"] == {"state": "owned", "head": 0, "incarnation": 1, "slot": 0}
+    assert sample.log("--block", 7)[0]["after"] == {"state": "owned", "head": 0, "incarnation": 1, "slot": 9}
     sample.audit()
 
     append_claim(sample.file, word_of_block_7, head=1, incarnation=2)
