@@ -67,11 +67,14 @@ void Placement::start_restocking() {
 Task<> Placement::restock() {
   update_appetite();
   do {
-    if (scarce()) {
+    const bool was_scarce = scarce();
+    if (was_scarce) {
       co_await restock_from(Scope::kTotal);
       if (waiters_.empty()) break;
     }
     bool found = co_await restock_from(Scope::kWindow);
+    // Only two surveys in a row can tell whether others are claiming now.
+    if (scarce() && !was_scarce) continue;
     if (!found && !waiters_.empty() && !(scarce() && scout_.rivals_active())) {
       found = co_await restock_from(Scope::kWhole);
     }
