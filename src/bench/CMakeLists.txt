@@ -1,0 +1,8 @@
+pkg_check_modules(hiredis REQUIRED IMPORTED_TARGET hiredis)
+tenure_component(bench tenure_library tenure_control tenure_server tenure_audit PkgConfig::hiredis)
+
+add_executable(tenure-bench main.cc)
+target_link_libraries(tenure-bench PRIVATE tenure_bench)
+add_dependencies(tenure-bench tenure_cli)
+# As for the other commands: optimizing CLI11 takes long and gains nothing.
+target_compile_options(tenure-bench PRIVATE -O0)

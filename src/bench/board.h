@@ -1,0 +1,81 @@
+// The shared memory through which the conductor steers the workers and reads their figures.
+// No cache line of it has two writers.
+#pragma once
+
+#include "bench/ledger.h"
+#include "bench/tally.h"
+
+namespace tenure::bench {
+
+// The latest time that a device was down.
+struct Outage {
+  std::atomic<Instant> from;
+  std::atomic<Instant> until;  // Instant::max() while it lasts
+  std::atomic<uint32_t> wipes;
+
+  bool lasts() const { return until.load() == Instant::max(); }
+  bool overlaps(Instant begin, Instant end) const { return begin < until.load() && from.load() <= end; }
+};
+
+// The conductor writes these.
+struct Cues {
+  std::atomic<Instant> start;  // of the first phase; Instant::max() until it is known
+  std::atomic<bool> quit;
+  std::array<Outage, kMaxDevices> outages;
+  alignas(128) std::atomic<BlockCount> room;  // a few milliseconds old
+};
+
+enum class Stage : uint8_t { kJoining, kFilled, kDone };
+
+struct alignas(128) Seat {
+  // The conductor writes this: Instant::max() while a fault holds the worker, its agent or its host, and
+  // then the time at which it let go.
+  std::atomic<Instant> clear_at;
+
+  // The worker writes the rest.
+  alignas(128) std::atomic<Stage> stage;
+  std::atomic<Instant> clear_at_seen;  // what clear_at was when it last had nothing under way
+  std::atomic<Slot> slot;
+  Counts<Check> checks;
+};
+
+class Board {
+ public:
+  // A worker's histograms of single seconds form a ring, which the conductor empties behind it.
+  static constexpr uint32_t kSecondsKept = 16;
+  static constexpr uint32_t kSecondsOpen = 12;  // more than a call's timeout
+
+  explicit Board(const Workload& workload, const std::string& path = {});
+
+  std::string path() const { return memory_.path(); }
+  void populate(uint32_t worker) const;
+
+  Cues& cues() const { return memory_.array<Cues>(0, 1)[0]; }
+  Seat& seat(uint32_t worker) const { return at<Seat>(worker, 0, 0); }
+  PhaseTally& phase(uint32_t worker, size_t phase) const { return at<PhaseTally>(worker, kPhasesAt, phase); }
+  KindTally& kind(uint32_t worker, size_t phase, size_t kind) const {
+    return at<KindTally>(worker, kinds_at_, phase * kinds_ + kind);
+  }
+  Histogram& second(uint32_t worker, uint32_t index) const {
+    return at<Histogram>(worker, sizeof(Seat), index % kSecondsKept);
+  }
+
+ private:
+  static constexpr size_t kPhasesAt = sizeof(Seat) + kSecondsKept * sizeof(Histogram);
+
+  template <typename T>
+  T& at(uint32_t worker, size_t offset, size_t index) const {
+    return memory_.array<T>(sizeof(Cues) + worker * stride_ + offset + index * sizeof(T), 1)[0];
+  }
+
+  size_t kinds_;
+  size_t kinds_at_;
+  size_t stride_;
+  SharedMemory memory_;
+};
+
+// The blocks that no worker holds on the devices that are up. The dead and the fenced count as holding
+// until their lives are vacated.
+BlockCount count_room(const Ledger& ledger, const Cues& cues, std::span<const BlockCount> device_blocks);
+
+}  // namespace tenure::bench

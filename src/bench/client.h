@@ -1,0 +1,63 @@
+// A worker's way to whatever is being measured. Calls return at once, and poll() brings their answers.
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "bench/job.h"
+#include "tenure/tenure.h"
+
+namespace tenure::bench {
+
+// A claim's place in its worker's tables, from when it is asked for until it is gone. Small, and reused.
+using ClaimId = uint32_t;
+// Likewise for a read or a write.
+using AccessId = uint32_t;
+
+enum class Outcome : uint8_t { kDone, kRefused, kLost, kUnanswered };
+
+struct Answer {
+  Instant at;
+  uint32_t id = 0;
+  bool is_access = false;
+  Outcome outcome = Outcome::kDone;
+};
+
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  virtual void reserve(size_t /*claims*/) {}  // before any ClaimId that high is used
+  virtual void claim(ClaimId id, ClaimRequest request) = 0;
+  virtual void release(ClaimId id, BlockCount blocks) = 0;
+  virtual void drop(ClaimId /*id*/) {}  // releases it with no answer
+  virtual void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) = 0;
+  virtual void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) = 0;
+
+  // Sends the calls made since the last poll, and waits for an answer or for `until`.
+  virtual void poll(Instant until) = 0;
+  std::vector<Answer>& answers() { return answers_; }
+
+  // Appends a granted claim's blocks. A target that only pretends to grant has none.
+  virtual void list_blocks(ClaimId /*id*/, std::vector<PoolBlock>& /*blocks*/) const {}
+  virtual bool keeps_data() const { return false; }
+  virtual Slot slot() const { return Slot{0}; }
+  virtual std::vector<uint64_t> incarnations() const { return {1}; }
+  virtual Counters counters() const { return {}; }
+
+ protected:
+  void answer(uint32_t id, bool is_access, Outcome outcome) {
+    answers_.push_back({now(), id, is_access, outcome});
+  }
+
+ private:
+  std::vector<Answer> answers_;
+};
+
+// Each throws if it cannot connect.
+std::unique_ptr<Client> connect_tenure(const Job& job);
+std::unique_ptr<Client> connect_valkey(const Job& job);
+std::unique_ptr<Client> connect_echo(const Job& job);
+std::unique_ptr<Client> connect_noop(const Job& job);
+
+}  // namespace tenure::bench

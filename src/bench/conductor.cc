@@ -1,0 +1,173 @@
+#include "bench/conductor.h"
+
+#include <fmt/core.h>
+
+#include "bench/collector.h"
+#include "bench/fence_log.h"
+#include "bench/injector.h"
+#include "tenure/tenure.h"
+
+namespace tenure::bench {
+namespace {
+
+constexpr Duration kTick = 5ms;
+constexpr Duration kCheckEvery = 250ms;
+constexpr Duration kStartLimit = 300s;
+// Calls that are under way at the end may take their whole timeout.
+constexpr Duration kDrainLimit = 2 * kDefaultTimeout + 10s;
+constexpr Duration kSettleLimit = kReclaimLimit + 5s;
+
+sigset_t stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
+  return signals;
+}
+
+void throw_if_stopped() {
+  const sigset_t signals = stop_signals();
+  const timespec no_wait{};
+  if (const int number = sigtimedwait(&signals, nullptr, &no_wait); number > 0) throw Interrupted{number};
+}
+
+std::unique_ptr<Rig> start_rig(const Venue& venue) {
+  switch (venue.options.target) {
+    case Target::kTenure:
+      return start_tenure(venue);
+    case Target::kValkey:
+      return start_valkey(venue);
+    case Target::kEcho:
+      return start_echo(venue);
+    default:
+      return std::make_unique<Rig>();
+  }
+}
+
+}  // namespace
+
+void hold_back_stop_signals() {
+  const sigset_t signals = stop_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+Conductor::Conductor(const Workload& workload, const Options& options, std::optional<Part> part)
+    : workload_(workload),
+      options_(options),
+      part_(std::move(part)),
+      demand_(workload),
+      scratch_(options.keep),
+      board_(workload),
+      ledger_(workload.blocks),
+      crew_(scratch_.path()),
+      venue_{workload_, options_, scratch_.path(), loop_, crew_, board_, ledger_},
+      rig_(part_ ? std::make_unique<Rig>() : start_rig(venue_)) {
+  for (uint32_t worker = 0; worker < workload.workers(); ++worker) {
+    if (!part_ || std::ranges::count(part_->heads, workload.head_of(worker)) > 0) workers_.push_back(worker);
+  }
+}
+
+Results Conductor::run() {
+  show_status("starting");
+  if (!wait(now() + kStartLimit, [this] { return rig_->ready(); }))
+    throw std::runtime_error("the servers did not come up");
+  if (part_) board_.cues().start = local_time(part_->start);
+  start_workers();
+  show_status("filling the pool");
+  const bool late = part_ && local_time(part_->start) < now();
+  const bool filled = wait(part_ ? local_time(part_->start) : now() + kStartLimit,
+                           [this] { return workers_are(Stage::kFilled); });
+  if (!filled && !part_) throw std::runtime_error("the workers did not finish filling the pool");
+  if (!part_) board_.cues().start = now() + 200ms;
+
+  const Instant start = board_.cues().start;
+  Injector injector(venue_, *rig_, part_ ? std::vector<Blow>() : plan_faults(workload_, demand_));
+  Collector collector(venue_, demand_, *rig_, workers_);
+  for (Duration due{}; due != Duration::max(); due = std::min(injector.next_due(), collector.next_due())) {
+    turn(start + due);
+    collector.advance(now() - start, injector.standing());
+    injector.advance(now() - start);
+  }
+
+  show_status("settling");
+  const bool drained = wait(now() + kDrainLimit, [this] { return workers_are(Stage::kDone); });
+  Results results = collector.finish();
+  if (!drained)
+    results.problems.emplace_back(
+        "some workers had not rejoined, or still had calls under way, 30 s after the end");
+  if (!filled && !late)
+    results.problems.emplace_back(
+        "some workers were still filling the pool at the start; give --start a later time");
+  settle(results);
+  show_status("");
+  return results;
+}
+
+void Conductor::linger(Duration limit) {
+  try {
+    wait(now() + limit, [] { return false; });
+  } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch): a signal is the usual end
+  }
+  board_.cues().quit = true;
+  crew_.wait_for_all(kDefaultTimeout + 1s);
+}
+
+void Conductor::start_workers() {
+  Job job{.workload = workload_,
+          .target = options_.target,
+          .board = board_.path(),
+          .ledger = ledger_.path(),
+          .device_blocks = {workload_.blocks}};
+  part_ ? describe_cluster(cluster::load_config(part_->dir), job) : rig_->describe(job);
+  if (job.target != Target::kTenure) job.device_blocks = {workload_.blocks};
+  device_blocks_ = job.device_blocks;
+  for (const uint32_t worker : workers_) {
+    job.worker = worker;
+    if (workload_.replays) job.workload.requests = {workload_.requests[worker]};
+    const std::filesystem::path file = scratch_.path() / fmt::format("worker-{}.json", worker);
+    save_job(file, job);
+    crew_.enlist({Party::kWorker, worker}, {cluster::own_executable(), "--worker", file});
+    turn(now());
+  }
+}
+
+// Sweeps and releases that outlived their calls may still be going on, so a difference must last to count.
+void Conductor::settle(Results& results) {
+  const Instant limit = now() + kSettleLimit;
+  do {
+    wait(limit, [this] { return rig_->settled(); });
+    table_ = rig_->table().value_or(std::vector<Owner>());
+    results.leaked_blocks = table_.empty() ? 0 : count_leaks(table_, ledger_.owners());
+  } while ((results.leaked_blocks > 0 || !rig_->settled()) && now() < limit &&
+           !wait(now() + 250ms, [] { return false; }));
+  rig_->conclude(results);
+  results.breaches = ledger_.breaches();
+  crew_.check();
+}
+
+bool Conductor::workers_are(Stage stage) const {
+  return std::ranges::all_of(workers_, [&](uint32_t worker) {
+    const Seat& seat = board_.seat(worker);
+    return seat.stage == stage &&
+           (stage != Stage::kDone || seat.clear_at_seen.load() == seat.clear_at.load());
+  });
+}
+
+bool Conductor::wait(Instant limit, const std::function<bool()>& done) {
+  while (!done()) {
+    if (now() >= limit) return false;
+    turn(limit);
+  }
+  return true;
+}
+
+void Conductor::turn(Instant until) {
+  loop_.turn(std::min(until, now() + kTick));
+  throw_if_stopped();
+  // One machine's workers cannot tell how much room the whole pool has.
+  if (!part_) board_.cues().room = count_room(ledger_, board_.cues(), device_blocks_);
+  if (now() - checked_at_ < kCheckEvery) return;
+  crew_.check();
+  checked_at_ = now();
+}
+
+}  // namespace tenure::bench

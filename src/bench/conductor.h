@@ -1,0 +1,62 @@
+// One run, from starting its processes to the verdict. Destroying it ends them all and cleans up.
+#pragma once
+
+#include "bench/demand.h"
+#include "bench/rig.h"
+#include "bench/scratch.h"
+
+namespace tenure::bench {
+
+// Some of a workload's hosts, on a cluster that is already running.
+struct Part {
+  std::filesystem::path dir;
+  std::vector<Head> heads;
+  DeviceTime start;
+};
+
+// A signal asked the run to stop.
+struct Interrupted {
+  int signal = 0;
+};
+
+// Call it before any thread begins.
+void hold_back_stop_signals();
+
+class Conductor {
+ public:
+  Conductor(const Workload& workload, const Options& options, std::optional<Part> part = {});
+
+  // Throws Interrupted, or an error if a process ends by itself. The workers go on holding their claims.
+  Results run();
+  // Waits for a signal or for `limit`, and lets the workers release what they hold.
+  void linger(Duration limit);
+
+  const Ledger& ledger() const { return ledger_; }
+  const std::vector<Owner>& table() const { return table_; }  // at the end; empty if the target has none
+
+ private:
+  void start_workers();
+  void settle(Results& results);
+  bool workers_are(Stage stage) const;
+  // False if `limit` came first.
+  bool wait(Instant limit, const std::function<bool()>& done);
+  void turn(Instant until);
+
+  const Workload& workload_;
+  const Options options_;
+  const std::optional<Part> part_;
+  const Demand demand_;
+  const Scratch scratch_;
+  const Board board_;
+  const Ledger ledger_;
+  net::Loop loop_;
+  Crew crew_;
+  const Venue venue_;
+  std::unique_ptr<Rig> rig_;
+  std::vector<uint32_t> workers_;
+  std::vector<BlockCount> device_blocks_;
+  std::vector<Owner> table_;
+  Instant checked_at_;
+};
+
+}  // namespace tenure::bench

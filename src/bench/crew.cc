@@ -1,0 +1,105 @@
+#include "bench/crew.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <fstream>
+
+#include "base/system.h"
+
+namespace tenure::bench {
+namespace {
+
+User user_of(Member member) {
+  constexpr std::array kByParty{User::kAgents, User::kAgents, User::kWorkers, User::kManagers,
+                                User::kDevices};
+  return kByParty.at(raw(member.party));
+}
+
+uint64_t cpu_of(pid_t pid) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+uint64_t private_bytes_of(pid_t pid) {
+  uint64_t size = 0;
+  uint64_t resident = 0;
+  uint64_t shared = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid)) >> size >> resident >> shared;
+  return (resident - shared) * getpagesize();
+}
+
+}  // namespace
+
+void Crew::enlist(Member member, std::vector<std::string> argv) {
+  processes_[member].argv = std::move(argv);
+  start(member);
+}
+
+void Crew::start(Member member) {
+  Process& process = processes_.at(member);
+  process.child.emplace(process.argv, cluster::ChildOptions{.output = output_of(member)});
+}
+
+void Crew::signal(Member member, int number) {
+  if (auto& child = processes_.at(member).child) child->signal(number);
+}
+
+void Crew::kill(std::span<const Member> members) {
+  for (const Member member : members) {
+    if (const auto& child = processes_.at(member).child)
+      cpu_of_dead_[user_of(member)] += cpu_of(child->pid());
+    signal(member, SIGKILL);
+  }
+  for (const Member member : members) processes_.at(member).child.reset();
+}
+
+void Crew::wait_for_all(Duration patience) {
+  const Instant limit = now() + patience;
+  for (auto& [member, process] : processes_) {
+    if (process.child) process.child->wait_for(limit - now());
+  }
+}
+
+void Crew::check() {
+  constexpr size_t kShownBytes = 2000;
+  for (auto& [member, process] : processes_) {
+    const std::optional<int> code = process.child ? process.child->poll() : std::nullopt;
+    if (!code) continue;
+    const std::string output = read_file(output_of(member));
+    throw std::runtime_error(fmt::format(
+        "{} {} ended by itself, with code {}. Its last output:\n{}", name_of(member.party), member.index,
+        *code, output.substr(output.size() - std::min(output.size(), kShownBytes))));
+  }
+}
+
+Usage Crew::cpu_nanoseconds() const {
+  Usage usage = cpu_of_dead_;
+  usage[User::kBench] = cpu_of(getpid());
+  for (const auto& [member, process] : processes_) {
+    if (process.child) usage[user_of(member)] += cpu_of(process.child->pid());
+  }
+  return usage;
+}
+
+Usage Crew::private_bytes() const {
+  Usage usage;
+  usage[User::kBench] = private_bytes_of(getpid());
+  for (const auto& [member, process] : processes_) {
+    if (process.child) usage[user_of(member)] += private_bytes_of(process.child->pid());
+  }
+  return usage;
+}
+
+void Crew::signal_all(int number) {
+  for (const auto& [member, process] : processes_) signal(member, number);
+}
+
+std::filesystem::path Crew::output_of(Member member) const {
+  return folder_ / fmt::format("{}-{}.out", name_of(member.party), member.index);
+}
+
+}  // namespace tenure::bench

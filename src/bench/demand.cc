@@ -1,0 +1,100 @@
+#include "bench/demand.h"
+
+#include <numbers>
+#include <numeric>
+
+namespace tenure::bench {
+namespace {
+
+// Head 0 is the busiest until a phase reshuffles.
+std::vector<double> first_shares(const Workload& workload) {
+  std::vector<double> shares;
+  for (uint32_t rank = 1; rank <= workload.hosts; ++rank) shares.push_back(std::pow(rank, -workload.skew));
+  const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
+  for (double& share : shares) share /= sum;
+  return shares;
+}
+
+}  // namespace
+
+Demand::Demand(const Workload& workload) : workload_(workload), starts_{0s}, first_seconds_{0} {
+  std::vector<double> shares = first_shares(workload);
+  Dice dice(workload.seed, Stream::kRanks);
+  for (const Phase& phase : workload.phases) {
+    const Duration length = from_seconds(phase.seconds);
+    starts_.push_back(starts_.back() + length);
+    first_seconds_.push_back(first_seconds_.back() + std::chrono::ceil<std::chrono::seconds>(length).count());
+    if (phase.reshuffle) dice.shuffle(shares);
+    shares_.push_back(shares);
+  }
+}
+
+double Demand::share(size_t phase, uint32_t worker) const {
+  return shares_[phase][raw(workload_.head_of(worker))] / workload_.workers_per_host;
+}
+
+Arrivals::Arrivals(const Workload& workload, const Demand& demand, uint32_t worker)
+    : workload_(workload), demand_(demand), worker_(worker) {
+  enter_second_at(0s);
+  advance();
+}
+
+void Arrivals::enter_second_at(Duration time) {
+  const Second second = demand_.second_at(time);
+  due_ = demand_.start_of(second.phase) + (second.index - demand_.first_second_of(second.phase)) * 1s;
+  second_ends_ = std::min(due_ + 1s, demand_.start_of(second.phase + 1));
+  gaps_ = Dice(workload_.seed, Stream::kArrivals, worker_, second.index);
+  const double rate = workload_.phases[second.phase].rate * demand_.share(second.phase, worker_);
+  mean_gap_ns_ = rate > 0 ? 1e9 / rate : 0;
+}
+
+void Arrivals::advance() {
+  for (;;) {
+    if (mean_gap_ns_ > 0) {
+      due_ += Duration(static_cast<int64_t>(std::min(gaps_.exponential() * mean_gap_ns_, 1e9)));
+      choices_ = Dice(gaps_.next());
+      if (due_ < second_ends_) return;
+    }
+    if (second_ends_ >= demand_.end()) break;
+    enter_second_at(second_ends_);
+  }
+  due_ = Duration::max();
+}
+
+void Arrivals::skip_to(Duration time) {
+  if (due_ < time && time >= second_ends_) {
+    enter_second_at(time);
+    advance();
+  }
+  while (due_ < time) advance();
+}
+
+Targets::Targets(const Workload& workload, const Demand& demand, uint32_t worker) : workload_(workload) {
+  Dice dice(workload.seed, Stream::kSwing, worker);
+  angle_ = 2 * std::numbers::pi * dice.unit();
+  radians_per_second_ = 2 * std::numbers::pi / std::lerp(5.0, 20.0, dice.unit());
+
+  double all_space = 0;
+  for (const Kind& kind : workload.kinds) all_space += kind.space;
+  for (size_t phase = 0; phase < workload.phases.size(); ++phase) {
+    const double blocks =
+        workload.phases[phase].fill * static_cast<double>(workload.blocks) * demand.share(phase, worker);
+    means_.emplace_back();
+    for (const Kind& kind : workload.kinds) means_.back().push_back(blocks * kind.space / all_space);
+  }
+}
+
+double Targets::at(Duration time, size_t phase, size_t kind) const {
+  const double wave = std::sin(angle_ + radians_per_second_ * in_seconds(time));
+  return means_[phase][kind] * (1 + workload_.phases[phase].swing * wave);
+}
+
+double Targets::highest(size_t kind) const {
+  double most = 0;
+  for (size_t phase = 0; phase < means_.size(); ++phase) {
+    most = std::max(most, means_[phase][kind] * (1 + workload_.phases[phase].swing));
+  }
+  return std::min(most, static_cast<double>(workload_.blocks));
+}
+
+}  // namespace tenure::bench

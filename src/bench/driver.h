@@ -1,0 +1,37 @@
+// The life of one worker process: it fills, runs the phases, and then holds its claims until told to quit.
+#pragma once
+
+#include "bench/load.h"
+
+namespace tenure::bench {
+
+class Driver {
+ public:
+  Driver(const Job& job, Client& client, const Board& board, Ledger& ledger);
+
+  // Returns when the board says to quit.
+  void run();
+
+ private:
+  void fill();
+  void drive(Instant start);
+  void drain();
+  void idle();
+  // Waits for answers or for `until`. A worker that finds it has woken from a fault writes first of all.
+  void wait(Instant until);
+
+  const Job& job_;
+  Client& client_;
+  const Cues& cues_;
+  Seat& seat_;
+  const Demand demand_;
+  Recorder recorder_;
+  Holdings holdings_;
+  const std::unique_ptr<Load> load_;
+  Instant clear_at_;
+};
+
+// What `tenure-bench --worker FILE` does.
+void run_worker(const Job& job);
+
+}  // namespace tenure::bench

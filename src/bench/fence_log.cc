@@ -1,0 +1,138 @@
+#include "bench/fence_log.h"
+
+namespace tenure::bench {
+namespace {
+
+// A fence that was already on its way may land after the fault has let go.
+constexpr Duration kAftermath = 2s;
+
+Duration time_down(std::span<const Strike> strikes, DeviceIndex device, Instant from, Instant until) {
+  Duration down{};
+  for (const Strike& strike : strikes) {
+    if (strike.blow.target != Party::kDevice || strike.blow.index != raw(device)) continue;
+    down += std::max<Duration>(0s, std::min(until, strike.until) - std::max(from, strike.from));
+  }
+  return down;
+}
+
+// The latest fault on the host that explains a fence. A device that is down puts the fence off.
+const Strike* culprit(std::span<const Strike> strikes, DeviceIndex device, Head head, Instant at) {
+  const Strike* found = nullptr;
+  for (const Strike& strike : strikes) {
+    if (!strike.blow.is_on_host_or_agent() || strike.blow.index != raw(head) || strike.from > at) continue;
+    if (at <= strike.until || at - strike.until - time_down(strikes, device, strike.until, at) <= kAftermath)
+      found = &strike;
+  }
+  return found;
+}
+
+}  // namespace
+
+Instant local_time(DeviceTime time) {
+  // The tightest of a few readings, since this thread may be preempted between the two clocks.
+  static const Duration kOffset = [] {
+    Duration offset = Duration::min();
+    for (int reading = 0; reading < 8; ++reading) {
+      const Instant steady = now();
+      offset =
+          std::max(offset, steady.time_since_epoch() - std::chrono::system_clock::now().time_since_epoch());
+    }
+    return offset;
+  }();
+  return Instant(time.time_since_epoch() + kOffset);
+}
+
+// A record is not read in one piece, so a fence counts once both its words show, and is read again later.
+void FenceLog::observe(DeviceIndex device, const control::Heads& heads, Instant asked) {
+  Memory& memory = memories_[raw(device)].back();
+  for (size_t index = 0; index < heads.records.size(); ++index) {
+    const HeadRecord& record = heads.records[index];
+    const Incarnation through = record.tenancy.fenced_through();
+    if (through == Incarnation{0} || record.fenced_at == DeviceTime()) continue;
+    const auto head = static_cast<Head>(index);
+    std::vector<size_t>& places = memory.fences[head];
+    if (places.empty() || (through > fences_[places.back()].incarnation &&
+                           record.fenced_at > fences_[places.back()].record.fenced_at)) {
+      places.push_back(fences_.size());
+      fences_.push_back({device, head, through, record, local_time(record.fenced_at), memory.read_at});
+    }
+    Fenced& last = fences_[places.back()];
+    if (last.record.fenced_at != record.fenced_at) continue;
+    last.record = record;
+    if (record.stale != 0 || (record.lost != 0 && record.cleared_at < record.fenced_at)) continue;
+    for (auto place = places.rbegin(); place != places.rend() && !fences_[*place].swept_at; ++place) {
+      fences_[*place].swept_at = std::max(fences_[*place].at, local_time(record.cleared_at));
+    }
+  }
+  memory.read_at = asked;
+}
+
+void FenceLog::wipe(DeviceIndex device, Instant time) {
+  memories_[raw(device)].back().wiped_at = time;
+  memories_[raw(device)].emplace_back();
+  for (Fenced& fence : fences_) {
+    if (fence.device == device && !fence.swept_at) fence.swept_at = time;
+  }
+}
+
+void FenceLog::mark(const Ledger& ledger) const {
+  for (Life& life : ledger.lives()) {
+    if (life.named && life.fenced_at.load() == Instant()) mark(life);
+  }
+}
+
+// A fence that no reading showed came at some time after the last reading without it.
+void FenceLog::mark(Life& life) const {
+  const auto end = [&life](Instant earliest, Instant latest, Duration counted) {
+    if (life.lapsed_at.load() == Instant() || earliest < life.lapsed_at.load()) life.lapsed_at = earliest;
+    if (life.vacated_at.load() == Instant()) life.vacated_at = latest + counted;
+    life.fenced_at = latest;
+  };
+  const Memory& memory = memories_[raw(life.name.device)].at(life.name.wipes);
+  if (const auto places = memory.fences.find(life.name.head); places != memory.fences.end()) {
+    const auto place = std::ranges::lower_bound(places->second, life.name.incarnation, {},
+                                                [&](size_t at) { return fences_[at].incarnation; });
+    if (place != places->second.end()) {
+      const Fenced& fence = fences_[*place];
+      return end(fence.incarnation == life.name.incarnation ? fence.at : fence.unfenced_at, fence.at, 1s);
+    }
+  }
+  if (memory.wiped_at) end(memory.read_at, *memory.wiped_at, 0s);
+}
+
+bool FenceLog::all_swept() const {
+  return std::ranges::all_of(fences_, [](const Fenced& fence) { return fence.swept_at.has_value(); });
+}
+
+// The n-th fence that one fault brought on each device makes one entry, with the slowest device's times.
+std::vector<HostFence> FenceLog::judge(std::span<const Strike> strikes) const {
+  std::vector<HostFence> entries;
+  std::map<std::tuple<Head, const Strike*, DeviceIndex>, unsigned> seen;
+  std::map<std::tuple<Head, const Strike*, unsigned>, size_t> places;
+  for (const Fenced& fence : fences_) {
+    const Strike* strike = culprit(strikes, fence.device, fence.head, fence.at);
+    const unsigned ordinal = seen[{fence.head, strike, fence.device}]++;
+    const auto [place, is_new] = places.try_emplace({fence.head, strike, ordinal}, entries.size());
+    if (is_new) {
+      entries.push_back({.head = fence.head,
+                         .cause = static_cast<FenceCause>(fence.record.cause),
+                         .healthy = strike == nullptr,
+                         .fence_to_free = 0s});
+    }
+    HostFence& entry = entries[place->second];
+    entry.blocks += fence.record.lost;
+    if (strike != nullptr)
+      entry.fault_to_fence = std::max(entry.fault_to_fence.value_or(0s), fence.at - strike->from);
+    if (fence.swept_at && entry.fence_to_free) {
+      const Duration taken = *fence.swept_at - fence.at;
+      entry.fence_to_free = std::max(*entry.fence_to_free, taken);
+      entry.overdue |= taken - time_down(strikes, fence.device, fence.at, *fence.swept_at) > kReclaimLimit;
+    } else {
+      entry.fence_to_free.reset();
+      entry.overdue = true;
+    }
+  }
+  return entries;
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,307 @@
+#include "bench/holdings.h"
+
+#include <unistd.h>
+
+namespace tenure::bench {
+namespace {
+
+// Reads of fresh claims are no part of any workload, so there are few.
+constexpr uint64_t kStampsPerFreshRead = 16;
+constexpr size_t kLateWrites = 8;
+
+void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
+  Dice dice(stamp + offset);
+  for (size_t at = 0; at < bytes.size(); at += sizeof(uint64_t)) {
+    const uint64_t word = dice.next() | 1;
+    std::memcpy(&bytes[at], &word, std::min(sizeof word, bytes.size() - at));
+  }
+}
+
+}  // namespace
+
+Holdings::Holdings(const Job& job, Client& client, Recorder& recorder, const Board& board, Ledger& ledger)
+    : job_(job),
+      client_(client),
+      recorder_(recorder),
+      cues_(board.cues()),
+      checks_(board.seat(job.worker).checks),
+      ledger_(ledger),
+      holding_(job.workload.kinds.size()),
+      stamps_(job.workload.seed, Stream::kStamps, job.worker, getpid()) {
+  PoolBlock end = 0;
+  for (const BlockCount blocks : job.device_blocks) views_.push_back({.end = end += blocks});
+  look_for_fences();
+}
+
+void Holdings::listen(Listener& listener, size_t most_claims) {
+  listener_ = &listener;
+  grow(most_claims + 1024);
+}
+
+ClaimId Holdings::claim(const Wish& wish) {
+  if (spare_entries_.empty()) grow(entries_.size() * 3 / 2);
+  const ClaimId id = spare_entries_.back();
+  spare_entries_.pop_back();
+  entries_[id] = {.call = {wish.due, now(), wish.blocks, wish.kind},
+                  .stamp = wish.stamped ? stamps_.next() : 0,
+                  .state = State::kClaiming,
+                  .pinned = wish.pinned};
+  client_.claim(id, {wish.blocks, job_.workload.kinds[wish.kind].contiguous});
+  holding_[wish.kind] += wish.blocks;
+  ++calls_;
+  return id;
+}
+
+void Holdings::release(ClaimId id, Instant due, bool read_stamps_first) {
+  Entry& entry = entries_[id];
+  entry.call.due = entry.call.sent = due;
+  entry.state = State::kLeaving;
+  entry.reads_before_release = read_stamps_first;
+  holding_[entry.call.kind] -= entry.call.blocks;
+  ++calls_;
+  advance(id);
+}
+
+// A stamp that is still being written cannot be judged.
+void Holdings::check_stamp(ClaimId id) {
+  if (entries_[id].stamp != 0 && entries_[id].accesses == 0) access(id, Intent::kReadStamp, 0);
+}
+
+void Holdings::miss(Instant due, size_t kind, bool is_claim) {
+  const Call call{due, due, 0, static_cast<uint16_t>(kind)};
+  const Answer none{.at = now(), .outcome = Outcome::kUnanswered};
+  is_claim ? recorder_.claim(call, none, std::nullopt) : recorder_.release(call, none, std::nullopt);
+}
+
+void Holdings::stream() {
+  if (streaming_) return;
+  const auto entry = std::ranges::find_if(
+      entries_, [](const Entry& e) { return e.state == State::kHeld && e.accesses == 0; });
+  if (entry == entries_.end()) return;
+  entry->stamp = 0;
+  streaming_ = true;
+  access(entry - entries_.begin(), Intent::kStream, 0);
+}
+
+void Holdings::write_late() {
+  for (const View& view : views_) write_late(view.life);
+}
+
+void Holdings::write_late(LifeId life) {
+  size_t left = life == LifeId::kNone ? 0 : kLateWrites;
+  for (ClaimId id = 0; id < entries_.size() && left > 0; ++id) {
+    const Entry& entry = entries_[id];
+    if (entry.state != State::kHeld || entry.life != life || entry.accesses > 0) continue;
+    access(id, Intent::kWriteLate, 0);
+    ++checks_[Check::kLateWritesSent];
+    --left;
+  }
+}
+
+void Holdings::settle() {
+  // Making a call may run callbacks, which add answers.
+  batch_.swap(client_.answers());
+  look_for_fences();
+  for (const Answer& answer : batch_) {
+    if (answer.is_access) {
+      on_access(answer.id, answer);
+    } else if (entries_[answer.id].state == State::kClaiming) {
+      on_claim(answer.id, answer);
+    } else {
+      on_release(answer.id, answer);
+    }
+  }
+  batch_.clear();
+}
+
+void Holdings::give_up() {
+  for (Entry& entry : entries_) {
+    if (entry.state != State::kClaiming && entry.state != State::kLeaving && entry.state != State::kReleasing)
+      continue;
+    miss(entry.call.due, entry.call.kind, entry.state == State::kClaiming);
+    entry.call.due = {};  // an answer that still comes lies outside the figures
+  }
+}
+
+void Holdings::on_claim(ClaimId id, const Answer& answer) {
+  const Call call = entries_[id].call;
+  --calls_;
+  std::optional<DeviceIndex> device;
+  if (answer.outcome == Outcome::kDone) {
+    const std::span<const PoolBlock> blocks = blocks_of(id);
+    const auto view = std::ranges::upper_bound(views_, blocks.empty() ? 0 : blocks[0], {}, &View::end);
+    if (view == views_.end() || (!blocks.empty() && blocks.size() != call.blocks)) {
+      throw std::runtime_error("a grant is not of the size that was asked, or lies outside the pool");
+    }
+    if (job_.workload.kinds[call.kind].contiguous && !blocks.empty() &&
+        std::ranges::adjacent_find(blocks, [](PoolBlock a, PoolBlock b) { return a + 1 != b; }) !=
+            blocks.end()) {
+      throw std::runtime_error("a contiguous claim was granted blocks that are not adjacent");
+    }
+    device = static_cast<DeviceIndex>(view - views_.begin());
+    recorder_.claim(call, answer, device);
+    // A claim that was under way across a fence may belong to either side of it, so it cannot be kept.
+    if (call.sent >= view->changed_at) return hold(id, *device, blocks);
+  } else {
+    recorder_.claim(call, answer, std::nullopt);
+  }
+  holding_[call.kind] -= call.blocks;
+  listener_->on_denied(id, call.kind, answer.outcome);
+  recycle(id);
+}
+
+void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> blocks) {
+  View& view = views_[raw(device)];
+  if (view.life == LifeId::kNone) {
+    view.life = ledger_.begin({job_.worker, view.wipes, Incarnation{view.incarnation},
+                               job_.workload.head_of(job_.worker), client_.slot(), device});
+  }
+  Entry& entry = entries_[id];
+  entry.life = view.life;
+  entry.state = State::kHeld;
+  ledger_.enter(entry.life, blocks);
+  ledger_[entry.life].held += entry.call.blocks;
+  if (entry.stamp != 0)
+    at_both_ends(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
+  if (!entry.pinned) listener_->on_granted(id, entry.call.kind);
+}
+
+void Holdings::on_release(ClaimId id, const Answer& answer) {
+  const Entry& entry = entries_[id];
+  Life& life = ledger_[entry.life];
+  --calls_;
+  if (answer.outcome == Outcome::kLost) {
+    lose(entry.life, false);
+  } else {
+    life.held -= entry.call.blocks;
+  }
+  recorder_.release(entry.call, answer, life.name.device);
+  recycle(id);
+}
+
+void Holdings::on_access(AccessId id, const Answer& answer) {
+  const ClaimId claim = accesses_[id].claim;
+  const Intent intent = accesses_[id].intent;
+  Entry& entry = entries_[claim];
+  if (answer.outcome == Outcome::kDone) {
+    judge(accesses_[id], entry);
+  } else {
+    entry.stamp = 0;  // a write may have landed in part
+    if (answer.outcome == Outcome::kLost) {
+      checks_[Check::kLateWritesRejected] += intent == Intent::kWriteLate ? 1 : 0;
+      lose(entry.life, false);
+    }
+  }
+  spare_accesses_.push_back(id);
+  if (intent == Intent::kStream) streaming_ = false;
+  if (--entry.accesses > 0) return;
+  if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost)
+    at_both_ends(claim, Intent::kStamp);
+  advance(claim);
+}
+
+void Holdings::judge(const Access& access, Entry& entry) {
+  if (access.intent != Intent::kReadFresh && access.intent != Intent::kReadStamp) {
+    ledger_[entry.life].wrote_at = access.sent;
+    if (access.intent == Intent::kStream) recorder_.streamed(now(), access.buffer.size());
+  } else if (client_.keeps_data() && entry.stamp != 0) {
+    const bool fresh = access.intent == Intent::kReadFresh;
+    expected_.assign(access.buffer.size(), {});
+    if (!fresh) fill_with_stamp(expected_, entry.stamp, access.offset);
+    ++checks_[fresh ? Check::kFreshRead : Check::kStampsRead];
+    if (access.buffer != expected_) ++checks_[fresh ? Check::kFreshNotZero : Check::kStampsChanged];
+  }
+}
+
+// Takes the next step for a claim that is on its way out, once its accesses are over.
+void Holdings::advance(ClaimId id) {
+  Entry& entry = entries_[id];
+  if (entry.accesses > 0) return;
+  if (entry.state == State::kLost) return recycle(id);
+  if (entry.state != State::kLeaving) return;
+  if (entry.stamp != 0 && std::exchange(entry.reads_before_release, false))
+    return at_both_ends(id, Intent::kReadStamp);
+  ledger_.strike(entry.life, blocks_of(id));
+  entry.state = State::kReleasing;
+  client_.release(id, entry.call.blocks);
+}
+
+void Holdings::at_both_ends(ClaimId id, Intent intent) {
+  access(id, intent, 0);
+  if (const uint64_t last = entries_[id].call.blocks - 1) access(id, intent, last * kBlockBytes);
+}
+
+void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
+  if (spare_accesses_.empty()) {
+    spare_accesses_.push_back(accesses_.size());
+    accesses_.emplace_back();
+  }
+  const AccessId access_id = spare_accesses_.back();
+  spare_accesses_.pop_back();
+  Entry& entry = entries_[id];
+  ++entry.accesses;
+  Access& access = accesses_[access_id];
+  access = {id, intent, offset, now(), std::move(access.buffer)};
+  access.buffer.resize(intent == Intent::kStream ? kBlockBytes : job_.workload.kinds[entry.call.kind].touch);
+  if (intent == Intent::kReadFresh || intent == Intent::kReadStamp) {
+    std::ranges::fill(access.buffer, std::byte{0xee});  // so that a read that brings nothing cannot pass
+    client_.read(id, access_id, offset, access.buffer);
+  } else {
+    if (intent != Intent::kStream) fill_with_stamp(access.buffer, entry.stamp, offset);
+    client_.write(id, access_id, offset, access.buffer);
+  }
+}
+
+// A wiped device counts incarnations from 1 again, so only the conductor's word tells its lives apart.
+void Holdings::look_for_fences() {
+  const std::vector<uint64_t> incarnations = client_.incarnations();
+  for (size_t device = 0; device < views_.size(); ++device) {
+    View& view = views_[device];
+    const uint64_t incarnation = device < incarnations.size() ? incarnations[device] : 0;
+    const uint32_t wipes = cues_.outages[device].wipes;
+    if (incarnation == view.incarnation && wipes == view.wipes) continue;
+    write_late(view.life);
+    if (view.life != LifeId::kNone) lose(view.life, wipes != view.wipes);
+    view = {view.end, incarnation, wipes, now()};
+  }
+}
+
+void Holdings::lose(LifeId life, bool wiped) {
+  if (ledger_[life].given_up.exchange(true)) return;
+  View& view = views_[raw(ledger_[life].name.device)];
+  view.life = LifeId::kNone;
+  view.changed_at = now();
+  if (!wiped) recorder_.note_fence(view.changed_at);
+
+  const auto is_lost = [&](ClaimId id) {
+    return entries_[id].state == State::kHeld && entries_[id].life == life;
+  };
+  listener_->on_lost(is_lost);
+  for (ClaimId id = 0; id < entries_.size(); ++id) {
+    if (!is_lost(id)) continue;
+    holding_[entries_[id].call.kind] -= entries_[id].call.blocks;
+    entries_[id].state = State::kLost;
+    advance(id);
+  }
+}
+
+void Holdings::grow(size_t size) {
+  spare_entries_.reserve(size);
+  for (size_t id = size; id > entries_.size(); --id) spare_entries_.push_back(id - 1);
+  entries_.resize(size);
+  client_.reserve(size);
+}
+
+void Holdings::recycle(ClaimId id) {
+  client_.drop(id);
+  entries_[id].state = State::kUnused;
+  spare_entries_.push_back(id);
+}
+
+std::span<const PoolBlock> Holdings::blocks_of(ClaimId id) {
+  blocks_.clear();
+  client_.list_blocks(id, blocks_);
+  return blocks_;
+}
+
+}  // namespace tenure::bench

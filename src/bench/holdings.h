@@ -1,0 +1,122 @@
+// One worker's claims, each from the call that asks for it to the answer to its release. It keeps the ledger,
+// writes and checks the stamps, and notices fences. What to call, and when, is up to a Load.
+#pragma once
+
+#include <functional>
+
+#include "bench/recorder.h"
+
+namespace tenure::bench {
+
+class Holdings {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_granted(ClaimId id, size_t kind) = 0;  // not for a pinned claim
+    virtual void on_denied(ClaimId id, size_t kind, Outcome why) = 0;
+    virtual void on_lost(const std::function<bool(ClaimId)>& is_lost) = 0;
+  };
+
+  struct Wish {
+    Instant due;
+    uint32_t blocks = 1;
+    uint16_t kind = 0;
+    bool pinned = false;
+    bool stamped = false;
+  };
+
+  Holdings(const Job& job, Client& client, Recorder& recorder, const Board& board, Ledger& ledger);
+
+  void listen(Listener& listener, size_t most_claims);
+
+  ClaimId claim(const Wish& wish);
+  // REQUIRES, as does check_stamp(): is_granted(id).
+  void release(ClaimId id, Instant due, bool read_stamps_first);
+  void check_stamp(ClaimId id);
+  // Counts a call that was so late that it was never sent.
+  void miss(Instant due, size_t kind, bool is_claim);
+  // Keeps a store of a whole block under way, for as long as it is called.
+  void stream();
+
+  // Writes to a few claims on each device, as a worker does that cannot know whether it was fenced.
+  void write_late();
+  // Takes in the client's answers.
+  void settle();
+  // Counts the calls still under way as unanswered.
+  void give_up();
+
+  bool is_granted(ClaimId id) const { return entries_[id].state == State::kHeld; }
+  BlockCount holding(size_t kind) const { return holding_[kind]; }  // as if every call under way succeeds
+  size_t calls_under_way() const { return calls_; }
+  bool is_quiet() const { return calls_ == 0 && spare_accesses_.size() == accesses_.size(); }
+
+ private:
+  enum class State : uint8_t { kUnused, kClaiming, kHeld, kLeaving, kReleasing, kLost };
+  enum class Intent : uint8_t { kReadFresh, kStamp, kReadStamp, kWriteLate, kStream };
+
+  struct Entry {
+    Call call;           // the claim, and then the release
+    uint64_t stamp = 0;  // 0: none
+    LifeId life{};
+    uint16_t accesses = 0;
+    State state = State::kUnused;
+    bool pinned = false;
+    bool reads_before_release = false;
+  };
+
+  struct Access {
+    ClaimId claim = 0;
+    Intent intent{};
+    uint64_t offset = 0;
+    Instant sent;
+    Bytes buffer;
+  };
+
+  // What this worker knows of one device.
+  struct View {
+    PoolBlock end = 0;
+    uint64_t incarnation = 0;
+    uint32_t wipes = 0;
+    Instant changed_at;
+    LifeId life{};  // none until the first grant
+  };
+
+  void on_claim(ClaimId id, const Answer& answer);
+  void on_release(ClaimId id, const Answer& answer);
+  void on_access(AccessId id, const Answer& answer);
+  void judge(const Access& access, Entry& entry);
+  void hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> blocks);
+  void advance(ClaimId id);
+  void at_both_ends(ClaimId id, Intent intent);
+  void access(ClaimId id, Intent intent, uint64_t offset);
+  void write_late(LifeId life);
+  void look_for_fences();
+  void lose(LifeId life, bool wiped);
+  void grow(size_t size);
+  void recycle(ClaimId id);
+  std::span<const PoolBlock> blocks_of(ClaimId id);
+
+  const Job& job_;
+  Client& client_;
+  Recorder& recorder_;
+  const Cues& cues_;
+  Counts<Check>& checks_;
+  Ledger& ledger_;
+  Listener* listener_ = nullptr;
+
+  std::vector<Entry> entries_;
+  std::vector<ClaimId> spare_entries_;
+  std::vector<Access> accesses_;
+  std::vector<AccessId> spare_accesses_;
+  std::vector<View> views_;
+  std::vector<BlockCount> holding_;  // by kind
+  size_t calls_ = 0;
+  bool streaming_ = false;
+  Dice stamps_;
+  std::vector<Answer> batch_;
+  std::vector<PoolBlock> blocks_;
+  Bytes expected_;
+};
+
+}  // namespace tenure::bench

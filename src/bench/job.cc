@@ -1,0 +1,26 @@
+#include "bench/job.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/system.h"
+
+namespace tenure::bench {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Kind, name, calls, space, min_blocks, max_blocks, contiguous, release,
+                                   pinned, touch, touch_share)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swing, burst, reshuffle,
+                                   streaming_hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, at, ids)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, kinds,
+                                   phases, replays, requests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, workload, worker, target, dir, address, board, ledger, device_blocks)
+
+void save_job(const std::filesystem::path& file, const Job& job) {
+  std::ofstream out(file);
+  if (!(out << nlohmann::json(job) << std::flush)) throw_errno("cannot write " + file.string());
+}
+
+Job load_job(const std::filesystem::path& file) { return nlohmann::json::parse(read_file(file)).get<Job>(); }
+
+}  // namespace tenure::bench

@@ -1,0 +1,94 @@
+// Who believes that it holds each block, kept by the workers themselves and sharing nothing with the library.
+//
+// A worker enters a block after the grant and strikes it out before the release, so the ledger's span lies
+// inside the true one, and two entries that overlap really were two holders.
+//
+// A paused or cut-off holder cannot know that it was fenced, so finding its entry proves nothing yet. The
+// finder only notes the time. The verdict comes at the end, when the times of all the fences are known.
+#pragma once
+
+#include <atomic>
+
+#include "bench/shared_memory.h"
+#include "bench/workload.h"
+#include "protocol/word.h"
+
+namespace tenure::bench {
+
+// One worker process under one incarnation of one device. Its claims all stand or fall together.
+// A time of zero means "never".
+struct alignas(128) Life {
+  struct Name {
+    uint32_t worker = 0;
+    uint32_t wipes = 0;  // of the device, before this life
+    Incarnation incarnation{};
+    Head head{};
+    Slot slot{};
+    DeviceIndex device{};
+  };
+
+  // Its worker writes these.
+  Name name;
+  std::atomic<bool> named;
+  std::atomic<bool> given_up;     // it was told that its claims are lost
+  std::atomic<BlockCount> held;   // from each grant until its release is answered
+  std::atomic<Instant> wrote_at;  // when it sent the latest write that succeeded
+
+  // Other workers write these, on being granted its blocks.
+  alignas(64) std::atomic<Instant> taken_at;  // the first time
+  std::atomic<BlockCount> taken;
+
+  // The conductor writes these.
+  std::atomic<Instant> lapsed_at;  // its process was killed, or it was last seen unfenced
+  std::atomic<Instant> fenced_at;
+  std::atomic<Instant> vacated_at;  // when its blocks count as room again
+
+  bool ended() const { return lapsed_at.load() != Instant() || fenced_at.load() != Instant(); }
+  bool stands() const { return named && !given_up && !ended(); }
+  Owner owner() const { return Owner::holder(name.head, name.incarnation, name.slot); }
+};
+
+enum class LifeId : uint32_t { kNone };
+
+struct Breaches {
+  uint64_t double_holds = 0;   // blocks
+  uint64_t fenced_writes = 0;  // lives that wrote after their fence
+  uint64_t claims_taken = 0;   // lives that lost their claims with no fence
+};
+
+class Ledger {
+ public:
+  explicit Ledger(BlockCount blocks, const std::string& path = {});
+
+  std::string path() const { return memory_.path(); }
+  void populate() const { SharedMemory::populate(std::as_bytes(holders_)); }
+
+  LifeId begin(const Life::Name& name);
+  Life& operator[](LifeId id) const { return lives_[raw(id)]; }
+  std::span<Life> lives() const { return lives_.subspan(1, begun().load()); }
+
+  void enter(LifeId life, std::span<const PoolBlock> blocks);
+  void strike(LifeId life, std::span<const PoolBlock> blocks);
+
+  LifeId holder(PoolBlock block) const { return holders_[block]; }
+  // By block, as the table should have it: the holders whose lives stand.
+  std::vector<Owner> owners() const;
+  // REQUIRES: every life that was fenced or killed says so.
+  Breaches breaches() const;
+
+ private:
+  static constexpr size_t kMaxLives = 1 << 22;
+  // A device's clock is the system's, carried on by the steady clock; ours is converted the other way.
+  static constexpr Duration kClockError = 200us;
+
+  std::atomic<uint32_t>& begun() const { return memory_.array<std::atomic<uint32_t>>(0, 1)[0]; }
+
+  SharedMemory memory_;
+  std::span<Life> lives_;  // the count lies in place of the first
+  std::span<std::atomic<LifeId>> holders_;
+};
+
+// The blocks on which the two disagree, either way.
+BlockCount count_leaks(std::span<const Owner> table, std::span<const Owner> believed);
+
+}  // namespace tenure::bench

@@ -1,0 +1,28 @@
+// Makes no call at all, so its figures are the generator's own lateness.
+#include <thread>
+
+#include "bench/client.h"
+
+namespace tenure::bench {
+namespace {
+
+class NoopClient : public Client {
+ public:
+  void claim(ClaimId id, ClaimRequest /*request*/) override { answer(id, false, Outcome::kDone); }
+  void release(ClaimId id, BlockCount /*blocks*/) override { answer(id, false, Outcome::kDone); }
+  void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/) override {
+    answer(access, true, Outcome::kDone);
+  }
+  void read(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, std::span<std::byte> /*into*/) override {
+    answer(access, true, Outcome::kDone);
+  }
+  void poll(Instant until) override {
+    if (answers().empty()) std::this_thread::sleep_until(until);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Client> connect_noop(const Job& /*job*/) { return std::make_unique<NoopClient>(); }
+
+}  // namespace tenure::bench

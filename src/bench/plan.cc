@@ -1,0 +1,78 @@
+#include "bench/plan.h"
+
+#include <algorithm>
+
+namespace tenure::bench {
+namespace {
+
+// A host is held down along with any part of it, and holds down all its parts.
+bool holds_down(const Workload& workload, const Blow& blow, Party party, uint32_t index) {
+  if (blow.target == party) return blow.index == index;
+  if (blow.target != Party::kHost && party != Party::kHost) return false;
+  const auto head = [&](Party of, uint32_t at) -> std::optional<uint32_t> {
+    if (of == Party::kManager || of == Party::kDevice) return std::nullopt;
+    return of == Party::kWorker ? raw(workload.head_of(at)) : at;
+  };
+  return head(blow.target, blow.index) == head(party, index);
+}
+
+// Managers are all equally busy, and so are devices.
+double busyness(const Workload& workload, const Demand& demand, Duration time, Party party, uint32_t index) {
+  if (party == Party::kManager || party == Party::kDevice) return 0;
+  const uint32_t workers = party == Party::kWorker ? 1 : workload.workers_per_host;
+  double sum = 0;
+  for (uint32_t worker = index * workers; worker < (index + 1) * workers; ++worker) {
+    sum += workload.replays ? static_cast<double>(workload.requests[worker].size())
+                            : demand.share(demand.second_at(time).phase, worker);
+  }
+  return sum;
+}
+
+// Each time that a fault strikes, in order, and in the file's order at equal times.
+std::vector<std::pair<Duration, const Fault*>> occasions(const Workload& workload, Duration end) {
+  std::vector<std::pair<Duration, const Fault*>> all;
+  for (const Fault& fault : workload.faults) {
+    for (Duration time = from_seconds(fault.at); time < end; time += from_seconds(fault.every)) {
+      all.emplace_back(time, &fault);
+      if (fault.every == 0) break;
+    }
+  }
+  std::ranges::sort(all);
+  return all;
+}
+
+}  // namespace
+
+std::vector<Blow> plan_faults(const Workload& workload, const Demand& demand) {
+  Dice dice(workload.seed, Stream::kFaults);
+  std::vector<Blow> plan;
+  std::vector<Blow> standing;
+  for (const auto& occasion : occasions(workload, demand.end())) {
+    const Duration time = occasion.first;
+    const Fault& fault = *occasion.second;
+    std::erase_if(standing, [&](const Blow& blow) { return blow.until <= time; });
+
+    std::vector<uint32_t> open;
+    for (uint32_t index = 0; index < workload.count_of(fault.target); ++index) {
+      const auto holds = [&](const Blow& blow) { return holds_down(workload, blow, fault.target, index); };
+      if (std::ranges::none_of(standing, holds)) open.push_back(index);
+    }
+    dice.shuffle(open);
+    if (fault.busiest) {
+      std::ranges::stable_sort(open, std::greater(), [&](uint32_t index) {
+        return busyness(workload, demand, time, fault.target, index);
+      });
+    }
+    open.resize(std::min<size_t>(open.size(), fault.count));
+
+    const Duration until =
+        std::min(time + std::max<Duration>(from_seconds(fault.seconds), 1ns), demand.end());
+    for (const uint32_t index : open) {
+      plan.push_back({fault.action, fault.target, index, time, until});
+      standing.push_back(plan.back());
+    }
+  }
+  return plan;
+}
+
+}  // namespace tenure::bench

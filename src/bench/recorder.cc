@@ -1,0 +1,122 @@
+#include "bench/recorder.h"
+
+namespace tenure::bench {
+namespace {
+
+// What makes a call count as the slowest.
+Duration penalty(const Call& call, const Answer& answer) {
+  return std::max<Duration>(0s, kDefaultTimeout - (answer.at - call.sent));
+}
+
+}  // namespace
+
+Recorder::Recorder(const Job& job, const Demand& demand, const Board& board, const Ledger& ledger)
+    : job_(job),
+      demand_(demand),
+      board_(board),
+      ledger_(ledger),
+      cues_(board.cues()),
+      seat_(board.seat(job.worker)),
+      head_(job.workload.head_of(job.worker)) {}
+
+void Recorder::claim(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) {
+  const std::optional<Second> second = admit(call, answer, device);
+  if (!second) return;
+  Counts<Claims>& counts = board_.kind(job_.worker, second->phase, call.kind).counts;
+  ++counts[Claims::kAsked];
+  if (answer.outcome == Outcome::kDone) {
+    ++counts[Claims::kGranted];
+    return add_claim(call, *second, answer.at, 0s);
+  }
+  if (answer.outcome == Outcome::kRefused) {
+    ++counts[Claims::kRefused];
+    const bool room = had_room(call);
+    counts[Claims::kRefusedWithRoom] += room ? 1 : 0;
+    if (!room || job_.workload.kinds[call.kind].contiguous) {
+      return board_.phase(job_.worker, second->phase).refusal.add(answer.at - call.due);
+    }
+  }
+  add_claim(call, *second, answer.at, penalty(call, answer));
+}
+
+void Recorder::release(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) {
+  const std::optional<Second> second = admit(call, answer, device);
+  if (!second) return;
+  const Duration extra = answer.outcome == Outcome::kDone ? 0s : penalty(call, answer);
+  board_.phase(job_.worker, second->phase).release.add(answer.at - call.due + extra);
+}
+
+void Recorder::streamed(Instant time, uint64_t bytes) { totals_at(time)[Total::kStreamedBytes] += bytes; }
+
+void Recorder::count_requests(Instant time, const Counters& counters) {
+  Counts<Total>& totals = totals_at(time);
+  totals[Total::kRequests] += counters.requests - counted_.requests;
+  totals[Total::kCases] += counters.table_cases - counted_.table_cases;
+  totals[Total::kCasesFailed] += counters.table_cases_failed - counted_.table_cases_failed;
+  counted_ = counters;
+}
+
+std::optional<Second> Recorder::admit(const Call& call, const Answer& answer,
+                                      std::optional<DeviceIndex> device) {
+  const Instant start = cues_.start;
+  if (call.due < start) return std::nullopt;
+  const Second second = demand_.second_at(call.due - start);
+  Counts<Total>& when_due = board_.phase(job_.worker, second.phase).counts;
+  if (is_astray(call, answer) || met_outage(call, answer, device) ||
+      job_.workload.streams(job_.workload.phases[second.phase], head_)) {
+    ++when_due[Total::kApart];
+    return std::nullopt;
+  }
+  if (answer.outcome == Outcome::kDone || answer.outcome == Outcome::kRefused) {
+    Counts<Total>& when_answered = totals_at(answer.at);
+    ++when_answered[Total::kOps];
+    when_answered[Total::kBlocks] += answer.outcome == Outcome::kDone ? call.blocks : 0;
+  } else {
+    ++when_due[Total::kUnanswered];
+  }
+  return second;
+}
+
+// A worker has rejoined once the pool answers a call that it sent after the fault let go.
+bool Recorder::is_astray(const Call& call, const Answer& answer) {
+  const Instant upset = std::max(seat_.clear_at.load(), fenced_at_);
+  if (upset > rejoined_at_) {
+    const bool answered = answer.outcome == Outcome::kDone || answer.outcome == Outcome::kRefused;
+    if (answered && call.sent > upset) rejoined_at_ = answer.at;
+    return true;
+  }
+  return call.due < rejoined_at_;
+}
+
+// A refusal is the answer of the devices that are up, if any is. A call with no answer may have gone to any.
+bool Recorder::met_outage(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) const {
+  const auto overlaps = [&](const Outage& outage) { return outage.overlaps(call.due, answer.at); };
+  if (device) return overlaps(cues_.outages[raw(*device)]);
+  const auto outages = std::span(cues_.outages).first(job_.device_blocks.size());
+  if (answer.outcome == Outcome::kRefused && had_room(call)) return std::ranges::all_of(outages, overlaps);
+  return std::ranges::any_of(outages, overlaps);
+}
+
+// Summing all the lives is dear, so it only confirms what the conductor's recent sum suggests.
+bool Recorder::had_room(const Call& call) const {
+  const BlockCount needed =
+      call.blocks + job_.workload.blocks / (job_.workload.kinds[call.kind].contiguous ? 10 : 100);
+  return cues_.room > needed && count_room(ledger_, cues_, job_.device_blocks) > needed;
+}
+
+void Recorder::add_claim(const Call& call, Second second, Instant answered, Duration extra) {
+  const Duration latency = answered - call.due + extra;
+  board_.kind(job_.worker, second.phase, call.kind).claim.add(latency);
+  board_.phase(job_.worker, second.phase).claim_from_send.add(answered - call.sent + extra);
+  const uint32_t current = demand_.second_at(answered - cues_.start.load()).index;
+  const uint32_t oldest_open = current - std::min(current, Board::kSecondsOpen);
+  board_.second(job_.worker, std::max(second.index, oldest_open)).add(latency);
+}
+
+Counts<Total>& Recorder::totals_at(Instant time) {
+  const Instant start = cues_.start;
+  if (time < start || time - start >= demand_.end()) return outside_;
+  return board_.phase(job_.worker, demand_.second_at(time - start).phase).counts;
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,36 @@
+#include "bench/rig.h"
+
+#include "cluster/config_file.h"
+
+namespace tenure::bench {
+
+// With no daemons of Tenure's, only the workers can be hit.
+bool Rig::suffers(const Blow& blow) const {
+  return (blow.target == Party::kHost || blow.target == Party::kWorker) &&
+         (blow.action == Action::kKill || blow.action == Action::kPause);
+}
+
+cluster::Config create_cluster(const Venue& venue) {
+  const Workload& workload = venue.workload;
+  cluster::Config config = cluster::create_local(venue.folder, {.hosts = workload.hosts,
+                                                                .blocks = workload.blocks,
+                                                                .devices = workload.devices,
+                                                                .managers = workload.managers,
+                                                                .transport = venue.options.transport,
+                                                                .latency = workload.latency,
+                                                                .encrypt_loopback = venue.options.encrypt,
+                                                                .http = false});
+  if (venue.options.threads != 0) {
+    for (cluster::DeviceConfig& device : config.devices) device.threads = venue.options.threads;
+    cluster::write_config(config.dir, cluster::render(config));
+  }
+  return config;
+}
+
+void describe_cluster(const cluster::Config& config, Job& job) {
+  job.dir = config.dir;
+  job.device_blocks.clear();
+  for (const cluster::DeviceConfig& device : config.devices) job.device_blocks.push_back(device.blocks);
+}
+
+}  // namespace tenure::bench

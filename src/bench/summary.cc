@@ -1,0 +1,132 @@
+// The report, for people.
+#include <fmt/core.h>
+
+#include "bench/report.h"
+
+namespace tenure::bench {
+namespace {
+
+double number(const Json& value) { return value.is_number() ? value.get<double>() : 0; }
+
+std::string duration(double us) {
+  if (us < 1e4) return fmt::format("{:.{}f} us", us, us < 100 ? 1 : 0);
+  return us < 1e6 ? fmt::format("{:.1f} ms", us / 1e3) : fmt::format("{:.2f} s", us / 1e6);
+}
+
+constexpr auto kRow = "{:<14} {:>9} {:>10} {:>9} {:>9} {:>9} {:>12} {:>11} {:>8} {:>6} {:>6}\n";
+
+std::string row(const std::string& name, const Json& phase) {
+  const Json& claims = phase["claim_us"];
+  return fmt::format(kRow, name, fmt::format("{:.0f}", number(phase["ops_per_s"])), duration(claims["p50"]),
+                     duration(claims["p99"]), duration(claims["p999"]), duration(claims["max"]),
+                     duration(phase["worst_second_claim_p99_us"]), duration(phase["release_us"]["p99"]),
+                     fmt::format("{:.3f}", number(phase["round_trips_per_op"])),
+                     fmt::format("{:.1f}%", 100 * number(phase["held_share_at_end"])),
+                     fmt::format("{:.1f}", number(phase["cpu_seconds"]) / number(phase["seconds"])));
+}
+
+std::string calls(const Json& total) {
+  std::string text;
+  for (const auto& [name, kind] : total["kinds"].items()) {
+    text += fmt::format("claims of {}: {} asked, {} granted, {} refused", name, kind["asked"].dump(),
+                        kind["granted"].dump(), kind["refused"].dump());
+    if (number(kind["refused_with_room"]) > 0)
+      text += fmt::format(" ({} with room)", kind["refused_with_room"].dump());
+    text += fmt::format("; p99 {}\n", duration(kind["claim_us"]["p99"]));
+  }
+  text += fmt::format(
+      "calls: {} unanswered, {} counted apart; {:.3f}% of table CASes failed; claim p50 from send {}\n",
+      total["unanswered"].dump(), total["calls_apart"].dump(), 100 * number(total["cas_failed_share"]),
+      duration(total["claim_from_send_us"]["p50"]));
+  return text;
+}
+
+std::string streams(const Json& phases) {
+  std::string text;
+  for (const auto& [name, phase] : phases.items()) {
+    const double rate = number(phase["streamed_bytes_per_s"]);
+    if (rate > 0) text += fmt::format("stores streamed in {}: {:.2f} GiB/s\n", name, rate / (1 << 30));
+  }
+  return text;
+}
+
+std::string fences(const Json& all) {
+  if (all.empty()) return "";
+  std::string text;
+  double blocks = 0;
+  double to_fence = 0;
+  double to_free = 0;
+  for (const Json& fence : all) {
+    blocks += number(fence["blocks"]);
+    to_fence = std::max(to_fence, number(fence["fault_to_fence_ms"]));
+    to_free = std::max(to_free, number(fence["fence_to_free_ms"]));
+    if (fence["healthy"] == true)
+      text += fmt::format("BROKEN: host {} was fenced for {} with no fault on it\n", fence["head"].dump(),
+                          fence["cause"].dump());
+    if (fence["overdue"] == true)
+      text += fmt::format("BROKEN: host {}'s blocks were not free within 10 s of its fence\n",
+                          fence["head"].dump());
+  }
+  return fmt::format(
+      "fences: {}, of {:.0f} blocks; at worst {} from fault to fence, and {} from fence to free\n{}",
+      all.size(), blocks, duration(to_fence * 1e3), duration(to_free * 1e3), text);
+}
+
+std::string checks(const Json& report) {
+  const Json& counts = report["checks"];
+  std::string text = fmt::format("checked: {} stamps, {} fresh claims, {} late writes ({} rejected)\n",
+                                 counts["stamps_read"].dump(), counts["fresh_claims_read"].dump(),
+                                 counts["late_writes"].dump(), counts["late_writes_rejected"].dump());
+  if (const Json& audit = report["audit"]; !audit.is_null()) {
+    text += fmt::format("audited: {} records, {} of them rejections{}\n", audit["records"].dump(),
+                        audit["rejections"].dump(), audit["whole"] == true ? "" : "; NOT the whole log");
+  }
+  for (const auto& [key, meaning] : {std::pair{"double_holds", "blocks had two holders at once"},
+                                     {"fenced_writes", "fenced workers could still write"},
+                                     {"claims_lost_unfenced", "workers lost their claims with no fence"},
+                                     {"stamps_changed", "stamps changed"},
+                                     {"fresh_claims_not_zero", "fresh claims did not read as zeros"}}) {
+    if (counts[key] != 0) text += fmt::format("BROKEN: {} {}\n", counts[key].dump(), meaning);
+  }
+  for (const Json& problem : report["problems"])
+    text += fmt::format("BROKEN: {}\n", problem.get<std::string>());
+  return text;
+}
+
+// The peaks of the run's two halves show whether anything grows.
+std::string resources(const Json& samples) {
+  if (samples.size() < 2) return "";
+  std::string text = "peak MiB, first half and second:";
+  for (const auto& [name, path] : {std::pair{"devices", "/private_mib/devices"},
+                                   {"managers", "/private_mib/managers"},
+                                   {"agents", "/private_mib/agents"},
+                                   {"workers", "/private_mib/workers"},
+                                   {"pool", "/pool_mib"},
+                                   {"disk", "/disk_mib"}}) {
+    std::array<double, 2> peaks{};
+    for (size_t index = 0; index < samples.size(); ++index) {
+      double& peak = peaks.at(2 * index / samples.size());
+      peak = std::max(peak, number(samples[index][Json::json_pointer(path)]));
+    }
+    if (peaks[0] + peaks[1] > 0) text += fmt::format(" {} {:.0f}, {:.0f};", name, peaks[0], peaks[1]);
+  }
+  text.back() = '\n';
+  return text;
+}
+
+}  // namespace
+
+std::string summarize(const Json& report) {
+  std::string text = fmt::format(kRow, "phase", "ops/s", "claim p50", "p99", "p99.9", "max", "worst second",
+                                 "release p99", "trips/op", "held", "cores");
+  for (const auto& [name, phase] : report["phases"].items()) text += row(name, phase);
+  if (report["phases"].size() > 1) text += row("total", report["total"]);
+  text += '\n' + calls(report["total"]) + streams(report["phases"]) + resources(report["resources"]) +
+          fences(report["fences"]) + checks(report);
+  return text + fmt::format("{}: {} violations, {} leaked blocks, {} healthy hosts fenced\n",
+                            report["promises_held"] == true ? "Every promise held" : "FAILED",
+                            report["violations"].dump(), report["leaked_blocks"].dump(),
+                            report["healthy_hosts_fenced"].dump());
+}
+
+}  // namespace tenure::bench

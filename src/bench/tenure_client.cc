@@ -1,0 +1,83 @@
+// The real thing, through the public library and nothing else.
+#include "bench/client.h"
+
+namespace tenure::bench {
+namespace {
+
+template <typename T>
+Outcome outcome_of(const Result<T>& result) {
+  if (result.ok()) return Outcome::kDone;
+  switch (result.error().failure()) {
+    case Failure::kFenced:
+    case Failure::kNotOwner:
+      return Outcome::kLost;
+    case Failure::kUnavailable:
+      return Outcome::kUnanswered;
+    default:
+      return Outcome::kRefused;
+  }
+}
+
+class TenureClient : public Client {
+ public:
+  explicit TenureClient(const Job& job)
+      : worker_(connect({.directory = job.dir,
+                         .head = raw(job.workload.head_of(job.worker)),
+                         .name = "bench-" + std::to_string(job.worker),
+                         .background_thread = false})) {}
+  // One close releases all the claims together.
+  ~TenureClient() override { worker_.close(); }
+
+  void reserve(size_t claims) override { claims_.resize(claims); }
+
+  void claim(ClaimId id, ClaimRequest request) override {
+    worker_.claim_async(request, [this, id](Result<Claim> result) {
+      answer(id, false, outcome_of(result));
+      if (result.ok()) claims_[id] = std::move(result.value());
+    });
+  }
+
+  void release(ClaimId id, BlockCount /*blocks*/) override {
+    claims_[id].release_async([this, id](Result<bool> result) {
+      answer(id, false, result.ok() && !result.value() ? Outcome::kLost : outcome_of(result));
+    });
+  }
+
+  void drop(ClaimId id) override { claims_[id] = {}; }
+
+  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) override {
+    claims_[id].write_async(offset, data, on_access(access));
+  }
+
+  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) override {
+    claims_[id].read_async(offset, into, on_access(access));
+  }
+
+  // A call that fails at once may have been answered before the poll.
+  void poll(Instant until) override { worker_.poll(answers().empty() ? until : Instant()); }
+
+  void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override {
+    const Claim& claim = claims_[id];
+    for (size_t index = 0, count = claim.block_count(); index < count; ++index)
+      blocks.push_back(claim.block(index));
+  }
+
+  bool keeps_data() const override { return true; }
+  Slot slot() const override { return static_cast<Slot>(worker_.slot()); }
+  std::vector<uint64_t> incarnations() const override { return worker_.incarnations(); }
+  Counters counters() const override { return worker_.counters(); }
+
+ private:
+  Callback<> on_access(AccessId access) {
+    return [this, access](const Result<>& result) { answer(access, true, outcome_of(result)); };
+  }
+
+  Worker worker_;
+  std::vector<Claim> claims_;
+};
+
+}  // namespace
+
+std::unique_ptr<Client> connect_tenure(const Job& job) { return std::make_unique<TenureClient>(job); }
+
+}  // namespace tenure::bench

@@ -1,0 +1,226 @@
+// A whole cluster on this machine, with a process for each daemon.
+#include <sys/stat.h>
+
+#include "bench/auditor.h"
+#include "bench/fence_log.h"
+#include "bench/rig.h"
+#include "bench/table.h"
+#include "net/cuts.h"
+
+namespace tenure::bench {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr Duration kReadEvery = 25ms;
+
+uint64_t bytes_in_use(const fs::path& path) {
+  struct stat status {};
+  uint64_t bytes = lstat(path.c_str(), &status) == 0 ? status.st_blocks * 512 : 0;
+  std::error_code gone;
+  for (const fs::directory_entry& entry : fs::directory_iterator(path, gone))
+    bytes += bytes_in_use(entry.path());
+  return bytes;
+}
+
+void empty_folder(const fs::path& folder) {
+  std::error_code missing;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing))
+    fs::remove_all(entry.path());
+}
+
+class TenureRig : public Rig {
+ public:
+  explicit TenureRig(const Venue& venue)
+      : venue_(venue),
+        config_(create_cluster(venue)),
+        cuts_(venue.folder / "cuts"),
+        pool_(venue.loop, control::sites_of(config_), config_.managers_key()),
+        devices_(config_.devices.size()) {
+    // A device that watches for cuts does a little more work.
+    const bool cuts = std::ranges::count(venue.workload.faults, Action::kCut, &Fault::action) > 0;
+    for (uint32_t index = 0; index < devices_.size(); ++index) {
+      enlist({Party::kDevice, index}, "pool", "--index", cuts);
+      devices_[index].watch = watch(static_cast<DeviceIndex>(index)).in_background();
+    }
+  }
+
+  // Each kind of daemon starts when what it needs is up, so that none is left waiting to retry.
+  bool ready() override {
+    const auto all_devices = [this](auto test) {
+      return std::ranges::all_of(
+          devices_, [&](const Device& device) { return device.heads.ok() && test(device.heads); });
+    };
+    if (!all_devices([](const auto&) { return true; })) return false;
+    enlist_all(Party::kManager, "manager", "--index");
+    if (!all_devices([](const control::Heads& heads) { return heads.header.admitting != 0; })) return false;
+    enlist_all(Party::kAgent, "agent", "--head");
+    return all_devices([this](const control::Heads& heads) {
+      return std::ranges::count_if(heads.records, &Tenancy<Incarnation>::is_live, &HeadRecord::tenancy) ==
+             venue_.workload.hosts;
+    });
+  }
+
+  void describe(Job& job) const override { describe_cluster(config_, job); }
+
+  bool suffers(const Blow& /*blow*/) const override { return true; }
+
+  void inflict(const Blow& blow, Instant time) override {
+    strikes_.push_back({blow, time});
+    if (blow.action == Action::kCut) switch_of(blow) = true;
+    if (blow.action == Action::kFence) order_ban(blow, true);
+    if (blow.action == Action::kKill && blow.target == Party::kHost)
+      empty_folder(config_.host(static_cast<Head>(blow.index)).run);
+    if (blow.target == Party::kDevice) devices_[blow.index].relieved_at = Instant::max();
+  }
+
+  void relieve(const Blow& blow) override {
+    if (blow.action == Action::kCut) switch_of(blow) = false;
+    if (blow.action == Action::kFence) order_ban(blow, false);
+    if (blow.action == Action::kWipe) wipe(blow);
+    if (blow.target == Party::kDevice) {
+      devices_[blow.index].relieved_at = now();
+    } else {
+      strike_of(blow).until = now();
+    }
+  }
+
+  void measure(Sample& sample) const override {
+    for (const cluster::DeviceConfig& device : config_.devices) {
+      sample.pool_bytes += bytes_in_use(device.memory);
+      sample.disk_bytes += bytes_in_use(device.log);
+    }
+  }
+
+  bool settled() const override {
+    return fences_.all_swept() && std::ranges::none_of(venue_.board.cues().outages, &Outage::lasts) &&
+           std::ranges::none_of(bans_, [](const auto& ban) { return ban.second.running(); });
+  }
+
+  std::optional<std::vector<Owner>> table() override {
+    return read_owners(venue_.loop, pool_, devices_.size());
+  }
+
+  void conclude(Results& results) override {
+    for (size_t index = 0; index < devices_.size(); ++index) {
+      devices_[index].watch = {};
+      venue_.loop.run(read_heads(static_cast<DeviceIndex>(index)));
+    }
+    results.fences = fences_.judge(strikes_);
+    auditor_.conclude(results);
+  }
+
+ private:
+  struct Device {
+    control::Heads heads;  // the latest
+    Instant relieved_at;   // Instant::max() while a fault holds it
+    Task<> watch;
+  };
+
+  void enlist(Member member, const char* command, const char* option, bool cuts = false) {
+    std::vector<std::string> argv{cluster::own_executable().replace_filename("tenure"),
+                                  command,
+                                  "--dir",
+                                  config_.dir,
+                                  option,
+                                  std::to_string(member.index)};
+    if (cuts) argv.insert(argv.end(), {"--cuts", venue_.folder / "cuts"});
+    venue_.crew.enlist(member, argv);
+  }
+
+  void enlist_all(Party party, const char* command, const char* option) {
+    for (uint32_t index = 0; index < venue_.workload.count_of(party); ++index) {
+      if (!venue_.crew.has({party, index})) enlist({party, index}, command, option);
+    }
+  }
+
+  Task<> watch(DeviceIndex index) {
+    for (;;) {
+      co_await read_heads(index);
+      co_await sleep(venue_.loop, kReadEvery);
+    }
+  }
+
+  Task<> read_heads(DeviceIndex index) {
+    Device& device = devices_[raw(index)];
+    Outage& outage = venue_.board.cues().outages[raw(index)];
+    const uint32_t wipes = outage.wipes;
+    const Instant asked = now();
+    device.heads = co_await pool_.heads(index);
+    if (!device.heads.ok() || wipes != outage.wipes) co_return;
+    fences_.observe(index, device.heads, asked);
+    fences_.mark(venue_.ledger);
+    if (device.relieved_at == Instant::max() || device.heads.header.admitting == 0) co_return;
+    auditor_.follow(index, config_.devices[raw(index)].log);
+    if (!outage.lasts() || asked < device.relieved_at) co_return;
+    outage.until = now();
+    for (Strike& strike : strikes_) {
+      if (strike.blow.target == Party::kDevice && strike.blow.index == raw(index))
+        strike.until = std::min(strike.until, now());
+    }
+  }
+
+  // The disk goes as late as it can, so that the audit has the time to finish with it.
+  void wipe(const Blow& blow) {
+    const auto index = static_cast<DeviceIndex>(blow.index);
+    auditor_.finish(index);
+    fs::remove(config_.devices[blow.index].memory);
+    fs::remove_all(config_.devices[blow.index].log);
+    fences_.wipe(index, now());
+    fences_.mark(venue_.ledger);
+    ++venue_.board.cues().outages[blow.index].wipes;
+  }
+
+  void order_ban(const Blow& blow, bool banned) {
+    Task<>& task = bans_[blow.index];
+    task = set_ban(std::move(task), static_cast<Head>(blow.index), banned).in_background();
+  }
+
+  // Once one device has the change, the managers finish it.
+  Task<> set_ban(Task<> earlier, Head head, bool banned) {
+    if (earlier.running()) co_await earlier;
+    earlier = {};
+    for (control::Outcome outcome; !outcome.recorded;) {
+      Task<control::Outcome> change = banned ? pool_.ban(head, 1s) : pool_.unban(head, 1s);
+      outcome = co_await change;
+    }
+  }
+
+  net::Cuts::Switch& switch_of(const Blow& blow) {
+    switch (blow.target) {
+      case Party::kHost:
+        return cuts_.host(static_cast<Head>(blow.index));
+      case Party::kAgent:
+        return cuts_.agent(static_cast<Head>(blow.index));
+      case Party::kManager:
+        return cuts_.manager(blow.index);
+      case Party::kDevice:
+        return cuts_.device(static_cast<DeviceIndex>(blow.index));
+      default:  // a worker that is still joining gets another slot, and the switch must be found again
+        const Slot slot =
+            cut_slots_.try_emplace({blow.index, blow.from}, venue_.board.seat(blow.index).slot).first->second;
+        return cuts_.worker(venue_.workload.head_of(blow.index), slot);
+    }
+  }
+
+  Strike& strike_of(const Blow& blow) {
+    return *std::ranges::find(strikes_.rbegin(), strikes_.rend(), blow, &Strike::blow);
+  }
+
+  const Venue venue_;
+  const cluster::Config config_;
+  const net::Cuts cuts_;
+  control::Operator pool_;
+  FenceLog fences_;
+  Auditor auditor_;
+  std::vector<Strike> strikes_;
+  std::map<std::pair<uint32_t, Duration>, Slot> cut_slots_;
+  std::map<uint32_t, Task<>> bans_;  // by head
+  std::vector<Device> devices_;
+};
+
+}  // namespace
+
+std::unique_ptr<Rig> start_tenure(const Venue& venue) { return std::make_unique<TenureRig>(venue); }
+
+}  // namespace tenure::bench

@@ -1,0 +1,100 @@
+// What a workload file says. docs/benchmark.md describes the format.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/units.h"
+
+namespace tenure::bench {
+
+enum class Victim : uint8_t { kOldest, kNewest, kRandom };
+
+struct Kind {
+  std::string name;
+  double calls = 1;
+  double space = 1;
+  uint32_t min_blocks = 1;
+  uint32_t max_blocks = 1;
+  bool contiguous = false;
+  Victim release = Victim::kRandom;
+  double pinned = 0;
+  uint32_t touch = 64;  // bytes
+  double touch_share = 0;
+};
+
+inline constexpr double kClosedLoop = -1;
+
+struct Phase {
+  std::string name;
+  double seconds = 0;
+  double rate = kClosedLoop;
+  uint32_t depth = 1;
+  double fill = 0;
+  double swing = 0;
+  uint32_t burst = 1;
+  bool reshuffle = false;
+  uint32_t streaming_hosts = 0;  // the last heads, which also store whole blocks without pause
+};
+
+enum class Action : uint8_t { kKill, kPause, kCut, kFence, kWipe };
+enum class Party : uint8_t { kHost, kAgent, kWorker, kManager, kDevice };
+
+struct Fault {
+  double at = 0;
+  Action action{};
+  Party target{};
+  uint32_t count = 1;
+  bool busiest = false;
+  double seconds = 0;
+  double every = 0;
+};
+
+struct Request {
+  double at = 0;  // seconds from the start
+  std::vector<uint64_t> ids;
+};
+
+// A trace is a workload of one kind and one phase, whose calls come from `requests`.
+struct Workload {
+  std::string name;
+  uint64_t seed = 1;
+  BlockCount blocks = 0;
+  uint32_t devices = 1;
+  uint32_t managers = 2;
+  std::string latency = "switched";
+  uint32_t hosts = 1;
+  uint32_t workers_per_host = 1;
+  double skew = 0;
+  std::vector<Kind> kinds;
+  std::vector<Phase> phases;
+  std::vector<Fault> faults;
+  bool replays = false;
+  std::vector<std::vector<Request>> requests;  // by worker, each in order of time
+
+  uint32_t workers() const { return hosts * workers_per_host; }
+  Head head_of(uint32_t worker) const { return static_cast<Head>(worker / workers_per_host); }
+  uint32_t count_of(Party party) const;
+  double seconds() const;
+  bool streams(const Phase& phase, Head head) const { return raw(head) + phase.streaming_hosts >= hosts; }
+};
+
+// Errors name the file and the line.
+Workload load_workload(const std::filesystem::path& file);
+
+// Of a trace: how many ids each worker may cache.
+size_t ids_per_worker(const Workload& workload);
+
+std::string_view name_of(Action action);
+std::string_view name_of(Party party);
+
+inline Duration from_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
+inline double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+inline Instant now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace tenure::bench
