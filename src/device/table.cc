@@ -38,7 +38,7 @@ class Table::Access {
     const std::lock_guard locked(*this);
     wait_holding(*this, [&] {
       record_.result = judge(range.expect);
-      return !allowed() || !table.is_pinned(first_, blocks_);
+      return !allowed() || (low_.waiting_swaps + high_.waiting_swaps == 0 && !table.is_pinned(first_, blocks_));
     });
     record_.stamp = std::max(low_.last_stamp, high_.last_stamp);
     if (allowed()) {
@@ -140,11 +140,7 @@ uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& m
 
   uint32_t index = first;
   do {
-    Run run;
-    wait_holding(segment.lock, [&] {
-      run = next_run(call, batch, index);
-      return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
-    });
+    Run run = await_run(call, batch, index, segment);
     if (run.status == Status::kOk) {
       const uint32_t allowed = census_.reserve(run.transfer, run.words);
       if (allowed == 0) run.status = Status::kQuota;
@@ -167,6 +163,18 @@ uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& m
     index += run.words;
   } while (index < batch.size() / sizeof(Cas) && segment_at(index) == current);
   return index;
+}
+
+// The next run, once nothing that it would change is pinned.
+Table::Run Table::await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const {
+  Run run;
+  ++segment.waiting_swaps;
+  wait_holding(segment.lock, [&] {
+    run = next_run(call, batch, first);
+    return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
+  });
+  --segment.waiting_swaps;
+  return run;
 }
 
 Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) const {

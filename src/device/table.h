@@ -27,7 +27,8 @@ class Table {
  private:
   struct alignas(2 * kLineBytes) SegmentState {
     SpinLock lock;
-    uint32_t pins;
+    uint16_t pins;
+    uint16_t waiting_swaps;  // these go before new accesses, which could otherwise hold up a fence for ever
     DeviceTime last_stamp;  // of any record that concerns one of its blocks
     std::bitset<kSegmentBlocks> pinned;
   };
@@ -42,6 +43,7 @@ class Table {
 
   class Access;
 
+  Run await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const;
   Run next_run(const Call& call, ByteView batch, uint32_t first) const;
   Transfer transfer_of(Owner from, Owner to) const;
   bool is_pinned(Block first, uint32_t blocks) const;
