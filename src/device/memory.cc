@@ -39,7 +39,7 @@ Birth birth_of(const Fd& file) {
 }
 
 // Whether the file holds a device that may carry on. Throws if it holds something that must not be wiped.
-bool can_resume(const Fd& file, const Options& options) {
+bool can_resume(const Fd& file, const Options& options, const FilePlan& plan) {
   Superblock found;
   const ssize_t size = checked(pread(file.get(), &found, sizeof found, 0), "cannot read memory");
   if (size == 0) return false;
@@ -56,7 +56,7 @@ bool can_resume(const Fd& file, const Options& options) {
                     options.memory.string(), found.info.blocks, found.info.first_block, options.blocks,
                     options.first_block));
   }
-  return found.birth == birth_of(file);
+  return found.birth == birth_of(file) && lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(plan.size);
 }
 
 // Repeats pread or pwrite until all the bytes have moved.
@@ -98,7 +98,7 @@ Memory::Memory(const Options& options)
     : layout_(checked_layout(options)),
       plan_(layout_),
       file_(lock_file(options.memory)),
-      is_new_(!can_resume(file_, options)),
+      is_new_(!can_resume(file_, options, plan_)),
       map_(file_, plan_.bodies) {
   if (is_new_) {
     const Superblock fresh{.info = {{}, options.first_block, options.blocks}, .birth = birth_of(file_)};

@@ -47,7 +47,8 @@ class Churner {
 
   void step() {
     worker_.now += 2us;
-    worker_.device->execute(worker_.lane, worker_.session, Op::kCas, bytes_of_all(batch_), reply_, worker_.now);
+    worker_.device->execute(worker_.lane, worker_.session, Op::kCas, bytes_of_all(batch_), reply_,
+                            worker_.now);
     if (reply_.committed != sizeof(ReplyHeader) || reply_.status() != Status::kOk) std::abort();
     for (Cas& cas : batch_) {
       const Word word(cas.desired);
@@ -101,7 +102,8 @@ void time_bytes(const char* what, const Client& client, Op op, Address address, 
   const double each =
       time_each([&] { client.device->execute(client.lane, client.session, op, payload, reply, kStart); });
   if (reply.status() != Status::kOk) std::abort();
-  fmt::print("{} of {} bytes: {:.0f} ns, {:.1f} GB/s\n", what, length, each, static_cast<double>(length) / each);
+  fmt::print("{} of {} bytes: {:.0f} ns, {:.1f} GB/s\n", what, length, each,
+             static_cast<double>(length) / each);
 }
 
 void time_data(Rig& rig) {
@@ -124,7 +126,8 @@ void time_data(Rig& rig) {
     while (rig.device->scrub()) {
     }
   });
-  fmt::print("a written block: {:.0f} ns to free, {:.0f} ns to scrub\n", freeing / kWritten, scrubbing / kWritten);
+  fmt::print("a written block: {:.0f} ns to free, {:.0f} ns to scrub\n", freeing / kWritten,
+             scrubbing / kWritten);
 }
 
 void time_opening(BlockCount blocks, unsigned lanes) {

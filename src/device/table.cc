@@ -38,7 +38,8 @@ class Table::Access {
     const std::lock_guard locked(*this);
     wait_holding(*this, [&] {
       record_.result = judge(range.expect);
-      return !allowed() || (low_.waiting_swaps + high_.waiting_swaps == 0 && !table.is_pinned(first_, blocks_));
+      return !allowed() ||
+             (low_.waiting_swaps + high_.waiting_swaps == 0 && !table.is_pinned(first_, blocks_));
     });
     record_.stamp = std::max(low_.last_stamp, high_.last_stamp);
     if (allowed()) {
@@ -129,7 +130,7 @@ Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   return Status::kOk;
 }
 
-uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
+[[gnu::flatten]] uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
   const Region<Word>& table = memory_.layout().table;
   const auto segment_at = [&](uint32_t index) {
     return table.index_of(read_as<Cas>(batch, index).address) / kSegmentBlocks;

@@ -29,7 +29,7 @@ class Table {
     SpinLock lock;
     uint16_t pins;
     uint16_t waiting_swaps;  // these go before new accesses, which could otherwise hold up a fence for ever
-    DeviceTime last_stamp;  // of any record that concerns one of its blocks
+    DeviceTime last_stamp;   // of any record that concerns one of its blocks
     std::bitset<kSegmentBlocks> pinned;
   };
 
