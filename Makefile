@@ -13,7 +13,7 @@ cmake_release :=
 cmake_narrow := -DTENURE_NARROW=ON
 cmake_asan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=address,undefined
 cmake_tsan := -DCMAKE_BUILD_TYPE=Checked -DTENURE_SANITIZE=thread
-cmake_fuzz := $(cmake_asan) -DTENURE_FUZZ=ON -DCMAKE_C_COMPILER=clang -DCMAKE_CXX_COMPILER=clang++
+cmake_fuzz := $(cmake_asan) -DTENURE_FUZZ=ON -DCMAKE_C_COMPILER=clang-16 -DCMAKE_CXX_COMPILER=clang++-16
 ifeq ($(origin cmake_$(FLAVOR)),undefined)
 $(error FLAVOR is one of release, narrow, asan, tsan and fuzz)
 endif
