@@ -1,0 +1,66 @@
+// An operator: each command is a process that runs the real control::Operator. What a command reports as
+// complete must hold from then on.
+#pragma once
+
+#include <list>
+
+#include "extents/desk.h"
+#include "manager_host.h"
+
+namespace tenure::sim {
+
+class Admin {
+ public:
+  Admin(World& world, const std::deque<ManagerHost>& managers);
+
+  void fence(Head head);
+  void ban(Head head, bool banned);
+  void set_quota(Head head, std::optional<BlockCount> blocks);
+  // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
+  void deal_in_extents(bool by_force);
+  // One block, with the tag as its id.
+  void add_one(Head head, const std::string& tag);
+
+  // After a wipe or a lost disk: forgets the decisions that no disk has and some device lacks.
+  void count_copies();
+  // Whether the head is known to have neither a ban nor a quota.
+  bool unrestricted(Head head) const;
+
+ private:
+  enum class Topic : uint8_t { kBan, kQuota };
+  // What the operator can be sure of, for one head and topic.
+  struct Decision {
+    std::optional<BlockCount> limit;  // 0 for a ban
+    uint64_t setting = 0;             // as the devices had it when it was acknowledged
+    unsigned open = 0;                // commands that may yet take effect
+    uint64_t commands = 0;
+    bool lost = false;
+    std::set<DeviceIndex> grown;  // since it was acknowledged
+
+    bool sure() const { return open == 0 && !lost; }
+  };
+  struct Command {
+    Command(World& world, Machine machine);
+    Process process;
+    control::Operator op;
+    extents::Desk desk;
+    Task<> task;
+  };
+
+  void run(const std::function<Task<>(Command&)>& body);
+  void allow_fence(Head head, FenceCause cause);
+  void add(Head head);
+  void request_release(Head head);
+  Task<> order_fence(control::Operator& op, Head head);
+  Task<> decide(control::Operator& op, Head head, Topic topic, std::optional<BlockCount> limit);
+  void judge_gain(DeviceIndex device, Head head, bool grew);
+  uint64_t setting_on(const Server& server, Head head, Topic topic) const;
+
+  World& world_;
+  const std::deque<ManagerHost>& managers_;
+  const Machine machine_;
+  std::map<std::pair<Head, Topic>, Decision> decisions_;
+  std::list<Command> commands_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,110 @@
+// The operator's extents. Workers judge what they accept, and the census whatever is left behind.
+#include "admin.h"
+#include "control/within.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kTimeout = 5s;
+
+template <typename T>
+Task<bool> finished(Task<T> work) {
+  co_await work;
+  co_return true;
+}
+
+// As the command line does: within a timeout, and taking a refusal for an answer.
+template <typename T>
+Task<> attempt(Scheduler& scheduler, Process& process, Task<T> work) {
+  Task<std::optional<bool>> limited = control::within(process, kTimeout, finished(std::move(work)));
+  try {
+    const std::optional<bool> done = co_await limited;
+    if (done) scheduler.count("extent commands completed");
+  } catch (const Error& error) {
+    scheduler.trace("{}: {}", process.name, error.what());
+  } catch (const std::invalid_argument& error) {
+    scheduler.trace("{}: {}", process.name, error.what());
+  }
+}
+
+Task<> ask_back(extents::Desk& desk, Head head, ReleaseOrder order) {
+  std::vector<extents::Desk::Posted> posted = co_await desk.request_release(head, order);
+  co_await desk.outstanding(head, posted);
+}
+
+BlockRange some_range(World& world) {
+  const control::Site& site = world.chance.pick(world.sites);
+  const BlockCount count = world.chance.spread(1, std::min<BlockCount>(site.blocks, 8));
+  return {site.first_block + world.chance.between(0, site.blocks - count), count};
+}
+
+}  // namespace
+
+void Admin::deal_in_extents(bool by_force) {
+  Chance& chance = world_.chance;
+  world_.scheduler.after(chance.one_in(3) ? chance.up_to(1ms) : chance.up_to(2s), [=, this, &chance] {
+    if (world_.calm()) return;
+    const Head head = world_.any_head();
+    const uint64_t roll = chance.below(16);
+    if (roll == 0 && by_force) {
+      allow_fence(head, FenceCause::kReclaim);
+      run([&](Command& command) {
+        return attempt(world_.scheduler, command.process, command.desk.reclaim(head));
+      });
+    } else if (roll == 1) {
+      run([&](Command& command) { return attempt(world_.scheduler, command.process, command.desk.list()); });
+    } else if (roll < 6) {
+      request_release(head);
+    } else {
+      add(head);
+    }
+    deal_in_extents(by_force);
+  });
+}
+
+void Admin::add(Head head) {
+  Chance& chance = world_.chance;
+  AddOrder order{.lifetime = chance.spread(1ms, 8s)};
+  Parcel parcel{head};
+  if (chance.one_in(3)) {
+    const BlockRange range = order.ranges.emplace_back(some_range(world_));
+    while (parcel.size < range.count) parcel.blocks.push_back(range.first + parcel.size++);
+  } else {
+    parcel.size = order.blocks = chance.spread(1, chance.one_in(8) ? world_.blocks : 4);
+    order.contiguous = chance.one_in(3);
+  }
+  order.tag = world_.post(std::move(parcel));
+  if (chance.one_in(2)) order.id = order.tag;
+  world_.scheduler.trace("the operator adds {} for head {}", order.tag, raw(head));
+  run([&](Command& command) {
+    return attempt(world_.scheduler, command.process, command.desk.add(head, order));
+  });
+}
+
+void Admin::add_one(Head head, const std::string& tag) {
+  const AddOrder order{.tag = tag, .blocks = 1, .id = tag};
+  run([&](Command& command) {
+    return attempt(world_.scheduler, command.process, command.desk.add(head, order));
+  });
+}
+
+// Not by a hand-over's tag: that withdraws it, which the witness would take for a broken promise.
+void Admin::request_release(Head head) {
+  Chance& chance = world_.chance;
+  ReleaseOrder order{.lifetime = chance.spread(1ms, 8s)};
+  if (chance.one_in(2) && !world_.parcels.empty()) {
+    const auto& [tag, parcel] = chance.pick(world_.parcels);
+    if (parcel.is_gift) return;
+    order.tag = tag;
+    head = parcel.to;
+  } else if (chance.one_in(2)) {
+    order.range = some_range(world_);
+  } else {
+    order.blocks = chance.between(1, 4);
+  }
+  run([&](Command& command) {
+    return attempt(world_.scheduler, command.process, ask_back(command.desk, head, order));
+  });
+}
+
+}  // namespace tenure::sim

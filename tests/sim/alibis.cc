@@ -1,0 +1,47 @@
+#include "alibis.h"
+
+#include "describe.h"
+
+namespace tenure::sim {
+namespace {
+
+// Half of the silence timeout: a host that was held up for less had time to beat.
+constexpr Duration kExcuse = 1500ms;
+
+}  // namespace
+
+void Alibis::impair(Head head, std::optional<DeviceIndex> device, Time end) {
+  if (!strict_) impairments_.push_back({head, device, scheduler_.now(), end});
+}
+
+void Alibis::seated(const Identity& worker, Pid pid) {
+  if (seats_.try_emplace(seat_of(worker), pid).first->second == pid) return;
+  scheduler_.fail("promise 1: two workers were given {}", describe(worker));
+}
+
+void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time last_beat) {
+  if (cause != FenceCause::kSilence) {
+    // A ban that races an unban is made again, and may fence again.
+    const unsigned used = cause == FenceCause::kBan ? 1 : ++used_[{agent.device, agent.head, cause}];
+    if (used <= allowed_[{agent.head, cause}]) return;
+    return scheduler_.fail("promise 10: {} was fenced ({}) more often than it was booted or ordered to be",
+                           describe(agent), name_of(cause));
+  }
+  Duration impaired{};
+  for (const Impairment& each : impairments_) {
+    if (each.head != agent.head || each.device.value_or(agent.device_index) != agent.device_index) continue;
+    impaired +=
+        std::max<Duration>(0s, std::min(each.end, scheduler_.now()) - std::max(each.begin, last_beat));
+  }
+  if (impaired >= kExcuse) return;
+  scheduler_.fail("promise 8: {} was fenced for silence, but was held up for only {} ms since its last beat",
+                  describe(agent), impaired / 1ms);
+}
+
+void Alibis::judge_slot_fence(const Identity& worker) {
+  const auto seat = seats_.find(seat_of(worker));
+  if (seat == seats_.end() || dead_.contains(seat->second)) return;
+  scheduler_.fail("promise 2: {} was fenced while its worker lives", describe(worker));
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,47 @@
+// Every fence needs a reason in what the faults really did (promises 7, 8 and 10).
+#pragma once
+
+#include <set>
+
+#include "process.h"
+
+namespace tenure::sim {
+
+class Alibis {
+ public:
+  explicit Alibis(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  // From now until `end` the head's beats may not reach that device, or with none any device.
+  void impair(Head head, std::optional<DeviceIndex> device, Time end);
+  // From now on nothing excuses a fence for silence.
+  void accept_none() { strict_ = true; }
+  void booted(Head head) { ++allowed_[{head, FenceCause::kReattached}]; }
+  void ordered(Head head, FenceCause cause) { ++allowed_[{head, cause}]; }
+  void seated(const Identity& worker, Pid pid);
+  void died(Pid pid) { dead_.insert(pid); }
+
+  void judge_fence(const Identity& agent, FenceCause cause, Time last_beat);
+  void judge_slot_fence(const Identity& worker);
+
+ private:
+  struct Impairment {
+    Head head{};
+    std::optional<DeviceIndex> device;
+    Time begin{};
+    Time end{};
+  };
+  using Seat = std::tuple<DeviceId, Head, Incarnation, Slot, Epoch>;
+  static Seat seat_of(const Identity& who) {
+    return {who.device, who.head, who.incarnation, who.slot, who.epoch};
+  }
+
+  Scheduler& scheduler_;
+  bool strict_ = false;
+  std::vector<Impairment> impairments_;
+  std::map<std::pair<Head, FenceCause>, unsigned> allowed_;  // on each device's memory
+  std::map<std::tuple<DeviceId, Head, FenceCause>, unsigned> used_;
+  std::map<Seat, Pid> seats_;
+  std::set<Pid> dead_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,307 @@
+#include "faults.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+constexpr uint64_t kBothWays = 3;
+// An agent gives up on a connection within this long, so holding one up for longer costs it no more.
+constexpr Duration kRedialTime = 1s;
+
+}  // namespace
+
+Faults::Faults(World& world, Cast& cast) : world_(world), cast_(cast), chance_(world.chance) {
+  world.network.on_arrival = [this](Connection& connection, Message& request) {
+    on_arrival(connection, request);
+  };
+}
+
+template <typename Fault>
+std::vector<Fault> Faults::some_of(std::vector<Fault> all) {
+  const uint64_t odds = chance_.between(1, 4);
+  std::erase_if(all, [&](const Fault&) { return !chance_.one_in(odds); });
+  return all;
+}
+
+void Faults::announce(std::string_view name) {
+  world_.scheduler.trace("FAULT {}", name);
+  world_.scheduler.count(name);
+}
+
+void Faults::storm() {
+  for (const std::vector<Blow>& group : {process_blows(), network_blows(), pool_blows()}) {
+    std::ranges::copy(some_of(group), std::back_inserter(blows_));
+  }
+  ambushes_ = some_of(ambushes());
+  gap_ = chance_.spread(200ms, 3s);
+  odds_ = chance_.spread(8, 256);
+  if (!blows_.empty()) strike_later();
+}
+
+// Faults come in clusters, so that one meets the recovery from another.
+void Faults::strike_later() {
+  world_.scheduler.after(chance_.one_in(3) ? chance_.spread(50us, 100ms) : chance_.up_to(gap_), [this] {
+    if (world_.calm()) return;
+    const Blow& blow = chance_.pick(blows_);
+    announce(blow.name);
+    blow.strike();
+    strike_later();
+  });
+}
+
+// Rare requests are the steps of fences, sweeps and commands, so they are ambushed most.
+void Faults::on_arrival(Connection& connection, Message& request) {
+  if (ambushes_.empty() || world_.calm()) return;
+  const bool changes = request.op != Op::kLoad && request.op != Op::kStore;
+  const uint64_t routine = connection.credential.identity.role == Role::kWorker ? 4 : changes ? 1 : 8;
+  if (!chance_.one_in(odds_ * routine)) return;
+  const Ambush& ambush = chance_.pick(ambushes_);
+  announce(ambush.name);
+  world_.scheduler.trace("  on {}'s {}", connection.name, name_of(request.op));
+  ambush.spring(connection, request);
+}
+
+std::vector<Faults::Blow> Faults::process_blows() {
+  return {
+      {"fault: worker killed", [this] { with_any_worker(&Host::kill_worker); }},
+      {"fault: worker closed", [this] { with_any_worker(&Host::close_worker); }},
+      {"fault: agent killed", [this] { any_host().kill_agent(outage_end()); }},
+      {"fault: agent stopped", [this] { any_host().stop_agent(world_.outage()); }},
+      {"fault: host rebooted", [this] { reboot(any_host()); }},
+      {"fault: all hosts rebooted",
+       [this] { std::ranges::for_each(cast_.hosts, [&](Host& host) { reboot(host); }); }},
+      {"fault: manager killed", [this] { chance_.pick(cast_.managers).kill(outage_end()); }},
+      {"fault: process paused",
+       [this] {
+         if (!world_.network.processes().empty())
+           pause(*chance_.pick(world_.network.processes()), outage_end());
+       }},
+      {"fault: host paused",
+       [this] {
+         const Machine machine = any_host().machine;
+         const Time end = outage_end();
+         for (Process* process : world_.network.processes()) {
+           if (process->machine == machine) pause(*process, end);
+         }
+       }},
+      {"fault: run folder unwritable", [this] { any_host().fail_saves_until(outage_end()); }},
+      {"fault: second agent for a head",
+       [this] {
+         if (cast_.hosts.size() == world_.heads) cast_.hosts.emplace_back(world_, world_.any_head()).boot();
+       }},
+  };
+}
+
+std::vector<Faults::Blow> Faults::network_blows() {
+  const auto any_machine = [this] {
+    const std::vector<Process*>& processes = world_.network.processes();
+    return processes.empty() ? Machine{} : chance_.pick(processes)->machine;
+  };
+  return {
+      {"fault: link cut one way or both",
+       [=, this] {
+         const Machine machine = any_machine();
+         const DeviceIndex device = any_server().index;
+         const uint64_t ways = chance_.between(1, kBothWays);
+         cut(machine, device, ways, outage_end());
+       }},
+      {"fault: link slowed",
+       [=, this] {
+         const Machine machine = any_machine();
+         const DeviceIndex device = any_server().index;
+         Route& route = world_.network.route(machine, device);
+         route.slow_until = outage_end();
+         route.slowness = chance_.spread(1ms, 500ms);
+         const Host* host = host_of(machine);
+         if (host != nullptr && route.slowness > 50ms) {
+           world_.alibis.impair(host->head, device, route.slow_until + route.slowness);
+         }
+       }},
+      {"fault: connection reset",
+       [this] {
+         if (!world_.network.connections().empty()) reset(*chance_.pick(world_.network.connections()));
+       }},
+  };
+}
+
+std::vector<Faults::Blow> Faults::pool_blows() {
+  const auto kill = [this](bool wipe) {
+    Server& server = any_server();
+    world_.kill(server, outage_end(), wipe);
+    if (wipe) cast_.admin.count_copies();
+  };
+  return {
+      {"fault: device killed", [=] { kill(false); }},
+      {"fault: device wiped", [=] { kill(true); }},
+      {"fault: device paused",
+       [this] {
+         Server& server = any_server();
+         server.paused_until = outage_end();
+       }},
+      {"fault: manager's disk old or empty",
+       [this] {
+         chance_.pick(cast_.managers).lose_disk(outage_end());
+         cast_.admin.count_copies();
+       }},
+      {"fault: garbage hints", [this] { scribble_on_hints(any_server()); }},
+      {"fault: operator's fence", [this] { cast_.admin.fence(world_.any_head()); }},
+      {"fault: ban or unban",
+       [this] {
+         const Head head = world_.any_head();
+         cast_.admin.ban(head, cast_.admin.unrestricted(head) || chance_.one_in(4));
+       }},
+      {"fault: quota",
+       [this] {
+         const Head head = world_.any_head();
+         cast_.admin.set_quota(
+             head, chance_.one_in(3) ? std::nullopt : std::optional(chance_.spread(1, world_.blocks) - 1));
+       }},
+  };
+}
+
+std::vector<Faults::Ambush> Faults::ambushes() {
+  const auto crash = [](Process& process) { Runtime::Callback(process.crash)(); };
+  return {
+      {"fault: request held up", [this](Connection& on, Message&) { hold(on, Way::kUp); }},
+      {"fault: reply held up", [this](Connection& on, Message&) { hold(on, Way::kDown); }},
+      {"fault: reply lost", [this](Connection& on, Message&) { reset(on); }},
+      {"fault: request outlives its connection",
+       [this](Connection& on, Message&) {
+         reset(on);
+         hold(on, Way::kUp);
+       }},
+      {"fault: request outlives its sender",
+       [=, this](Connection& on, Message&) {
+         hold(on, Way::kUp);
+         then(on, crash);
+       }},
+      {"fault: request outlives its host",
+       [this](Connection& on, Message&) {
+         hold(on, Way::kUp);
+         then(on, [this](const Process& sender) {
+           if (Host* host = host_of(sender.machine)) reboot(*host);
+         });
+       }},
+      {"fault: sender killed in mid-step", [=, this](Connection& on, Message&) { then(on, crash); }},
+      {"fault: sender paused in mid-step",
+       [this](Connection& on, Message&) {
+         then(on, [this](Process& sender) { pause(sender, outage_end()); });
+       }},
+      {"fault: device killed in mid-batch",
+       [this](Connection& on, Message& request) {
+         reset(on);
+         if (request.op == Op::kCas && !request.payload.empty()) {
+           request.payload.resize(chance_.between(1, request.payload.size() / sizeof(Cas)) * sizeof(Cas));
+         }
+         on.pipe(Way::kUp).messages.resize(1);
+         world_.scheduler.after(0s,
+                                [this, server = on.server] { world_.kill(*server, outage_end(), false); });
+       }},
+  };
+}
+
+void Faults::rolling_restart() {
+  world_.alibis.accept_none();
+  world_.scheduler.after(1s + chance_.up_to(1s), [this] {
+    if (world_.calm()) return;
+    announce("fault: one daemon restarted or stalled");
+    const Duration outage = world_.outage();
+    const Time end = world_.end_of(outage);
+    const std::array<std::function<void()>, 6> restarts = {
+        [&] { any_host().kill_agent(world_.end_of(std::min<Duration>(outage, 1s))); },
+        [&] { any_host().stop_agent(outage); },
+        [&] { chance_.pick(cast_.managers).kill(end); },
+        [&] { world_.kill(any_server(), end, false); },
+        [&] { any_server().paused_until = end; },
+        [&] {
+          Process& process = *chance_.pick(world_.network.processes());
+          if (!process.beats_for) process.pause_until(end);
+        },
+    };
+    chance_.pick(restarts)();
+    world_.scheduler.at(end, [this] { rolling_restart(); });
+  });
+}
+
+void Faults::blackout() {
+  world_.alibis.accept_none();
+  world_.scheduler.after(1s + chance_.up_to(1s), [this] {
+    announce("fault: all hosts cut off");
+    for (const Host& host : cast_.hosts) {
+      for (const Server& server : world_.servers)
+        cut(host.machine, server.index, kBothWays, world_.end_of(10s));
+    }
+  });
+}
+
+Host* Faults::host_of(Machine machine) {
+  const auto found = std::ranges::find(cast_.hosts, machine, &Host::machine);
+  return found == cast_.hosts.end() ? nullptr : &*found;
+}
+
+void Faults::with_any_worker(void (Host::*action)(agent::Use)) {
+  Host& host = any_host();
+  if (!host.users().empty()) (host.*action)(chance_.pick(host.users()).first);
+}
+
+void Faults::pause(Process& process, Time end) {
+  world_.scheduler.trace("{} is paused for {} ms", process.name, (end - world_.now()) / 1ms);
+  process.pause_until(end + chance_.up_to(100us));  // so that its timers race the replies that wait for it
+  if (process.beats_for) world_.alibis.impair(*process.beats_for, std::nullopt, end);
+}
+
+void Faults::reboot(Host& host) { host.power_off(outage_end()); }
+
+void Faults::cut(Machine machine, DeviceIndex device, uint64_t ways, Time end) {
+  world_.scheduler.trace("machine {} is cut from d{} ({}) for {} ms", raw(machine), raw(device), ways,
+                         (end - world_.now()) / 1ms);
+  for (const Way way : {Way::kUp, Way::kDown}) {
+    Time& until = world_.network.route(machine, device).cut_until[raw(way)];
+    if ((ways >> raw(way) & 1) != 0) until = std::max(until, end);
+  }
+  if (const Host* host = host_of(machine)) world_.alibis.impair(host->head, device, end);
+}
+
+void Faults::hold(Connection& connection, Way way) {
+  const Time end = outage_end();
+  connection.pipe(way).held_until = end;
+  impair(connection, end - world_.now());
+}
+
+void Faults::reset(Connection& connection) {
+  world_.network.reset(connection);
+  impair(connection, kRedialTime / 4);
+}
+
+void Faults::impair(const Connection& connection, Duration length) {
+  const Identity& who = connection.credential.identity;
+  if (who.role != Role::kAgent) return;
+  world_.alibis.impair(who.head, who.device_index, world_.now() + std::min(length, kRedialTime));
+}
+
+void Faults::then(const Connection& connection, std::function<void(Process&)> action) {
+  world_.scheduler.after(0s, [this, pid = connection.pid, action = std::move(action)] {
+    if (Process* sender = world_.network.find(pid)) action(*sender);
+  });
+}
+
+void Faults::scribble_on_hints(Server& server) {
+  if (!server.running()) return;
+  const auto store = [&](Address address, uint64_t value) {
+    const struct {
+      Range range;
+      uint64_t value;
+    } request{{address, sizeof value}, value};
+    server.call(Op::kStore, bytes_of(request));
+  };
+  const std::vector<Home> homes = server.load(server.layout.homes, server.layout.segments());
+  for (uint32_t segment = 0; segment < homes.size(); ++segment) {
+    // Noise in the low bits alone leaves a hint that stands.
+    const uint64_t noise = chance_.bits();
+    store(server.layout.homes.at(segment), homes[segment].bits() ^ (noise >> chance_.below(64)));
+  }
+  store(server.layout.header.start + offsetof(ControlHeader, wanted), chance_.spread(1, UINT64_MAX / 2));
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,133 @@
+#include "host.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kSocketDelay = 50us;  // fixed, so that messages keep their order
+constexpr Duration kJoinRetry = 100ms;
+
+}  // namespace
+
+Host::Daemon::Daemon(Host& host)
+    : process(host.world_.network, host.machine, fmt::format("agent{}", raw(host.head))) {
+  process.beats_for = host.head;
+  process.crash = [&host] { host.kill_agent(host.world_.end_of(host.world_.outage())); };
+}
+
+Host::Host(World& world, Head of) : head(of), machine(world.new_machine()), world_(world) {}
+
+void Host::while_on(Time when, std::function<void()> event) {
+  world_.scheduler.at(when, [this, boot = boots_, event = std::move(event)] {
+    if (boot == boots_) event();
+  });
+}
+
+void Host::boot() {
+  on_ = true;
+  world_.alibis.booted(head);
+  start_agent();
+  for (uint64_t left = world_.chance.between(1, 3); left > 0; --left) start_worker();
+}
+
+void Host::power_off(std::optional<Time> boot_at) {
+  world_.scheduler.trace("host {} loses power", raw(head));
+  on_ = false;
+  ++boots_;
+  daemon_.reset();
+  users_.clear();
+  saved_ = {};
+  world_.alibis.impair(head, std::nullopt, boot_at.value_or(Time::max()));
+  if (boot_at) while_on(*boot_at, [this] { boot(); });
+}
+
+void Host::start_agent() {
+  const agent::Options options{head, 0, head_key(world_.root, head, 0), world_.heads, world_.sites};
+  Daemon& daemon = daemon_.emplace(*this);
+  daemon.agent.emplace(daemon.process, options, static_cast<Environment&>(*this), saved_);
+  for (const auto& [use, user] : users_) join(use);
+}
+
+void Host::kill_agent(Time restart_at) {
+  if (!daemon_) return;
+  daemon_.reset();
+  world_.alibis.impair(head, std::nullopt, restart_at);
+  while_on(restart_at, [this] { start_agent(); });
+}
+
+void Host::stop_agent(Duration downtime) {
+  if (!daemon_) return;
+  daemon_->process.post(0s, [this, downtime] {
+    if (!daemon_->stopping.running()) daemon_->stopping = stop_then_restart(downtime).in_background();
+  });
+}
+
+Task<> Host::stop_then_restart(Duration downtime) {
+  const Time began = world_.now();
+  co_await daemon_->agent->stop();
+  world_.alibis.impair(head, std::nullopt, world_.now() + (world_.now() - began));
+  while_on(world_.now(), [this, downtime] { kill_agent(world_.end_of(downtime)); });
+}
+
+void Host::start_worker() {
+  const agent::Use use{world_.chance.bits() | 1};
+  users_[use] = std::make_unique<User>(world_, machine, head);
+  users_[use]->process.crash = [this, use] { kill_worker(use); };
+  join(use);
+}
+
+// The worker connects, and then the agent takes it in. Either may be paused or dead by then.
+void Host::join(agent::Use use) {
+  if (!lives(use)) return;
+  users_.at(use)->process.post(world_.chance.spread(10us, kJoinRetry), [this, use] {
+    if (!daemon_) return;
+    daemon_->process.post(kSocketDelay, [this, use] {
+      if (!lives(use) || !daemon_->connected.insert(use).second) return;
+      if (daemon_->agent->join({use, "user", "1"}) == agent::Agent::Admission::kJoined) return;
+      daemon_->connected.erase(use);
+      while_on(world_.now() + kJoinRetry, [this, use] { join(use); });
+    });
+  });
+}
+
+void Host::kill_worker(agent::Use use) {
+  if (users_.erase(use) == 0) return;
+  // The agent sees the socket close, unless a child of the worker keeps it open.
+  if (daemon_ && world_.chance.one_in(2))
+    daemon_->process.post(kSocketDelay, [this] { daemon_->agent->check_workers(); });
+  if (!world_.calm()) while_on(world_.end_of(world_.chance.spread(100us, 1s)), [this] { start_worker(); });
+}
+
+void Host::close_worker(agent::Use use) {
+  User& user = *users_.at(use);
+  user.process.post(0s, [this, use, &user] {
+    user.close([this, use] { while_on(world_.now(), [this, use] { kill_worker(use); }); });
+  });
+}
+
+void Host::fail_saves_until(Time end) {
+  saves_fail_until_ = end;
+  world_.alibis.impair(head, std::nullopt, end);  // an agent that cannot save does not attach
+}
+
+bool Host::save(const agent::State& state) {
+  if (world_.now() < saves_fail_until_) return false;
+  saved_ = state;
+  return true;
+}
+
+void Host::grant(agent::Use use, const Grant& grant) {
+  if (!lives(use) || !daemon_->connected.contains(use)) return;
+  User& user = *users_.at(use);
+  user.process.post(kSocketDelay, [&user, grant] { user.take(grant); });
+}
+
+void Host::ring(DeviceIndex device) {
+  for (const auto& [use, user] : users_) {
+    if (daemon_->connected.contains(use))
+      user->process.post(kSocketDelay, [&to = *user, device] { to.ring(device); });
+  }
+}
+
+void Host::report(const std::string& event) { world_.scheduler.trace("agent{} says: {}", raw(head), event); }
+
+}  // namespace tenure::sim

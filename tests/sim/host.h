@@ -1,0 +1,61 @@
+// A machine with the real agent and some workers, and what its system would do for them: a run folder that a
+// boot clears, a socket between them, and a supervisor that starts whatever has died.
+#pragma once
+
+#include "agent/agent.h"
+#include "user.h"
+
+namespace tenure::sim {
+
+class Host final : private agent::Environment {
+ public:
+  Host(World& world, Head of);
+
+  bool on() const { return on_; }
+  void boot();
+  // With no `boot_at` it stays off.
+  void power_off(std::optional<Time> boot_at);
+  void kill_agent(Time restart_at);
+  // SIGTERM. It starts again `downtime` after it has exited.
+  void stop_agent(Duration downtime);
+  void kill_worker(agent::Use use);
+  void close_worker(agent::Use use);
+  void fail_saves_until(Time end);
+
+  const std::map<agent::Use, std::unique_ptr<User>>& users() const { return users_; }
+
+  const Head head;
+  const Machine machine;
+
+ private:
+  struct Daemon {
+    explicit Daemon(Host& host);
+    Process process;
+    std::set<agent::Use> connected;
+    std::optional<agent::Agent> agent;
+    Task<> stopping;
+  };
+
+  bool save(const agent::State& state) override;
+  bool lives(agent::Use use) override { return users_.contains(use); }
+  void grant(agent::Use use, const Grant& grant) override;
+  void ring(DeviceIndex device) override;
+  void report(const std::string& event) override;
+
+  void start_agent();
+  Task<> stop_then_restart(Duration downtime);
+  void start_worker();
+  void join(agent::Use use);
+  // Runs `event` at `when`, unless the host has lost power since.
+  void while_on(Time when, std::function<void()> event);
+
+  World& world_;
+  bool on_ = false;
+  uint64_t boots_ = 0;
+  agent::State saved_;
+  Time saves_fail_until_{};
+  std::map<agent::Use, std::unique_ptr<User>> users_;
+  std::optional<Daemon> daemon_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,132 @@
+// tenure-sim: runs seeds of the simulation, each in a process of its own so that a crash names its seed.
+#include <malloc.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/system.h"
+#include "scenario.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr unsigned kHungSeconds = 60;  // of processor time
+
+struct Options {
+  uint64_t first = 1;
+  uint64_t seeds = 1000;
+  unsigned jobs = std::min(8U, std::thread::hardware_concurrency());
+  uint64_t most_failures = 10;
+  bool twice = false;
+  bool counts = false;
+};
+
+struct Outcome {
+  uint64_t hash = 0;
+  std::string failure;
+  std::map<std::string, uint64_t> counts;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, hash, failure, counts)
+
+Outcome run_here(uint64_t seed, bool verbose) {
+  Scheduler scheduler(seed, verbose);
+  run_scenario(scheduler);
+  return {scheduler.hash(), scheduler.failure(), {scheduler.counts().begin(), scheduler.counts().end()}};
+}
+
+class Child {
+ public:
+  Child(uint64_t number, bool twice) : seed(number) {
+    std::array<int, 2> ends{};
+    checked(pipe(ends.data()), "pipe");
+    report_ = Fd(ends[0]);
+    const Fd writer(ends[1]);
+    pid = checked(fork(), "fork");
+    if (pid != 0) return;
+    const rlimit patience{kHungSeconds, kHungSeconds + 1};
+    setrlimit(RLIMIT_CPU, &patience);
+    Outcome outcome = run_here(seed, false);
+    if (twice && run_here(seed, false).hash != outcome.hash)
+      outcome.failure = "a second run went another way";
+    const std::string text = nlohmann::json(outcome).dump();
+    _exit(write(writer.get(), text.data(), text.size()) < 0 ? 1 : 0);
+  }
+
+  Outcome outcome(int status) const {
+    if (status == 0) return nlohmann::json::parse(read_file(fmt::format("/proc/self/fd/{}", report_.get())));
+    return {.failure =
+                fmt::format("crashed: {}", WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "see above")};
+  }
+
+  uint64_t seed;
+  pid_t pid = 0;
+
+ private:
+  Fd report_;
+};
+
+int run_many(const Options& options) {
+  std::map<pid_t, Child> children;
+  std::map<std::string, uint64_t> counts;
+  uint64_t started = 0;
+  uint64_t failures = 0;
+  uint64_t hash = 0;
+  while (true) {
+    while (children.size() < options.jobs && started < options.seeds && failures < options.most_failures) {
+      Child child(options.first + started++, options.twice);
+      children.emplace(child.pid, std::move(child));
+    }
+    if (children.empty()) break;
+    int status = 0;
+    const auto ended = children.extract(checked(wait(&status), "wait"));
+    const Outcome outcome = ended.mapped().outcome(status);
+    hash += outcome.hash;
+    for (const auto& [what, count] : outcome.counts) counts[what] += count;
+    if (outcome.failure.empty()) continue;
+    ++failures;
+    fmt::print("seed {}: {}\n", ended.mapped().seed, outcome.failure);
+  }
+  if (options.counts) {
+    for (const auto& [what, count] : counts) fmt::print("{:12} {}\n", count, what);
+  }
+  fmt::print("{} seeds, {} failed, trace hash {:016x}\n", started, failures, hash);
+  if (failures > 0) fmt::print("Replay one with: tenure-sim --replay SEED\n");
+  return failures > 0 ? 1 : 0;
+}
+
+int replay(uint64_t seed) {
+  const Outcome outcome = run_here(seed, true);
+  fmt::print("seed {}: {}, trace hash {:016x}\n", seed, outcome.failure.empty() ? "passed" : outcome.failure,
+             outcome.hash);
+  return outcome.failure.empty() ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tenure::sim
+
+int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
+  tenure::sim::Options options;
+  std::optional<uint64_t> seed;
+  CLI::App app("Runs the device, the library, agents, managers and commands under seeded faults.",
+               "tenure-sim");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seeds", options.seeds, "How many seeds to run");
+  app.add_option("--first", options.first, "The first of them");
+  app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 256));
+  app.add_option("--most-failures", options.most_failures, "Stop after this many")
+      ->check(CLI::PositiveNumber);
+  app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
+  app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
+  app.add_option("--replay", seed, "Run this one seed, and print its trace");
+  CLI11_PARSE(app, argc, argv);
+  setvbuf(stdout, nullptr, _IOLBF, 0);
+  // Otherwise large replies come and go as fresh pages, whose faults take a third of a run.
+  mallopt(M_MMAP_THRESHOLD, 16 << 20);
+  mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  return seed ? tenure::sim::replay(*seed) : tenure::sim::run_many(options);
+}

@@ -1,0 +1,42 @@
+#include "manager_host.h"
+
+namespace tenure::sim {
+
+ManagerHost::ManagerHost(World& world, unsigned index, unsigned managers)
+    : world_(world),
+      machine_(world.new_machine()),
+      options_{index, managers, managers_key(world.root), world.sites} {
+  start();
+}
+
+void ManagerHost::start() {
+  Process& process = process_.emplace(world_.network, machine_, fmt::format("manager{}", options_.index));
+  process.crash = [this] { kill(world_.end_of(world_.outage())); };
+  manager_.emplace(process, options_, static_cast<Environment&>(*this), disk());
+}
+
+void ManagerHost::kill(std::optional<Time> restart_at) {
+  manager_.reset();
+  process_.reset();
+  ++deaths_;
+  if (!restart_at) return;
+  world_.scheduler.at(*restart_at, [this, death = deaths_] {
+    if (death == deaths_) start();
+  });
+}
+
+void ManagerHost::lose_disk(Time restart_at) {
+  kill(restart_at);
+  disks_.resize(world_.chance.between(1, disks_.size()));
+}
+
+bool ManagerHost::save(const control::Policy& policy) {
+  disks_.push_back(policy);
+  return true;
+}
+
+void ManagerHost::report(const std::string& event) {
+  world_.scheduler.trace("manager{} says: {}", options_.index, event);
+}
+
+}  // namespace tenure::sim

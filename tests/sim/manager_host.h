@@ -1,0 +1,33 @@
+// A machine with the real manager, its disk, and a supervisor that starts it again.
+#pragma once
+
+#include "manager/manager.h"
+#include "world.h"
+
+namespace tenure::sim {
+
+class ManagerHost final : private manager::Environment {
+ public:
+  ManagerHost(World& world, unsigned index, unsigned managers);
+
+  // With no `restart_at` it stays dead.
+  void kill(std::optional<Time> restart_at);
+  // Kills it too. The disk goes back to what it held at some earlier time, or to nothing.
+  void lose_disk(Time restart_at);
+  const control::Policy& disk() const { return disks_.back(); }
+
+ private:
+  bool save(const control::Policy& policy) override;
+  void report(const std::string& event) override;
+  void start();
+
+  World& world_;
+  const Machine machine_;
+  const manager::Options options_;
+  std::vector<control::Policy> disks_{1};  // every state that it has had
+  uint64_t deaths_ = 0;
+  std::optional<Process> process_;
+  std::optional<manager::Manager> manager_;
+};
+
+}  // namespace tenure::sim

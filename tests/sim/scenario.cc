@@ -1,0 +1,220 @@
+#include "scenario.h"
+
+#include <algorithm>
+
+#include "describe.h"
+#include "faults.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kSettling = 10s;      // promises 4, 5 and 9
+constexpr Duration kWorkerReclaim = 1s;  // promise 7
+constexpr Duration kSilence = 4s;        // the timeout, and a poll or two
+constexpr unsigned kRack = 8;            // the fewest heads whose common silence is blamed on the network
+
+enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout };
+
+class Scenario {
+ public:
+  explicit Scenario(Scheduler& scheduler)
+      : scheduler_(scheduler),
+        chance_(scheduler.chance),
+        plot_(chance_.one_in(64)   ? Plot::kBlackout
+              : chance_.one_in(12) ? Plot::kRollingRestart
+                                   : Plot::kStorm),
+        world_(scheduler, plot_ == Plot::kBlackout ? kRack : chance_.between(1, 4)),
+        cast_(world_, chance_.between(1, 2)),
+        faults_(world_, cast_) {}
+
+  void run() {
+    for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
+                           &Scenario::lose_a_worker, &Scenario::lose_a_host}) {
+      if (!scheduler_.failed()) (this->*act)();
+    }
+  }
+
+ private:
+  void storm() {
+    world_.calm_at = plot_ == Plot::kBlackout ? 12s : chance_.one_in(16) ? 40s : 2s + chance_.up_to(10s);
+    if (plot_ == Plot::kStorm) faults_.storm();
+    if (plot_ == Plot::kRollingRestart) faults_.rolling_restart();
+    if (plot_ == Plot::kBlackout) faults_.blackout();
+    if (world_.trading) cast_.admin.deal_in_extents(plot_ == Plot::kStorm);
+    scheduler_.run_until(world_.calm_at);
+  }
+
+  void settle() {
+    scheduler_.trace("CALM");
+    // Of two agents with one head, either may hold each device. The operator ends that by stopping one.
+    if (cast_.hosts.size() > world_.heads) {
+      Host& twin = cast_.hosts.back();
+      (chance_.one_in(2) ? twin : cast_.hosts[raw(twin.head)]).power_off(std::nullopt);
+      if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::Agent::kGrace);
+    }
+    if (world_.trading) clear_offers();
+    scheduler_.run_until(world_.now() + kSettling);
+    for (const User* user : users()) {
+      if (user->calls_open() > 0) scheduler_.fail("a call of {} was never answered", user->process.name);
+    }
+    census(5);
+    for (User* user : users()) user->read_every_claim();
+    await_calls();
+  }
+
+  // What nobody accepts goes back only after a minute, which would take most of each run.
+  void clear_offers() {
+    const auto on_offer = [this] {
+      return std::ranges::any_of(world_.servers,
+                                 [](const Server& server) { return server.witness.any_offered(); });
+    };
+    const bool accepting = !chance_.one_in(16);
+    const Time end = world_.now() + offers::kDefaultLifetime;
+    do {
+      scheduler_.run_until(world_.now() + 1s);
+      if (!accepting || !on_offer()) continue;
+      for (User* user : users()) user->accept_all();
+      await_calls();
+    } while (!scheduler_.failed() && world_.now() < end && on_offer());
+  }
+
+  // The first claim may be of all that there is. Then every other worker must show that it has a way in.
+  void claim_what_fits() {
+    const std::vector<User*> able = able_users();
+    if (able.empty()) return;
+    const bool contiguous = chance_.one_in(2);
+    if (const BlockCount most = room(contiguous); most > 0) {
+      User& user = *chance_.pick(able);
+      user.claim_surely(chance_.one_in(2) ? most : chance_.spread(1, most), contiguous);
+      scheduler_.count("claims that had to fit");
+      await_calls();
+    }
+    for (User* user : able) {
+      if (room(false) * 8 < world_.blocks) break;
+      user->claim_surely(1, false);
+      await_calls();
+    }
+  }
+
+  // In a quiet pool a hand-over arrives, and adds that race make one offer for each id.
+  void trade() {
+    const std::vector<User*> able = able_users();
+    if (!world_.trading || able.empty()) return;
+    User& receiver = *chance_.pick(able);
+    if (const std::optional<std::string> tag = chance_.pick(able)->give_surely(receiver.head)) {
+      receiver.accept_surely(*tag);
+      await_calls();
+    }
+    if (room(false) < std::max<BlockCount>(3, world_.blocks / 8)) return;
+    const std::string repeated = world_.post({receiver.head, 1});
+    const std::string single = world_.post({receiver.head, 1});
+    for (const std::string& tag : {repeated, single, repeated}) cast_.admin.add_one(receiver.head, tag);
+    scheduler_.run_until(world_.now() + 1s);
+    receiver.accept_surely(repeated);
+    receiver.accept_surely(single);
+    await_calls();
+    census(5);
+  }
+
+  void lose_a_worker() {
+    Host& host = chance_.pick(cast_.hosts);
+    if (host.users().empty()) return;
+    scheduler_.trace("a worker of host {} dies", raw(host.head));
+    host.kill_worker(chance_.pick(host.users()).first);
+    await_reclaim(kWorkerReclaim);
+    census(7);
+  }
+
+  // Either the managers find it silent, or it is fenced by hand and only other agents are left to sweep.
+  void lose_a_host() {
+    Host& host = chance_.pick(cast_.hosts);
+    if (plot_ != Plot::kStorm || !host.on()) return;
+    const bool others =
+        std::ranges::any_of(able_users(), [&](const User* user) { return user->head != host.head; });
+    host.power_off(std::nullopt);
+    if (others && chance_.one_in(2)) {
+      for (ManagerHost& manager : cast_.managers) manager.kill(std::nullopt);
+      cast_.admin.fence(host.head);
+    }
+    const auto fenced = [&] {
+      return std::ranges::none_of(world_.servers,
+                                  [&](auto& server) { return server.witness.live(host.head).has_value(); });
+    };
+    scheduler_.run_until(world_.now() + kSilence, fenced);
+    if (!fenced()) scheduler_.fail("promise 5: dead head {} was not fenced", raw(host.head));
+    await_reclaim(kSettling);
+    census(4);
+  }
+
+  void census(unsigned promise) {
+    for (Server& server : world_.servers) {
+      if (const std::optional<Block> block = server.witness.first_leak()) {
+        scheduler_.fail("promise {}: block {} of d{} is {}, and no live worker holds it", promise,
+                        raw(*block), raw(server.index), describe(server.witness.word(*block)));
+      }
+      if (!scheduler_.failed()) server.audit();
+    }
+  }
+
+  void await_reclaim(Duration limit) {
+    const auto leaks = [](const Server& server) { return server.witness.first_leak().has_value(); };
+    const Time end = world_.now() + limit;
+    while (!scheduler_.failed() && world_.now() < end && std::ranges::any_of(world_.servers, leaks)) {
+      scheduler_.run_until(world_.now() + 100ms);
+    }
+  }
+
+  void await_calls() {
+    const std::vector<User*> all = users();
+    scheduler_.run_until(world_.now() + kSettling, [&] {
+      return std::ranges::all_of(all, [](User* user) { return user->calls_open() == 0; });
+    });
+  }
+
+  // Whether an agent that was stopped has asked for time.
+  bool in_grace(Head head) {
+    return std::ranges::any_of(world_.servers, [head](Server& server) {
+      return server.load(server.layout.heads, raw(head) + 1).back().grace_until != DeviceTime();
+    });
+  }
+
+  // The largest claim that one device could grant.
+  BlockCount room(bool contiguous) const {
+    BlockCount most = 0;
+    for (const Server& server : world_.servers) {
+      BlockCount free = 0;
+      for (uint32_t block = 0; block < server.site.blocks; ++block) {
+        free = server.witness.word(Block{block}).is_free() ? free + 1 : contiguous ? 0 : free;
+        most = std::max(most, free);
+      }
+    }
+    return most;
+  }
+
+  std::vector<User*> users() const {
+    std::vector<User*> all;
+    for (const Host& host : cast_.hosts) {
+      for (const auto& [use, user] : host.users()) all.push_back(user.get());
+    }
+    return all;
+  }
+
+  std::vector<User*> able_users() const {
+    std::vector<User*> able = users();
+    std::erase_if(able, [this](const User* user) { return !cast_.admin.unrestricted(user->head); });
+    return able;
+  }
+
+  Scheduler& scheduler_;
+  Chance& chance_;
+  const Plot plot_;
+  World world_;
+  Cast cast_;
+  Faults faults_;
+};
+
+}  // namespace
+
+void run_scenario(Scheduler& scheduler) { Scenario(scheduler).run(); }
+
+}  // namespace tenure::sim

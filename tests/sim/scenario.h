@@ -1,0 +1,11 @@
+// One run: a storm of calls and faults, ten quiet seconds, and then the promises that need quiet.
+#pragma once
+
+#include "scheduler.h"
+
+namespace tenure::sim {
+
+// Afterwards the scheduler has the failure, if there was one.
+void run_scenario(Scheduler& scheduler);
+
+}  // namespace tenure::sim

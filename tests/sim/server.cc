@@ -1,0 +1,154 @@
+#include "server.h"
+
+#include <sys/mman.h>
+
+#include "describe.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr device::Lane kLane{};
+// The device waits when a lane's records fill its staging area, and nothing else here would drain it.
+constexpr uint64_t kMostUndrained = 256;
+
+class Frame final : public device::ReplyBuffer {
+ public:
+  explicit Frame(Bytes& bytes) : bytes_(bytes) {}
+  std::span<std::byte> prepare(size_t size) override {
+    bytes_.resize(size);
+    return bytes_;
+  }
+  void commit(size_t size) override { bytes_.resize(size); }
+
+ private:
+  Bytes& bytes_;
+};
+
+}  // namespace
+
+Server::Server(Scheduler& scheduler, Alibis& alibis, const Key& root, DeviceIndex place,
+               const control::Site& where)
+    : index(place),
+      site(where),
+      layout(where.blocks),
+      witness(scheduler, alibis, where.blocks),
+      scheduler_(scheduler),
+      root_(root),
+      epoch_(1'800'000'000s + scheduler.chance.up_to(1h)) {}
+
+void Server::start() {
+  if (running()) return;
+  const bool fresh = !memory_;
+  // A file with no name, so that a run which crashes leaves nothing behind.
+  if (fresh) memory_ = Fd(checked(memfd_create("tenure-sim", MFD_CLOEXEC), "memfd_create"));
+  device_.emplace(device::Options{.memory = fmt::format("/proc/self/fd/{}", memory_.get()),
+                                  .first_block = site.first_block,
+                                  .blocks = site.blocks,
+                                  .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
+                                  .ring = [this](std::optional<Head> head) { ring(head); }},
+                  clock());
+  paused_until = {};
+  scheduler_.trace("d{} starts{}", raw(index), fresh ? ", empty" : "");
+  if (fresh == (device_->info() == info_))
+    scheduler_.fail("promise 10: a device's identity did not follow its memory");
+  info_ = device_->info();
+  if (!fresh) return;
+  witness.new_memory(index, info_.id);
+  checker_.emplace(info_);
+}
+
+void Server::wipe() {
+  kill();
+  memory_ = {};
+  rejections_wiped_ = witness.accesses_rejected();
+  rejections_logged_ = 0;
+}
+
+device::Admission Server::admit(const Credential& credential) {
+  if (credential.key != key_of(root_, credential.identity) || credential.identity.device_index != index) {
+    scheduler_.fail("{} came to d{} with the wrong key", describe(credential.identity), raw(index));
+  }
+  return device_->admit(kLane, credential.identity, clock());
+}
+
+Time Server::execute(const Caller& caller, const device::Session& session, Op op, ByteView request,
+                     ReplyView& reply, Bytes& payload, std::string_view who) {
+  undrained_ += 1 + request.size() / sizeof(Cas);
+  if (undrained_ > kMostUndrained) drain();
+  Frame frame(payload);
+  const DeviceTime done = device_->execute(kLane, session, op, request, frame, clock());
+  const auto header = read_as<ReplyHeader>(payload);
+  payload.erase(payload.begin(), payload.begin() + sizeof header);
+  reply = {header.status, header.cause, header.now};
+
+  const ReplyView whole{header.status, header.cause, header.now, payload};
+  scheduler_.mix(request);
+  scheduler_.mix(bytes_of(header));
+  scheduler_.count("requests");
+  if (scheduler_.verbose()) scheduler_.trace("{} {}", who, describe(layout, op, request, whole));
+  witness.observe(caller, op, request, whole);
+  return done - epoch_;
+}
+
+Bytes Server::call(Op op, ByteView request) {
+  const Identity identity{.head = kOperator, .role = Role::kManager, .device_index = index};
+  ReplyView reply;
+  Bytes payload;
+  execute({identity}, device_->admit(kLane, identity, clock()).session, op, request, reply, payload,
+          "simulator");
+  if (reply.status != Status::kOk) scheduler_.fail("d{} refused a manager's {}", raw(index), name_of(op));
+  return payload;
+}
+
+void Server::drain() {
+  device_->drain_log(*this, clock());
+  if (scheduler_.chance.one_in(4)) device_->scrub();
+  undrained_ = 0;
+}
+
+void Server::append(std::span<const log::Record> records, DeviceTime through) {
+  saved_through_ = through;
+  const size_t known = checker_->findings().violations.size();
+  checker_->feed(records);
+  for (const audit::Violation& violation : std::span(checker_->findings().violations).subspan(known)) {
+    // Faults may keep every sweeper away for longer than 10 s. The scenario times reclaim once they are over.
+    if (violation.rule != audit::Rule::kReclaim)
+      scheduler_.fail("audit, {}: {}", name_of(violation.rule), violation.what);
+  }
+  for (const log::Record& record : records) {
+    const bool rejected = record.result == Status::kFenced || record.result == Status::kNotOwner;
+    if (rejected && (record.op == Op::kLoad || record.op == Op::kStore)) ++rejections_logged_;
+  }
+}
+
+void Server::audit() {
+  drain();
+  if (rejections_logged_ < witness.accesses_rejected() - rejections_wiped_) {
+    scheduler_.fail("promise 1: d{} rejected accesses that its log lacks", raw(index));
+  }
+  const std::vector<Word> table = load(layout.table, layout.blocks);
+  std::vector<Occupancy> occupancy(layout.segments());
+  BlockCount free = 0;
+  for (uint32_t block = 0; block < table.size(); ++block) {
+    if (table[block] != witness.word(Block{block})) {
+      scheduler_.fail("promise 1: block {} of d{} changed with no CAS", block, raw(index));
+    }
+    if (table[block].is_free()) {
+      ++free;
+    } else {
+      ++occupancy[raw(segment_of(Block{block}))];
+    }
+  }
+  const ControlHeader header = load(layout.header, 1).at(0);
+  bool counts_agree = header.free == free && load(layout.occupancy, layout.segments()) == occupancy;
+  Head head{};
+  for (const HeadRecord& record : load(layout.heads, std::max<uint64_t>(header.heads_seen, 1))) {
+    counts_agree &= record.owned + record.offered == witness.blocks_of(head);
+    free += record.owned + record.offered + record.stale;
+    head = head + 1;
+  }
+  if (!counts_agree || free != layout.blocks)
+    scheduler_.fail("promise 5: d{}'s counts are not its table's", raw(index));
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,65 @@
+// A real device, with what its server and its machine would give it: memory, a clock, keys and a log.
+#pragma once
+
+#include "audit/checker.h"
+#include "base/system.h"
+#include "control/site.h"
+#include "device/device.h"
+#include "witness.h"
+
+namespace tenure::sim {
+
+class Server final : private log::Sink {
+ public:
+  Server(Scheduler& scheduler, Alibis& alibis, const Key& root, DeviceIndex place,
+         const control::Site& where);
+
+  bool running() const { return device_.has_value(); }
+  void start();
+  void kill() { device_.reset(); }
+  // Kills it, and loses its memory.
+  void wipe();
+
+  const DeviceInfo& info() const { return info_; }
+  device::Admission admit(const Credential& credential);
+  // Returns when the reply may leave.
+  Time execute(const Caller& caller, const device::Session& session, Op op, ByteView request,
+               ReplyView& reply, Bytes& payload, std::string_view who);
+  // The same, at once, with the managers' key.
+  Bytes call(Op op, ByteView request);
+  template <typename Record>
+  std::vector<Record> load(const Region<Record>& region, uint64_t count) {
+    return read_all<Record>(call(Op::kLoad, bytes_of(Range{region.start, count * sizeof(Record)})));
+  }
+
+  // Fails the run unless the device's table and counts are what the witness saw, and its log passes the
+  // audit.
+  void audit();
+
+  const DeviceIndex index;
+  const control::Site site;
+  const Layout layout;
+  Witness witness;
+  Time paused_until{};
+  std::function<void(std::optional<Head>)> ring;
+
+ private:
+  DeviceTime saved_through() const override { return saved_through_; }
+  void append(std::span<const log::Record> records, DeviceTime through) override;
+  DeviceTime clock() const { return epoch_ + scheduler_.now(); }
+  void drain();
+
+  Scheduler& scheduler_;
+  const Key root_;
+  const DeviceTime epoch_;
+  Fd memory_;
+  DeviceInfo info_;
+  std::optional<device::Device> device_;
+  std::optional<audit::Checker> checker_;
+  DeviceTime saved_through_{};
+  uint64_t undrained_ = 0;
+  uint64_t rejections_logged_ = 0;
+  uint64_t rejections_wiped_ = 0;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,82 @@
+// A user's reads and writes: it stamps its blocks, and checks what it reads back.
+#include <algorithm>
+
+#include "user.h"
+
+namespace tenure::sim {
+namespace {
+
+// Raw accesses keep away from the stamps, since any worker of a host may make them.
+constexpr uint64_t kRawOffset = 8192;
+
+using Pair = std::array<uint64_t, 2>;
+
+worker::Buffer buffer_over(Pair& pair, bool writes) {
+  if (writes) return bytes_of(pair);
+  return worker::Target(std::as_writable_bytes(std::span(pair)));
+}
+
+}  // namespace
+
+void User::read_every_claim() {
+  for (const ClaimRef& claim : held_) access(claim, false, kPatient);
+}
+
+// Two stamps, at the start of a block or on both sides of it.
+void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
+  if (std::exchange(claim->busy, true)) return;
+  const size_t blocks = claim->wins.size();
+  const size_t block = chance_.one_in(2) ? blocks - 1 : chance_.below(std::min<size_t>(2, blocks));
+  const uint64_t offset = block * kBlockBytes - (block > 0 && chance_.one_in(4) ? sizeof(uint64_t) : 0);
+  const bool was_let_go = claim->let_go[block] || claim->let_go[offset / kBlockBytes];
+  // Freed with the answer, so that AddressSanitizer sees any later use.
+  auto pair = std::make_unique<Pair>(Pair{chance_.bits(), chance_.bits()});
+  const worker::Buffer buffer = buffer_over(*pair, writes);
+  world_.scheduler.trace("{} {} claim {} at {}", process.name, writes ? "writes" : "reads", claim->handle->id,
+                         offset);
+
+  auto judge = [=, this, pair = std::move(pair)](Result<>& result) {
+    claim->busy = false;
+    if (!result.ok()) judge_error(*claim, result.error(), was_let_go);
+    if (result.ok() && was_let_go)
+      world_.scheduler.fail("promise 1: {} used a claim that it had let go", process.name);
+    for (size_t half = 0; half < 2; ++half) {
+      const uint64_t at = offset + half * sizeof(uint64_t);
+      const Address address = address_of(claim->wins[at / kBlockBytes].block) + at % kBlockBytes;
+      std::vector<uint64_t>& stamps = claim->stamps->try_emplace(address, 1, 0).first->second;
+      if (writes && result.ok()) stamps.clear();
+      if (writes) stamps.push_back((*pair)[half]);
+      if (!writes && result.ok()) judge_read(stamps, (*pair)[half]);
+    }
+  };
+  perhaps_cancel(client_.access(claim->handle, offset, buffer, timeout,
+                                answer(writes ? "write" : "read", timeout, std::move(judge))));
+}
+
+void User::judge_read(const std::vector<uint64_t>& stamps, uint64_t value) {
+  world_.scheduler.count("stamps read back");
+  if (std::ranges::count(stamps, value) > 0) return;
+  if (stamps.front() == 0)
+    return world_.scheduler.fail("promise 6: {} read another holder's data", process.name);
+  world_.scheduler.fail("promise 2: {} did not read back what was written last", process.name);
+}
+
+void User::judge_error(const Claim& claim, const Error& error, bool was_let_go) {
+  if (error.failure() == Failure::kFenced) world_.scheduler.count("accesses told of a fence");
+  const bool earned = error.failure() == Failure::kFenced     ? claim.fenced()
+                      : error.failure() == Failure::kNotOwner ? was_let_go
+                                                              : world_.now() < world_.calm_at + 2 * kPatient;
+  if (!earned && !closing_)
+    world_.scheduler.fail("promise 2: {} was wrongly told: {}", process.name, error.what());
+}
+
+// The witness judges these.
+void User::access_raw() {
+  auto pair = std::make_unique<Pair>();
+  const worker::Buffer buffer = buffer_over(*pair, chance_.one_in(2));
+  const Duration timeout = some_timeout();
+  client_.access_raw(chance_.below(world_.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
+                     answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
+}
+
+}  // namespace tenure::sim

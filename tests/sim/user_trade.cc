@@ -1,0 +1,106 @@
+// A user's hand-overs and extents. A receiver gets the whole parcel, in order and with its contents, or
+// nothing.
+#include <algorithm>
+
+#include "user.h"
+
+namespace tenure::sim {
+
+void User::trade_at_random() {
+  const std::vector<std::string> tags = tags_awaited();
+  if (chance_.one_in(3) && !held_.empty()) {
+    const ClaimRef claim = chance_.pick(held_);
+    const Head to = world_.any_head();
+    give(claim, to, some_timeout(), false);
+  } else if (!tags.empty()) {
+    const std::string& tag = chance_.pick(tags);
+    accept(tag, chance_.spread(20us, 500ms), false);
+  }
+}
+
+std::vector<std::string> User::tags_awaited() const {
+  std::vector<std::string> tags;
+  for (const auto& [tag, parcel] : world_.parcels) {
+    if (parcel.to == head && parcel.awaited) tags.push_back(tag);
+  }
+  return tags;
+}
+
+std::optional<std::string> User::give_surely(Head to) {
+  const auto live = std::ranges::find_if(held_, [](const ClaimRef& claim) { return !claim->fenced(); });
+  if (live == held_.end()) return std::nullopt;
+  return give(ClaimRef(*live), to, kPatient, true);
+}
+
+std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool surely) {
+  const std::vector<Win> had = let_go(claim);
+  Parcel parcel{.to = to, .size = had.size(), .stamps = claim->stamps, .is_gift = true};
+  for (const Win& win : had) parcel.blocks.push_back(claim->pool_block(win));
+  const std::string tag = world_.post(std::move(parcel));
+  world_.scheduler.trace("{} gives claim {} to head {} as {}", process.name, claim->handle->id, raw(to), tag);
+
+  const auto judge = [=, this, since = world_.now()](Result<>& result) {
+    if (result.ok()) {
+      for (const Win& win : had) claim->server->witness.promise(win, since);
+    } else if (surely) {
+      world_.scheduler.fail("hand-over: {} was told: {}", process.name, result.error().what());
+    } else if (result.error().failure() != Failure::kUnavailable) {
+      world_.parcels.at(tag).awaited = chance_.one_in(8);
+    }
+  };
+  client_.give(claim->handle, raw(to), tag, timeout, answer("give", timeout, judge));
+  return tag;
+}
+
+void User::accept_all() {
+  for (const auto& [tag, parcel] : world_.parcels) {
+    if (parcel.to == head) accept(tag, 10ms, false);
+  }
+}
+
+void User::accept(const std::string& tag, Duration timeout, bool surely) {
+  const BlockCount size = world_.parcels.at(tag).size;
+  const BlockCount most = chance_.one_in(4) ? chance_.between(1, size) : kMaxClaimBlocks;
+  world_.scheduler.trace("{} accepts up to {} of {}", process.name, most, tag);
+  const auto judge = [=, this, since = world_.now()](Result<worker::Handle>& result) {
+    Parcel& parcel = world_.parcels.at(tag);
+    if (result.ok() || chance_.one_in(4)) parcel.awaited = false;
+    if (result.ok()) {
+      if (const ClaimRef claim =
+              acquired(result.value(), since, parcel.is_gift ? parcel.stamps : std::make_shared<Stamps>())) {
+        judge_accepted(tag, most, *claim);
+      }
+    } else if (surely) {
+      world_.scheduler.fail("hand-over: {} was told: {}", process.name, result.error().what());
+    }
+  };
+  perhaps_cancel(client_.accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge)));
+}
+
+void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {
+  Parcel& parcel = world_.parcels.at(tag);
+  world_.scheduler.count(parcel.is_gift ? "hand-overs accepted" : "extents accepted");
+  bool whole = claim.wins.size() == std::min(most, parcel.size);
+  for (size_t index = 0; whole && index < std::min(claim.wins.size(), parcel.blocks.size()); ++index) {
+    whole = claim.pool_block(claim.wins[index]) == parcel.blocks[index];
+  }
+  if (!whole)
+    world_.scheduler.fail("hand-over: {} got other blocks than were offered as {}", process.name, tag);
+
+  // An add tries again if the host that it had served is fenced.
+  const std::optional<Identity> earlier = std::exchange(parcel.acceptor, claim.wins.front().identity);
+  if (!earlier) return;
+  const bool either_fenced =
+      claim.fenced() || world_.servers[raw(earlier->device_index)].witness.is_fenced(*earlier);
+  if (parcel.is_gift || !either_fenced) world_.scheduler.fail("hand-over: {} was accepted twice", tag);
+}
+
+void User::comply(const ReleaseRequest& request) {
+  if (world_.calm() || closing_) return;
+  world_.scheduler.count("release requests heard");
+  for (const ClaimRef& claim : std::vector(held_)) {
+    if (std::ranges::count(request.claims, claim->handle->id) > 0) release_part(claim, request.blocks);
+  }
+}
+
+}  // namespace tenure::sim

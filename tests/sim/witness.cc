@@ -1,0 +1,222 @@
+#include "witness.h"
+
+#include <algorithm>
+
+#include "describe.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr Duration kOfferLifetime = 60s;
+
+uint64_t key_of(Pid pid, Block block) { return uint64_t{raw(pid)} << 32 | raw(block); }
+
+}  // namespace
+
+void Witness::new_memory(DeviceIndex index, DeviceId id) {
+  index_ = index;
+  id_ = id;
+  table_.assign(layout_.blocks, {});
+  heads_.clear();
+  values_.clear();
+}
+
+void Witness::observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply) {
+  const Identity& who = caller.identity;
+  if (reply.status == Status::kBadRequest)
+    scheduler_.fail("{} sent a malformed {}", describe(who), name_of(op));
+  if (reply.status == Status::kFenced) scheduler_.count("requests that came after their fence");
+  if (reply.status == Status::kReplaced)
+    scheduler_.count("requests that came after their connection was replaced");
+  if (reply.status == Status::kUnswept) scheduler_.count("attaches and slots that waited for a sweep");
+  if (reply.status == Status::kFenced && !is_fenced(who)) {
+    scheduler_.fail("promise 2: {} was told that it is fenced, and is not", describe(who));
+  }
+  const bool rejected = reply.status == Status::kFenced || reply.status == Status::kNotOwner;
+  if (rejected && (op == Op::kLoad || op == Op::kStore)) ++accesses_rejected_;
+  if (reply.status != Status::kOk) return;
+
+  switch (op) {
+    case Op::kLoad:
+      for (const Range& range : read_all<Range>(request)) access(caller, range);
+      return;
+    case Op::kStore:
+      if (read_as<Range>(request).address == layout_.heads.at(raw(who.head)) + offsetof(HeadRecord, beat)) {
+        heads_[who.head].last_beat = scheduler_.now();
+      }
+      return access(caller, read_as<Range>(request));
+    case Op::kCas:
+      return cases(caller, request, reply.payload);
+    case Op::kAttach:
+      return attach(who.head, read_as<tenure::Tenancy<Incarnation>>(reply.payload).number());
+    case Op::kFence: {
+      const auto order = read_as<Fence>(request);
+      return fence(order.head, order.incarnation, order.cause);
+    }
+    case Op::kFenceSlot:
+      return fence_slot(who, read_as<SlotCommand>(request));
+    default:
+      return;
+  }
+}
+
+void Witness::access(const Caller& caller, const Range& range) {
+  const Identity& who = caller.identity;
+  if (range.address >= layout_.header.start || range.length == 0) return;
+  for (Block block = block_at(range.address); block <= block_at(range.address + (range.length - 1));
+       block = block + 1) {
+    const Word now = word(block);
+    const bool owns =
+        now.owner().state() == BlockState::kOwned && now.owner().names(who.head, who.incarnation);
+    if (owns && !is_fenced(who) && (range.expect == Word() || range.expect == now)) continue;
+    scheduler_.fail("promise 1: {}{} reached block {}, which is {}", is_fenced(who) ? "fenced " : "",
+                    describe(who), raw(block), describe(now));
+  }
+}
+
+void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
+  size_t next_miss = 0;
+  for (uint32_t index = 0; index < request.size() / sizeof(Cas); ++index) {
+    const auto cas = read_as<Cas>(request, index);
+    if (next_miss < misses.size() / sizeof(Miss) && read_as<Miss>(misses, next_miss).index == index) {
+      const auto miss = read_as<Miss>(misses, next_miss++);
+      if (layout_.table.contains(cas.address) && miss.seen == cas.desired)
+        scheduler_.count("CASes that had won before");
+    } else if (layout_.table.contains(cas.address)) {
+      change(caller, Block{} + layout_.table.index_of(cas.address), Word(cas.expect), Word(cas.desired));
+    } else {
+      values_[cas.address] = cas.desired;
+      if (layout_.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kTaken) {
+        heads_[caller.identity.head].last_take = scheduler_.now();
+      }
+    }
+  }
+}
+
+void Witness::change(const Caller& caller, Block block, Word before, Word after) {
+  const Identity& who = caller.identity;
+  Cell& cell = table_[raw(block)];
+  if (cell.holder && !is_fenced(*cell.holder)) {
+    scheduler_.fail("promise 2: {} took block {} from {}", describe(who), raw(block), describe(*cell.holder));
+  } else if (cell.word != before) {
+    scheduler_.fail("promise 1: a CAS from {} won on block {}, which is {}", describe(before), raw(block),
+                    describe(cell.word));
+  } else if (is_fenced(who)) {
+    scheduler_.fail("promise 3: fenced {} changed block {}", describe(who), raw(block));
+  }
+  if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
+  if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
+  Tenancy* loser = tenancy_named(before.owner());
+  if (cell.promised && loser != nullptr && loser->last_take < *cell.promised &&
+      scheduler_.now() < *cell.promised + kOfferLifetime) {
+    scheduler_.fail("hand-over: {} took back block {} before its time", describe(who), raw(block));
+  }
+  cell = {after, ++changes_, cell.serial};
+  if (after.owner().state() == BlockState::kOwned) {
+    wins_[key_of(caller.pid, block)] = {who, block, changes_, scheduler_.now()};
+  }
+  Tenancy* gainer = tenancy_named(after.owner());
+  if (loser == gainer) return;
+  if (loser != nullptr) --loser->blocks;
+  if (gainer != nullptr) {
+    ++gainer->blocks;
+    on_gain(after.owner().head(), true);
+  }
+}
+
+Witness::Tenancy* Witness::tenancy_named(Owner owner) {
+  if (owner.state() == BlockState::kFree) return nullptr;
+  Tenancy& tenancy = heads_[owner.head()];
+  return tenancy.live && owner.names(owner.head(), tenancy.incarnation) ? &tenancy : nullptr;
+}
+
+void Witness::attach(Head head, Incarnation incarnation) {
+  if (incarnation == heads_[head].incarnation) return;
+  fence(head, heads_[head].incarnation, FenceCause::kReattached);
+  heads_[head] = {incarnation, true, scheduler_.now()};
+  if (Owner::low_bits(incarnation) != raw(incarnation))
+    scheduler_.count("incarnations past the field's width");
+  on_gain(head, false);
+}
+
+void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
+  const std::optional<Identity> agent = live(head);
+  if (!agent || agent->incarnation != incarnation) return;
+  alibis_.judge_fence(*agent, cause, heads_[head].last_beat);
+  scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
+  heads_[head].live = false;
+  heads_[head].blocks = 0;
+}
+
+void Witness::fence_slot(Identity who, const SlotCommand& command) {
+  who.role = Role::kWorker;
+  who.slot = command.slot;
+  who.epoch = command.epoch;
+  if (is_fenced(who)) return;
+  alibis_.judge_slot_fence(who);
+  scheduler_.count("fences of slots");
+  heads_[who.head].fenced_epochs[raw(who.slot)] = who.epoch;
+}
+
+std::optional<Win> Witness::acknowledge(Pid pid, Block block) {
+  const auto found = wins_.extract(key_of(pid, block));
+  if (!found) return std::nullopt;
+  const Win& win = found.mapped();
+  if (stands(win)) {
+    table_[raw(block)].holder = win.identity;
+  } else if (!is_fenced(win.identity)) {
+    scheduler_.fail("promise 2: {} was granted block {}, which is {}", describe(win.identity), raw(block),
+                    describe(word(block)));
+  }
+  return win;
+}
+
+void Witness::disown(const Win& win) {
+  if (stands(win)) table_[raw(win.block)].holder.reset();
+}
+
+void Witness::promise(const Win& given, Time since) {
+  Cell& cell = table_[raw(given.block)];
+  if (stands(given))
+    scheduler_.fail("hand-over: {} still has block {}", describe(given.identity), raw(given.block));
+  if (cell.previous == given.serial && cell.word.owner().state() == BlockState::kOffered)
+    cell.promised = since;
+}
+
+bool Witness::is_fenced(const Identity& who) const {
+  if (who.role == Role::kManager) return false;
+  const std::optional<Identity> agent = live(who.head);
+  if (!agent || who.device != id_ || who.incarnation != agent->incarnation) return true;
+  return who.role == Role::kWorker && who.epoch <= heads_.at(who.head).fenced_epochs[raw(who.slot)];
+}
+
+std::optional<Identity> Witness::live(Head head) const {
+  const auto found = heads_.find(head);
+  if (found == heads_.end() || !found->second.live) return std::nullopt;
+  return Identity{.device = id_,
+                  .incarnation = found->second.incarnation,
+                  .head = head,
+                  .role = Role::kAgent,
+                  .device_index = index_};
+}
+
+BlockCount Witness::blocks_of(Head head) const { return heads_.contains(head) ? heads_.at(head).blocks : 0; }
+
+uint64_t Witness::value_at(Address address) const {
+  return values_.contains(address) ? values_.at(address) : 0;
+}
+
+bool Witness::any_offered() const {
+  return std::ranges::any_of(
+      table_, [](const Cell& cell) { return cell.word.owner().state() == BlockState::kOffered; });
+}
+
+std::optional<Block> Witness::first_leak() const {
+  for (uint32_t block = 0; block < table_.size(); ++block) {
+    const Cell& cell = table_[block];
+    if (!cell.word.is_free() && (!cell.holder || is_fenced(*cell.holder))) return Block{block};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,94 @@
+// Follows one device from its requests and replies alone, and judges each against the promises.
+// It shares no logic with the device, the library or the audit.
+#pragma once
+
+#include <unordered_map>
+
+#include "alibis.h"
+#include "protocol/layout.h"
+
+namespace tenure::sim {
+
+struct Caller {
+  Identity identity;
+  Pid pid{};
+};
+
+// A CAS that gave a block to a worker.
+struct Win {
+  Identity identity;
+  Block block{};
+  uint64_t serial = 0;  // among all the changes to this device's table
+  Time when{};
+};
+
+class Witness {
+ public:
+  Witness(Scheduler& scheduler, Alibis& alibis, BlockCount blocks)
+      : scheduler_(scheduler), alibis_(alibis), layout_(blocks) {}
+
+  void new_memory(DeviceIndex index, DeviceId id);
+  void observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply);
+
+  // A worker was told that it holds the block. Each win backs one claim.
+  std::optional<Win> acknowledge(Pid pid, Block block);
+  // It has let go, or died.
+  void disown(const Win& win);
+  // A hand-over begun at `since` was acknowledged, so the block stays on offer unless its receiver acts.
+  void promise(const Win& given, Time since);
+  bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
+
+  bool is_fenced(const Identity& who) const;
+  // The head's live incarnation, as its agent.
+  std::optional<Identity> live(Head head) const;
+  BlockCount blocks_of(Head head) const;
+  // The last value that a CAS put there, outside the table.
+  uint64_t value_at(Address address) const;
+  Word word(Block block) const { return table_[raw(block)].word; }
+  // The first block that is neither free nor known to a live worker as its own.
+  std::optional<Block> first_leak() const;
+  bool any_offered() const;
+  uint64_t accesses_rejected() const { return accesses_rejected_; }
+
+  // A live incarnation began, or (`grew`) gained a block.
+  std::function<void(Head head, bool grew)> on_gain;
+
+ private:
+  struct Cell {
+    Word word;
+    uint64_t serial = 0;
+    uint64_t previous = 0;
+    std::optional<Identity> holder;  // acknowledged, and not let go
+    std::optional<Time> promised;
+  };
+  struct Tenancy {
+    Incarnation incarnation{};
+    bool live = false;
+    Time last_beat{};
+    Time last_take{};  // of any offer
+    BlockCount blocks = 0;
+    std::array<Epoch, kMaxSlots> fenced_epochs{};
+  };
+
+  void access(const Caller& caller, const Range& range);
+  void cases(const Caller& caller, ByteView request, ByteView misses);
+  void change(const Caller& caller, Block block, Word before, Word after);
+  void attach(Head head, Incarnation incarnation);
+  void fence(Head head, Incarnation incarnation, FenceCause cause);
+  void fence_slot(Identity who, const SlotCommand& command);
+  Tenancy* tenancy_named(Owner owner);
+
+  Scheduler& scheduler_;
+  Alibis& alibis_;
+  const Layout layout_;
+  DeviceIndex index_{};
+  DeviceId id_{};
+  std::vector<Cell> table_;
+  std::map<Head, Tenancy> heads_;
+  std::map<Address, uint64_t> values_;
+  std::unordered_map<uint64_t, Win> wins_;  // by process and block; they outlive the memory
+  uint64_t changes_ = 0;
+  uint64_t accesses_rejected_ = 0;
+};
+
+}  // namespace tenure::sim

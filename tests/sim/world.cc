@@ -1,0 +1,61 @@
+#include "world.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+// Mostly so small that workers fight over every block; else a few segments, the last one short; now and then
+// more than one batch.
+BlockCount device_size(Chance& chance) {
+  if (chance.one_in(64)) return chance.between(kMaxBatch + 1, kMaxBatch + 1024);
+  return chance.one_in(3) ? chance.between(kSegmentBlocks - 1, uint64_t{3} * kSegmentBlocks)
+                          : chance.spread(2, 64);
+}
+
+}  // namespace
+
+World::World(Scheduler& on, unsigned head_count)
+    : scheduler(on),
+      chance(on.chance),
+      root{1},
+      alibis(on),
+      network(on),
+      heads(head_count),
+      trading(chance.one_in(2)) {
+  const uint64_t devices = chance.one_in(2) ? 1 : chance.between(2, 3);
+  for (uint8_t index = 0; index < devices; ++index) {
+    sites.push_back({{std::to_string(index)}, blocks, device_size(chance)});
+    blocks += sites.back().blocks;
+    network.add(servers.emplace_back(scheduler, alibis, root, DeviceIndex{index}, sites.back()));
+    scheduler.trace("d{} has {} blocks", index, sites.back().blocks);
+    servers.back().start();
+  }
+}
+
+Duration World::outage() {
+  if (chance.one_in(3)) return 2500ms + chance.up_to(3s);
+  return chance.one_in(16) ? 30s : chance.spread(100us, 3s);
+}
+
+Server& World::server_of(PoolBlock block) {
+  return *std::ranges::find_if(
+      servers, [&](auto& server) { return block - server.site.first_block < server.site.blocks; });
+}
+
+std::string World::post(Parcel parcel) {
+  return parcels.emplace(fmt::format("t{}", parcels.size()), std::move(parcel)).first->first;
+}
+
+void World::kill(Server& server, Time end, bool wipe) {
+  scheduler.trace("d{} is {}", raw(server.index), wipe ? "wiped" : "killed");
+  if (wipe) {
+    server.wipe();
+    server.start();  // so that the witness and the oracles have the new memory at once
+  }
+  server.kill();
+  network.drop_all(server, !wipe || chance.one_in(2));
+  scheduler.at(end, [&server] { server.start(); });
+}
+
+}  // namespace tenure::sim

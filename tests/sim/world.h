@@ -1,0 +1,59 @@
+// What every part of one run shares: the clock, the network and the devices.
+#pragma once
+
+#include "network.h"
+
+namespace tenure::sim {
+
+// What each 8 bytes of some blocks may hold: the last write that was acknowledged, or any later one that
+// failed.
+using Stamps = std::map<Address, std::vector<uint64_t>>;
+
+// A hand-over or an extent, from before it is offered. No two have the same tag.
+struct Parcel {
+  Head to{};
+  BlockCount size = 0;
+  std::vector<PoolBlock> blocks;  // empty if any will do
+  std::shared_ptr<Stamps> stamps = std::make_shared<Stamps>();
+  bool is_gift = false;
+  bool awaited = true;  // until it is accepted, or its receivers tire of waiting
+  std::optional<Identity> acceptor;
+};
+
+class World {
+ public:
+  // The seed decides the devices' number and sizes.
+  World(Scheduler& on, unsigned head_count);
+
+  Time now() const { return scheduler.now(); }
+  bool calm() const { return now() >= calm_at; }
+  // When a fault that begins now ends. None outlasts the storm.
+  Time end_of(Duration length) const { return std::max(now(), std::min(now() + length, calm_at)); }
+  // How long a fault lasts: from a blink to well past the silence timeout.
+  Duration outage();
+  Head any_head() { return Head{} + chance.below(heads); }
+  Machine new_machine() { return Machine{machines_++}; }
+  Server& server_of(PoolBlock block);
+  // Returns its tag.
+  std::string post(Parcel parcel);
+  // Kills the device's server, and starts it again at `end`.
+  void kill(Server& server, Time end, bool wipe);
+
+  Scheduler& scheduler;
+  Chance& chance;
+  const Key root;
+  Time calm_at{};
+  Alibis alibis;
+  Network network;
+  std::deque<Server> servers;
+  std::vector<control::Site> sites;
+  BlockCount blocks = 0;
+  const unsigned heads;
+  const bool trading;  // whether there are hand-overs and extents
+  std::map<std::string, Parcel> parcels;
+
+ private:
+  uint8_t machines_ = 0;
+};
+
+}  // namespace tenure::sim
