@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include "cli/command.h"
 #include "cluster/address.h"
@@ -48,10 +47,6 @@ server::PoolOptions options_for(const cluster::Config& config, const Arguments& 
 
 void prepare_process() {
   net::block_stop_signals();
-  rlimit files{};
-  checked(getrlimit(RLIMIT_NOFILE, &files), "cannot read the limit on open files");
-  files.rlim_cur = files.rlim_max;
-  checked(setrlimit(RLIMIT_NOFILE, &files), "cannot raise the limit on open files");
   // Else glibc raises this as it goes, and keeps the large buffers that idle connections give back.
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
 }
@@ -61,7 +56,10 @@ int run(const Common& common, const Arguments& arguments) {
   const cluster::Config config = cluster::load_config(common.dir);
   const server::PoolOptions options = options_for(config, arguments);
   cluster::make_runtime_folder(config);
-  std::filesystem::create_directories(options.log);
+  for (const cluster::Path& folder :
+       {options.log, options.device.memory.parent_path(), options.server.ring_socket.parent_path()}) {
+    if (!folder.empty()) std::filesystem::create_directories(folder);
+  }
 
   const server::Pool pool(options);
   spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", arguments.index,

@@ -1,1 +1,5 @@
-tenure_component(net tenure_runtime)
+find_package(OpenSSL REQUIRED GLOBAL)
+tenure_component(net tenure_runtime OpenSSL::Crypto)
+if(TARGET net_test)
+  target_compile_definitions(net_test PRIVATE TENURE_WIRE_SAMPLE="${PROJECT_SOURCE_DIR}/docs/formats/wire.sample")
+endif()

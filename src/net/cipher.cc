@@ -1,34 +1,54 @@
 #include "net/cipher.h"
 
-#include <sodium.h>
+#include <openssl/evp.h>
+
+#include <system_error>
 
 namespace tenure::net {
 namespace {
 
 using Length = uint32_t;
-constexpr size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
+using Tag = std::array<std::byte, 16>;
 
-auto nonce_for(uint64_t record) {
-  std::array<unsigned char, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce{};
-  std::memcpy(nonce.data(), &record, sizeof record);
-  return nonce;
-}
-
-const unsigned char* chars(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
-unsigned char* room_in(Buffer& buffer, size_t size) {
-  return reinterpret_cast<unsigned char*>(buffer.prepare(size).data());
+void require(bool succeeded) {
+  if (!succeeded) {
+    throw std::system_error(std::make_error_code(std::errc::not_supported),
+                            "OpenSSL cannot run ChaCha20-Poly1305; check its configuration");
+  }
 }
 
 }  // namespace
+
+Cipher::Direction::Direction(const Key& key, bool seals)
+    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  require(context_ && EVP_CipherInit_ex(context_.get(), EVP_chacha20_poly1305(), nullptr, key.data(), nullptr,
+                                        seals ? 1 : 0) == 1);
+}
+
+bool Cipher::Direction::run(ByteView from, std::byte* to, std::span<std::byte> tag) {
+  EVP_CIPHER_CTX* context = context_.get();
+  const bool seals = EVP_CIPHER_CTX_is_encrypting(context) == 1;
+  const int tag_size = static_cast<int>(tag.size());
+  auto* out = reinterpret_cast<unsigned char*>(to);
+  std::array<unsigned char, 12> nonce{};
+  std::ranges::copy(bytes_of(records_), reinterpret_cast<std::byte*>(nonce.data()));
+  ++records_;
+  int size = 0;
+  return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
+         (seals || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_size, tag.data()) == 1) &&
+         EVP_CipherUpdate(context, out, &size, reinterpret_cast<const unsigned char*>(from.data()),
+                          static_cast<int>(from.size())) == 1 &&
+         EVP_CipherFinal_ex(context, out + size, &size) == 1 &&
+         (!seals || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_size, tag.data()) == 1);
+}
 
 void Cipher::seal(ByteView plain, Buffer& sealed) {
   while (!plain.empty()) {
     const Length length = std::min(plain.size(), kMaxRecordBytes);
     sealed.append(bytes_of(length));
-    crypto_aead_chacha20poly1305_ietf_encrypt(room_in(sealed, length + kTagBytes), nullptr, chars(plain),
-                                              length, nullptr, 0, nullptr, nonce_for(sent_++).data(),
-                                              sending_.data());
-    sealed.commit(length + kTagBytes);
+    const std::span record = sealed.prepare(length + sizeof(Tag));
+    require(sending_.run(plain.first(length), record.data(), record.subspan(length)));
+    sealed.commit(record.size());
     plain = plain.subspan(length);
   }
 }
@@ -38,14 +58,11 @@ bool Cipher::open(Buffer& sealed, Buffer& plain) {
     const auto length = read_as<Length>(sealed.view());
     if (length == 0 || length > kMaxRecordBytes) return false;
     const ByteView record = sealed.view().subspan(sizeof length);
-    if (record.size() < length + kTagBytes) break;
-    if (crypto_aead_chacha20poly1305_ietf_decrypt(room_in(plain, length), nullptr, nullptr, chars(record),
-                                                  length + kTagBytes, nullptr, 0,
-                                                  nonce_for(received_++).data(), receiving_.data()) != 0) {
-      return false;
-    }
+    if (record.size() < length + sizeof(Tag)) break;
+    Tag tag = read_as<Tag>(record.subspan(length));
+    if (!receiving_.run(record.first(length), plain.prepare(length).data(), tag)) return false;
     plain.commit(length);
-    sealed.consume(sizeof length + length + kTagBytes);
+    sealed.consume(sizeof length + length + sizeof tag);
   }
   return true;
 }

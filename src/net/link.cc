@@ -5,7 +5,7 @@
 namespace tenure::net {
 
 PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
-    : hub_(hub), observer_(observer) {
+    : hub_(hub), observer_(observer), urgent_(credential.identity.purpose != Purpose::kWatch) {
   dialler_.emplace(
       hub.runtime, hub.poller, endpoint, credential,
       [this](Outcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
@@ -31,7 +31,8 @@ void PipeLink::send(Op op, ByteView first, ByteView second) {
   Buffer& output = pipe_->output();
   output.prepare(sizeof header + header.size);
   for (const ByteView part : {bytes_of(header), first, second}) output.append(part);
-  ++unanswered_;
+  hub_.moved |= urgent_ && awaited_ == 0;
+  if (urgent_) set_awaited(awaited_ + 1);
   if (!std::exchange(queued_, true)) hub_.unsent.push_back(this);
 }
 
@@ -45,17 +46,24 @@ void PipeLink::write() {
   entry_->want(pipe_->events(true));
 }
 
+void PipeLink::set_awaited(size_t requests) {
+  (pipe_->ring() != nullptr ? hub_.awaited_on_rings : hub_.awaited_on_sockets) +=
+      requests - std::exchange(awaited_, requests);
+}
+
 void PipeLink::serve() {
   // Keeps each payload alive through its callback, and tells whether that closed or destroyed the link.
   const std::shared_ptr<Pipe> pipe = pipe_;
+  const uint64_t before = progress();
   if (pipe->stuck()) write();
   Buffer& input = pipe->input();
   pipe->receive(first_frame<ReplyHeader>(input.view()).missing);
+  hub_.moved |= urgent_ && progress() != before;
 
   Frame<ReplyHeader> frame;
   while ((frame = first_frame<ReplyHeader>(input.view())).whole()) {
     input.consume(frame.size());
-    if (frame.header.status != Status::kRung && unanswered_ > 0) --unanswered_;
+    if (awaited_ > 0) set_awaited(awaited_ - 1);
     observer_.on_reply({frame.header.status, frame.header.cause, frame.header.now, frame.payload});
     if (!pipe->socket()) return;
   }
@@ -78,6 +86,7 @@ void PipeLink::trim_when_idle() {
 void PipeLink::close() {
   if (!entry_) return;
   entry_.reset();
+  set_awaited(0);
   pipe_->close();
   std::erase(hub_.unsent, this);
   std::ranges::replace(hub_.rings, this, nullptr);

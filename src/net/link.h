@@ -13,6 +13,10 @@ struct Hub {
   Poller poller;
   std::vector<PipeLink*> unsent;  // those with requests queued since the last flush
   std::vector<PipeLink*> rings;   // those that are open over a ring; null where one has gone
+  // Requests that a caller is waiting for, which leaves out heartbeats and polls.
+  size_t awaited_on_rings = 0;
+  size_t awaited_on_sockets = 0;
+  bool moved = false;  // since the loop cleared this, a link began to await a reply or got closer to one
 };
 
 class PipeLink : public Link {
@@ -25,7 +29,6 @@ class PipeLink : public Link {
 
   // The rest is for the loop, and for links in the hub's lists.
   Pipe& pipe() const { return *pipe_; }
-  bool awaits_reply() const { return unanswered_ > 0; }
   void flush();
   // Moves bytes both ways and calls the observer, which may destroy the link.
   void serve();
@@ -33,6 +36,7 @@ class PipeLink : public Link {
  private:
   void dialled(Outcome outcome, std::unique_ptr<Pipe> pipe);
   void write();
+  void set_awaited(size_t requests);
   void trim_when_idle();
   void close();
 
@@ -41,7 +45,8 @@ class PipeLink : public Link {
   std::optional<Dialler> dialler_;
   std::shared_ptr<Pipe> pipe_;
   std::optional<Poller::Entry> entry_;
-  size_t unanswered_ = 0;
+  const bool urgent_;
+  size_t awaited_ = 0;
   bool queued_ = false;  // in hub_.unsent
   bool trimming_ = false;
   Runtime::Timer trim_timer_;

@@ -6,15 +6,10 @@
 #include <csignal>
 #include <random>
 
-#include "net/link.h"
+#include "net/waiter.h"
 
 namespace tenure::net {
 namespace {
-
-// After bytes have moved on a ring, a reply that is due is polled for this long: about what a sleep costs.
-constexpr Duration kSpin = 50us;
-// While rings keep a loop busy, its sockets are looked at this often.
-constexpr Duration kSocketInterval = 50us;
 
 class FdWatch : public Loop::Watch {
  public:
@@ -27,22 +22,6 @@ class FdWatch : public Loop::Watch {
 
  private:
   Poller::Entry entry_;
-};
-
-// Lets go of a loop's lock, if it has one, for a wait.
-class Unlocked {
- public:
-  explicit Unlocked(std::unique_lock<std::mutex>* lock) : lock_(lock) {
-    if (lock_ != nullptr) lock_->unlock();
-  }
-  Unlocked(const Unlocked&) = delete;
-  Unlocked& operator=(const Unlocked&) = delete;
-  ~Unlocked() {
-    if (lock_ != nullptr) lock_->lock();
-  }
-
- private:
-  std::unique_lock<std::mutex>* lock_;
 };
 
 sigset_t stop_signals() {
@@ -64,57 +43,15 @@ std::mt19937_64 seeded_at_random() {
 struct Loop::Parts {
   explicit Parts(Loop& loop) : hub{loop} {}
 
-  bool spin(Instant now, Instant deadline, std::unique_lock<std::mutex>* lock);
-  bool doze();
-
   Hub hub;
+  Waiter waiter{hub};
   std::mt19937_64 random = seeded_at_random();
-  const Duration spin_for = usable_cores() > 1 ? kSpin : 0s;
-  std::optional<Instant> waiting_until;  // while a thread is in turn() without the lock
-  Instant sockets_seen{};
-  Instant spin_until{};
-  uint64_t ring_progress = 0;
-  std::vector<Ring::Probe> probes;
 };
-
-// Polls the rings for as long as a reply is likely to come soon. Returns whether one of them has news.
-bool Loop::Parts::spin(Instant now, Instant deadline, std::unique_lock<std::mutex>* lock) {
-  std::erase(hub.rings, nullptr);
-  uint64_t progress = 0;
-  bool due = false;
-  for (const PipeLink* link : hub.rings) {
-    progress += link->progress();
-    due |= link->awaits_reply();
-  }
-  if (std::exchange(ring_progress, progress) != progress) spin_until = now + spin_for;
-  const Instant end = std::min(deadline, spin_until);
-  if (!due || end <= now) return false;
-
-  for (const PipeLink* link : hub.rings) probes.push_back(link->pipe().ring()->probe());
-  bool news = false;
-  waiting_until = end;
-  {
-    const Unlocked unlocked(lock);
-    while (!(news = std::ranges::any_of(probes, &Ring::Probe::fired)) && !hub.poller.woken() &&
-           hub.runtime.now() < end) {
-      relax();
-    }
-  }
-  waiting_until.reset();
-  probes.clear();
-  return news;
-}
-
-// False if a ring has news already.
-bool Loop::Parts::doze() {
-  return std::ranges::all_of(
-      hub.rings, [](const PipeLink* link) { return link == nullptr || link->pipe().ring()->doze(true); });
-}
 
 Loop::Loop() : parts_(std::make_unique<Parts>(*this)) {}
 Loop::~Loop() = default;
 
-Instant Loop::now() const { return std::chrono::steady_clock::now(); }
+Instant Loop::now() const { return steady_now(); }
 uint64_t Loop::random() { return parts_->random(); }
 
 std::unique_ptr<Link> Loop::dial(const Endpoint& endpoint, const Credential& credential,
@@ -128,24 +65,9 @@ std::unique_ptr<Loop::Watch> Loop::watch(int fd, Callback callback) {
 
 void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
   Hub& hub = parts_->hub;
-  const auto deadline = [&] { return std::min(until, next_timer().value_or(until)); };
   flush();
-
-  const Instant began = now();
-  const bool news = !hub.rings.empty() && parts_->spin(began, deadline(), lock);
-  if (!news || hub.poller.woken() || began - parts_->sockets_seen > kSocketInterval) {
-    const Instant end = deadline();
-    const bool sleep = !news && end > began && parts_->doze();
-    const Duration timeout = !sleep ? 0s : end == Instant::max() ? Duration::max() : end - now();
-    parts_->waiting_until = sleep ? end : began;
-    {
-      const Unlocked unlocked(lock);
-      hub.poller.wait(timeout);
-    }
-    parts_->waiting_until.reset();
-    if (!hub.rings.empty()) parts_->sockets_seen = now();
-    hub.poller.dispatch();
-  }
+  parts_->waiter.wait(std::min(until, next_timer().value_or(until)), lock);
+  hub.poller.dispatch();
   // By index, since a callback may add to the list.
   for (size_t i = 0; i < hub.rings.size(); ++i) {  // NOLINT(modernize-loop-convert)
     PipeLink* link = hub.rings[i];
@@ -156,17 +78,17 @@ void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
 }
 
 void Loop::flush() {
-  const std::optional<Instant>& waiting_until = parts_->waiting_until;
-  bool stuck = false;
+  const Waiter& waiter = parts_->waiter;
+  bool rewait = waiter.waits_past(next_timer().value_or(Instant::max()));
   for (PipeLink* link : parts_->hub.unsent) {
     Ring* ring = link->pipe().ring();
     // A thread that sleeps in turn() still needs the doorbell.
-    if (ring != nullptr && !waiting_until) ring->rouse();
+    if (ring != nullptr && !waiter.waiting()) ring->rouse();
     link->flush();
-    stuck |= ring != nullptr && link->pipe().stuck();
+    rewait |= ring != nullptr && (waiter.napping() || (waiter.waiting() && link->pipe().stuck()));
   }
   parts_->hub.unsent.clear();
-  if (waiting_until && (stuck || next_timer().value_or(Instant::max()) < *waiting_until)) wake();
+  if (rewait) wake();
 }
 
 void Loop::wake() { parts_->hub.poller.wake(); }

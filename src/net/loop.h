@@ -8,6 +8,8 @@
 
 namespace tenure::net {
 
+// Links, watches and timers must not outlive their loop. A forked child may destroy them all, but not use
+// them.
 class Loop : public Runtime {
  public:
   // Stops watching when destroyed, which may be done from inside any callback.
@@ -29,7 +31,7 @@ class Loop : public Runtime {
 
   // Sends what links have queued, waits for something to happen or for `until`, runs the callbacks, and sends
   // what they queued. Threads that share a loop guard it with one mutex and pass its lock, which is
-  // let go for the wait alone. One thread turns at a time.
+  // let go for the wait alone. One thread turns at a time. It may return early with nothing done.
   void turn(Instant until, std::unique_lock<std::mutex>* lock = nullptr);
 
   // Sends what links have queued. If another thread is waiting in turn() and now has cause to wait

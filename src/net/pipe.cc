@@ -36,7 +36,10 @@ void Pipe::receive(size_t missing) {
   // A large frame is read to its last byte and no further, so that nothing has to be moved to make room.
   size_t size = std::max(missing, kReadBytes);
   if (ring_ && broken_) size = std::max(size, ring_->capacity());
-  if (cipher_) size = std::min(size, kSealedBytes);
+  if (cipher_) {
+    input_.prepare(missing);  // so that a large frame is not moved as its records come
+    size = std::min(size, kSealedBytes);
+  }
   Buffer& target = cipher_ ? sealed_input_ : input_;
   const size_t got = read(target.prepare(size));
   target.commit(got);

@@ -41,7 +41,7 @@ Poller::Poller()
         woken_.exchange(false);
       }) {}
 
-void Poller::wait(Duration timeout) {
+bool Poller::wait(Duration timeout) {
   // By default the kernel may fire a timer 50 µs late, which is longer than a claim takes.
   [[maybe_unused]] static thread_local const int kPrecise = prctl(PR_SET_TIMERSLACK, 1);
   for (timeout = std::max(timeout, Duration{});; timeout = {}) {
@@ -50,7 +50,7 @@ void Poller::wait(Duration timeout) {
                                    timeout == Duration::max() ? nullptr : &limit, nullptr);
     if (count < 0 && errno != EINTR) throw_errno("cannot wait for events");
     ready_ = std::max(count, 0);
-    if (ready_ < events_.size()) return;
+    if (ready_ < events_.size()) return ready_ > 0;
     events_.resize(2 * events_.size());
   }
 }

@@ -40,7 +40,8 @@ class Poller {
   Poller();
 
   // Touches nothing that entries do, so it needs no lock that guards them. Duration::max() is for ever.
-  void wait(Duration timeout);
+  // Returns whether anything is ready.
+  bool wait(Duration timeout);
   // Runs the callbacks for the last wait, which saw every entry that was ready.
   void dispatch();
 
@@ -62,12 +63,5 @@ class Poller {
 
 // The cores that this process may run on.
 unsigned usable_cores();
-
-// One step of a busy wait.
-inline void relax() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#endif
-}
 
 }  // namespace tenure::net

@@ -89,7 +89,7 @@ void Ring::tell(uint32_t news, const Fd& doorbell) {
 bool Ring::doze(bool for_data) {
   dozing_ = true;
   own_->awaits = (for_data ? kData : 0) | (stuck_ ? kRoom : 0);
-  return !(for_data && has_data()) && !(stuck_ && peer_->read != peer_read_);
+  return !has_news(for_data);
 }
 
 void Ring::rouse() {

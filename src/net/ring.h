@@ -53,10 +53,13 @@ class Ring {
   size_t write(ByteView bytes, const Fd& doorbell);
 
   bool has_data() const { return peer_->written != read_; }
+  // Whether data has come, if `for_data`, or a write that fell short could go on.
+  bool has_news(bool for_data) const {
+    return (for_data && has_data()) || (stuck_ && peer_->read != peer_read_);
+  }
   Probe probe() const;
 
-  // Asks for the doorbell when data comes, if `for_data`, and when a write that fell short could go on.
-  // False if that is so already.
+  // Asks for the doorbell when there is news. False if there is already.
   bool doze(bool for_data);
   void rouse();
 

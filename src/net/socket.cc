@@ -170,10 +170,13 @@ Fd connect_tcp(const SocketAddress& address) {
 }
 
 bool is_local(const Fd& socket) {
-  sockaddr_storage peer{};
-  socklen_t size = sizeof peer;
-  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &size) < 0) return false;
-  if (peer.ss_family == AF_UNIX) return true;
+  SocketAddress peer{.size = sizeof peer.storage};
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer.storage), &peer.size) < 0) return false;
+  return peer.storage.ss_family == AF_UNIX || is_loopback(peer);
+}
+
+bool is_loopback(const SocketAddress& address) {
+  const sockaddr_storage& peer = address.storage;
   if (peer.ss_family == AF_INET)
     return ntohl(read_as<sockaddr_in>(bytes_of(peer)).sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
   const in6_addr host = read_as<sockaddr_in6>(bytes_of(peer)).sin6_addr;

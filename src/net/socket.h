@@ -52,6 +52,7 @@ uint16_t port_of(const Fd& listener);
 Fd connect_tcp(const SocketAddress& address);
 // Whether what is sent on this connected socket stays on loopback or in a Unix socket.
 bool is_local(const Fd& socket);
+bool is_loopback(const SocketAddress& address);
 
 // One sendmsg or recvmsg, with its result.
 ssize_t send_some(const Fd& socket, ByteView bytes, const Fd& passed);

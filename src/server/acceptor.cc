@@ -17,15 +17,13 @@ constexpr Duration kTidyInterval = 100ms;
 
 size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 << 10 : 32 << 10; }
 
-Instant steady_now() { return std::chrono::steady_clock::now(); }
-
 }  // namespace
 
 Acceptor::Caller::Caller(Fd accepted, const Options& options, bool wants_ring)
     : socket(std::move(accepted)),
       wants_ring(wants_ring),
       handshake(options.root_key, !wants_ring && (options.encrypt_loopback || !net::is_local(socket))),
-      deadline(steady_now() + options.handshake_limit) {}
+      deadline(net::steady_now() + options.handshake_limit) {}
 
 Acceptor::Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
                    Count& failures, Admitted admitted)
@@ -61,7 +59,7 @@ void Acceptor::run() {
 
 // Does what no socket will prompt, and returns how soon to do so again.
 Duration Acceptor::tidy() {
-  const Instant now = steady_now();
+  const Instant now = net::steady_now();
   for (Listener* listener : {&tcp_, &rings_}) {
     if (!listener->socket || listener->entry || now < resume_at_) continue;
     listener->entry.emplace(poller_, listener->socket.get(), EPOLLIN,
@@ -94,7 +92,7 @@ void Acceptor::accept(Listener& listener) {
     }
   } catch (const std::system_error& error) {
     spdlog::warn("{}; raise the limit on open files if this lasts", error.what());
-    resume_at_ = steady_now() + kAcceptPause;
+    resume_at_ = net::steady_now() + kAcceptPause;
     listener.entry.reset();
   }
 }

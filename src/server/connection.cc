@@ -8,14 +8,14 @@ namespace {
 
 // One connection's share of a round.
 constexpr unsigned kRoundRequests = 256;
-constexpr size_t kRoundBytes = 64 << 10;
+constexpr size_t kRoundBytes = 16 << 10;
 
 // Past either of these, its requests wait.
 constexpr size_t kBacklogBytes = 256 << 10;
 constexpr size_t kBacklogHolds = 256;
 
-// Replies that fall due this close together leave in one write, at the later time.
-constexpr Duration kHoldGrain = 2us;
+// Replies that fall due this close together leave at the later time, if that saves a write to a socket.
+constexpr Duration kSocketGrain = 16us;
 
 }  // namespace
 
@@ -29,13 +29,12 @@ void Connection::receive() {
   request_waits_ = net::first_frame<RequestHeader>(pipe_->input().view()).missing == 0;
 }
 
-unsigned Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
-  if (!request_waits_) return 0;
+void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
+  if (!request_waits_) return;
   net::Buffer& input = pipe_->input();
   const net::Buffer& output = pipe_->output();
   const DeviceTime now = device_now();
-  unsigned requests = 0;
-  for (size_t bytes = 0;; ++requests) {
+  for (size_t requests = 0, bytes = 0;; ++requests) {
     const auto frame = net::first_frame<RequestHeader>(input.view());
     request_waits_ = frame.whole();
     if (frame.malformed) {
@@ -43,7 +42,9 @@ unsigned Connection::execute(Backend& backend, device::Lane lane, Tally& tally) 
       refused_ = true;
       say(Status::kBadRequest, now);
     }
-    if (!request_waits_ || requests == kRoundRequests || bytes >= kRoundBytes || backed_up()) return requests;
+    // A large request waits for a round of its own, so that the replies before it need not wait for it.
+    const bool had_share = requests == kRoundRequests || (requests > 0 && bytes + frame.size() > kRoundBytes);
+    if (!request_waits_ || had_share || backed_up()) return;
 
     const size_t before = output.size();
     const DeviceTime due = backend.execute(lane, session_, frame.header.op, frame.payload, *this, now);
@@ -60,9 +61,11 @@ void Connection::say(Status status, DeviceTime now) {
 }
 
 void Connection::hold(DeviceTime due, size_t bytes) {
-  const auto grain = [](DeviceTime time) { return time.time_since_epoch() / kHoldGrain; };
-  if (holds_.empty() || grain(due) > grain(holds_.back().due)) return holds_.push_back({due, bytes});
-  holds_.back() = {std::max(due, holds_.back().due), holds_.back().bytes + bytes};
+  if (holds_.empty() || due > holds_.back().latest) {
+    holds_.push_back({due, pipe_->ring() != nullptr ? due : due + kSocketGrain, 0});
+  }
+  holds_.back().due = std::max(holds_.back().due, due);
+  holds_.back().bytes += bytes;
 }
 
 void Connection::transmit() {
@@ -87,10 +90,6 @@ DeviceTime Connection::next_work() const {
 bool Connection::finished() const {
   if (pipe_->broken()) return true;
   return (refused_ || pipe_->ended()) && !request_waits_ && pipe_->output().empty() && !pipe_->stuck();
-}
-
-void Connection::trim_if_idle() {
-  if (std::exchange(progress_seen_, pipe_->progress()) == pipe_->progress()) pipe_->trim();
 }
 
 }  // namespace tenure::server

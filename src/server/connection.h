@@ -33,25 +33,24 @@ class Connection : private device::ReplyBuffer {
 
   // Reads once, unless a whole request waits already or the peer is behind with its replies.
   void receive();
-  // Runs a bounded number of whole requests, and returns how many.
-  unsigned execute(Backend& backend, device::Lane lane, Tally& tally);
+  // Runs a bounded number of whole requests.
+  void execute(Backend& backend, device::Lane lane, Tally& tally);
   // Sends the replies that are due.
   void transmit();
   // Queues kRung, unless the peer is behind.
   void ring(DeviceTime now);
 
   bool wants_input() const { return !refused_ && !request_waits_ && !backed_up(); }
+  bool ring_has_work() const { return pipe_->ring()->has_news(wants_input()); }
   // When it next has work with nothing more from its peer: min() is at once, and max() never.
   DeviceTime next_work() const;
   bool finished() const;
-
-  // Gives back large buffers if no byte has moved since the last call.
-  void trim_if_idle();
 
  private:
   // The replies in the next `bytes` of output may leave at `due`.
   struct Hold {
     DeviceTime due;
+    DeviceTime latest;  // what `due` may rise to, as more replies join
     size_t bytes;
   };
 
@@ -67,7 +66,6 @@ class Connection : private device::ReplyBuffer {
   size_t released_ = 0;         // bytes of output that lie before every hold
   bool request_waits_ = false;  // whole or malformed, at the front of the input
   bool refused_ = false;        // after a malformed frame
-  uint64_t progress_seen_ = 0;
 };
 
 }  // namespace tenure::server

@@ -13,18 +13,18 @@ namespace {
 constexpr Duration kPollEarned = 200us;
 constexpr Duration kPollSaved = 2ms;
 
-// A ring that has been quiet this long is left to its doorbell, so that a round stays short.
-constexpr Duration kRingPolledFor = 1s;
+// While it polls and only rings are busy, it looks at its sockets this often.
+constexpr Duration kSocketInterval = 20us;
 // A sleep overshoots by about this much, so a shorter wait is spent awake.
 constexpr Duration kShortestSleep = 50us;
-constexpr Duration kTrimInterval = 1s;
+constexpr Duration kTidyInterval = 1s;
 
 constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch"});
 
 }  // namespace
 
-Lane::Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts, bool may_poll)
-    : index_(index), purpose_(purpose), cuts_(cuts), may_poll_(may_poll) {}
+Lane::Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts)
+    : index_(index), purpose_(purpose), cuts_(cuts) {}
 
 void Lane::start(Backend& backend) {
   backend_ = &backend;
@@ -36,6 +36,7 @@ void Lane::stop() {
   poller_.wake();
   if (thread_.joinable()) thread_.join();
   active_.clear();
+  polled_.clear();
   clients_.clear();
   const std::lock_guard lock(mutex_);
   mail_ = {};
@@ -67,15 +68,57 @@ void Lane::run() {
 }
 
 void Lane::wait(DeviceTime until) {
-  const DeviceTime now = device_now();
-  if (now >= next_trim_) {
-    for (Client& client : clients_) client.connection.trim_if_idle();
-    next_trim_ = now + kTrimInterval;
+  news_ = false;
+  Instant now = net::steady_now();
+  if (now >= next_tidy_) {
+    tidy();
+    next_tidy_ = now + kTidyInterval;
   }
-  const bool awake = now < poll_until_ || until < now + kShortestSleep;
-  poller_.wait(awake ? 0s : std::min(until, next_trim_) - now);
+  const DeviceTime device_time = device_now();
+  const Instant due = now + (std::clamp(until, device_time, device_time + kTidyInterval) - device_time);
+
+  for (spinner_.reset(now); due < now + kShortestSleep || (now < poll_until_ && spinner_.allowed(now));
+       now = net::steady_now()) {
+    poll(now);
+    if (news_ || now >= due || stopping_) return;
+    spinner_.pause(now);
+  }
+  for (Client* client : polled_) stop_polling(*client);
+  polled_.clear();
+  look(news_ ? 0s : due - now);
+}
+
+void Lane::poll(Instant now) {
+  for (Client* client : polled_) {
+    if (client->entry && client->connection.ring_has_work()) activate(*client);
+  }
+  if (now < sockets_busy_until_ || now >= sockets_seen_ + kSocketInterval) {
+    sockets_seen_ = now;
+    look(0s);
+  }
+}
+
+void Lane::look(Duration timeout) {
+  poller_.wait(timeout);
   poller_.dispatch();
   if (has_mail_) open_mail();
+}
+
+// The caller takes it out of polled_.
+void Lane::stop_polling(Client& client) {
+  client.polled = false;
+  if (client.entry && !client.connection.pipe().ring()->doze(client.connection.wants_input()))
+    activate(client);
+}
+
+// Quiet clients give back their large buffers, and their rings stop making each round longer.
+void Lane::tidy() {
+  for (Client& client : clients_) {
+    if (std::exchange(client.moved, false)) continue;
+    client.connection.pipe().trim();
+    if (client.polled) stop_polling(client);
+  }
+  std::erase_if(polled_, [](const Client* client) { return !client->polled; });
 }
 
 void Lane::open_mail() {
@@ -92,7 +135,10 @@ void Lane::open_mail() {
     activate(client);
   }
 
-  if (!mail.managers_rung && mail.agents_rung.none()) return;
+  if (mail.managers_rung || mail.agents_rung.any()) ring_clients(mail);
+}
+
+void Lane::ring_clients(const Mail& mail) {
   for (Client& client : clients_) {
     const Identity& who = client.connection.identity();
     if (who.role == Role::kManager ? mail.managers_rung
@@ -113,9 +159,8 @@ void Lane::watch(Client& client) {
 }
 
 void Lane::activate(Client& client) {
-  if (std::exchange(client.active, true)) return;
-  active_.push_back(&client);
-  if (net::Ring* ring = client.connection.pipe().ring()) ring->rouse();
+  news_ = true;
+  if (!std::exchange(client.active, true)) active_.push_back(&client);
 }
 
 bool Lane::is_cut(Client& client) {
@@ -146,7 +191,7 @@ void Lane::serve_beats_first() {
     client->connection.receive();
     polled = true;
   }
-  if (polled) wait(DeviceTime::min());
+  if (polled) look(0s);
   for (Client* client : active_) {
     if (is_manager(client) || is_cut(*client)) continue;
     client->connection.receive();
@@ -164,21 +209,17 @@ void Lane::execute(Client& client) {
 
 // Drops from the active list those that can do without it. Returns when the rest need the next round.
 DeviceTime Lane::settle_round() {
-  const DeviceTime now = device_now();
-  for (Client* client : active_) {
-    const uint64_t progress = client->connection.pipe().progress();
-    if (std::exchange(client->progress_seen, progress) == progress) continue;
-    client->last_moved = now;
-    if (may_poll_) poll_until_ = std::clamp(poll_until_ + kPollEarned, now + kPollEarned, now + kPollSaved);
-  }
+  const Instant now = net::steady_now();
   DeviceTime next = DeviceTime::max();
   std::erase_if(active_, [&](Client* client) {
     if (client->entry && client->connection.finished()) {
+      std::erase(polled_, client);
       clients_.erase(client->place);
       --connections_;
       return true;
     }
-    const DeviceTime due = settle(*client, now);
+    note_traffic(*client, now);
+    const DeviceTime due = client->entry ? settle(*client) : device_now() + kCutInterval;
     next = std::min(next, due);
     client->active = due != DeviceTime::max();
     return !client->active;
@@ -186,14 +227,24 @@ DeviceTime Lane::settle_round() {
   return next;
 }
 
-DeviceTime Lane::settle(Client& client, DeviceTime now) {
-  if (!client.entry) return now + kCutInterval;
+void Lane::note_traffic(Client& client, Instant now) {
+  net::Pipe& pipe = client.connection.pipe();
+  if (std::exchange(client.progress_seen, pipe.progress()) == pipe.progress()) return;
+  client.moved = true;
+  if (purpose_ == Purpose::kWatch) return;
+  poll_until_ = std::clamp(poll_until_ + kPollEarned, now + kPollEarned, now + kPollSaved);
+  if (pipe.ring() == nullptr) sockets_busy_until_ = now + kPollSaved;
+}
+
+// Sees to it that news from the client will be noticed, and returns when it has work without any.
+DeviceTime Lane::settle(Client& client) {
   const Connection& connection = client.connection;
   client.entry->want(connection.pipe().events(connection.wants_input()));
-  net::Ring* ring = connection.pipe().ring();
-  if (ring == nullptr) return connection.next_work();
-  const bool polled = now < poll_until_ && now < client.last_moved + kRingPolledFor;
-  return polled || !ring->doze(connection.wants_input()) ? DeviceTime::min() : connection.next_work();
+  if (net::Ring* ring = connection.pipe().ring(); ring != nullptr && !std::exchange(client.polled, true)) {
+    ring->rouse();
+    polled_.push_back(&client);
+  }
+  return connection.next_work();
 }
 
 }  // namespace tenure::server

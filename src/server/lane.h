@@ -8,6 +8,7 @@
 
 #include "net/cuts.h"
 #include "net/handshake.h"
+#include "net/spinner.h"
 #include "server/connection.h"
 
 namespace tenure::server {
@@ -26,8 +27,8 @@ struct Arrival {
 
 class Lane {
  public:
-  // `cuts` may be null. If `may_poll`, the lane stays awake for a moment after each request.
-  Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts, bool may_poll);
+  // `cuts` may be null.
+  Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts);
   ~Lane() { stop(); }
 
   void start(Backend& backend);
@@ -48,9 +49,10 @@ class Lane {
     Connection connection;
     std::list<Client>::iterator place;
     std::optional<net::Poller::Entry> entry;  // none while it is cut off
-    bool active = false;
+    bool active = false;                      // in active_
+    bool polled = false;                      // in polled_
     uint64_t progress_seen = 0;
-    DeviceTime last_moved{};
+    bool moved = false;  // since the last tidy()
   };
 
   // From other threads.
@@ -62,7 +64,12 @@ class Lane {
 
   void run();
   void wait(DeviceTime until);
+  void poll(Instant now);
+  void look(Duration timeout);
+  void stop_polling(Client& client);
+  void tidy();
   void open_mail();
+  void ring_clients(const Mail& mail);
   void watch(Client& client);
   void activate(Client& client);
   bool is_cut(Client& client);
@@ -70,19 +77,24 @@ class Lane {
   void serve_beats_first();
   void execute(Client& client);
   DeviceTime settle_round();
-  DeviceTime settle(Client& client, DeviceTime now);
+  void note_traffic(Client& client, Instant now);
+  DeviceTime settle(Client& client);
 
   const device::Lane index_;
   const Purpose purpose_;
   const net::Cuts* const cuts_;
-  const bool may_poll_;
   Backend* backend_ = nullptr;
 
   net::Poller poller_;
   std::list<Client> clients_;
   std::vector<Client*> active_;  // those that epoll alone would not bring back in time
-  DeviceTime poll_until_{};
-  DeviceTime next_trim_{};
+  std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
+  bool news_ = false;            // a client has been activated during this wait
+  net::Spinner spinner_;
+  Instant poll_until_{};
+  Instant sockets_busy_until_{};
+  Instant sockets_seen_{};
+  Instant next_tidy_{};
   Tally tally_;
 
   std::mutex mutex_;

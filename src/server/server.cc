@@ -43,13 +43,12 @@ struct Server::Parts {
 Server::Parts::Parts(Options given)
     : options(std::move(given)),
       cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)) {
-  const bool spare_cores = net::usable_cores() > 2;
-  const auto add = [&](Purpose purpose, unsigned count, bool may_poll) {
-    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, cuts.get(), may_poll);
+  const auto add = [&](Purpose purpose, unsigned count) {
+    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, cuts.get());
   };
-  add(Purpose::kWatch, 1, false);
-  add(Purpose::kClaims, options.lanes.claims, spare_cores);
-  add(Purpose::kBulk, options.lanes.bulk, spare_cores);
+  add(Purpose::kWatch, 1);
+  add(Purpose::kClaims, options.lanes.claims);
+  add(Purpose::kBulk, options.lanes.bulk);
 }
 
 void Server::Parts::assign(Arrival arrival) {

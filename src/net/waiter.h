@@ -1,0 +1,43 @@
+// How a loop waits. Waking a sleeping process costs both it and the waker more than a whole request does,
+// so a reply that is due is polled for first.
+#pragma once
+
+#include <mutex>
+
+#include "net/link.h"
+#include "net/spinner.h"
+
+namespace tenure::net {
+
+class Waiter {
+ public:
+  using Lock = std::unique_lock<std::mutex>;
+
+  explicit Waiter(Hub& hub) : hub_(hub) {}
+
+  // Returns when a ring or the poller has news, at `deadline`, or earlier. `lock` may be null.
+  void wait(Instant deadline, Lock* lock);
+
+  // These tell other threads about the one that is in wait(), if there is one.
+  bool waits_past(Instant when) const { return until_ && when < *until_; }
+  bool waiting() const { return until_.has_value(); }
+  bool napping() const { return waiting() && napping_; }  // no doorbell would wake it
+
+ private:
+  class Away;
+
+  void spin(Instant now, Instant deadline, Lock* lock);
+  void sleep(Instant now, Instant deadline, Lock* lock);
+
+  Hub& hub_;
+  Spinner spinner_;
+  std::vector<Ring::Probe> probes_;
+  std::optional<Instant> until_;
+  bool napping_ = false;
+  Instant last_moved_{};
+  Instant spin_until_{};
+  Instant sockets_seen_{};
+  unsigned misses_ = 0;  // waits since a spin last found anything
+};
+
+}  // namespace tenure::net
