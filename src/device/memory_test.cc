@@ -1,13 +1,12 @@
 #include "device/memory.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <sys/stat.h>
 
 #include <fstream>
 #include <future>
 #include <sstream>
 
+#include "device/image.h"
 #include "device/rig.h"
 
 namespace tenure::device {
@@ -23,34 +22,15 @@ class MemoryTest : public testing::Test, public Rig {
     alice.store(block(7), "kept");
   }
 
-  Fd file() const { return open_file(options.memory, O_RDWR); }
-  void patch(size_t offset, ByteView bytes) const {
-    checked(pwrite(file().get(), bytes.data(), bytes.size(), offset), "cannot patch");
-  }
-  // Calls visit(offset, bytes) for whatever is not a hole.
-  template <typename Visit>
-  void for_each_written(Visit visit) const {
-    const Fd source = file();
-    for (off_t start = 0, end = 0; (start = lseek(source.get(), end, SEEK_DATA)) >= 0;) {
-      end = lseek(source.get(), start, SEEK_HOLE);
-      Bytes bytes(end - start);
-      checked(pread(source.get(), bytes.data(), bytes.size(), start), "cannot read");
-      visit(start, bytes);
-    }
-  }
-  std::map<off_t, Bytes> snapshot() const {
-    std::map<off_t, Bytes> pieces;
-    for_each_written([&](off_t offset, const Bytes& bytes) { pieces[offset] = bytes; });
-    return pieces;
-  }
+  void patch(size_t offset, ByteView bytes) const { write_into(options.memory, offset, bytes); }
 
   std::string refusal() {
     device.reset();
-    const auto before = snapshot();
+    const auto before = Image(options.memory);
     try {
       open();
     } catch (const std::exception& error) {
-      EXPECT_TRUE(snapshot() == before);
+      EXPECT_TRUE(Image(options.memory) == before);
       return error.what();
     }
     return "opened";
@@ -77,12 +57,9 @@ TEST_F(MemoryTest, RestartKeepsIdentityClaimsAndData) {
 
 TEST_F(MemoryTest, CopyIsANewEmptyDevice) {
   device.reset();
-  const auto pieces = snapshot();
-  const auto size = std::filesystem::file_size(options.memory);
+  const Image image(options.memory);
   unlink(options.memory.c_str());
-  open_file(options.memory, O_WRONLY | O_CREAT);
-  std::filesystem::resize_file(options.memory, size);
-  for (const auto& [offset, bytes] : pieces) patch(offset, bytes);
+  image.write_to(options.memory);
   expect_new_and_empty();
 }
 
@@ -155,26 +132,19 @@ TEST(Memory, SmallestAndRackSizedDevicesWorkToTheirLastByte) {
   }
 }
 
-// Lays the sample's bytes into the file, and ties them to it.
 void install_sample(const std::filesystem::path& path) {
-  const Fd file = open_file(path, O_RDWR);
-  Superblock own;
-  checked(pread(file.get(), &own, sizeof own, 0), "cannot read");
-  const auto size = std::filesystem::file_size(path);
-  std::filesystem::resize_file(path, 0);
-  std::filesystem::resize_file(path, size);
-
+  Image image(path);
+  image.pieces.clear();
   std::ifstream sample(TENURE_SAMPLES "/memory-1.hex");
   for (std::string line; std::getline(sample, line);) {
     std::istringstream fields(line.substr(0, line.find('#')));
-    uint64_t offset = 0;
+    off_t offset = 0;
     fields >> std::hex >> offset;
     fields.ignore();
-    for (uint64_t word = 0; fields >> word; offset += sizeof word) {
-      checked(pwrite(file.get(), &word, sizeof word, offset), "cannot write");
-    }
+    for (uint64_t word = 0; fields >> word;)
+      std::ranges::copy(bytes_of(word), std::back_inserter(image.pieces[offset]));
   }
-  checked(pwrite(file.get(), &own.birth, sizeof own.birth, offsetof(Superblock, birth)), "cannot write");
+  image.pass_off_as(path);
 }
 
 TEST(Memory, OpensTheSampleOfLayoutOne) {

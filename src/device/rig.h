@@ -196,6 +196,23 @@ class Rig {
     return std::span(sink.records).last(count);
   }
 
+  // What the counts, or a replay of the whole log, say that the table does not; or nothing.
+  std::string disagreement() {
+    const std::vector<Word> table = words(0, layout.blocks);
+    drain();
+    if (replay() != table) return "the log";
+    if (header().free != static_cast<BlockCount>(std::ranges::count_if(table, &Word::is_free))) return "free";
+    for (Segment segment{}; raw(segment) < layout.segments(); segment = segment + 1) {
+      const auto part = std::span(table).subspan(raw(first_block_of(segment)), layout.blocks_in(segment));
+      const auto taken = std::ranges::count_if(part, std::not_fn(&Word::is_free));
+      if (manager.read<Occupancy>(layout.occupancy.at(raw(segment))) != taken) return "occupancy";
+    }
+    for (uint16_t head = 0; head < header().heads_seen; ++head) {
+      if (!counts_agree(head, table)) return fmt::format("the counts of head {}", head);
+    }
+    return {};
+  }
+
   Options options;
   Layout layout;
   std::optional<Device> device;
@@ -203,6 +220,39 @@ class Rig {
   VectorSink sink;
 
  private:
+  std::vector<Word> replay() const {
+    std::vector<Word> table(layout.blocks);
+    for (const log::Record& entry : sink.records) {
+      const Address address{entry.address};
+      if (entry.op != Op::kCas || entry.result != Status::kOk || !layout.table.contains(address)) continue;
+      for (Word& word : std::span(table).subspan(layout.table.index_of(address), entry.length)) {
+        word = word.passed_to(entry.after);
+      }
+    }
+    return table;
+  }
+
+  bool counts_agree(uint16_t head, const std::vector<Word>& table) const {
+    const HeadRecord kept = record(head);
+    HeadRecord counted{};
+    std::array<BlockCount, kMaxSlots> by_slot{};
+    for (const Word word : table) {
+      const Owner owner = word.owner();
+      if (word.is_free() || raw(owner.head()) != head) continue;
+      if (!kept.tenancy.is_live() || !owner.names(Head{head}, kept.tenancy.number())) {
+        ++counted.stale;
+      } else if (owner.state() == BlockState::kOffered) {
+        ++counted.offered;
+      } else {
+        ++counted.owned;
+        ++by_slot.at(raw(owner.slot()));
+      }
+    }
+    const auto slots = manager.read<std::array<SlotRecord, kMaxSlots>>(layout.slots.at(head * kMaxSlots));
+    return std::ranges::equal(slots, by_slot, {}, &SlotRecord::owned) && kept.owned == counted.owned &&
+           kept.offered == counted.offered && kept.stale == counted.stale;
+  }
+
   static void require(Status status) {
     if (status != Status::kOk) throw std::runtime_error(std::string(name_of(status)));
   }
