@@ -1,6 +1,7 @@
 // A server is stepped through a request one instruction at a time. Every state that its memory passes through
 // is one that a kill could leave, so each is opened as a device of its own, and checked.
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
 
@@ -27,10 +28,12 @@ class CrashTest : public testing::Test, public Rig {
   template <typename Describe>
   std::set<std::string> kill_everywhere(const Client& client, Op op, ByteView payload, Describe describe) {
     drain();
+    after.device.reset();  // or the child would keep its lock
     Reply reply;
     reply.prepare(kPageBytes);
     const pid_t server = checked(fork(), "cannot fork");
     if (server == 0) {
+      prctl(PR_SET_PDEATHSIG, SIGKILL);
       ptrace(PTRACE_TRACEME);
       raise(SIGSTOP);
       device->execute(client.lane, client.session, op, payload, reply, kStart);

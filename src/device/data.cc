@@ -99,7 +99,8 @@ bool Data::allocate(Address address, uint64_t length) {
     missing += (pages_of<Pages>(start, size) & ~pages_[raw(block)]).count();
   });
   if (missing == 0) return true;
-  if ((resident_pages_ += missing) > budget_pages_ || !memory_.allocate(address, length)) {
+  const uint64_t resident = resident_pages_ += missing;
+  if (resident > budget_pages_ || !memory_.allocate(address, length)) {
     resident_pages_ -= missing;
     return false;
   }

@@ -10,7 +10,7 @@ namespace {
 constexpr uint16_t kBystander = 2;
 constexpr uint32_t kKept = 511;
 
-void require(bool condition) {
+void insist(bool condition) {
   if (!condition) std::abort();
 }
 
@@ -31,12 +31,12 @@ class Fuzzer : public Rig {
     // A manager has every right to fence the bystander or revoke its key.
     const bool by_manager = client.identity().role == Role::kManager;
     const Reply reply = client.send(op, payload);
-    require(reply.header().size == reply.payload().size());
-    require(reply.status() == Status::kOk || reply.payload().empty());
-    require(reply.due >= client.now);
+    insist(reply.header().size == reply.payload().size());
+    insist(reply.status() == Status::kOk || reply.payload().empty());
+    insist(reply.due >= client.now);
     const Reply kept = bystander_.load(block(kKept), 4);
     managed_ |= by_manager && (kept.status() == Status::kFenced || kept.status() == Status::kBadKey);
-    require(managed_ || kept.text() == "mine");
+    insist(managed_ || kept.text() == "mine");
     drain();
   }
 
@@ -114,6 +114,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   tenure::device::Fuzzer fuzzer(input);
   while (input.remaining_bytes() > 0) fuzzer.send_one();
-  tenure::device::require(fuzzer.disagreement().empty());
+  tenure::device::insist(fuzzer.disagreement().empty());
   return 0;
 }

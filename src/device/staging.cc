@@ -3,7 +3,7 @@
 namespace tenure::device {
 
 Staging::Staging(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) {
-  for (uint8_t lane = 0; lane < memory.superblock().lanes_backed; ++lane) rings_.push_back(Lane{lane});
+  for (uint64_t lane = 0; lane < memory.superblock().lanes_backed; ++lane) rings_.push_back(Lane{} + lane);
   raise_floor(newest_stamp());  // the segments' stamps died with the last server
 }
 
