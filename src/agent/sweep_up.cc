@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "control/policy.h"
+
 namespace tenure::agent {
 namespace {
 
@@ -23,6 +25,13 @@ bool is_our_turn(const control::Heads& heads, Head own) {
   return false;
 }
 
+// Reading every head record is 128 KiB at 1,024 heads. A manager's word for it is 8 bytes.
+Task<bool> is_all_swept(Channel& bulk, const Layout& layout) {
+  const Reply reply =
+      co_await bulk.load(control::Board::at(layout, offsetof(control::Board, all_swept)), sizeof(DeviceTime));
+  co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < 1s;
+}
+
 }  // namespace
 
 Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool succeeds) {
@@ -33,8 +42,11 @@ Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool 
   uint64_t count = 0;
   for (;;) {
     co_await sleep(runtime, pause);
-    const control::Heads first = co_await control::read_heads(bulk, layout, count);
-    count = first.records.size();
+    control::Heads first;
+    bool skip = false;
+    if (pause != kLook) skip = co_await is_all_swept(bulk, layout);
+    if (!skip) first = co_await control::read_heads(bulk, layout, count);
+    count = std::max<uint64_t>(count, first.records.size());
     waited = std::ranges::any_of(first.records, control::needs_sweep) ? waited + pause : 0s;
     pause = shared.scan_interval();
     if (waited < kOverdue + pause && !is_our_turn(first, shared.options.head)) continue;

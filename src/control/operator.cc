@@ -45,34 +45,50 @@ auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
   };
 }
 
-// Orders one fence. It orders another only if a rival's order, with the same counter, took its place and was
-// tied to an incarnation that had already ended.
+// Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
+// device and was tied to an incarnation that had already ended.
 class FenceOrder {
  public:
-  FenceOrder(Head head, FenceCause cause) : head_(head), cause_(cause) { check(head); }
+  FenceOrder(const Runtime& runtime, Head head, FenceCause cause)
+      : runtime_(&runtime), head_(head), cause_(cause) {
+    check(head);
+  }
 
   void operator()(Policy& policy, const Copies& copies) {
-    if (!first_.empty() && !overtaken(copies)) return;
-    first_ = copies;
+    const bool first = baselines_.empty();
+    baselines_.resize(copies.size());
+    bool overtaken = false;
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Replica& copy = copies[device];
+      if (!copy.ok() || raw(head_) >= copy.heads.records.size()) continue;
+      Baseline& baseline = baselines_[device];
+      if (baseline.id != copy.heads.id) baseline = {copy.heads.id, current_at_start(copy.heads)};
+      overtaken |= copy.records[raw(head_)].fence.value() < static_cast<uint32_t>(raw(baseline.incarnation));
+    }
+    elapsed_ = runtime_->now() - began_;
+    if (!first && !overtaken) return;
     Setting& order = policy.heads[head_].fence;
     order = policy.successor(order, raw(cause_), 0);
   }
 
  private:
-  bool overtaken(const Copies& copies) const {
-    for (size_t device = 0; device < copies.size(); ++device) {
-      const Heads& then = first_[device].heads;
-      if (!copies[device].ok() || copies[device].heads.id != then.id || raw(head_) >= then.records.size())
-        continue;
-      const auto meant = static_cast<uint32_t>(raw(then.records[raw(head_)].tenancy.number()));
-      if (copies[device].records[raw(head_)].fence.value() < meant) return true;
-    }
-    return false;
+  struct Baseline {
+    DeviceId id{};
+    Incarnation incarnation{};  // the order must be tied to this one or a later one
+  };
+
+  // On a device that was away at first, a manager may have been quicker. Any fence since the start will do.
+  Incarnation current_at_start(const Heads& heads) const {
+    const HeadRecord& record = heads.records[raw(head_)];
+    return heads.now - record.fenced_at < elapsed_ ? Incarnation{} : record.tenancy.number();
   }
 
+  const Runtime* runtime_;
   Head head_;
   FenceCause cause_;
-  Copies first_;
+  Instant began_ = runtime_->now();
+  Duration elapsed_{};  // at the last call, and so before the copies were read
+  std::vector<Baseline> baselines_;
 };
 
 template <size_t kSize>
@@ -187,7 +203,7 @@ Task<Loaded<Word>> Operator::table(DeviceIndex device, Duration timeout) {
 }
 
 Task<Outcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
-  return change(FenceOrder(head, cause), false, timeout);
+  return change(FenceOrder(runtime_, head, cause), false, timeout);
 }
 
 Task<Outcome> Operator::ban(Head head, Duration timeout) {
@@ -204,8 +220,8 @@ Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, D
 }
 
 Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
-  auto edit = [=, order = FenceOrder(head, FenceCause::kKeyRevoked)](Policy& policy,
-                                                                     const Copies& copies) mutable {
+  auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
+                                                                               const Copies& copies) mutable {
     Setting& floor = policy.heads[head].key_floor;
     floor = std::max(floor, Setting(0, 0, generation));
     order(policy, copies);

@@ -24,7 +24,7 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout);
 // One device, for a party with the managers' key.
 class Port {
  public:
-  Port(Runtime& runtime, const Site& site, const Credential& credential);
+  Port(Runtime& runtime, const Site& where, const Credential& credential);
 
   // A channel that fails with kWrongDevice once the memory `id` is gone. Whatever was decided from a read
   // goes through one of these, since incarnations and policy start over in new memory.

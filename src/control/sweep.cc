@@ -70,7 +70,8 @@ class Pass {
     route_ = plan_route(*quarry_, bytes.first(home_bytes), bytes.subspan(home_bytes), start);
 
     std::vector<Task<>> lanes;
-    for (unsigned lane = 0; lane < kChunksInFlight; ++lane) lanes.push_back(take_chunks(lane == 0));
+    for (unsigned lane = 0; lane < kChunksInFlight; ++lane)
+      lanes.push_back(take_chunks(lane == kChunksInFlight - 1));
     for (Task<>& lane : lanes) co_await lane;
     if (!over_) co_await check_counts();
     end(Status::kUnswept);
@@ -92,8 +93,9 @@ class Pass {
     while (!over_ && taken_ < route_.size()) {
       const Loaded<Cas> victims = co_await scan_next_chunk();
       if (!victims.ok()) end(victims.status);
-      co_await free_all(victims.records);
-      if (checks_counts && !over_) co_await check_counts();
+      Task<> freeing = free_all(victims.records);
+      if (checks_counts && !over_) co_await check_counts();  // on the heels of the CASes
+      co_await freeing;
     }
   }
 

@@ -9,6 +9,7 @@
 namespace tenure::manager {
 namespace {
 
+constexpr Duration kAllSweptInterval = 500ms;
 constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
@@ -68,7 +69,12 @@ void Warden::take_in(control::Heads poll, bool reconnected) {
       board.asked > board.saved) {
     policy_due_.notify();
   }
-  if (std::ranges::any_of(latest_.records, control::needs_sweep)) sweep_due_.notify();
+  if (std::ranges::any_of(latest_.records, control::needs_sweep)) {
+    sweep_due_.notify();
+  } else if (latest_.now - board.all_swept >= kAllSweptInterval) {
+    std::ignore = polls_.store(control::Board::at(port_.layout, offsetof(control::Board, all_swept)),
+                               bytes_of(latest_.now));
+  }
 }
 
 // Whatever a pass leaves, the next poll finds.

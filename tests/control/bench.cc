@@ -21,7 +21,9 @@ constexpr uint32_t kBlocksEach = 60'000;
 
 struct Host : agent::Environment {
   Host(Runtime& runtime, const cluster::Config& config, Head head)
-      : agent(runtime, {head, 0, config.head_key(head).key, static_cast<uint32_t>(config.hosts.size()), control::sites_of(config)},
+      : agent(runtime,
+              {head, 0, config.head_key(head).key, static_cast<uint32_t>(config.hosts.size()),
+               control::sites_of(config)},
               *this, {}) {
     agent.join({agent::Use{1}, "bench"});
   }
@@ -34,18 +36,22 @@ struct Host : agent::Environment {
 };
 
 enum class Spread : uint8_t { kHomes, kSegments, kBlocks };
-constexpr std::array kSpreads = {"whole segments, named in their homes", "whole segments, no homes", "some in every segment"};
+constexpr std::array kSpreads = {"whole segments, named in their homes", "whole segments, no homes",
+                                 "some in every segment"};
 
 class Bench {
  public:
   Bench(const cluster::Path& dir, unsigned hosts, unsigned managers)
-      : config_(cluster::create_local(dir, {.hosts = hosts, .managers = managers, .transport = cluster::Transport::kTcp})),
+      : config_(cluster::create_local(
+            dir, {.hosts = hosts, .managers = managers, .transport = cluster::Transport::kTcp})),
         pool_(loop, control::sites_of(config_), config_.managers_key()),
         layout_(config_.blocks()) {
     const cluster::ChildOptions quiet{.output = dir / "output"};
     daemons_.emplace_back(std::vector<std::string>{TENURE_PROGRAM, "pool", "--dir", dir}, quiet);
     for (unsigned index = 0; index < managers; ++index) {
-      daemons_.emplace_back(std::vector<std::string>{TENURE_PROGRAM, "manager", "--dir", dir, "--index", std::to_string(index)}, quiet);
+      daemons_.emplace_back(
+          std::vector<std::string>{TENURE_PROGRAM, "manager", "--dir", dir, "--index", std::to_string(index)},
+          quiet);
     }
     for (const cluster::HostConfig& host : config_.hosts) hosts_.emplace_back(loop, config_, host.head);
   }
@@ -78,9 +84,10 @@ class Bench {
     const Duration before = device_cpu();
     co_await sleep(loop, 10s);
     const control::Heads heads = co_await pool_.heads(DeviceIndex{});
-    fmt::print("{} idle hosts: the device uses {:.1f}% of one core; {} were fenced\n", hosts_.size(),
-               100.0 * (device_cpu() - before) / 10s,
-               std::ranges::count_if(heads.records, [](const HeadRecord& record) { return record.fences != 0; }));
+    fmt::print(
+        "{} idle hosts: the device uses {:.1f}% of one core; {} were fenced\n", hosts_.size(),
+        100.0 * (device_cpu() - before) / 10s,
+        std::ranges::count_if(heads.records, [](const HeadRecord& record) { return record.fences != 0; }));
   }
 
   net::Loop loop;
@@ -162,13 +169,15 @@ class Bench {
 
 int main(int argc, char** argv) try {
   const std::string mode = argc > 1 ? argv[1] : "";
-  if (mode != "sweep" && mode != "idle") throw std::invalid_argument("usage: control_bench sweep|idle [MANAGERS]");
+  if (mode != "sweep" && mode != "idle")
+    throw std::invalid_argument("usage: control_bench sweep|idle [MANAGERS]");
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
   tenure::Bench bench(std::filesystem::temp_directory_path() / fmt::format("control-bench-{}", getpid()),
-                      mode == "sweep" ? tenure::kHosts : tenure::kMaxHeads, argc > 2 ? std::stoi(argv[2]) : 2);
+                      mode == "sweep" ? tenure::kHosts : tenure::kMaxHeads,
+                      argc > 2 ? std::stoi(argv[2]) : 2);
   bench.loop.run(mode == "sweep" ? bench.sweep() : bench.idle());
   return 0;
 } catch (const std::exception& error) {

@@ -1,0 +1,152 @@
+// Managers and commands together, on real devices.
+#include "manager/manager.h"
+
+#include <gtest/gtest.h>
+
+#include "control/operator.h"
+#include "control/testing.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr Head kHead{5};
+
+struct Disk : Environment {
+  bool save(const control::Policy& saved) override {
+    if (!full) policy = saved;
+    return !full;
+  }
+  control::Policy policy;
+  bool full = false;
+};
+
+class ManagerTest : public testing::Test {
+ protected:
+  ManagerTest() {
+    pool.add(1024);
+    pool.add(1024);
+  }
+  std::unique_ptr<Manager> start(Disk& its) {
+    return std::make_unique<Manager>(pool, Options{.managers = 2, .devices = pool.sites}, its, its.policy);
+  }
+  template <typename Change>
+  control::Outcome command(Change change) {
+    control::Operator op(pool, pool.sites, {});
+    return pool.run(change(op));
+  }
+  control::Outcome fence() {
+    return command([](control::Operator& op) { return op.fence(kHead); });
+  }
+  control::Outcome set_quota(BlockCount blocks) {
+    return command([=](control::Operator& op) { return op.set_quota(kHead, blocks); });
+  }
+  PolicyRecord policy_on(size_t device) {
+    return pool.rigs[device].manager.read<PolicyRecord>(pool.rigs[device].layout.policy.at(raw(kHead)));
+  }
+  BlockCount share_on(size_t device) { return policy_on(device).share.value() - 1; }
+  bool is_live_on(size_t device) { return pool.rigs[device].record(raw(kHead)).tenancy.is_live(); }
+  void wipe(size_t device) {
+    device::Rig& rig = pool.rigs[device];
+    rig.device.reset();
+    unlink(rig.options.memory.c_str());
+    rig.open();
+  }
+
+  control::TestPool pool;
+  Disk disk;
+};
+
+TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) {
+  device::Rig& rig = pool.rigs[1];
+  ASSERT_EQ(rig.claim(rig.worker(raw(kHead)), 0, 100), Status::kOk);
+  pool.down[0] = true;
+  const auto manager = start(disk);
+  pool.pass(3s);
+  EXPECT_TRUE(is_live_on(1));
+  pool.pass(100ms);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+TEST_F(ManagerTest, AChangeIsNotCompleteUntilADiskHasIt) {
+  const auto manager = start(disk);
+  disk.full = true;
+  const control::Outcome outcome = set_quota(10);
+  EXPECT_TRUE(outcome.recorded && outcome.unreached.empty() && !outcome.complete());
+  disk.full = false;
+  EXPECT_TRUE(set_quota(10).complete());
+  EXPECT_EQ(disk.policy.heads[kHead].limit(), 10);
+}
+
+TEST_F(ManagerTest, AnAddedDeviceGetsItsShareOnlyOnceTheOthersHaveGivenItUp) {
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(90).complete());
+  pool.down[0] = true;
+  pool.add(1024);
+  manager->extend(pool.sites);
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(45, 30, 0));
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(30, 30, 30));
+
+  pool.sites.pop_back();
+  EXPECT_THROW(set_quota(1000), std::runtime_error);
+  EXPECT_EQ(share_on(0), 30);
+}
+
+TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {
+  Disk stopped;
+  pool.down[1] = true;
+  {
+    const auto manager = start(stopped);
+    for (const BlockCount blocks : {700, 800, 900}) ASSERT_FALSE(set_quota(blocks).complete());
+  }
+  ASSERT_EQ(stopped.policy.heads[kHead].limit(), 900);
+  wipe(0);
+  pool.down[1] = false;
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(10).complete());
+  const auto returned = start(stopped);
+  pool.pass(5s);
+  EXPECT_EQ(share_on(0) + share_on(1), 10);
+}
+
+TEST_F(ManagerTest, APendingFenceRunsOnceOnEachDevice) {
+  for (device::Rig& rig : pool.rigs) rig.attach(raw(kHead));
+  pool.down[1] = true;
+  EXPECT_FALSE(fence().complete());
+  EXPECT_FALSE(is_live_on(0));
+  pool.rigs[0].attach(raw(kHead));
+  pool.down[1] = false;
+  const auto manager = start(disk);
+  pool.pass(500ms);
+  EXPECT_FALSE(is_live_on(1));
+  pool.rigs[1].attach(raw(kHead));
+  pool.pass(2s);
+  EXPECT_TRUE(is_live_on(0) && is_live_on(1));
+}
+
+TEST_F(ManagerTest, AnEarlierOrderWithTheSameCounterDoesNotPassForThisFence) {
+  for (device::Rig& rig : pool.rigs) rig.attach(raw(kHead));
+  pool.down[0] = true;
+  ASSERT_FALSE(fence().complete());
+  pool.rigs[1].attach(raw(kHead));
+  pool.down = {false, true};
+  const Runtime::Timer heal = pool.after(2s, [this] { pool.down[1] = false; });
+  EXPECT_TRUE(fence().complete());
+  EXPECT_FALSE(is_live_on(0) || is_live_on(1));
+}
+
+TEST_F(ManagerTest, ARevokedKeyIsFencedAndNeverValidAgain) {
+  const auto manager = start(disk);
+  pool.rigs[0].attach(raw(kHead));
+  for (const uint32_t generation : {3, 1}) {
+    EXPECT_TRUE(command([=](control::Operator& op) { return op.revoke_keys(kHead, generation); }).complete());
+  }
+  EXPECT_EQ(pool.rigs[0].record(raw(kHead)).cause, raw(FenceCause::kKeyRevoked));
+  EXPECT_EQ(pool.rigs[1].admit({.key_generation = 2, .head = kHead, .role = Role::kAgent}).status,
+            Status::kBadKey);
+}
+
+}  // namespace
+}  // namespace tenure::manager
