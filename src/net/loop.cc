@@ -16,7 +16,8 @@ class FdWatch : public Loop::Watch {
   FdWatch(Poller& poller, int fd, Runtime::Callback callback)
       : entry_(poller, fd, EPOLLIN,
                [shared = std::make_shared<Runtime::Callback>(std::move(callback))](uint32_t /*events*/) {
-                 const auto kept = shared;  // it may destroy its own watch
+                 // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it may destroy its own watch
+                 const auto kept = shared;
                  (*kept)();
                }) {}
 

@@ -361,7 +361,8 @@ TEST_P(ServerTest, OtherThreadsSendAndHangUpWhileOneTurns) {
   std::mutex mutex;
   bool done = false;
   std::thread turner([&] {
-    for (std::unique_lock lock(mutex); !done;) loop_.turn(Instant::max(), &lock);
+    std::unique_lock lock(mutex);
+    while (!done) loop_.turn(Instant::max(), &lock);
   });
   const auto send_many = [&](unsigned head) {
     std::optional<Channel> client;
