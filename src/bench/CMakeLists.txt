@@ -6,3 +6,7 @@ target_link_libraries(tenure-bench PRIVATE tenure_bench)
 add_dependencies(tenure-bench tenure_cli)
 # As for the other commands: optimizing CLI11 takes long and gains nothing.
 target_compile_options(tenure-bench PRIVATE -O0)
+
+if(TENURE_TESTS)
+  target_compile_definitions(bench_test PRIVATE TENURE_ROOT="${PROJECT_SOURCE_DIR}")
+endif()

@@ -161,7 +161,7 @@ bool Conductor::wait(Instant limit, const std::function<bool()>& done) {
 }
 
 void Conductor::turn(Instant until) {
-  loop_.turn(std::min(until, now() + kTick));
+  loop_.turn(std::min(until, now() + (part_ ? kCheckEvery : kTick)));
   throw_if_stopped();
   // One machine's workers cannot tell how much room the whole pool has.
   if (!part_) board_.cues().room = count_room(ledger_, board_.cues(), device_blocks_);

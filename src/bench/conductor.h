@@ -25,6 +25,7 @@ void hold_back_stop_signals();
 class Conductor {
  public:
   Conductor(const Workload& workload, const Options& options, std::optional<Part> part = {});
+  ~Conductor() { crew_.kill_all(); }  // first, so that the audit has no more to follow
 
   // Throws Interrupted, or an error if a process ends by itself. The workers go on holding their claims.
   Results run();

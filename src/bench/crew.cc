@@ -94,8 +94,8 @@ Usage Crew::private_bytes() const {
   return usage;
 }
 
-void Crew::signal_all(int number) {
-  for (const auto& [member, process] : processes_) signal(member, number);
+void Crew::kill_all() {
+  for (const auto& [member, process] : processes_) signal(member, SIGKILL);
 }
 
 std::filesystem::path Crew::output_of(Member member) const {

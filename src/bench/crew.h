@@ -23,7 +23,7 @@ class Crew {
  public:
   // Their output goes to files in `folder`.
   explicit Crew(std::filesystem::path folder) : folder_(std::move(folder)) {}
-  ~Crew() { signal_all(SIGKILL); }
+  ~Crew() { kill_all(); }
 
   void enlist(Member member, std::vector<std::string> argv);  // and starts it
   bool has(Member member) const { return processes_.contains(member); }
@@ -31,6 +31,7 @@ class Crew {
   void start(Member member);
   void signal(Member member, int number);
   void kill(std::span<const Member> members);  // all at once; returns when they are gone
+  void kill_all();
   void wait_for_all(Duration patience);
 
   // Throws, with the end of its output, if one has ended by itself.
@@ -45,7 +46,6 @@ class Crew {
     std::optional<cluster::Child> child;
   };
 
-  void signal_all(int number);
   std::filesystem::path output_of(Member member) const;
 
   const std::filesystem::path folder_;

@@ -11,6 +11,7 @@ namespace {
 
 // The longest that a worker goes without looking at the board.
 constexpr Duration kLookEvery = 50ms;
+constexpr Duration kLongSleep = 2s;
 constexpr Duration kCountEvery = 1ms;
 
 // Nothing if the run ends first. A worker may come back before its agent does, or while its host is banned.
@@ -69,8 +70,8 @@ void Driver::drive(Instant start) {
     if (load_->is_over()) break;
     wait(start + std::min(load_->next_due(), time - start + kLookEvery));
     // A call that is due goes out before the bookkeeping for those that were answered.
-    if (!client_.answers().empty() && load_->next_due() <= (time = now()) - start) {
-      load_->offer(start, time - start);
+    if (!client_.answers().empty() && load_->next_due() <= awake_at_ - start) {
+      load_->offer(start, awake_at_ - start);
       wait(Instant());
     }
     if (!client_.answers().empty() && time - counted_at > kCountEvery) {
@@ -102,13 +103,14 @@ void Driver::idle() {
 }
 
 void Driver::wait(Instant until) {
-  client_.poll(until == Instant() ? until : std::min(until, now() + kLookEvery));
+  client_.poll(std::min(until, awake_at_ + kLookEvery));
+  const Instant time = now();
   const Instant clear_at = seat_.clear_at;
-  if (clear_at == clear_at_) return;
-  clear_at_ = clear_at;
-  if (clear_at == Instant::max()) return;
-  holdings_.write_late();
-  load_->skip_to(clear_at - cues_.start.load());
+  const bool let_go = std::exchange(clear_at_, clear_at) != clear_at && clear_at != Instant::max();
+  // Nothing on the board tells of a pause that an operator caused.
+  const bool overslept = time - std::exchange(awake_at_, time) > kLongSleep;
+  if (let_go || overslept) holdings_.write_late();
+  if (let_go) load_->skip_to(clear_at - cues_.start.load());
 }
 
 void run_worker(const Job& job) {

@@ -29,6 +29,7 @@ class Driver {
   Holdings holdings_;
   const std::unique_ptr<Load> load_;
   Instant clear_at_;
+  Instant awake_at_ = now();
 };
 
 // What `tenure-bench --worker FILE` does.

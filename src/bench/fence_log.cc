@@ -15,13 +15,22 @@ Duration time_down(std::span<const Strike> strikes, DeviceIndex device, Instant 
   return down;
 }
 
-// The latest fault on the host that explains a fence. A device that is down puts the fence off.
-const Strike* culprit(std::span<const Strike> strikes, DeviceIndex device, Head head, Instant at) {
+// The latest fault on the host that explains a fence. A device that is down puts the fence off. A ban and a
+// reboot must each end in a fence of their own kind, however long that takes.
+const Strike* culprit(std::span<const Strike> strikes, DeviceIndex device, Head head, FenceCause cause,
+                      Instant at, Instant fence_before) {
   const Strike* found = nullptr;
   for (const Strike& strike : strikes) {
-    if (!strike.blow.is_on_host_or_agent() || strike.blow.index != raw(head) || strike.from > at) continue;
-    if (at <= strike.until || at - strike.until - time_down(strikes, device, strike.until, at) <= kAftermath)
+    const Blow& blow = strike.blow;
+    if (!blow.is_on_host_or_agent() || blow.index != raw(head) || strike.from > at) continue;
+    const bool rebooted = blow.action == Action::kKill && blow.target == Party::kHost;
+    const bool owed = (blow.action == Action::kFence && cause == FenceCause::kBan) ||
+                      (rebooted && cause == FenceCause::kReattached);
+    if (at <= strike.until ||
+        at - strike.until - time_down(strikes, device, strike.until, at) <= kAftermath ||
+        (owed && fence_before < strike.from)) {
       found = &strike;
+    }
   }
   return found;
 }
@@ -107,17 +116,18 @@ bool FenceLog::all_swept() const {
 // The n-th fence that one fault brought on each device makes one entry, with the slowest device's times.
 std::vector<HostFence> FenceLog::judge(std::span<const Strike> strikes) const {
   std::vector<HostFence> entries;
+  std::map<std::pair<DeviceIndex, Head>, Instant> latest;
   std::map<std::tuple<Head, const Strike*, DeviceIndex>, unsigned> seen;
   std::map<std::tuple<Head, const Strike*, unsigned>, size_t> places;
   for (const Fenced& fence : fences_) {
-    const Strike* strike = culprit(strikes, fence.device, fence.head, fence.at);
+    const auto cause = static_cast<FenceCause>(fence.record.cause);
+    const Instant before = std::exchange(latest[{fence.device, fence.head}], fence.at);
+    const Strike* strike = culprit(strikes, fence.device, fence.head, cause, fence.at, before);
     const unsigned ordinal = seen[{fence.head, strike, fence.device}]++;
     const auto [place, is_new] = places.try_emplace({fence.head, strike, ordinal}, entries.size());
     if (is_new) {
-      entries.push_back({.head = fence.head,
-                         .cause = static_cast<FenceCause>(fence.record.cause),
-                         .healthy = strike == nullptr,
-                         .fence_to_free = 0s});
+      entries.push_back(
+          {.head = fence.head, .cause = cause, .healthy = strike == nullptr, .fence_to_free = 0s});
     }
     HostFence& entry = entries[place->second];
     entry.blocks += fence.record.lost;

@@ -1,0 +1,336 @@
+// Two workers on a pool in this process, into which each test plants a bug that the checks must find.
+#include "bench/holdings.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <numeric>
+
+#include "bench/load.h"
+
+namespace tenure::bench {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+constexpr BlockCount kBlocks = 1000;
+
+struct FakePool {
+  std::vector<Owner> table{kBlocks};
+  std::map<PoolBlock, Bytes> data;  // the start of each block
+  bool sanitizes = true;
+  std::optional<Outcome> fails_claims;
+  std::vector<PoolBlock> released;  // first blocks, in order
+};
+
+class FakeClient : public Client {
+ public:
+  FakeClient(FakePool& pool, Head head) : pool_(pool), head_(head) {}
+
+  void claim(ClaimId id, ClaimRequest request) override {
+    const auto run = std::ranges::search_n(pool_.table, static_cast<int>(request.blocks), Owner());
+    if (pool_.fails_claims || run.empty())
+      return answer(id, false, pool_.fails_claims.value_or(Outcome::kRefused));
+    std::ranges::fill(run, Owner::holder(head_, incarnation, Slot{0}));
+    std::vector<PoolBlock>& blocks = claims_[id] = std::vector<PoolBlock>(run.size());
+    std::iota(blocks.begin(), blocks.end(), run.begin() - pool_.table.begin());
+    for (const PoolBlock block : blocks) {
+      if (pool_.sanitizes) pool_.data.erase(block);
+    }
+    answer(id, false, Outcome::kDone);
+  }
+  void release(ClaimId id, BlockCount /*blocks*/) override {
+    if (!rejects) {
+      for (const PoolBlock block : claims_[id]) pool_.table[block] = {};
+      pool_.released.push_back(claims_[id][0]);
+    }
+    answer(id, false, verdict());
+  }
+  void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) override {
+    if (!rejects) pool_.data[claims_[id].at(offset / kBlockBytes)].assign(data.begin(), data.end());
+    answer(access, true, verdict());
+  }
+  void read(ClaimId id, AccessId access, uint64_t offset, std::span<std::byte> into) override {
+    Bytes bytes = pool_.data[claims_[id].at(offset / kBlockBytes)];
+    bytes.resize(into.size());
+    std::ranges::copy(bytes, into.begin());
+    answer(access, true, verdict());
+  }
+  void poll(Instant /*until*/) override {}
+  void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override { blocks = claims_.at(id); }
+  bool keeps_data() const override { return true; }
+  std::vector<uint64_t> incarnations() const override { return {raw(incarnation)}; }
+
+  Incarnation incarnation{1};
+  bool rejects = false;
+
+ private:
+  Outcome verdict() const { return rejects ? Outcome::kLost : Outcome::kDone; }
+
+  FakePool& pool_;
+  const Head head_;
+  std::map<ClaimId, std::vector<PoolBlock>> claims_;
+};
+
+Workload two_hosts() {
+  return {.blocks = kBlocks,
+          .hosts = 2,
+          .kinds = {{.min_blocks = 4, .max_blocks = 4}, {.calls = 0, .space = 0, .contiguous = true}},
+          .phases = {{.seconds = 1000, .rate = 2000, .fill = 0.4, .burst = 4}}};
+}
+
+class Bench : public testing::Test {
+ protected:
+  struct Host {
+    Host(Bench& bench, uint32_t worker, Workload workload)
+        : job{.workload = std::move(workload), .worker = worker, .device_blocks = {kBlocks}},
+          demand(job.workload),
+          client(bench.pool, static_cast<Head>(worker)),
+          recorder(job, demand, bench.board, bench.ledger),
+          holdings(job, client, recorder, bench.board, bench.ledger),
+          load(job.workload.replays ? make_replay(job, holdings) : make_mix(job, demand, holdings)) {}
+
+    void settle() {
+      while (!client.answers().empty()) holdings.settle();
+    }
+    ClaimId claim(uint32_t blocks, uint16_t kind = 0) {
+      const ClaimId id = holdings.claim({.due = now(), .blocks = blocks, .kind = kind, .stamped = true});
+      settle();
+      return id;
+    }
+    void release(ClaimId id) {
+      holdings.release(id, now(), true);
+      settle();
+    }
+    void run_for(Duration length) {
+      for (Duration time{}; time < length; time += 100us) {
+        load->offer(Instant(), time);
+        settle();
+      }
+    }
+
+    const Job job;
+    const Demand demand;
+    FakeClient client;
+    Recorder recorder;
+    Holdings holdings;
+    std::unique_ptr<Load> load;
+  };
+
+  Bench() { board.cues().start = now(); }
+
+  void free_all() { std::ranges::fill(pool.table, Owner()); }
+  void publish_room() { board.cues().room = count_room(ledger, board.cues(), a.job.device_blocks); }
+  Life& first_life() const { return ledger.lives()[0]; }
+  BlockCount leaks() const { return count_leaks(pool.table, ledger.owners()); }
+  const Counts<Check>& checks() const { return board.seat(0).checks; }
+  const Counts<Total>& totals() const { return board.phase(0, 0).counts; }
+
+  FakePool pool;
+  const Board board{two_hosts()};
+  Ledger ledger{kBlocks};
+  Host a{*this, 0, two_hosts()};
+  Host b{*this, 1, two_hosts()};
+};
+
+TEST_F(Bench, AnHonestPoolPasses) {
+  for (int round = 0; round < 100; ++round) a.release(a.claim(3)), b.release(b.claim(5));
+  a.claim(2);
+  EXPECT_THAT(ledger.breaches(), FieldsAre(0, 0, 0));
+  EXPECT_EQ(leaks(), 0);
+  EXPECT_EQ(checks()[Check::kStampsRead], 200);
+  EXPECT_EQ(checks()[Check::kStampsChanged] + checks()[Check::kFreshNotZero], 0);
+  EXPECT_EQ(totals()[Total::kOps], 201);
+  EXPECT_EQ(totals()[Total::kBlocks], 602);
+}
+
+TEST_F(Bench, FindsADoubleHold) {
+  a.claim(3);
+  free_all();
+  b.claim(2);
+  EXPECT_EQ(ledger.breaches().double_holds, 2);
+}
+
+TEST_F(Bench, FindsABlockGrantedTwiceToOneWorker) {
+  a.claim(1);
+  free_all();
+  a.claim(1);
+  EXPECT_EQ(ledger.breaches().double_holds, 1);
+}
+
+TEST_F(Bench, AFenceExcusesOnlyWhatWasTakenAfterIt) {
+  a.claim(3);
+  free_all();
+  const Instant before = now();
+  b.claim(3);
+  first_life().fenced_at = before;
+  EXPECT_THAT(ledger.breaches(), FieldsAre(0, 0, 0));
+  EXPECT_EQ(leaks(), 0);
+  first_life().fenced_at = now() + 1ms;
+  EXPECT_EQ(ledger.breaches().double_holds, 3);
+}
+
+TEST_F(Bench, FindsAChangedStampAtEitherEnd) {
+  for (const PoolBlock block : {0, 2}) {
+    const ClaimId id = a.claim(3);
+    pool.data[block].back() ^= std::byte{1};
+    a.release(id);
+  }
+  EXPECT_EQ(checks()[Check::kStampsChanged], 2);
+}
+
+TEST_F(Bench, FindsALastOwnersData) {
+  pool.sanitizes = false;
+  for (int round = 0; round < 1000; ++round) a.release(a.claim(1));
+  EXPECT_GT(checks()[Check::kFreshNotZero], 0);
+}
+
+TEST_F(Bench, FindsLeaksEitherWay) {
+  a.claim(3);
+  pool.table[500] = pool.table[0];
+  EXPECT_EQ(leaks(), 1);
+  pool.table[1] = {};
+  EXPECT_EQ(leaks(), 2);
+  pool.table[2] = Owner::holder(Head{0}, Incarnation{1}, Slot{1});
+  EXPECT_EQ(leaks(), 3);
+}
+
+TEST_F(Bench, ADeadWorkersBlocksAreLeaksUntilSwept) {
+  a.claim(3);
+  first_life().lapsed_at = now();
+  EXPECT_EQ(leaks(), 3);
+  free_all();
+  EXPECT_EQ(leaks(), 0);
+}
+
+TEST_F(Bench, FindsAFencedWriteThatSucceeds) {
+  a.claim(3);
+  first_life().fenced_at = now();
+  EXPECT_EQ(ledger.breaches().fenced_writes, 0);
+  for (const Instant later = now() + 1ms; now() < later;) continue;
+  a.holdings.write_late();
+  a.settle();
+  EXPECT_EQ(ledger.breaches().fenced_writes, 1);
+}
+
+TEST_F(Bench, ARejectedWriteLosesEveryClaimAndNeedsAFenceToExplainIt) {
+  a.claim(3);
+  a.claim(4);
+  a.client.rejects = true;
+  a.holdings.write_late();
+  a.settle();
+  EXPECT_EQ(a.holdings.holding(0), 0);
+  EXPECT_EQ(checks()[Check::kLateWritesRejected], 2);
+  EXPECT_EQ(ledger.breaches().claims_taken, 1);
+  first_life().fenced_at = now();
+  EXPECT_THAT(ledger.breaches(), FieldsAre(0, 0, 0));
+}
+
+TEST_F(Bench, AClaimUnderWayAcrossAFenceIsNotKept) {
+  a.holdings.claim({.due = now(), .blocks = 3});
+  a.client.incarnation = Incarnation{2};
+  a.settle();
+  EXPECT_EQ(a.holdings.holding(0), 0);
+  a.claim(1);
+  EXPECT_EQ(first_life().name.incarnation, Incarnation{2});
+}
+
+TEST_F(Bench, ARefusalWithRoomCountsAsTheSlowestClaimUnlessContiguous) {
+  a.claim(800);
+  publish_room();
+  pool.fails_claims = Outcome::kRefused;
+  for (const uint32_t blocks : {189, 190}) a.claim(blocks);
+  for (const uint32_t blocks : {99, 100}) a.claim(blocks, 1);
+  EXPECT_THAT(board.kind(0, 0, 0).counts.values, ElementsAre(3, 1, 2, 1));
+  EXPECT_THAT(board.kind(0, 0, 1).counts.values, ElementsAre(2, 0, 2, 1));
+  EXPECT_GE(Duration(board.kind(0, 0, 0).claim.max_ns), kDefaultTimeout);
+  EXPECT_EQ(board.phase(0, 0).refusal.count(), 3);
+}
+
+TEST_F(Bench, TheDeadHoldTheirRoomUntilVacated) {
+  a.claim(800);
+  first_life().lapsed_at = now();
+  first_life().vacated_at = now() + 1h;
+  publish_room();
+  EXPECT_EQ(board.cues().room, 200);
+  first_life().vacated_at = now();
+  publish_room();
+  EXPECT_EQ(board.cues().room, 1000);
+}
+
+TEST_F(Bench, UnansweredCallsCountAsTheSlowest) {
+  pool.fails_claims = Outcome::kUnanswered;
+  a.claim(1);
+  EXPECT_EQ(totals()[Total::kUnanswered], 1);
+  EXPECT_EQ(totals()[Total::kOps], 0);
+  EXPECT_GT(board.kind(0, 0, 0).claim.quantile_us(0.5), 9.7e6);
+}
+
+TEST_F(Bench, CallsAreApartFromAFaultUntilTheWorkerHasRejoined) {
+  board.seat(0).clear_at = Instant::max();
+  a.claim(1);
+  board.seat(0).clear_at = now();
+  pool.fails_claims = Outcome::kUnanswered;
+  a.claim(1);
+  pool.fails_claims.reset();
+  a.claim(1);
+  a.claim(1);
+  EXPECT_EQ(totals()[Total::kApart], 3);
+  EXPECT_EQ(totals()[Total::kOps], 1);
+}
+
+TEST_F(Bench, CallsToADeviceThatIsDownAreApart) {
+  board.cues().outages[0].until = Instant::max();
+  a.claim(1);
+  board.cues().outages[0].until = now();
+  a.claim(1);
+  EXPECT_EQ(totals()[Total::kApart], 1);
+  EXPECT_EQ(totals()[Total::kOps], 1);
+}
+
+TEST_F(Bench, AMixFillsToItsTargetAndStaysWithinABurstOfIt) {
+  while (a.load->fill()) a.settle();
+  a.settle();
+  EXPECT_EQ(a.holdings.holding(0), 200);
+  EXPECT_EQ(totals()[Total::kOps], 0);
+  a.run_for(1s);
+  EXPECT_NEAR(a.holdings.holding(0), 200, 16);
+  EXPECT_NEAR(pool.released.size(), 500, 60);
+  EXPECT_EQ(leaks(), 0);
+}
+
+TEST_F(Bench, AMixReleasesInTheOrderAskedAndNeverWhatIsPinned) {
+  const auto first_released = [this](Victim victim, double pinned) {
+    Workload workload = two_hosts();
+    workload.kinds[0].release = victim;
+    workload.kinds[0].pinned = pinned;
+    pool = {};
+    Host host(*this, 0, workload);
+    while (host.load->fill()) host.settle();
+    host.settle();
+    host.run_for(100ms);
+    return pool.released.empty() ? -1 : static_cast<int>(pool.released[0]);
+  };
+  EXPECT_EQ(first_released(Victim::kOldest, 0), 0);
+  EXPECT_EQ(first_released(Victim::kNewest, 0), 196);
+  EXPECT_EQ(first_released(Victim::kRandom, 1), -1);
+}
+
+TEST_F(Bench, AReplayChecksHitsAndEvictsTheLeastRecentlyUsed) {
+  Workload workload = two_hosts();
+  workload.replays = true;
+  workload.kinds[0].min_blocks = 60;  // room for three ids
+  workload.requests = {{{0.001, {1, 2, 3}}, {0.002, {1, 4}}, {0.003, {5, 6, 7, 8}}}};
+  Host host(*this, 0, workload);
+  host.run_for(10ms);
+  EXPECT_TRUE(host.load->is_over());
+  EXPECT_EQ(checks()[Check::kStampsRead], 1);
+  EXPECT_EQ(pool.released.size(), 5);
+  EXPECT_EQ(pool.released[0], 60);
+  EXPECT_EQ(host.holdings.holding(0), 180);
+  EXPECT_EQ(leaks(), 0);
+}
+
+}  // namespace
+}  // namespace tenure::bench

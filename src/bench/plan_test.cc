@@ -1,0 +1,60 @@
+#include "bench/plan.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace tenure::bench {
+namespace {
+
+std::vector<Blow> plan(std::vector<Fault> faults, uint64_t seed = 1) {
+  const Workload workload{.seed = seed,
+                          .hosts = 8,
+                          .workers_per_host = 2,
+                          .skew = 1,
+                          .phases = {{.seconds = 10}},
+                          .faults = std::move(faults)};
+  return plan_faults(workload, Demand(workload));
+}
+
+std::set<uint32_t> victims(std::span<const Blow> blows) {
+  std::set<uint32_t> indices;
+  for (const Blow& blow : blows) indices.insert(blow.index);
+  return indices;
+}
+
+TEST(Plan, RepeatsDrawAnewAndTheSeedFixesThem) {
+  const Fault fault{.at = 1, .count = 2, .seconds = 1.5, .every = 2};
+  const std::vector<Blow> blows = plan({fault});
+  ASSERT_EQ(blows.size(), 10);
+  EXPECT_GT(victims(blows).size(), 2);
+  EXPECT_EQ(blows.back().from, 9s);
+  EXPECT_EQ(blows.back().until, 10s);
+  EXPECT_EQ(blows, plan({fault}));
+  EXPECT_NE(blows, plan({fault}, 2));
+}
+
+TEST(Plan, DrawsOnlyAmongThoseThatAreUp) {
+  const std::vector<Blow> blows =
+      plan({{.at = 1, .count = 6, .seconds = 5}, {.at = 2, .count = 6, .seconds = 1}});
+  EXPECT_EQ(blows.size(), 8);
+  EXPECT_EQ(victims(blows).size(), 8);
+}
+
+TEST(Plan, OneThatComesBackAtThatMomentIsUp) {
+  EXPECT_EQ(plan({{.at = 1, .count = 8, .seconds = 1}, {.at = 2, .count = 8, .seconds = 1}}).size(), 16);
+}
+
+TEST(Plan, AHostAndItsPartsHoldEachOtherDown) {
+  const std::vector<Blow> blows = plan({{.at = 1, .target = Party::kHost, .busiest = true, .seconds = 5},
+                                        {.at = 2, .target = Party::kWorker, .busiest = true, .seconds = 5},
+                                        {.at = 3, .target = Party::kHost, .busiest = true, .seconds = 5},
+                                        {.at = 4, .target = Party::kAgent, .busiest = true, .seconds = 5}});
+  EXPECT_EQ(blows.at(0).index, 0);
+  EXPECT_EQ(blows.at(1).index / 2, 1);
+  EXPECT_EQ(blows.at(2).index, 2);
+  EXPECT_EQ(blows.at(3).index, 1);
+}
+
+}  // namespace
+}  // namespace tenure::bench

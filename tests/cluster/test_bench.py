@@ -1,0 +1,241 @@
+"""tenure-bench, and through it the whole system under every fault of the workload format."""
+
+import csv
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness import BENCH, ROOT, TROUBLE, is_running, native_env, run, wait_until
+
+QUICK = ROOT / "workloads" / "quick"
+PERCENTILES = {"p50", "p99", "p999", "max"}
+LATENCIES = {"claim_us", "claim_from_send_us", "release_us", "refusal_us"}
+FIGURES = LATENCIES | {"ops_per_s", "blocks_per_s", "worst_second_claim_p99_us", "worst_host_claim_p99_us"}
+FIGURES |= {"unanswered", "round_trips_per_op", "cas_failed_share", "held_share_at_end", "cpu_seconds"}
+RACK = '[pool]\nsize = "4GiB"\n[hosts]\ncount = 2\nworkers = 2\n'
+SINGLE = RACK + '[[claim]]\nname = "one"\nblocks = [1, 1]\ntouch_share = 0.2\n'
+
+
+@pytest.fixture
+def workload(tmp_path):
+    """Writes a workload of single blocks with one phase, or the text given."""
+
+    def write(text=None, seconds=1, more=""):
+        phase = f'[[phase]]\nname = "only"\nseconds = {seconds}\nrate = 500\nfill = 0.5\n'
+        file = tmp_path / "workload.toml"
+        file.write_text(text or SINGLE + phase + more)
+        return file
+
+    return write
+
+
+@pytest.fixture
+def bench(tmp_path):
+    """Runs it to the end, and returns the report."""
+
+    def go(file, *arguments):
+        kept = tmp_path / "kept"
+        try:
+            run(BENCH, file, "--json", tmp_path / "report.json", "--keep", kept, *arguments, timeout=400)
+            assert not [out.name for out in kept.glob("*.out") if TROUBLE.search(out.read_text())]
+        finally:
+            for out in sorted(kept.glob("*.out")):
+                print(f"--- {out.name}\n{out.read_text()[-3000:]}")
+            shutil.rmtree(kept, ignore_errors=True)
+        report = json.loads((tmp_path / "report.json").read_text())
+        assert (report["violations"], report["leaked_blocks"], report["healthy_hosts_fenced"]) == (0, 0, 0)
+        return report
+
+    return go
+
+
+@pytest.fixture
+def launch(tmp_path):
+    """Starts it in the background, with its folder under tmp_path/scratch."""
+    started = []
+
+    def go(*arguments):
+        (tmp_path / "scratch").mkdir(exist_ok=True)
+        env = native_env() | {"TMPDIR": str(tmp_path / "scratch")}
+        argv = [str(word) for word in (BENCH, *arguments)]
+        started.append(subprocess.Popen(argv, env=env, stderr=subprocess.PIPE, text=True, process_group=0))
+        return started[-1]
+
+    yield go
+    for process in started:
+        process.kill()
+        print(process.communicate()[1])
+
+
+def children(process):
+    """Their command lines, by pid."""
+    pids = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    return {int(pid): Path(f"/proc/{pid}/cmdline").read_text().split("\0") for pid in pids}
+
+
+def workers(process):
+    return [pid for pid, argv in children(process).items() if "--worker" in argv]
+
+
+def test_a_calm_run_reports_every_figure(bench, transport, tmp_path):
+    report = bench(QUICK / "calm.toml", "--transport", transport, "--map", tmp_path / "map.csv")
+    assert list(report["phases"]) == ["open", "over-asked", "closed", "streaming"]
+    for phase in [report["total"], *report["phases"].values()]:
+        assert set(phase) > FIGURES
+        assert all(set(phase[name]) == PERCENTILES for name in LATENCIES)
+        for kind in phase["kinds"].values():
+            assert set(kind) == {"asked", "granted", "refused", "refused_with_room", "claim_us"}
+            assert kind["asked"] == kind["granted"] + kind["refused"]
+    assert report["phases"]["over-asked"]["kinds"]["kv"]["refused"] > 0
+    assert report["phases"]["streaming"]["calls_apart"] > 0
+    assert report["fences"] == []
+    assert report["checks"]["stamps_read"] > 0
+    assert report["audit"]["records"] > 0
+    with (tmp_path / "map.csv").open() as file:
+        assert {row["head"] for row in csv.DictReader(file)} == {"0", "1", "2", "3"}
+
+
+def test_faults_on_hosts(bench, transport):
+    report = bench(QUICK / "hosts.toml", "--transport", transport)
+    assert {fence["cause"] for fence in report["fences"]} >= {"silence", "ban"}
+    assert all(fence["fault_to_fence_ms"] > 0 for fence in report["fences"])
+    assert all(fence["fence_to_free_ms"] < 10_000 for fence in report["fences"])
+    assert report["checks"]["late_writes_rejected"] > 0
+    assert report["audit"]["whole"]
+
+
+def test_faults_on_agents_workers_and_managers(bench, transport):
+    report = bench(QUICK / "processes.toml", "--transport", transport)
+    assert report["checks"]["late_writes"] > report["checks"]["late_writes_rejected"]
+    assert report["total"]["calls_apart"] > 0
+
+
+def test_faults_on_devices(bench, transport):
+    report = bench(QUICK / "devices.toml", "--transport", transport)
+    assert report["fences"] == []
+    assert report["checks"]["late_writes_rejected"] > 0  # those to the wiped device
+    assert report["total"]["calls_apart"] > 0
+
+
+def test_a_trace_is_replayed_within_its_fill(bench, workload, tmp_path):
+    lines = [{"timestamp": i // 50 * 3000, "hash_ids": [0, 1 + i % 40, 100 + i]} for i in range(200)]
+    (tmp_path / "trace.jsonl").write_text("\n".join(map(json.dumps, lines)))
+    trace = '[trace]\nfile = "trace.jsonl"\nblocks_per_id = 16\nspeedup = 10\nfill = 0.5\n'
+    report = bench(workload(RACK + trace))
+    phase = report["phases"]["trace"]
+    assert 240 <= phase["kinds"]["trace"]["granted"] < 600
+    assert phase["release_us"]["max"] > 0
+    assert phase["held_share_at_end"] <= 0.5
+
+
+@pytest.mark.parametrize(
+    "arguments", ["--target=valkey", "--target=noop", "--target=echo", "--target=echo --transport=shm"]
+)
+def test_other_targets_take_the_same_calls(bench, workload, arguments):
+    total = bench(workload(), *arguments.split())["total"]
+    assert 200 < total["kinds"]["one"]["granted"] < 300
+    assert total["unanswered"] == 0
+
+
+def test_the_same_seed_offers_the_same_calls(bench, workload):
+    # Claims alone, since which releases are skipped depends on timing.
+    phase = '[[phase]]\nname = "fill-{0}"\nseconds = 0.5\nrate = 2000\nfill = {0}\n'
+    file = workload(SINGLE + phase.format(0) + phase.format(5))
+    asked = [bench(file, "--target", name)["total"]["kinds"]["one"]["asked"] for name in ("noop", "tenure")]
+    assert asked[0] == asked[1] > 0
+
+
+@pytest.mark.parametrize(
+    ("more", "arguments", "words"),
+    [
+        ("brust = 2\n", [], "workload.toml:15"),
+        ("", ["--target", "redis"], "valkey"),
+        ("", ["--json", "/nonexistent/report.json"], "/nonexistent/report.json"),
+        ("", ["--target", "noop", "--map", "map.csv"], "owns no blocks"),
+        ('[[claim]]\nname = "big"\nblocks = [1, 8]\n', ["--target", "valkey"], "single blocks"),
+        ("", ["--dir", ".", "--hosts", "0-2", "--start", "5", "--records", "r"], "--start"),
+    ],
+)
+def test_mistakes_are_refused_before_anything_starts(workload, more, arguments, words, tmp_path):
+    done = run(BENCH, workload(more=more), *arguments, check=False, cwd=tmp_path)
+    assert done.returncode != 0
+    assert words in done.stderr
+    assert "starting" not in done.stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])
+def test_it_cleans_up_however_it_is_stopped(launch, workload, number, tmp_path):
+    pause = '[[fault]]\nat = 0\naction = "pause"\ntarget = "host"\nseconds = 500\n'
+    process = launch(workload(seconds=600, more=pause))
+    wait_until(lambda: len(workers(process)) == 4, timeout=120)
+    pids = children(process)
+    device = next(pid for pid, argv in pids.items() if "pool" in argv)
+    mapped = Path(f"/proc/{device}/maps").read_text().split()
+    runtime = next(Path(word).parent for word in mapped if word.startswith("/dev/shm/"))
+    os.killpg(process.pid, number)  # as a terminal would
+    assert process.wait(timeout=60) in (128 + number, -signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, pids)))
+    assert not runtime.exists()
+    assert not list((tmp_path / "scratch").iterdir())
+
+
+def test_a_process_that_ends_by_itself_fails_the_run(launch, workload):
+    process = launch(workload(seconds=600))
+    os.kill(wait_until(lambda: workers(process), timeout=120)[0], signal.SIGKILL)
+    assert process.wait(timeout=60) == 1
+    assert "ended by itself" in process.stderr.read()
+
+
+class TestSeparateMachines:
+    @pytest.fixture
+    def run_parts(self, launch, workload, tmp_path):
+        """Runs each host by itself, and returns a function that merges their records."""
+
+        def go(cluster, *arguments):
+            file = workload()
+            records = [tmp_path / f"host-{head}.json" for head in (0, 1)]
+            common = [file, "--dir", cluster.dir, "--start", time.time() + 5, *arguments]
+            parts = [launch(*common, "--hosts", head, "--records", records[head]) for head in (0, 1)]
+            wait_until(lambda: all(map(Path.exists, records)), timeout=120)
+
+            def merge(*more):
+                out = tmp_path / "report.json"
+                argv = [file, "--dir", cluster.dir, "--json", out, *more, "--merge", *records]
+                return run(BENCH, *argv, check=False).returncode, json.loads(out.read_text())
+
+            return parts, merge
+
+        return go
+
+    def test_records_are_merged_and_checked_against_the_table(self, configure, run_parts):
+        cluster = configure(devices=2, transport="tcp").up()
+        parts, merge = run_parts(cluster)
+        code, report = merge()
+        assert code == 0
+        assert 200 < report["total"]["kinds"]["one"]["granted"] < 300
+
+        cluster.tenure("fence", 1)
+        wait_until(lambda: cluster.status()["owned"] == cluster.host(0)["blocks"])
+        code, report = merge()
+        assert (code, report["healthy_hosts_fenced"], report["leaked_blocks"]) == (1, 1, 0)
+        assert merge("--hit", 1)[0] == 0
+
+        held = cluster.host(0)["blocks"]
+        parts[0].terminate()
+        assert parts[0].wait(timeout=60) == 0
+        code, report = merge("--hit", 1)
+        assert (code, report["leaked_blocks"]) == (1, held)
+
+    def test_echo_stands_in_for_the_devices(self, configure, launch, run_parts):
+        cluster = configure(transport="tcp")
+        launch("--serve-echo", 0, "--dir", cluster.dir)
+        _, merge = run_parts(cluster, "--target", "echo")
+        code, report = merge()
+        assert code == 0
+        assert report["total"]["round_trips_per_op"] > 0
