@@ -1,5 +1,5 @@
 // The encodings that journal/log-encoding.md compares, run over the records of a log or over made-up ones.
-// Usage: encodings [FOLDER]. It leaves raw.bin and chosen.bin, for `lz4 -b1` and `zstd -b1`.
+// Usage: encodings FOLDER|HOSTS. It leaves raw.bin and chosen.bin, for `lz4 -b1` and `zstd -b1`.
 #include <fmt/core.h>
 
 #include <ctime>
@@ -157,8 +157,10 @@ void measure(const char* name, std::span<const Record> records, const char* dump
 
 int main(int argc, char** argv) {
   constexpr size_t kRecords = 4'000'000;
-  const auto records = argc > 1 ? recent(argv[1], Ring::kTraffic, kRecords)
-                                : testing::Traffic({.blocks = 1 << 22}, 64).take(kRecords);
+  if (argc != 2) return 2;
+  const unsigned heads = std::atoi(argv[1]);
+  const auto records = heads == 0 ? recent(argv[1], Ring::kTraffic, kRecords)
+                                  : testing::Traffic({.blocks = 1 << 22}, heads).take(kRecords);
   fmt::print("{} records over {} ms\n", records.size(), (records.back().stamp - records.front().stamp) / 1ms);
   measure<Runs<Raw>>("raw", records, "raw.bin");
   measure<Runs<Varints>>("varints", records);

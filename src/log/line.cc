@@ -6,7 +6,7 @@
 
 // A log has hundreds of millions of records, and none of them holds a user's text. So the JSON is written
 // straight out, with formats that are compiled.
-#define APPEND(format, ...) fmt::format_to(fmt::appender(out), FMT_COMPILE(format), __VA_ARGS__)
+#define APPEND(format, ...) (out = fmt::format_to(out, FMT_COMPILE(format) __VA_OPT__(, ) __VA_ARGS__))
 
 namespace tenure::log {
 namespace {
@@ -48,7 +48,7 @@ bool is_table_cas(const Record& record, const Layout& layout) {
   return record.op == Op::kCas && layout.table.contains(Address{record.address});
 }
 
-void append_owner(fmt::memory_buffer& out, std::string_view key, Owner owner) {
+void append_owner(char*& out, std::string_view key, Owner owner) {
   if (owner.state() == BlockState::kFree) {
     APPEND(R"(,"{}":{{"state":"free"}})", key);
   } else if (owner.state() == BlockState::kOffered) {
@@ -61,7 +61,7 @@ void append_owner(fmt::memory_buffer& out, std::string_view key, Owner owner) {
   }
 }
 
-void append_access(fmt::memory_buffer& out, const Record& record, const Source& source) {
+void append_access(char*& out, const Record& record, const Source& source) {
   const Blocks blocks = blocks_of(record, source);
   const Place place = place_of(record, source.layout);
   if (blocks.count == 1) APPEND(" block {}", blocks.first);
@@ -73,9 +73,7 @@ void append_access(fmt::memory_buffer& out, const Record& record, const Source& 
   }
 }
 
-}  // namespace
-
-void append_text(fmt::memory_buffer& out, const Record& record, const Source& source) {
+void put_text(char*& out, const Record& record, const Source& source) {
   APPEND("{} device {:<2} {:<22} {:<10} {:<9}", format_time(record.stamp), raw(source.index),
          format_caller(record), name_of(record.op), name_of(record.result));
   if (is_access(record)) {
@@ -86,16 +84,16 @@ void append_text(fmt::memory_buffer& out, const Record& record, const Source& so
     APPEND(" head {} inc {}", raw(party->head), raw(party->incarnation));
   }
   if (is_fence(record)) APPEND(", cause: {}, blocks lost: {}", name_of(record.cause), record.length);
-  out.push_back('\n');
+  *out++ = '\n';
 }
 
-void append_json(fmt::memory_buffer& out, const Record& record, const Source& source) {
+void put_json(char*& out, const Record& record, const Source& source) {
   APPEND(R"({{"time":"{}","device":{},"actor":"{}","role":"{}",)", format_time(record.stamp),
          raw(source.index), format_caller(record), name_of(record.role));
   if (const auto party = party_of(record)) {
     APPEND(R"("head":{},"incarnation":{})", raw(party->head), raw(party->incarnation));
   } else {
-    out.append(std::string_view(R"("head":null,"incarnation":null)"));
+    APPEND(R"("head":null,"incarnation":null)");
   }
   if (is_slot_command(record)) {
     APPEND(R"(,"slot":{},"epoch":{})", raw(record.after.slot()), record.address);
@@ -118,7 +116,25 @@ void append_json(fmt::memory_buffer& out, const Record& record, const Source& so
     }
   }
   if (is_fence(record)) APPEND(R"(,"cause":"{}","blocks_lost":{})", name_of(record.cause), record.length);
-  out.append(std::string_view("}\n"));
+  APPEND("}}\n");
+}
+
+// Numbers and fixed names bound a line, at about 500 characters.
+void append(fmt::memory_buffer& lines, auto put, const Record& record, const Source& source) {
+  std::array<char, 1024> line;
+  char* end = line.data();
+  put(end, record, source);
+  lines.append(line.data(), end);
+}
+
+}  // namespace
+
+void append_text(fmt::memory_buffer& out, const Record& record, const Source& source) {
+  append(out, put_text, record, source);
+}
+
+void append_json(fmt::memory_buffer& out, const Record& record, const Source& source) {
+  append(out, put_json, record, source);
 }
 
 }  // namespace tenure::log

@@ -68,10 +68,8 @@ class Reader::Cursor {
   }
 
   void refresh() {
-    const Position known = end();
     read_tip();
     loaded_until_ = 0;
-    if (end() < known && position_ > end()) position_ = page_of(end());  // the disk was rolled back
     if (position_ < end() || !file_.is_displaced() || !std::filesystem::exists(folder_ / kFileName)) return;
     file_ = File(folder_, O_RDONLY);
     read_tip();

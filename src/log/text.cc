@@ -7,26 +7,39 @@
 #include <absl/time/time.h>
 #include <fmt/compile.h>
 
+#include <algorithm>
 #include <optional>
-#include <regex>
 
 namespace tenure::log {
 namespace {
 
+struct Unit {
+  Duration length;
+  std::string_view names;
+};
+constexpr auto kUnits = std::to_array<Unit>({{1ms, " ms "},
+                                             {1s, " s sec secs second seconds "},
+                                             {1min, " m min mins minute minutes "},
+                                             {1h, " h hr hrs hour hours "},
+                                             {24h, " d day days "},
+                                             {168h, " w week weeks "}});
+
 std::optional<absl::Duration> parse_age(const std::string& text) {
-  static const std::regex kPart(
-      R"((\d+(?:\.\d+)?) *(?:(ms)|(s)(?:ec(?:ond)?s?)?|(m)(?:in(?:ute)?s?)?|(h)(?:(?:ou)?rs?)?|(d)(?:ays?)?|)"
-      R"((w)(?:eeks?)?)(?![a-z]) *)");
-  constexpr std::array<Duration, 6> kUnits = {1ms, 1s, 1min, 1h, 24h, 168h};
-  std::string rest(absl::StripSuffix(absl::StripPrefix(text, "-"), " ago"));
+  std::string rest(absl::StripSuffix(absl::StripPrefix(text, "-"), "ago"));
+  std::erase(rest, ' ');
   absl::Duration age;
   do {
-    std::smatch part;
-    if (!std::regex_search(rest, part, kPart, std::regex_constants::match_continuous)) return std::nullopt;
-    for (size_t unit = 0; unit < kUnits.size(); ++unit) {
-      if (part[unit + 2].matched) age += std::stod(part[1]) * absl::FromChrono(kUnits[unit]);
-    }
-    rest = part.suffix();
+    const size_t letters = rest.find_first_not_of("0123456789.");
+    const size_t next = rest.find_first_of("0123456789.", letters);
+    double count = 0;
+    if (letters == std::string::npos || !absl::SimpleAtod(rest.substr(0, letters), &count))
+      return std::nullopt;
+    const std::string name = fmt::format(" {} ", rest.substr(letters, next - letters));
+    const auto* unit =
+        std::ranges::find_if(kUnits, [&](const Unit& u) { return u.names.find(name) != std::string::npos; });
+    if (unit == kUnits.end()) return std::nullopt;
+    age += count * absl::FromChrono(unit->length);
+    rest.erase(0, next);
   } while (!rest.empty());
   return age;
 }
