@@ -61,6 +61,12 @@ void append_owner(char*& out, std::string_view key, Owner owner) {
   }
 }
 
+// fmt would measure the text's width in Unicode, which takes longer than all the rest of a line.
+void append_column(char*& out, std::string_view text, size_t width) {
+  APPEND(" {}", text);
+  out = std::fill_n(out, width - std::min(width, text.size()), ' ');
+}
+
 void append_access(char*& out, const Record& record, const Source& source) {
   const Blocks blocks = blocks_of(record, source);
   const Place place = place_of(record, source.layout);
@@ -74,8 +80,10 @@ void append_access(char*& out, const Record& record, const Source& source) {
 }
 
 void put_text(char*& out, const Record& record, const Source& source) {
-  APPEND("{} device {:<2} {:<22} {:<10} {:<9}", format_time(record.stamp), raw(source.index),
-         format_caller(record), name_of(record.op), name_of(record.result));
+  APPEND("{} device {:<2}", format_time(record.stamp), raw(source.index));
+  append_column(out, format_caller(record), 22);
+  append_column(out, name_of(record.op), 10);
+  append_column(out, name_of(record.result), 9);
   if (is_access(record)) {
     append_access(out, record, source);
   } else if (is_slot_command(record)) {
