@@ -58,6 +58,8 @@ ByteView ClientHandshake::advance() {
       }
       return {};
     case Stage::kTerms:
+      // With nothing listening, TCP may connect a socket to itself. That must not look like a wrong key.
+      if (challenge_.terms.nonce == hello_.terms.nonce) return {};
       stage_ = Stage::kProof;
       expect(verdict_);
       client_proof_ = derive(Use::kClientProof);

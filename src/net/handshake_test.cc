@@ -124,6 +124,13 @@ TEST(Handshake, AClientTellsAnotherVersionFromAnotherService) {
   EXPECT_EQ(to_web.outcome().status, Status::kBroken);
 }
 
+TEST(Handshake, AClientThatHearsItselfDoesNotBlameItsKey) {
+  ClientHandshake client({}, false);
+  feed(client, client.hello());
+  EXPECT_TRUE(client.failed());
+  EXPECT_EQ(client.outcome().status, Status::kBroken);
+}
+
 TEST(Handshake, MatchesTheSample) {
   Talk talk(true, false);
   talk.run();

@@ -231,7 +231,8 @@ void Lane::note_traffic(Client& client, Instant now) {
   net::Pipe& pipe = client.connection.pipe();
   if (std::exchange(client.progress_seen, pipe.progress()) == pipe.progress()) return;
   client.moved = true;
-  if (purpose_ == Purpose::kWatch) return;
+  // Daemons are in no such hurry, and their steady trickle would keep an idle device awake.
+  if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return;
   poll_until_ = std::clamp(poll_until_ + kPollEarned, now + kPollEarned, now + kPollSaved);
   if (pipe.ring() == nullptr) sockets_busy_until_ = now + kPollSaved;
 }

@@ -10,10 +10,13 @@
 namespace tenure::server {
 namespace {
 
-constexpr Duration kDrainInterval = 2ms;
-constexpr size_t kBusyDrain = 4096;  // after this many records, more are surely waiting
 constexpr Duration kScrubInterval = 100ms;
 constexpr Duration kRetryInterval = 100ms;
+
+Duration rest_after_saving(size_t records) {
+  if (records >= 4096) return 0s;
+  return records >= 256 ? 2ms : 10ms;
+}
 
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
 void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step) {
@@ -63,7 +66,7 @@ void Pool::save_log(const std::stop_token& stop) {
     do {
       saved = device_.drain_log(*log_, device_now());
     } while (saved > 0 && stop.stop_requested());
-    return saved >= kBusyDrain ? 0s : kDrainInterval;
+    return rest_after_saving(saved);
   });
 }
 
