@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 #include <pybind11/pybind11.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <limits>
@@ -16,10 +17,10 @@ namespace py = pybind11;
 
 inline constexpr double kDefaultSeconds = std::chrono::duration<double>(kDefaultTimeout).count();
 
-inline Timeout to_timeout(double seconds) {
+inline Timeout to_timeout(double seconds, const char* name = "timeout") {
   constexpr double kLongest = 1e9;  // 31 years, which a clock of nanoseconds can still add
   if (!(seconds >= 0))
-    throw py::value_error(fmt::format("timeout must be 0 or more seconds, not {}", seconds));
+    throw py::value_error(fmt::format("{} must be 0 or more seconds, not {}", name, seconds));
   return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kLongest)));
 }
 
@@ -37,6 +38,12 @@ T to_unsigned(py::handle value, const char* name) {
         fmt::format("{} is {}", name, number < 0 ? "negative: it must be 0 or more" : "far too large"));
   }
   return static_cast<T>(number);
+}
+
+// Messages, tags and paths need not be UTF-8.
+inline py::object to_text(std::string_view text) {
+  return py::reinterpret_steal<py::object>(
+      PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "replace"));
 }
 
 inline std::vector<uint64_t> to_blocks(const py::iterable& numbers) {
@@ -95,12 +102,23 @@ class NewBytes {
         py::reinterpret_steal<py::object>(PyBytes_FromStringAndSize(nullptr, static_cast<Py_ssize_t>(size)));
     if (!object_) throw py::error_already_set();
     bytes_ = {reinterpret_cast<std::byte*>(PyBytes_AS_STRING(object_.ptr())), size};
+    if (size >= 2 * kHugePage) prefer_huge_pages();
   }
 
   std::span<std::byte> bytes() const { return bytes_; }
   const py::object& object() const { return object_; }
 
  private:
+  static constexpr size_t kHugePage = 2 << 20;
+
+  // Faulting in fresh small pages takes longer than the read itself.
+  void prefer_huge_pages() {
+    void* start = bytes_.data();
+    size_t size = bytes_.size();
+    std::align(kHugePage, kHugePage, start, size);
+    madvise(start, size / kHugePage * kHugePage, MADV_HUGEPAGE);
+  }
+
   py::object object_;
   std::span<std::byte> bytes_;
 };

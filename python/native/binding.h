@@ -14,12 +14,20 @@ inline constexpr uint64_t kLargestRawAccess = 8 << 20;
 using SharedWorker = std::shared_ptr<Worker>;
 using WorkerClass = py::class_<Worker, SharedWorker>;
 
+struct DropWithoutGil {
+  void operator()(Claim* claim) const {
+    const GilReleased released;
+    delete claim;
+  }
+};
+
 // Python's Claim. It keeps its worker open: `connect().claim()` would otherwise be released at once.
+// REQUIRES: it, and the last reference to a worker, are dropped with the GIL held.
 struct BoundClaim {
-  BoundClaim(SharedWorker owner, Claim held) : worker(std::move(owner)), claim(share(std::move(held))) {}
+  BoundClaim(SharedWorker owner, Claim held) : worker(std::move(owner)), claim(new Claim(std::move(held))) {}
 
   SharedWorker worker;
-  std::shared_ptr<Claim> claim;
+  std::unique_ptr<Claim, DropWithoutGil> claim;
 };
 
 inline py::arg_v timeout_argument() { return py::arg("timeout") = kDefaultSeconds; }
@@ -32,5 +40,6 @@ WorkerClass bind_worker(py::module_& module);
 void bind_requests(py::module_& module, WorkerClass& worker);
 void bind_completions(py::module_& module);
 void bind_values(py::module_& module);
+void bind_fabric(py::module_& module);
 
 }  // namespace tenure::python

@@ -121,9 +121,9 @@ uint64_t release(Completions& self, const BoundClaim& bound, double timeout) {
 uint64_t accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
                 double timeout) {
   const AcceptRequest request = to_accept_request(tag, blocks);
-  std::function<void()> stop = [] {};
+  std::function<void()> stop;
   const uint64_t serial = self.start<Claim>(
-      {worker}, [&](auto done) { worker->accept_async(request, done, to_timeout(timeout)); });
+      {worker}, [&](auto done) { stop = worker->accept_async(request, done, to_timeout(timeout)); });
   self.set_stop(serial, std::move(stop));
   return serial;
 }

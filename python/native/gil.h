@@ -5,7 +5,6 @@
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
-#include <memory>
 #include <utility>
 
 namespace tenure::python {
@@ -68,15 +67,6 @@ auto without_gil(Call call) {
     if (!raised) throw;
   }
   throw py::error_already_set();
-}
-
-// For objects whose destructors enter the library. REQUIRES: the last reference is dropped with the GIL.
-template <typename T>
-std::shared_ptr<T> share(T object) {
-  return {new T(std::move(object)), [](T* shared) {
-            const GilReleased released;
-            delete shared;
-          }};
 }
 
 }  // namespace tenure::python

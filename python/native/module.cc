@@ -7,12 +7,6 @@ namespace {
 
 py::object error_class(const char* name) { return py::module_::import("tenure.errors").attr(name); }
 
-// Messages can quote names and paths, which need not be UTF-8.
-py::object to_text(std::string_view text) {
-  return py::reinterpret_steal<py::object>(
-      PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "replace"));
-}
-
 void set_error(const py::object& exception) {
   PyErr_SetObject(py::type::of(exception).ptr(), exception.ptr());
 }
@@ -55,6 +49,7 @@ PYBIND11_MODULE(_native, module) {
   bind_requests(module, worker);
   bind_completions(module);
   bind_values(module);
+  bind_fabric(module);
 }
 
 }  // namespace tenure::python

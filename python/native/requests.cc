@@ -49,7 +49,9 @@ void bind_requests(py::module_& module, WorkerClass& worker) {
       .def_readonly("amount", &ReleaseRequest::amount, "How many blocks of this worker's.")
       .def_readonly("blocks", &ReleaseRequest::blocks, "Which; empty if any will do.")
       .def_readonly("claims", &ReleaseRequest::claims, "The id of each claim that has some of `blocks`.")
-      .def_readonly("tag", &ReleaseRequest::tag, "If it asks for an extent by its tag.")
+      .def_property_readonly(
+          "tag", [](const ReleaseRequest& self) { return to_text(self.tag); },
+          "If it asks for an extent by its tag.")
       .def_readonly("to_defragment", &ReleaseRequest::to_defragment,
                     "Only the place is wanted: the worker may claim as many again.")
       .def("__repr__", [](const ReleaseRequest& self) {

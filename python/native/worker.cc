@@ -26,7 +26,12 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
   options.name = name;
   options.timeout = to_timeout(timeout);
   options.interrupted = GilReleased::interrupted;
-  return share(without_gil([&] { return tenure::connect(options); }));
+  return {new Worker(without_gil([&] { return tenure::connect(options); })), [](Worker* dropped) {
+            const GilReleased released;
+            dropped->close(
+                std::chrono::seconds(1));  // an exit should not wait for a dead device; the agent cleans up
+            delete dropped;
+          }};
 }
 
 BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout) {

@@ -11,12 +11,14 @@ from tenure._native import (
     DEFAULT_TIMEOUT,
     VERSION,
     Claim,
+    Fabric,
     ReleaseRequest,
     ReleaseRequests,
     Worker,
     connect,
 )
 from tenure.errors import Error, Fenced, NotOwner, Refused, Unavailable
+from tenure.extents import Extent, Listing, PendingRelease
 
 __version__ = VERSION
 __all__ = [
@@ -24,8 +26,12 @@ __all__ = [
     "DEFAULT_TIMEOUT",
     "Claim",
     "Error",
+    "Extent",
+    "Fabric",
     "Fenced",
+    "Listing",
     "NotOwner",
+    "PendingRelease",
     "Refused",
     "ReleaseRequest",
     "ReleaseRequests",

@@ -4,6 +4,7 @@ from typing import SupportsIndex
 
 from tenure._types import Buffer, StrPath
 from tenure.cache.protocol import Plan
+from tenure.extents import Extent, Listing
 
 VERSION: str
 BLOCK_SIZE: int
@@ -65,6 +66,34 @@ class Worker:
     def close(self, timeout: float = ...) -> None: ...
     def __enter__(self) -> Worker: ...
     def __exit__(self, *exception: object) -> None: ...
+
+class Fabric:
+    def __init__(self, directory: StrPath) -> None: ...
+    def add(
+        self,
+        host: int | str,
+        tag: str,
+        blocks: int = ...,
+        *,
+        contiguous: bool = ...,
+        ranges: Iterable[range] = ...,
+        id: str = ...,
+        lifetime: float = ...,
+        timeout: float = ...,
+    ) -> Extent: ...
+    def release(
+        self,
+        host: int | str,
+        *,
+        tag: str = ...,
+        range: range | None = ...,
+        blocks: int = ...,
+        lifetime: float = ...,
+        wait: float = ...,
+    ) -> int: ...
+    def held_by(self, host: int | str, timeout: float = ...) -> int: ...
+    def reclaim(self, host: int | str, timeout: float = ...) -> None: ...
+    def list(self, timeout: float = ...) -> Listing: ...
 
 def connect(
     directory: StrPath | None = ...,

@@ -68,7 +68,7 @@ static tenure_claim* handed_over(tenure_worker* giver, tenure_worker* receiver) 
 }
 
 static void give_one_back(const tenure_release_request* request, void* claim) {
-  CHECK(request->amount == 2 && request->block_count == 2 && strcmp(request->tag, "kv-42") == 0);
+  CHECK(request->amount == 2 && request->block_count == 2 && strcmp(request->tag, "") == 0);
   CHECK(tenure_claim_release_blocks(claim, request->blocks, 1, WAIT, NULL) == TENURE_OK);
 }
 

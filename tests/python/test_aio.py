@@ -127,7 +127,7 @@ def test_a_cancelled_accept_leaves_the_offer_for_the_next(one_cluster):
         assert await claim.read(BLOCK, 2) == b"kv"
 
         request = asyncio.ensure_future(anext(receiver.release_requests()))
-        await asyncio.to_thread(one_cluster.tenure, "extent", "release", "--head", 1, "--tag", "kv")
+        await asyncio.to_thread(one_cluster.tenure, "extent", "release", "--head", 1, "--range", "0-2047")
         assert await claim.release_blocks((await request).blocks) == 2
 
     asyncio.run(main())

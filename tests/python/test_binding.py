@@ -279,11 +279,35 @@ def test_a_claim_is_handed_over_and_given_back_in_part_on_request(one_cluster, w
     assert (claim.blocks, given.release()) == (given.blocks[:3], False)
     assert requests.get(timeout=0) is None
 
-    one_cluster.tenure("extent", "release", "--head", 1, "--tag", "kv-42")
+    one_cluster.tenure("extent", "release", "--head", 1, "--range", "0-2047")
     assert select.select([requests], [], [], 20)[0]
     request = requests.get()
     assert not select.select([requests], [], [], 0)[0]
     assert (request.amount, request.blocks, request.claims) == (3, claim.blocks, [claim.id])
-    assert (request.tag, request.to_defragment) == ("kv-42", False)
+    assert (request.tag, request.to_defragment) == ("", False)
     assert claim.release_blocks(np.array(request.blocks[:2])) == 2
     assert claim.read(2 * BLOCK, 2) == b"kv"
+
+
+def test_the_fabric_adds_asks_back_lists_and_reclaims(one_cluster, worker):
+    fabric = tenure.Fabric(one_cluster.dir)
+    offer = fabric.add(0, "wëights", ranges=[range(10, 12), range(5, 6)], id="job-1", lifetime=600)
+    assert offer[:-1] == (0, 0, "job-1", "wëights", False, 3, [range(10, 12), range(5, 6)])
+    assert 60 < offer.time_left <= 600
+    claim = worker.accept("wëights")
+    assert (claim.blocks, fabric.held_by("0")) == ([10, 11, 5], 3)
+
+    requests = worker.release_requests()
+    assert fabric.release(0, range=range(10, 20)) == 2
+    listing = fabric.list()
+    assert [(extent.tag, extent.accepted) for extent in listing.extents] == [("wëights", True)]
+    assert [(r.kind, r.range, r.outstanding) for r in listing.releases] == [("range", range(10, 20), 2)]
+
+    assert fabric.release(0, tag="wëights") == 3
+    assert {requests.get().tag, requests.get().tag} == {"", "wëights"}
+
+    for error, words, ranges in [(TypeError, "range", [(1, 2)]), (ValueError, "step", [range(0, 9, 2)])]:
+        with pytest.raises(error, match=words):
+            fabric.add(0, "tag", ranges=ranges)
+    fabric.reclaim(0)
+    assert owned(one_cluster) == 0

@@ -10,7 +10,7 @@ def test_a_c_program_uses_every_call(cluster):
     environment = native_env() | {"TENURE_SOCKET": str(socket)}
     with subprocess.Popen([BUILD / "test" / "capi_test", cluster.dir], env=environment, **pipes) as program:
         assert program.stdout.readline() == "release\n"
-        cluster.tenure("extent", "release", "--head", 1, "--tag", "kv-42")
+        cluster.tenure("extent", "release", "--head", 1, "--range", "0-2047")
         wait_until(lambda: cluster.status()["owned"] == 1)
         print(file=program.stdin, flush=True)
         assert program.stdout.readline() == "fence\n"

@@ -33,8 +33,10 @@ def main() -> None:
     if options.on_demand and os.fork() != 0:
         os._exit(0)  # serving stacks end their whole process tree when they stop
     gc.set_threshold(700, 10, 1 << 30)  # a full collection would walk every value, and find nothing
-    with tenure.connect(socket=socket, name="cache-keeper") as worker:
-        asyncio.run(Keeper(Store(worker)).serve(socket, options.on_demand))
+    worker = tenure.connect(socket=socket, name="cache-keeper")
+    asyncio.run(Keeper(Store(worker)).serve(socket, options.on_demand))
+    os.close(lock)
+    worker.close(timeout=1)  # the agent frees whatever is left
 
 
 if __name__ == "__main__":

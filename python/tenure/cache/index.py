@@ -21,7 +21,7 @@ MAX_VALUES = 1 << 20  # bounds the keeper's own memory, however small the values
 
 def shortest_piece(size: int) -> int:
     """Without a floor, mixed sizes would grind the free space, and then every value, into crumbs."""
-    return max(64, min(size // 16, 64 << 10))
+    return max(64, min(size // 8, 128 << 10))
 
 
 @dataclass(eq=False, slots=True)

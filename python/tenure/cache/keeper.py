@@ -165,17 +165,26 @@ class Keeper:
         server = await loop.create_unix_server(
             lambda: Session(self), sock=_bind(path, agent_socket), backlog=1024
         )
+        own = _inode_at(path)
         log.info("serving head %d at %s", self.store.worker.head, path)
         answering = asyncio.create_task(self.store.answer_release_requests())
         needed = time.monotonic()
-        while path.exists() and not stop.is_set() and time.monotonic() < needed + LINGER:
+        while _inode_at(path) == own and not stop.is_set() and time.monotonic() < needed + LINGER:
             await asyncio.sleep(TICK)
             self.store.tend()
             if self.users or self.store.index.values or not on_demand:
                 needed = time.monotonic()
         answering.cancel()
+        if _inode_at(path) == own:  # and not a successor's, in a run folder that was made anew
+            path.unlink(missing_ok=True)
         server.close()
-        path.unlink(missing_ok=True)
+
+
+def _inode_at(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
 
 
 def _bind(path: Path, agent_socket: Path) -> socket.socket:

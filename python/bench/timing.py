@@ -1,0 +1,51 @@
+"""What the benchmarks share: a cluster of their own, and a stopwatch."""
+
+import argparse
+import contextlib
+import statistics
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import tenure
+
+KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
+TENURE = Path(tenure.__file__).parents[2] / "bin" / "tenure"  # in the same build
+
+
+@contextlib.contextmanager
+def own_cluster(description: str | None) -> Iterator[str]:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--transport", choices=["tcp", "shm"], default="shm")
+    shape = ["--hosts=2", "--size=16GiB", f"--transport={parser.parse_args().transport}"]
+    with tempfile.TemporaryDirectory() as directory:
+        subprocess.run(
+            [TENURE, "up", "--detach", "--dir", directory, *shape], check=True, stdout=subprocess.PIPE
+        )
+        try:
+            yield directory
+        finally:
+            subprocess.run([TENURE, "down", "--dir", directory], check=True, stdout=subprocess.PIPE)
+
+
+def median_seconds(call: Callable[[], object], budget: float = 0.4) -> float:
+    """After one call to warm up, of at least three."""
+    call()
+    times: list[float] = []
+    end = time.perf_counter() + budget
+    while len(times) < 3 or time.perf_counter() < end:
+        began = time.perf_counter()
+        call()
+        times.append(time.perf_counter() - began)
+    return statistics.median(times)
+
+
+def cell(seconds: float, size: int = 0) -> str:
+    took = f"{seconds * 1e6:,.0f} µs" if seconds < 0.01 else f"{seconds * 1e3:,.0f} ms"
+    return f"{took} ({size / seconds / 1e9:.1f} GB/s)" if size >= 64 * KIB else took
+
+
+def row(*cells: object) -> None:
+    print("|", " | ".join(map(str, cells)), "|", flush=True)
