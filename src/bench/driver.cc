@@ -1,9 +1,9 @@
 #include "bench/driver.h"
 
 #include <malloc.h>
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
-#include <cstdio>
 #include <thread>
 
 namespace tenure::bench {
@@ -21,7 +21,7 @@ std::unique_ptr<Client> join(const Job& job, const Cues& cues) {
     try {
       return kConnectors.at(raw(job.target))(job);
     } catch (const Error& error) {
-      std::fprintf(stderr, "cannot join yet: %s\n", error.what());
+      spdlog::warn("cannot join yet: {}", error.what());
       std::this_thread::sleep_for(20ms);
     }
   }

@@ -1,5 +1,7 @@
 #include "bench/injector.h"
 
+#include <spdlog/sinks/basic_file_sink.h>
+
 #include <numeric>
 
 namespace tenure::bench {
@@ -10,7 +12,11 @@ bool kills(const Blow& blow) { return blow.action == Action::kKill || blow.actio
 }  // namespace
 
 Injector::Injector(const Venue& venue, Rig& rig, const std::vector<Blow>& plan)
-    : venue_(venue), rig_(rig), holds_(venue.workload.workers()) {
+    : venue_(venue),
+      rig_(rig),
+      notes_(std::make_shared<spdlog::logger>(
+          "", std::make_shared<spdlog::sinks::basic_file_sink_st>(venue.folder / "faults.out"))),
+      holds_(venue.workload.workers()) {
   std::ranges::copy_if(plan, std::back_inserter(plan_), [&](const Blow& blow) { return rig.suffers(blow); });
 }
 
@@ -29,8 +35,8 @@ void Injector::advance(Duration time) {
       while (next_ < plan_.size() && plan_[next_].from == due) ++next_;
       inflict(std::span(plan_).subspan(first, next_ - first));
     }
-    vacate_orphans();
   }
+  vacate_orphans();
 }
 
 void Injector::inflict(std::span<const Blow> blows) {
@@ -38,6 +44,7 @@ void Injector::inflict(std::span<const Blow> blows) {
   std::vector<Member> killed;
   for (const Blow& blow : blows) {
     standing_.emplace(blow.until, blow);
+    note(blow, "begins");
     for (const uint32_t worker : workers_hit_by(blow)) {
       ++holds_[worker];
       venue_.board.seat(worker).clear_at = Instant::max();
@@ -57,7 +64,13 @@ void Injector::inflict(std::span<const Blow> blows) {
   for (const Blow& blow : blows) rig_.inflict(blow, time);
 }
 
+void Injector::note(const Blow& blow, std::string_view what) {
+  notes_->info("{} of {} {} {}", name_of(blow.action), name_of(blow.target), blow.index, what);
+  notes_->flush();
+}
+
 void Injector::relieve(const Blow& blow) {
+  note(blow, "ends");
   for (const uint32_t worker : workers_hit_by(blow)) {
     if (--holds_[worker] == 0) venue_.board.seat(worker).clear_at = now();
   }
@@ -80,9 +93,10 @@ void Injector::bury(std::span<const Member> killed, Instant time) {
   }
 }
 
-// No record tells when a slot was fenced. Its agent does that as soon as no fault holds it.
+// No record tells when a slot was fenced. Its agent does that as soon as no fault holds it or the device.
 void Injector::vacate_orphans() {
   std::erase_if(orphans_, [this](Life* life) {
+    if (venue_.board.cues().outages[raw(life->name.device)].lasts()) return false;
     for (const auto& [until, blow] : standing_) {
       if (blow.is_on_host_or_agent() && blow.index == raw(life->name.head)) return false;
     }

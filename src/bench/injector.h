@@ -1,6 +1,8 @@
 // Carries out a plan of faults, and tells the workers and the ledger whom they hit.
 #pragma once
 
+#include <spdlog/logger.h>
+
 #include "bench/rig.h"
 
 namespace tenure::bench {
@@ -16,6 +18,7 @@ class Injector {
 
  private:
   void inflict(std::span<const Blow> blows);
+  void note(const Blow& blow, std::string_view what);
   void relieve(const Blow& blow);
   void bury(std::span<const Member> killed, Instant time);
   void vacate_orphans();
@@ -24,6 +27,7 @@ class Injector {
 
   const Venue venue_;
   Rig& rig_;
+  const std::shared_ptr<spdlog::logger> notes_;  // for reading beside the processes' output
   std::vector<Blow> plan_;
   size_t next_ = 0;
   std::multimap<Duration, Blow> standing_;  // by when they let go

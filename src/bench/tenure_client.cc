@@ -1,12 +1,24 @@
 // The real thing, through the public library and nothing else.
+#include <spdlog/spdlog.h>
+
 #include "bench/client.h"
 
 namespace tenure::bench {
 namespace {
 
+// The report only counts failures. Their words go to the worker's output, each kind once a second at most.
+void mention(const Error& error) {
+  static std::array<Instant, raw(Failure::kUnavailable) + 1> quiet_until;
+  Instant& until = quiet_until.at(raw(error.failure()));
+  if (now() < until) return;
+  until = now() + 1s;
+  spdlog::warn("{}", error.what());
+}
+
 template <typename T>
 Outcome outcome_of(const Result<T>& result) {
   if (result.ok()) return Outcome::kDone;
+  if (result.error().failure() >= Failure::kFenced) mention(result.error());
   switch (result.error().failure()) {
     case Failure::kFenced:
     case Failure::kNotOwner:

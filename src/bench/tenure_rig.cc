@@ -94,7 +94,7 @@ class TenureRig : public Rig {
 
   bool settled() const override {
     return fences_.all_swept() && std::ranges::none_of(venue_.board.cues().outages, &Outage::lasts) &&
-           std::ranges::none_of(bans_, [](const auto& ban) { return ban.second.running(); });
+           std::ranges::none_of(bans_, [](const auto& ban) { return ban.second.task.running(); });
   }
 
   std::optional<std::vector<Owner>> table() override {
@@ -115,6 +115,11 @@ class TenureRig : public Rig {
     control::Heads heads;  // the latest
     Instant relieved_at;   // Instant::max() while a fault holds it
     Task<> watch;
+  };
+
+  struct Ban {
+    bool wanted = false;
+    Task<> task;
   };
 
   void enlist(Member member, const char* command, const char* option, bool cuts = false) {
@@ -172,17 +177,19 @@ class TenureRig : public Rig {
   }
 
   void order_ban(const Blow& blow, bool banned) {
-    Task<>& task = bans_[blow.index];
-    task = set_ban(std::move(task), static_cast<Head>(blow.index), banned).in_background();
+    Ban& ban = bans_[blow.index];
+    ban.wanted = banned;
+    ban.task = set_ban(std::move(ban.task), static_cast<Head>(blow.index), banned).in_background();
   }
 
-  // Once one device has the change, the managers finish it.
+  // A change that is not complete may yet be lost with a device, so it is repeated while it is wanted.
   Task<> set_ban(Task<> earlier, Head head, bool banned) {
     if (earlier.running()) co_await earlier;
     earlier = {};
-    for (control::Outcome outcome; !outcome.recorded;) {
+    for (bool again = true; again;) {
       Task<control::Outcome> change = banned ? pool_.ban(head, 1s) : pool_.unban(head, 1s);
-      outcome = co_await change;
+      const control::Outcome outcome = co_await change;
+      again = !outcome.complete() && bans_[raw(head)].wanted == banned;
     }
   }
 
@@ -215,7 +222,7 @@ class TenureRig : public Rig {
   Auditor auditor_;
   std::vector<Strike> strikes_;
   std::map<std::pair<uint32_t, Duration>, Slot> cut_slots_;
-  std::map<uint32_t, Task<>> bans_;  // by head
+  std::map<uint32_t, Ban> bans_;  // by head
   std::vector<Device> devices_;
 };
 

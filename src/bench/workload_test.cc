@@ -77,23 +77,24 @@ TEST_F(WorkloadFile, AsAnEditorOnWindowsSavesIt) {
 
 TEST_F(WorkloadFile, MistakesNameTheirLine) {
   const std::string fault = "[[fault]]\nat = 1\nseconds = 1\n";  // lines 13 to 15
-  for (const auto& [text, line, words] : std::vector<std::tuple<std::string, int, std::string>>{
-           {kLeast + "swign = 0.1\n", 13, "swing"},
-           {kLeast + "swing = 2\n", 13, "swing"},
-           {kLeast + "swing = nan\n", 13, "swing"},
-           {kLeast + "burst = = 1\n", 13, ""},
-           {kLeast + kPhase, 14, "twice"},
-           {kRack + "[[claim]]\nname = \"a\"\nblocks = [8, 1]\n" + kPhase, 7, "blocks"},
-           {kRack + "[[claim]]\nname = \"a\"\nblocks = [1, 65537]\n" + kPhase, 7, "blocks"},
-           {kRack + kClaim + "touch = \"3MiB\"\n" + kPhase, 8, "one block"},
-           {kRack + kClaim + "calls = 0\n" + kPhase, 8, "above 0"},
-           {kRack + kClaim + "[[phase]]\nname = \"p\"\nseconds = 2\nrate = \"fast\"\nfill = 1\n", 11, "max"},
-           {kRack + "workers = 33\n" + kClaim + kPhase, 5, "32"},
-           {kLeast + fault + "action = \"wipe\"\ntarget = \"host\"\n", 17, "device"},
-           {kLeast + fault + "action = \"fence\"\ntarget = \"agent\"\n", 17, "host"},
-           {kLeast + fault + "action = \"kill\"\ntarget = \"host\"\ncount = 3\n", 18, "count"},
-           {kLeast + kTrace, 13, "takes the place"},
-           {kRack + kTrace, 6, "cannot read"}}) {
+  const std::vector<std::tuple<std::string, int, std::string>> mistakes{
+      {kLeast + "swign = 0.1\n", 13, "swing"},
+      {kLeast + "swing = 2\n", 13, "swing"},
+      {kLeast + "swing = nan\n", 13, "swing"},
+      {kLeast + "burst = = 1\n", 13, ""},
+      {kLeast + kPhase, 14, "twice"},
+      {kRack + "[[claim]]\nname = \"a\"\nblocks = [8, 1]\n" + kPhase, 7, "blocks"},
+      {kRack + "[[claim]]\nname = \"a\"\nblocks = [1, 65537]\n" + kPhase, 7, "blocks"},
+      {kRack + kClaim + "touch = \"3MiB\"\n" + kPhase, 8, "one block"},
+      {kRack + kClaim + "calls = 0\n" + kPhase, 8, "above 0"},
+      {kRack + kClaim + "[[phase]]\nname = \"p\"\nseconds = 2\nrate = \"fast\"\nfill = 1\n", 11, "max"},
+      {kRack + "workers = 33\n" + kClaim + kPhase, 5, "32"},
+      {kLeast + fault + "action = \"wipe\"\ntarget = \"host\"\n", 17, "device"},
+      {kLeast + fault + "action = \"fence\"\ntarget = \"agent\"\n", 17, "host"},
+      {kLeast + fault + "action = \"kill\"\ntarget = \"host\"\ncount = 3\n", 18, "count"},
+      {kLeast + kTrace, 13, "takes the place"},
+      {kRack + kTrace, 6, "cannot read"}};
+  for (const auto& [text, line, words] : mistakes) {
     EXPECT_THAT(complaint(text), testing::AllOf(HasSubstr(fmt::format("w.toml:{}:", line)), HasSubstr(words)))
         << text;
   }
