@@ -26,13 +26,19 @@ struct Image {
 
   void write_to(const std::filesystem::path& path) const {
     checked(ftruncate(open_file(path, O_WRONLY | O_CREAT | O_TRUNC).get(), size), "cannot size");
-    for (const auto& [offset, bytes] : pieces) write_into(path, offset, bytes);
+    write_pieces(path);
   }
   // Overwrites another device's memory, so that it does not count as a copy.
   void pass_off_as(const std::filesystem::path& path) const {
     const Birth own = read_as<Superblock>(Image(path).pieces.at(0)).birth;
-    write_to(path);
+    checked(fallocate(open_file(path, O_WRONLY).get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, size),
+            "cannot wipe");
+    write_pieces(path);
     write_into(path, offsetof(Superblock, birth), bytes_of(own));
+  }
+
+  void write_pieces(const std::filesystem::path& path) const {
+    for (const auto& [offset, bytes] : pieces) write_into(path, offset, bytes);
   }
 
   bool operator==(const Image&) const = default;

@@ -38,6 +38,20 @@ Birth birth_of(const Fd& file) {
   return birth;
 }
 
+// Allocates a page past the file's end, and returns whether it was missing. Nothing copies that page, and
+// truncation drops it, so it gives away a backup that was written back into the very file it came from.
+bool seal(const Fd& file, const FilePlan& plan) {
+  const auto allocated = [&] {
+    struct stat status {};
+    checked(fstat(file.get(), &status), "cannot examine memory");
+    return status.st_blocks;
+  };
+  const blkcnt_t before = allocated();
+  checked(TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, plan.size, kPageBytes)),
+          "cannot allocate memory");
+  return allocated() != before;
+}
+
 // Whether the file holds a device that may carry on. Throws if it holds something that must not be wiped.
 bool can_resume(const Fd& file, const Options& options, const FilePlan& plan) {
   Superblock found;
@@ -56,7 +70,7 @@ bool can_resume(const Fd& file, const Options& options, const FilePlan& plan) {
                     options.memory.string(), found.info.blocks, found.info.first_block, options.blocks,
                     options.first_block));
   }
-  return found.birth == birth_of(file) && lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(plan.size);
+  return found.birth == birth_of(file) && !seal(file, plan);
 }
 
 // Repeats pread or pwrite until all the bytes have moved.
@@ -105,6 +119,7 @@ Memory::Memory(const Options& options)
     checked(ftruncate(file_.get(), 0), "cannot wipe memory");
     transfer_all(pwrite, file_, bytes_of(fresh), 0);
     checked(ftruncate(file_.get(), static_cast<off_t>(plan_.size)), "cannot size memory");
+    seal(file_, plan_);
   }
   prepare(options);
   if (is_new_) put(superblock().info.id, options.id_if_new);

@@ -60,6 +60,17 @@ TEST_F(MemoryTest, CopyIsANewEmptyDevice) {
   const Image image(options.memory);
   unlink(options.memory.c_str());
   image.write_to(options.memory);
+  // Even one with the original's page past the end.
+  checked(fallocate(open_file(options.memory, O_WRONLY).get(), FALLOC_FL_KEEP_SIZE, image.size, kPageBytes),
+          "cannot seal");
+  expect_new_and_empty();
+}
+
+TEST_F(MemoryTest, BackupWrittenBackIntoItsOwnFileIsANewEmptyDevice) {
+  const Image backup(options.memory);
+  ASSERT_EQ(claim(alice, 8), kOk);
+  device.reset();
+  backup.write_to(options.memory);
   expect_new_and_empty();
 }
 
