@@ -112,16 +112,18 @@ class Settlement {
   size_t split() const { return std::max<size_t>(1, policy_.pool.split.value()); }
 
   void review() {
-    bool blank = false;
+    uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
     survivor_ = false;
     for (const Replica& copy : copies_) {
       if (!copy.ok()) continue;
       policy_.merge(copy.policy());
-      (copy.admitting() ? survivor_ : blank) = true;
+      survivor_ |= copy.admitting();
+      if (!copy.admitting())
+        blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
     }
-    if (survivor_ && blank && !std::exchange(leapt_, true)) {
-      policy_.pool.counter_floor =
-          policy_.successor({policy_.highest_counter() + kCounterLeap - 1, 0, 0}, 0, 0);
+    Setting& floor = policy_.pool.counter_floor;
+    if (survivor_ && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
+      floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
     }
     // An added device gets its shares only once the others have given them up.
     bool lowered = split() < sites_.size();
@@ -204,7 +206,7 @@ class Settlement {
   std::vector<Replica> copies_;
   std::vector<bool> known_;  // the round before read the same memory
   bool survivor_ = false;    // some device that was read this round admits hosts
-  bool leapt_ = false;
+  uint32_t leapt_for_ = 0;
   bool unsettled_ = false;
   bool last_round_ = false;
 };

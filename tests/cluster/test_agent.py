@@ -5,6 +5,8 @@ import os
 import shutil
 import signal
 import socket
+import subprocess
+import sys
 import time
 
 import pytest
@@ -82,6 +84,22 @@ def test_a_paused_worker_keeps_its_blocks_and_a_dead_one_does_not_though_its_chi
     paused.resume()
     assert kept.release()
     assert daemons.host(0)["incarnation"] == 1
+
+
+def test_a_worker_in_another_pid_namespace_is_watched_like_any_other(configure):
+    unshare = ["unshare", "--user", "--map-root-user", "--pid", "--fork", "--kill-child"]
+    if subprocess.run([*unshare, "true"], check=False).returncode != 0:
+        pytest.skip("this user may not make namespaces")
+    cluster = configure().start()
+    code = f"import tenure; claim = tenure.connect({str(cluster.dir)!r}, head=0).claim(blocks=9); input()"
+    with subprocess.Popen([*unshare, sys.executable, "-c", code], stdin=subprocess.PIPE) as container:
+        wait_until(lambda: cluster.status()["owned"] == 9)
+        cluster.agents[0].restart()
+        assert cluster.connect(head=0).claim(blocks=1).release()
+        assert cluster.status()["owned"] == 9
+        container.kill()
+        wait_until(lambda: cluster.status()["owned"] == 0)
+    assert cluster.host(0)["incarnation"] == 1
 
 
 def test_a_child_that_closes_the_worker_does_not_harm_its_parent(daemons):
