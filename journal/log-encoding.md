@@ -60,7 +60,7 @@ A larger `log_size` buys the same with disk.
 
 - **Made-up traffic ranked them wrongly.** At 64 hosts it has shapes winning by a fifth, and varints far behind.
   In the real log one request's runs are adjacent, with the same caller and stamps 32 ns apart. That halves
-  varints and puts callers ahead. Judged on the made-up traffic alone, we would have changed to shapes.
+  varints and puts callers ahead.
 - **Avoiding branches bought less than expected.** Shapes uses plain varints and is as fast. GCC also turned two
   of the "branch-free" expressions back into branches. Rewriting them gave no gain that showed above the noise.
 - **The 25 ns was missed.** A whole append takes 31 to 37 ns a record on that machine. About half is the codec;
