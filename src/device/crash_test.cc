@@ -24,6 +24,12 @@ class CrashTest : public testing::Test, public Rig {
     for (uint32_t i = 0; i < 3; ++i) alice.store(block(i), "alice");
   }
 
+#ifdef __SANITIZE_THREAD__
+  void SetUp() override {
+    GTEST_SKIP() << "one thread has no races, and stepping through the detector takes minutes";
+  }
+#endif
+
   // Returns the outcomes that `describe` found, over all the instants.
   template <typename Describe>
   std::set<std::string> kill_everywhere(const Client& client, Op op, ByteView payload, Describe describe) {

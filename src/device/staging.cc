@@ -19,6 +19,22 @@ void Staging::recover(const std::function<bool(const log::Record&)>& finish) {
   }
 }
 
+DeviceTime Staging::begin(const Call& call, log::Record record, DeviceTime after) {
+  Ring& ring = memory_.ring(call.lane);
+  const DeviceTime earliest =
+      std::max(call.now, std::max({after, ring.last_stamp, get(memory_.superblock().floor)}) + 1ns);
+  record.stamp =
+      earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
+  memory_.record(call.lane, ring.written) = record;
+  put(ring.last_stamp, record.stamp);
+  put(ring.written, ring.written + 1);
+  if (log::is_rejection(record)) {
+    put(ring.rejections, ring.rejections + (record.op == Op::kCas ? std::max(record.length, 1U) : 1));
+  }
+  std::atomic_signal_fence(std::memory_order_seq_cst);  // a kill must not find the effect without the record
+  return record.stamp;
+}
+
 void Staging::begin_between_all(const Call& call, const log::Record& record) {
   raise_floor(begin(call, record, newest_stamp()));
 }

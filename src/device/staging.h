@@ -62,21 +62,4 @@ class Staging {
   alignas(kLineBytes) std::vector<log::Record> merged_;
 };
 
-// Inline, so that a record is built in its ring rather than copied there.
-inline DeviceTime Staging::begin(const Call& call, log::Record record, DeviceTime after) {
-  Ring& ring = memory_.ring(call.lane);
-  const DeviceTime earliest =
-      std::max(call.now, std::max({after, ring.last_stamp, get(memory_.superblock().floor)}) + 1ns);
-  record.stamp =
-      earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
-  memory_.record(call.lane, ring.written) = record;
-  put(ring.last_stamp, record.stamp);
-  put(ring.written, ring.written + 1);
-  if (log::is_rejection(record)) {
-    put(ring.rejections, ring.rejections + (record.op == Op::kCas ? std::max(record.length, 1U) : 1));
-  }
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // a kill must not find the effect without the record
-  return record.stamp;
-}
-
 }  // namespace tenure::device

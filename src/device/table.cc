@@ -130,7 +130,7 @@ Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   return Status::kOk;
 }
 
-[[gnu::flatten]] uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
+uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
   const Region<Word>& table = memory_.layout().table;
   const auto segment_at = [&](uint32_t index) {
     return table.index_of(read_as<Cas>(batch, index).address) / kSegmentBlocks;
