@@ -20,7 +20,11 @@ QUICK = {
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
-    "offers": ["OFFERS=2 ACCEPTS=2 FAULTS=1", "OFFERS=2 ACCEPTS=2 FAULTS=2 BLOCKS=1", "OFFERS=1 ACCEPTS=3 FAULTS=3"],
+    "offers": [
+        "OFFERS=2 ACCEPTS=2 FAULTS=1",
+        "OFFERS=2 ACCEPTS=2 FAULTS=2 BLOCKS=1",
+        "OFFERS=1 ACCEPTS=3 FAULTS=3",
+    ],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {
@@ -83,7 +87,9 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=min(8, os.cpu_count() or 1))
     options = parser.parse_args()
 
-    runs = [Run(model, bounds) for model, each in (LONG if options.long else QUICK).items() for bounds in each]
+    runs = [
+        Run(model, bounds) for model, each in (LONG if options.long else QUICK).items() for bounds in each
+    ]
     without = [Run(model, BOUNDS.get(rule, ""), rule) for model in QUICK for rule in rules_of(model)]
     if options.off:
         runs = [run for run in without if run.off == options.off]

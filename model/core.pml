@@ -30,16 +30,14 @@ mtype = {
   fence_drains_offers, /* ... and the offers that name it */
   offer_to_live,       /* offers go only to a live incarnation */
   attach_fences,       /* Attach runs the whole barrier on its predecessor */
-  attach_waits,        /* Attach waits until the low bits that it would reuse have been swept */
+  attach_waits,        /* Attach waits until the device has counted no word with the low bits that it would reuse */
   slot_fence_drains,   /* a slot's fence drains too */
   slot_epoch,          /* a session names its epoch of the slot */
   open_needs_sweep,    /* OpenSlot is refused while the device counts a word of that slot */
   guard_incarnation,   /* the guard checks, at the CAS, that a swept word's incarnation is fenced */
   guard_slot,          /* ... or that its slot is */
-  sweep_after_fence,   /* only a pass that began after the fence counts */
   sweep_offered,       /* a sweep frees offered words too */
-  mark_from_start,     /* the sweep mark is what was fenced when the pass began */
-  mark_whole_pass,     /* a pass with an unanswered CAS does not count */
+  sweep_until_none,    /* passes go on for as long as the device counts a stale word, whatever the sweep mark says */
   restart_recovers,    /* a restarted device completes half-done fences */
   store_atomic,        /* a store's check and effect are one step */
   resend,              /* an unanswered CAS is sent again */
@@ -68,10 +66,11 @@ byte tab[2];
 #define LIVE 0
 #define FENCING 1
 #define FENCED 2
-byte hinc = 1, hstate, swept, sepoch, sstate;
+byte hinc = 1, hstate, swept, clear_through, sepoch, sstate;
 bit slot_taken = 1, hdraining, sdraining;
 #define FENCED_THROUGH (hstate == FENCED -> hinc : hinc - 1)
 #define NAMES_FENCED(w) (STATE(w) != FREE && HEAD(w) == 0 && (INC(w) != hinc % INCS || hstate == FENCED))
+#define STALE_COUNT (NAMES_FENCED(tab[0]) + NAMES_FENCED(tab[1]))
 #define NAMES_SLOT(w) (STATE(w) == OWNED && HEAD(w) == 0 && INC(w) == hinc % INCS)
 #define SLOT_COUNT (NAMES_SLOT(tab[0]) + NAMES_SLOT(tab[1]))
 
@@ -110,12 +109,13 @@ byte ops = OPS, faults = FAULTS;
 #define TWINS (call[1] != UNBORN && inc[0] == inc[1] && epoch[0] == epoch[1])
 
 /* The properties: each is asserted under its own name, so that pan prints it. */
-bit P1_two_holders, P1_store_by_non_owner, P2_claim_taken_away, P4_fenced_blocks_not_free, P5_leak;
+bit P1_two_holders, P1_store_by_non_owner, P2_claim_taken_away, P3_gain_after_fence, P4_fenced_blocks_not_free, P5_leak;
 #define check(bad, name) name = (bad); assert(!name)
 
 inline write(b, w) {
   printf("  table[%d] = state %d head %d inc %d gen %d\n", b, STATE(w), HEAD(w), INC(w), w >> 4);
   if :: STATE(w) == FREE -> check(HELD(b), P2_claim_taken_away) :: else fi;
+  check(NAMES_FENCED(w), P3_gain_after_fence);
   if :: phase[STORE] != IDLE && blk[STORE] == b -> store_current = 0 :: else fi;
   tab[b] = w
 }
@@ -230,13 +230,14 @@ end: do
   (STALE(w) && (INC(w) == upto % INCS || (upto > 1 && INC(w) == (upto - 1) % INCS)))))
 #define SWEEP_OK (for_slot -> (upto == hinc && hstate == LIVE && (!ON(guard_slot) || sstate == FENCED)) : \
   (!ON(guard_incarnation) || NAMES_FENCED(seen) || (NAMES_SLOT(seen) && sstate == FENCED)))
-#define TO_SWEEP (!ON(sweep_after_fence) && hstate == FENCING -> hinc : FENCED_THROUGH)
+#define SWEEPABLE(w) (NAMES_FENCED(w) && STALE(w))
+#define SWEEP_DUE (ON(sweep_until_none) -> SWEEPABLE(tab[0]) || SWEEPABLE(tab[1]) : FENCED_THROUGH > swept)
 bit first_busy;        /* symmetry: the second sweeper starts only beside the first */
 #define MAY_START (!upto && (!second || first_busy))
 proctype Sweeper(bit second) {
   byte upto, b, seen; bit for_slot;
 end: do
-  :: d_step { MAY_START && TO_SWEEP > swept -> first_busy = 1; upto = TO_SWEEP;
+  :: d_step { MAY_START && SWEEP_DUE -> first_busy = 1; upto = FENCED_THROUGH;
        printf("sweeper %d begins, through inc %d\n", second, upto) }
   :: d_step { MAY_START && hstate == LIVE && sstate == FENCED && SLOT_COUNT > 0 -> first_busy = 1;
        printf("sweeper %d begins on the slot\n", second); upto = hinc; for_slot = 1 }
@@ -246,13 +247,10 @@ end: do
        if :: tab[b] == seen && SWEEP_OK -> write(b, FREED(seen)) :: else fi;
        seen = 0; b++ }
   :: d_step { seen && faults -> printf("FAULT sweeper %d's CAS is lost\n", second);
-       faults--; seen = 0; b = (ON(mark_whole_pass) -> 0 : b + 1) }
+       faults--; seen = 0; b++ }
   :: d_step { b == 2 -> printf("sweeper %d ends\n", second);
-       if
-       :: !for_slot && !ON(mark_from_start) -> swept = FENCED_THROUGH
-       :: !for_slot && ON(mark_from_start) && upto > swept -> swept = upto
-       :: else
-       fi; first_busy = first_busy && second; upto = 0; b = 0; for_slot = 0 }
+       if :: !ON(sweep_until_none) && !for_slot && upto > swept -> swept = upto :: else fi;
+       first_busy = first_busy && second; upto = 0; b = 0; for_slot = 0 }
   od
 }
 
@@ -268,11 +266,13 @@ inline drop(c) {
   if :: CALLING(c) -> call[c] = BROKEN :: else fi;
   if :: phase[c] != IDLE -> reply(c, LOST) :: else fi
 }
+#define CLEAR_THROUGH (STALE_COUNT == 0 -> FENCED_THROUGH : clear_through)
 inline attach() {
+  clear_through = CLEAR_THROUGH;
   hinc++; hstate = LIVE; hdraining = 0; sepoch = 0; sstate = LIVE; sdraining = 0; slot_taken = 0;
   printf("attach: inc %d\n", hinc)
 }
-#define MAY_ATTACH (hinc < 3 && (!ON(attach_waits) || hinc + 1 - INCS <= swept))
+#define MAY_ATTACH (hinc < 3 && (!ON(attach_waits) || hinc + 1 - INCS <= CLEAR_THROUGH))
 #define MAY_FENCE_SLOT (faults && hstate == LIVE && sstate == LIVE && slot_taken)
 
 /* Fences, attaches, slots and the device's own death. */

@@ -31,9 +31,8 @@ void Admin::run(const std::function<Task<>(Command&)>& body) {
                                                                                       .in_background();
 }
 
-// A command orders its fence again whenever a device that it could not read leaves it in doubt.
 void Admin::allow_fence(Head head, FenceCause cause) {
-  for (size_t each = 0; each < world_.servers.size(); ++each) world_.alibis.ordered(head, cause);
+  world_.alibis.ordered(head, cause, world_.now() + control::Operator::kTimeout);
 }
 
 void Admin::fence(Head head) {
@@ -57,7 +56,7 @@ Task<> Admin::order_fence(control::Operator& op, Head head) {
 
 void Admin::ban(Head head, bool banned) {
   world_.scheduler.trace("the operator {} head {}", banned ? "bans" : "unbans", raw(head));
-  if (banned) world_.alibis.ordered(head, FenceCause::kBan);
+  if (banned) allow_fence(head, FenceCause::kBan);
   run([&](Command& command) {
     return decide(command.op, head, Topic::kBan, banned ? std::optional(0UL) : std::nullopt);
   });

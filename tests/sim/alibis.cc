@@ -14,16 +14,20 @@ void Alibis::impair(Head head, std::optional<DeviceIndex> device, Time end) {
   if (!strict_) impairments_.push_back({head, device, scheduler_.now(), end});
 }
 
+void Alibis::ordered(Head head, FenceCause cause, Time until) {
+  Warrant& warrant = warrants_[{head, cause}];
+  warrant = {warrant.count + 1, until};
+}
+
 void Alibis::seated(const Identity& worker, Pid pid) {
   if (seats_.try_emplace(seat_of(worker), pid).first->second == pid) return;
   scheduler_.fail("promise 1: two workers were given {}", describe(worker));
 }
 
-void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time last_beat) {
+void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat) {
   if (cause != FenceCause::kSilence) {
-    // A ban that races an unban is made again, and may fence again.
-    const unsigned used = cause == FenceCause::kBan ? 1 : ++used_[{agent.device, agent.head, cause}];
-    if (used <= allowed_[{agent.head, cause}]) return;
+    const Warrant& warrant = warrants_[{agent.head, cause}];
+    if (attached < warrant.until || ++used_[{agent.device, agent.head, cause}] <= warrant.count) return;
     return scheduler_.fail("promise 10: {} was fenced ({}) more often than it was booted or ordered to be",
                            describe(agent), name_of(cause));
   }

@@ -15,12 +15,13 @@ class Alibis {
   void impair(Head head, std::optional<DeviceIndex> device, Time end);
   // From now on nothing excuses a fence for silence.
   void accept_none() { strict_ = true; }
-  void booted(Head head) { ++allowed_[{head, FenceCause::kReattached}]; }
-  void ordered(Head head, FenceCause cause) { ++allowed_[{head, cause}]; }
+  void booted(Head head) { ++warrants_[{head, FenceCause::kReattached}].count; }
+  // A command may fence any incarnation that begins by `until`, and managers may finish it once after that.
+  void ordered(Head head, FenceCause cause, Time until);
   void seated(const Identity& worker, Pid pid);
   void died(Pid pid) { dead_.insert(pid); }
 
-  void judge_fence(const Identity& agent, FenceCause cause, Time last_beat);
+  void judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat);
   void judge_slot_fence(const Identity& worker);
 
  private:
@@ -30,6 +31,10 @@ class Alibis {
     Time begin{};
     Time end{};
   };
+  struct Warrant {
+    unsigned count = 0;  // for each device's memory
+    Time until{};
+  };
   using Seat = std::tuple<DeviceId, Head, Incarnation, Slot, Epoch>;
   static Seat seat_of(const Identity& who) {
     return {who.device, who.head, who.incarnation, who.slot, who.epoch};
@@ -38,7 +43,7 @@ class Alibis {
   Scheduler& scheduler_;
   bool strict_ = false;
   std::vector<Impairment> impairments_;
-  std::map<std::pair<Head, FenceCause>, unsigned> allowed_;  // on each device's memory
+  std::map<std::pair<Head, FenceCause>, Warrant> warrants_;
   std::map<std::tuple<DeviceId, Head, FenceCause>, unsigned> used_;
   std::map<Seat, Pid> seats_;
   std::set<Pid> dead_;

@@ -7,7 +7,15 @@ namespace {
 
 constexpr uint64_t kBothWays = 3;
 // An agent gives up on a connection within this long, so holding one up for longer costs it no more.
-constexpr Duration kRedialTime = 1s;
+constexpr Duration kRedialTime = 2s;
+
+// The steps of fences, sweeps, offers and commands are rare among requests, so they are ambushed most.
+uint64_t commonness(const Connection& connection, const Message& request) {
+  if (request.op == Op::kFence) return 1;
+  if (request.op != Op::kCas) return request.op == Op::kLoad || request.op == Op::kStore ? 64 : 4;
+  if (connection.credential.identity.role != Role::kWorker || request.payload.empty()) return 2;
+  return connection.server->layout.offers.contains(read_as<Cas>(request.payload).address) ? 4 : 16;
+}
 
 }  // namespace
 
@@ -35,7 +43,7 @@ void Faults::storm() {
   }
   ambushes_ = some_of(ambushes());
   gap_ = chance_.spread(200ms, 3s);
-  odds_ = chance_.spread(8, 256);
+  odds_ = chance_.spread(2, 32);
   if (!blows_.empty()) strike_later();
 }
 
@@ -50,12 +58,9 @@ void Faults::strike_later() {
   });
 }
 
-// Rare requests are the steps of fences, sweeps and commands, so they are ambushed most.
 void Faults::on_arrival(Connection& connection, Message& request) {
   if (ambushes_.empty() || world_.calm()) return;
-  const bool changes = request.op != Op::kLoad && request.op != Op::kStore;
-  const uint64_t routine = connection.credential.identity.role == Role::kWorker ? 4 : changes ? 1 : 8;
-  if (!chance_.one_in(odds_ * routine)) return;
+  if (!chance_.one_in(odds_ * commonness(connection, request))) return;
   const Ambush& ambush = chance_.pick(ambushes_);
   announce(ambush.name);
   world_.scheduler.trace("  on {}'s {}", connection.name, name_of(request.op));
@@ -165,6 +170,11 @@ std::vector<Faults::Ambush> Faults::ambushes() {
   return {
       {"fault: request held up", [this](Connection& on, Message&) { hold(on, Way::kUp); }},
       {"fault: reply held up", [this](Connection& on, Message&) { hold(on, Way::kDown); }},
+      {"fault: request lost",
+       [this](Connection& on, Message&) {
+         reset(on);
+         world_.network.drop(on);
+       }},
       {"fault: reply lost", [this](Connection& on, Message&) { reset(on); }},
       {"fault: request outlives its connection",
        [this](Connection& on, Message&) {
@@ -271,7 +281,7 @@ void Faults::hold(Connection& connection, Way way) {
 
 void Faults::reset(Connection& connection) {
   world_.network.reset(connection);
-  impair(connection, kRedialTime / 4);
+  impair(connection, 250ms);
 }
 
 void Faults::impair(const Connection& connection, Duration length) {

@@ -7,6 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <cstring>
 #include <nlohmann/json.hpp>
+#include <regex>
 #include <thread>
 
 #include "base/system.h"
@@ -22,6 +23,7 @@ struct Options {
   uint64_t seeds = 1000;
   unsigned jobs = std::min(8U, std::thread::hardware_concurrency());
   uint64_t most_failures = 10;
+  std::string until;
   bool twice = false;
   bool counts = false;
 };
@@ -70,33 +72,53 @@ class Child {
   Fd report_;
 };
 
-int run_many(const Options& options) {
+// Passes each seed's outcome to `take`, and starts no more once that has returned false.
+void run_each(const Options& options, const std::function<bool(const Outcome&)>& take) {
   std::map<pid_t, Child> children;
-  std::map<std::string, uint64_t> counts;
   uint64_t started = 0;
-  uint64_t failures = 0;
-  uint64_t hash = 0;
-  while (true) {
-    while (children.size() < options.jobs && started < options.seeds && failures < options.most_failures) {
+  for (bool more = true;;) {
+    while (more && children.size() < options.jobs && started < options.seeds) {
       Child child(options.first + started++, options.twice);
       children.emplace(child.pid, std::move(child));
     }
-    if (children.empty()) break;
+    if (children.empty()) return;
     int status = 0;
     const auto ended = children.extract(checked(wait(&status), "wait"));
     const Outcome outcome = ended.mapped().outcome(status);
+    if (!outcome.failure.empty()) fmt::print("seed {}: {}\n", ended.mapped().seed, outcome.failure);
+    more &= take(outcome);
+  }
+}
+
+int expect_none_to_fail(const Options& options) {
+  std::map<std::string, uint64_t> counts;
+  uint64_t seeds = 0;
+  uint64_t failures = 0;
+  uint64_t hash = 0;
+  run_each(options, [&](const Outcome& outcome) {
+    ++seeds;
     hash += outcome.hash;
     for (const auto& [what, count] : outcome.counts) counts[what] += count;
-    if (outcome.failure.empty()) continue;
-    ++failures;
-    fmt::print("seed {}: {}\n", ended.mapped().seed, outcome.failure);
-  }
+    if (!outcome.failure.empty()) ++failures;
+    return failures < options.most_failures;
+  });
   if (options.counts) {
     for (const auto& [what, count] : counts) fmt::print("{:12} {}\n", count, what);
   }
-  fmt::print("{} seeds, {} failed, trace hash {:016x}\n", started, failures, hash);
+  fmt::print("{} seeds, {} failed, trace hash {:016x}\n", seeds, failures, hash);
   if (failures > 0) fmt::print("Replay one with: tenure-sim --replay SEED\n");
   return failures > 0 ? 1 : 0;
+}
+
+int expect_one_to_fail(const Options& options) {
+  const std::regex expected(options.until);
+  bool caught = false;
+  run_each(options, [&](const Outcome& outcome) {
+    caught |= std::regex_search(outcome.failure, expected);
+    return !caught;
+  });
+  if (!caught) fmt::print("No seed failed with \"{}\"\n", options.until);
+  return caught ? 0 : 1;
 }
 
 int replay(uint64_t seed) {
@@ -120,6 +142,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 256));
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
+  app.add_option("--until", options.until, "For a planted bug: succeed once a failure matches this pattern");
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
   app.add_option("--replay", seed, "Run this one seed, and print its trace");
@@ -128,5 +151,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   // Otherwise large replies come and go as fresh pages, whose faults take a third of a run.
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  return seed ? tenure::sim::replay(*seed) : tenure::sim::run_many(options);
+  if (seed) return tenure::sim::replay(*seed);
+  return options.until.empty() ? tenure::sim::expect_none_to_fail(options)
+                               : tenure::sim::expect_one_to_fail(options);
 }

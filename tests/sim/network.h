@@ -71,6 +71,8 @@ class Network {
 
   // The client learns that the connection is broken, and loses the replies on their way. Requests go on.
   void reset(Connection& connection);
+  // The device's end closes, and the requests on their way are lost.
+  void drop(Connection& connection);
   // Every connection to that device ends. If not `audibly`, a client learns so only when it next sends.
   void drop_all(const Server& server, bool audibly);
 
@@ -82,7 +84,7 @@ class Network {
   Time ready_at(Connection& connection, Way way) const;
   void to_device(Connection& connection, const Message& message);
   void to_client(Connection& connection, const Message& message);
-  void drop(Connection& connection);
+
   void ring(const Server& server, std::optional<Head> head);
 
   Scheduler& scheduler_;

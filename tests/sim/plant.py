@@ -1,34 +1,39 @@
 #!/usr/bin/env python3
-"""Plants the bugs of planted.toml, each in a copy of one source file. CMake calls it.
+"""Plants the bugs of planted.toml, each in a copy of one source file. CMake calls it."""
 
-plant.py               prints a line for each bug: NAME|FILE|BUILD|CAUGHT_BY
-plant.py NAME COPY     writes the copy
-"""
-
+import argparse
 import re
 import sys
 import tomllib
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+BUGS = HERE / "planted.toml"
 
 
 def plant(name: str, bug: dict[str, str], copy: Path) -> None:
     source = (HERE.parents[1] / bug["file"]).read_text()
-    pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", bug["old"])))  # so that reformatting is harmless
-    planted, places = re.subn(pattern, lambda _: bug["new"], source)
+    tokens = re.findall(r"\w+|\S", bug["old"])  # so that reformatting is harmless
+    planted, places = re.subn(r"\s*".join(map(re.escape, tokens)), lambda _: bug["new"], source)
     if places != 1:
-        sys.exit(f"{HERE}/planted.toml: `old` of {name} is in {bug['file']} {places} times, not once; update it")
+        sys.exit(f"{BUGS}: `old` of {name} is in {bug['file']} {places} times, not once; update it")
     copy.write_text(planted)
 
 
 def main() -> None:
-    bugs = tomllib.loads((HERE / "planted.toml").read_text())
-    if len(sys.argv) > 1:
-        plant(sys.argv[1], bugs[sys.argv[1]], Path(sys.argv[2]))
-        return
+    parser = argparse.ArgumentParser(description=__doc__)
+    action = parser.add_mutually_exclusive_group(required=True)
+    action.add_argument("--list", choices=["usual", "narrow"], help="print each bug's name, file and pattern")
+    action.add_argument("--plant", nargs=2, metavar=("NAME", "COPY"))
+    options = parser.parse_args()
+
+    bugs = tomllib.loads(BUGS.read_text())
+    if options.plant:
+        name, copy = options.plant
+        plant(name, bugs[name], Path(copy))
     for name, bug in bugs.items():
-        print(name, bug["file"], bug.get("build", "usual"), bug["caught_by"], sep="|")
+        if bug.get("build", "usual") == options.list:
+            print(name, bug["file"], bug["caught_by"])
 
 
 if __name__ == "__main__":

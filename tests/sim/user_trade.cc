@@ -14,7 +14,7 @@ void User::trade_at_random() {
     give(claim, to, some_timeout(), false);
   } else if (!tags.empty()) {
     const std::string& tag = chance_.pick(tags);
-    accept(tag, chance_.spread(20us, 500ms), false);
+    accept(tag, chance_.one_in(4) ? kPatient : chance_.spread(20us, 500ms), false);
   }
 }
 

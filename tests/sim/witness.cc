@@ -133,7 +133,7 @@ Witness::Tenancy* Witness::tenancy_named(Owner owner) {
 void Witness::attach(Head head, Incarnation incarnation) {
   if (incarnation == heads_[head].incarnation) return;
   fence(head, heads_[head].incarnation, FenceCause::kReattached);
-  heads_[head] = {incarnation, true, scheduler_.now()};
+  heads_[head] = {incarnation, true, scheduler_.now(), scheduler_.now()};
   if (Owner::low_bits(incarnation) != raw(incarnation))
     scheduler_.count("incarnations past the field's width");
   on_gain(head, false);
@@ -142,7 +142,7 @@ void Witness::attach(Head head, Incarnation incarnation) {
 void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   const std::optional<Identity> agent = live(head);
   if (!agent || agent->incarnation != incarnation) return;
-  alibis_.judge_fence(*agent, cause, heads_[head].last_beat);
+  alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat);
   scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
   heads_[head].live = false;
   heads_[head].blocks = 0;
@@ -179,6 +179,9 @@ void Witness::promise(const Win& given, Time since) {
   Cell& cell = table_[raw(given.block)];
   if (stands(given))
     scheduler_.fail("hand-over: {} still has block {}", describe(given.identity), raw(given.block));
+  // A narrow generation may wrap while an earlier offer that failed still lists the same word, and
+  // withdrawing that one then spoils this one.
+  if (kGenerationBits < 32) return;
   if (cell.previous == given.serial && cell.word.owner().state() == BlockState::kOffered)
     cell.promised = since;
 }

@@ -64,6 +64,7 @@ class Witness {
   struct Tenancy {
     Incarnation incarnation{};
     bool live = false;
+    Time attached{};
     Time last_beat{};
     Time last_take{};  // of any offer
     BlockCount blocks = 0;

@@ -34,7 +34,8 @@ World::World(Scheduler& on, unsigned head_count)
 }
 
 Duration World::outage() {
-  if (chance.one_in(3)) return 2500ms + chance.up_to(3s);
+  if (chance.one_in(5)) return 3s + chance.up_to(300ms);  // a fence for silence races the recovery
+  if (chance.one_in(4)) return 2500ms + chance.up_to(3s);
   return chance.one_in(16) ? 30s : chance.spread(100us, 3s);
 }
 
