@@ -4,8 +4,6 @@ tenure_component(bench tenure_library tenure_control tenure_server tenure_audit 
 add_executable(tenure-bench main.cc)
 target_link_libraries(tenure-bench PRIVATE tenure_bench)
 add_dependencies(tenure-bench tenure_cli)
-# As for the other commands: optimizing CLI11 takes long and gains nothing.
-target_compile_options(tenure-bench PRIVATE -O0)
 
 if(TENURE_TESTS)
   target_compile_definitions(bench_test PRIVATE TENURE_ROOT="${PROJECT_SOURCE_DIR}")
