@@ -161,6 +161,10 @@ class Worker {
                   Timeout timeout = kDefaultTimeout);
 
   // The same within a permit's block. NotOwner once its claim has ended.
+  void store(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
+             Timeout timeout = kDefaultTimeout);
+  void load(const Permit& permit, uint64_t offset, std::span<std::byte> into,
+            Timeout timeout = kDefaultTimeout);
   void store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data, Callback<> done,
                    Timeout timeout = kDefaultTimeout);
   void load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,

@@ -29,7 +29,7 @@ Engine::Engine(const ConnectOptions& options)
 
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
   // A forked child leaks it: tearing down the shared epoll set would deafen the parent.
-  const std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
+  std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
     if (!self->inert()) delete self;
   });
   engine->await_first_grant(options);

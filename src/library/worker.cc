@@ -140,6 +140,14 @@ void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> 
   engine_->start<std::monostate>(accessing(address, into, timeout), std::move(done));
 }
 
+void Worker::store(const Permit& permit, uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
+  engine_->block<std::monostate>(accessing(permit, offset, data, timeout)).value();
+}
+
+void Worker::load(const Permit& permit, uint64_t offset, std::span<std::byte> into, Timeout timeout) {
+  engine_->block<std::monostate>(accessing(permit, offset, into, timeout)).value();
+}
+
 void Worker::store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
                          Callback<> done, Timeout timeout) {
   engine_->start<std::monostate>(accessing(permit, offset, data, timeout), std::move(done));

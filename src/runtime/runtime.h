@@ -51,7 +51,8 @@ class Runtime {
   class [[nodiscard]] Timer {
    public:
     Timer() = default;
-    Timer(Timer&& other) noexcept : runtime_(std::exchange(other.runtime_, nullptr)), key_(other.key_) {}
+    Timer(Timer&& other) noexcept
+        : runtime_(std::exchange(other.runtime_, nullptr)), key_(std::move(other.key_)) {}
     Timer& operator=(Timer other) noexcept {
       std::swap(runtime_, other.runtime_);
       std::swap(key_, other.key_);

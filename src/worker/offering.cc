@@ -15,8 +15,8 @@ Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party
   const OfferState seen(won(*reply) ? step.desired : read_as<Miss>(reply->payload).seen);
   const OfferState desired(step.desired);
   // A receiver may take it between a `ready` that won unanswered and its repeat.
-  const bool taken_since = stage == OfferStage::kReady && seen.stage() == OfferStage::kTaken &&
-                           seen.serial() == desired.serial() + 1;
+  const bool taken_since = stage == OfferStage::kReady && seen.stage() > stage &&
+                           seen.serial() - desired.serial() == uint64_t{raw(seen.stage())} - raw(stage);
   if (seen != desired && !taken_since) co_return false;
   offer.state = desired;
   co_return true;
@@ -95,11 +95,16 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
     const bool confirmed = co_await proposal.confirm();
     if (!confirmed) outcome = Published::kCalledOff;
   }
+  Entries offered;  // by this call, if it missed others: a rival's offer may list the same words
   if (outcome == Published::kReady) {
     Port::Pass offering = port.pass(entries, offer.terms.offeree);
     const std::vector<Miss> misses = co_await offering;
-    if (!misses.empty())
+    if (!misses.empty()) {
       outcome = misses.front().status == Status::kQuota ? Published::kQuota : Published::kBeaten;
+      for (uint32_t index = 0; index < entries.size(); ++index) {
+        if (!std::ranges::binary_search(misses, index, {}, &Miss::index)) offered.push_back(entries[index]);
+      }
+    }
   }
 
   Entries still_owned;
@@ -121,13 +126,8 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
     outcome = Published::kBeaten;
   }
   // A giver may not free offered words. With their record gone, a janitor does.
-  if (offer.state.stage() == OfferStage::kWriting) {
-    if (giver) {
-      co_await advance(port, offer, OfferStage::kUnused, 0);
-    } else {
-      co_await offers::withdraw(port.claims(), port.layout(), offer);
-    }
-  }
+  if (offer.state.stage() == OfferStage::kWriting) co_await advance(port, offer, OfferStage::kUnused, 0);
+  if (!giver) co_await give_back(tenant, std::move(offered));
   co_return port.lost() ? Published::kLost : outcome;
 }
 

@@ -95,11 +95,13 @@ void Port::Pass::send(uint32_t first) {
 void Port::Pass::settle(uint32_t first, const ReplyView& reply) {
   if (reply.status != Status::kOk) {
     port_.should_retry(reply.status, reply.cause);
+    resent_ = true;
     if (!port_.lost()) return send(first);
   }
   for (Miss miss : read_all<Miss>(reply.payload)) {
     miss.index += first;
-    const bool won_earlier = Word(miss.seen) == entries_[miss.index].word.passed_to(next_);
+    // Two managers that offer one block to one head write the same word.
+    const bool won_earlier = resent_ && Word(miss.seen) == entries_[miss.index].word.passed_to(next_);
     if (!won_earlier) misses_.push_back(miss);
   }
   if (--unanswered_ == 0) waiter_.resume();

@@ -55,6 +55,7 @@ class Port {
     Owner next_;
     std::vector<Miss> misses_;
     unsigned unanswered_ = 0;
+    bool resent_ = false;
     std::coroutine_handle<> waiter_;
   };
   Pass pass(std::span<Entry> entries, Owner next) { return {*this, entries, next}; }

@@ -1,9 +1,9 @@
 """Add, release, reclaim, hand-over and defragmentation, on real processes."""
 
 import concurrent.futures
-import queue
 import random
 import subprocess
+import threading
 import time
 
 import pytest
@@ -28,10 +28,18 @@ def settles_at(cluster, owned):
     wait_until(lambda: (cluster.status()["owned"], cluster.status()["offered"]) == (owned, 0), what="no leak")
 
 
-def requests_to(worker):
-    heard = queue.Queue()
-    worker.on_release_request(heard.put)
-    return heard
+def comply(worker, claim, times):
+    """Answers that many release requests, on a thread."""
+    requests = worker.release_requests()
+
+    def answer():
+        for _ in range(times):
+            request = requests.get(timeout=30)
+            claim.release_blocks(request.blocks or claim.blocks[-request.amount :])
+
+    thread = threading.Thread(target=answer)
+    thread.start()
+    return thread
 
 
 @pytest.mark.parametrize(
@@ -47,7 +55,9 @@ def test_an_accepted_extent_is_an_ordinary_claim(cluster, selection):
     assert claim.blocks == blocks_of(extent)
     claim.write(BLOCK - 2, b"hello")
     assert claim.read(BLOCK - 3, 7) == b"\0hello\0"
-    assert [(e["tag"], e["state"], e["blocks"]) for e in listed(cluster)["extents"]] == [("weights", "accepted", 40)]
+    assert [(e["tag"], e["state"], e["blocks"]) for e in listed(cluster)["extents"]] == [
+        ("weights", "accepted", 40)
+    ]
     assert claim.release()
     assert listed(cluster)["extents"] == []
     cluster.audit()
@@ -80,7 +90,9 @@ def test_adds_with_one_id_are_one_offer_even_at_once_and_after_it_is_accepted(co
 
     assert [blocks_of(extent) for extent in extents] == [claim.blocks] * 7
     settles_at(cluster, 4)
-    other = cluster.tenure("extent", "add", "--head", 0, "--tag", "u", "--size", "8MiB", "--id", "job-1", check=False)
+    other = cluster.tenure(
+        "extent", "add", "--head", 0, "--tag", "u", "--size", "8MiB", "--id", "job-1", check=False
+    )
     assert "names another offer" in other.stderr
 
 
@@ -120,7 +132,9 @@ def test_an_add_that_is_killed_at_any_moment_leaks_nothing(configure):
     took = time.monotonic() - began
     argv = [TENURE, "extent", "add", "--dir", cluster.dir, "--head", "0", "--tag", "t", "--size", "1GiB"]
     for _ in range(40):
-        with subprocess.Popen([*argv, "--deadline", "1s"], env=native_env(), stdout=subprocess.DEVNULL) as adder:
+        with subprocess.Popen(
+            [*argv, "--deadline", "1s"], env=native_env(), stdout=subprocess.DEVNULL
+        ) as adder:
             time.sleep(took * chance.random() ** 3)
             adder.kill()
     settles_at(cluster, 0)
@@ -129,7 +143,7 @@ def test_an_add_that_is_killed_at_any_moment_leaks_nothing(configure):
 
 def test_a_release_by_tag_is_a_request_that_may_be_met_in_part(cluster):
     worker = cluster.connect(0)
-    heard = requests_to(worker)
+    heard = worker.release_requests()
     unrelated = worker.claim(2)
     add(cluster, 0, "weights", "--size", "16MiB")
     claim = worker.accept("weights")
@@ -152,21 +166,24 @@ def test_releases_by_range_and_by_amount_can_be_waited_for(cluster):
     worker = cluster.connect(0)
     claim = worker.claim(100, contiguous=True)
     first = claim.blocks[0]
-    worker.on_release_request(lambda request: claim.release_blocks(request.blocks or claim.blocks[-request.amount :]))
+    complying = comply(worker, claim, times=2)
 
     cluster.tenure("extent", "release", "--head", 0, "--range", f"{first + 10}-{first + 19}", "--wait", "30s")
     assert cluster.status()["owned"] == 90
     cluster.tenure("extent", "release", "--head", 0, "--size", "60MiB", "--wait", "30s")
     assert cluster.status()["owned"] == 60
+    complying.join()
 
 
 def test_a_request_that_was_missed_is_learned_from_the_pool_and_ignoring_it_costs_nothing(daemons):
     worker = daemons.connect(0)
     claim = worker.claim(4)
     daemons.agents[0].stop()
-    ignored = daemons.tenure("extent", "release", "--head", 0, "--size", "4MiB", "--wait", "100ms", check=False)
+    ignored = daemons.tenure(
+        "extent", "release", "--head", 0, "--size", "4MiB", "--wait", "100ms", check=False
+    )
     assert ignored.returncode == 1
-    assert requests_to(worker).get(timeout=30).amount == 2
+    assert worker.release_requests().get(timeout=30).amount == 2
     claim.write(0, b"still mine")
     assert daemons.status()["owned"] == 4
 
@@ -285,17 +302,18 @@ def try_extent(worker):
 
 def test_workers_that_comply_make_room_for_an_extent(configure):
     cluster, claims = aged_pool(configure)
-    for worker, claim in claims.items():
-        worker.on_release_request(lambda request, claim=claim: claim.release_blocks(request.blocks))
+    complying = [comply(worker, claim, times=1) for worker, claim in claims.items()]
     claimer = cluster.connect(0)
     assert try_extent(claimer) is None
-    assert len(wait_until(lambda: try_extent(claimer)).blocks) == 512
+    for thread in complying:
+        thread.join()
+    assert len(claimer.claim(512, contiguous=True).blocks) == 512
 
 
 def test_workers_that_ignore_defragmentation_lose_nothing(configure):
     cluster, claims = aged_pool(configure)
     owned = cluster.status()["owned"]
-    heard = requests_to(next(iter(claims)))
+    heard = next(iter(claims)).release_requests()
     claimer = cluster.connect(0)
     assert try_extent(claimer) is None
     assert heard.get(timeout=30).to_defragment
