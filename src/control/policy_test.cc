@@ -50,7 +50,7 @@ RC_GTEST_PROP(Quota, PartsAddUpAndNeverGrowWithLessQuotaOrMoreDevices, ()) {
   RC_ASSERT(std::reduce(parts.begin(), parts.end()) == quota);
   for (size_t device = 0; device < sites.size(); ++device) {
     RC_ASSERT(of_less[device] <= parts[device]);
-    RC_ASSERT(device == among_fewer.size() || parts[device] <= among_fewer[device]);
+    if (device < among_fewer.size()) RC_ASSERT(parts[device] <= among_fewer[device]);
   }
 }
 

@@ -30,8 +30,8 @@ std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView o
     (home != Home() && quarry.heads[raw(head_of(home))] ? route : rest).push_back(Segment{index});
   }
   for (std::vector<Segment>* part : {&route, &rest}) {
-    std::ranges::rotate(*part,
-                        part->begin() + static_cast<ptrdiff_t>(start * static_cast<double>(part->size())));
+    const auto skipped = static_cast<ptrdiff_t>(start * static_cast<double>(part->size()));
+    std::rotate(part->begin(), part->begin() + skipped, part->end());
   }
   route.insert(route.end(), rest.begin(), rest.end());
   return route;

@@ -138,7 +138,7 @@ class Bench {
   }
 
   // The longest time from a fence to its last block being free, by the device's clock.
-  Task<Duration> fence(unsigned victims) {
+  Task<Duration> fence(uint16_t victims) {
     co_await all_attached();
     control::Heads heads = co_await pool_.heads(DeviceIndex{});
     std::vector<Fence> fences;
