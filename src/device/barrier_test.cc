@@ -17,10 +17,13 @@ using enum Status;
 std::atomic<bool> trapped;
 std::atomic<bool> let_go;
 
-// Sends a batch that stops at its first miss, until finish().
-class StalledBatch : public ReplyBuffer {
+// Sends a request that stops, until finish(), where it first writes its answer: for a batch, at its first
+// miss.
+class Stalled : public ReplyBuffer {
  public:
-  StalledBatch(const Client& client, std::vector<Cas> entries) : entries_(std::move(entries)) {
+  Stalled(const Client& client, const std::vector<Cas>& batch)
+      : Stalled(client, Op::kCas, bytes_of_all(batch)) {}
+  Stalled(const Client& client, Op op, ByteView payload) : payload_(payload.begin(), payload.end()) {
     trapped = let_go = false;
     struct sigaction action {};
     action.sa_handler = [](int) {
@@ -29,8 +32,8 @@ class StalledBatch : public ReplyBuffer {
     };
     sigaction(SIGSEGV, &action, &earlier_);
     mprotect(page_.bytes().data(), kPageBytes, PROT_READ);
-    thread_ = std::thread([this, client] {
-      client.device->execute(client.lane, client.session, Op::kCas, bytes_of_all(entries_), *this, kStart);
+    thread_ = std::thread([this, client, op] {
+      client.device->execute(client.lane, client.session, op, payload_, *this, kStart);
     });
     wait_until([] { return trapped.load(); });
   }
@@ -46,7 +49,7 @@ class StalledBatch : public ReplyBuffer {
   std::span<std::byte> prepare(size_t) override { return page_.bytes(); }
   void commit(size_t) override {}
 
-  std::vector<Cas> entries_;
+  Bytes payload_;
   Mapping page_{kPageBytes};
   struct sigaction earlier_ {};
   std::thread thread_;
@@ -103,7 +106,7 @@ class BarrierTest : public testing::Test, public Rig {
 
 TEST_F(BarrierTest, FenceRejectsNewRequestsAndWaitsForTheOneInFlight) {
   ASSERT_EQ(claim(alice, 9), kOk);
-  StalledBatch batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+  Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
   auto fenced = start_and_expect_to_wait([&] { return fence_head(); });
   await_head_fencing();
   EXPECT_EQ(claim(alice, 5), kFenced);
@@ -118,7 +121,7 @@ TEST_F(BarrierTest, FenceRejectsNewRequestsAndWaitsForTheOneInFlight) {
 }
 
 TEST_F(BarrierTest, FenceWaitsForAnotherPartysBatchWhichMayNameTheHead) {
-  StalledBatch batch(manager.on(1), after_a_miss(alice.offeree(), 0, 3));
+  Stalled batch(manager.on(1), after_a_miss(alice.offeree(), 0, 3));
   auto fenced = start_and_expect_to_wait([&] { return fence_head(); });
   await_head_fencing();
   batch.finish();
@@ -127,7 +130,7 @@ TEST_F(BarrierTest, FenceWaitsForAnotherPartysBatchWhichMayNameTheHead) {
 }
 
 TEST_F(BarrierTest, SlotFenceWaitsAndCountsWhatWasInFlight) {
-  StalledBatch batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+  Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
   auto fenced = start_and_expect_to_wait([&] {
     return agent.on(2).send(Op::kFenceSlot, bytes_of(SlotCommand{Epoch{1}, Slot{0}}));
   });
@@ -136,7 +139,7 @@ TEST_F(BarrierTest, SlotFenceWaitsAndCountsWhatWasInFlight) {
 }
 
 TEST_F(BarrierTest, NewConnectionIsAdmittedOnlyOnceTheOldOneIsDrained) {
-  StalledBatch batch(alice.on(1), after_a_miss(alice.holder(), 0, 1));
+  Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 1));
   auto seen = start_and_expect_to_wait([&] {
     const Admission admission = device->admit(Lane{2}, alice.identity(), kStart);
     return Client{&*device, admission.session, Lane{2}}.read<Word>(layout.table.at(0));
@@ -145,10 +148,30 @@ TEST_F(BarrierTest, NewConnectionIsAdmittedOnlyOnceTheOldOneIsDrained) {
   EXPECT_EQ(seen.get().owner(), alice.holder());
 }
 
+TEST_F(BarrierTest, BlockKeepsItsOwnerUntilAnAccessEndsAndItsNeighboursDoNotWait) {
+  ASSERT_EQ(claim(alice, 0), kOk);
+  const std::vector<Cas> entries = passing(Owner(), 0);
+  Stalled load(alice.on(1), Op::kLoad, bytes_of(Range{block(0), 64}));
+  auto released = start_and_expect_to_wait([&] { return alice.on(2).swap(entries); });
+  EXPECT_EQ(claim(bob, 1), kOk);
+  EXPECT_EQ(claim(bob, 0), kDenied);
+  load.finish();
+  EXPECT_EQ(released.get(), kOk);
+}
+
+TEST_F(BarrierTest, FenceWaitsForItsOwnHeadsAccessAndForNoOthers) {
+  ASSERT_EQ(claim(alice, 0), kOk);
+  Stalled load(alice.on(1), Op::kLoad, bytes_of(Range{block(0), 64}));
+  EXPECT_EQ(fence(bob), kOk);
+  auto fenced = start_and_expect_to_wait([&] { return fence_head(); });
+  load.finish();
+  EXPECT_EQ(fenced.get(), kOk);
+}
+
 TEST_F(BarrierTest, RestartCompletesABegunFence) {
   ASSERT_EQ(claim(alice, 9), kOk);
   kill_after([&] {
-    const StalledBatch batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+    const Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
     const std::jthread fencer([&] { fence_head(); });
     await_head_fencing();
     raise(SIGKILL);
@@ -164,7 +187,7 @@ TEST_F(BarrierTest, RestartCompletesABegunFence) {
 
 TEST_F(BarrierTest, RestartCompletesABegunSlotFence) {
   kill_after([&] {
-    const StalledBatch batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+    const Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
     const std::jthread fencer([&] { fence_slot(agent.on(2), alice); });
     await_slot_fencing();
     raise(SIGKILL);
