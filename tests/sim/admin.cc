@@ -73,7 +73,7 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   Decision& decision = decisions_[{head, topic}];
   const bool first = decision.open++ == 0;
   const uint64_t number = ++decision.commands;
-  decision.lost = false;
+
   Task<control::Outcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
                                   : limit                ? op.ban(head)
                                                          : op.unban(head);

@@ -18,6 +18,8 @@ class Admin {
   void set_quota(Head head, std::optional<BlockCount> blocks);
   // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
   void deal_in_extents(bool by_force);
+  // What a janitor does after seconds, at once: withdraws the head's offers that are being written or taken.
+  void cut_offers_short(DeviceIndex device, Head head);
   // One block, with the tag as its id.
   void add_one(Head head, const std::string& tag);
 
@@ -34,7 +36,7 @@ class Admin {
     uint64_t setting = 0;             // as the devices had it when it was acknowledged
     unsigned open = 0;                // commands that may yet take effect
     uint64_t commands = 0;
-    bool lost = false;
+    bool lost = false;            // for good: a running process may bring it back over a later decision
     std::set<DeviceIndex> grown;  // since it was acknowledged
 
     bool sure() const { return open == 0 && !lost; }

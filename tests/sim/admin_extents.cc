@@ -32,6 +32,16 @@ Task<> ask_back(extents::Desk& desk, Head head, ReleaseOrder order) {
   co_await desk.outstanding(head, posted);
 }
 
+Task<> withdraw_unfinished(control::Port& port, Head head) {
+  const std::optional<offers::Inbox> inbox = co_await offers::read_inbox(port.reader, port.layout, head);
+  if (!inbox) co_return;
+  for (const offers::Offer& offer : inbox->offers) {
+    const OfferStage stage = offer.state.stage();
+    if (stage == OfferStage::kWriting || stage == OfferStage::kTaken)
+      co_await offers::withdraw(port.reader, port.layout, offer);
+  }
+}
+
 BlockRange some_range(World& world) {
   const control::Site& site = world.chance.pick(world.sites);
   const BlockCount count = world.chance.spread(1, std::min<BlockCount>(site.blocks, 8));
@@ -79,6 +89,10 @@ void Admin::add(Head head) {
   run([&](Command& command) {
     return attempt(world_.scheduler, command.process, command.desk.add(head, order));
   });
+}
+
+void Admin::cut_offers_short(DeviceIndex device, Head head) {
+  run([&](Command& command) { return withdraw_unfinished(command.op.port(device), head); });
 }
 
 void Admin::add_one(Head head, const std::string& tag) {

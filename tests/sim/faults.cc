@@ -13,8 +13,8 @@ constexpr Duration kRedialTime = 2s;
 uint64_t commonness(const Connection& connection, const Message& request) {
   if (request.op == Op::kFence) return 1;
   if (request.op != Op::kCas) return request.op == Op::kLoad || request.op == Op::kStore ? 64 : 4;
-  if (connection.credential.identity.role != Role::kWorker || request.payload.empty()) return 2;
-  return connection.server->layout.offers.contains(read_as<Cas>(request.payload).address) ? 4 : 16;
+  if (connection.credential.identity.role != Role::kWorker) return 2;
+  return connection.server->layout.offers.contains(read_as<Cas>(request.payload).address) ? 2 : 16;
 }
 
 }  // namespace
@@ -59,7 +59,7 @@ void Faults::strike_later() {
 }
 
 void Faults::on_arrival(Connection& connection, Message& request) {
-  if (ambushes_.empty() || world_.calm()) return;
+  if (ambushes_.empty() || world_.calm() || request.payload.empty()) return;
   if (!chance_.one_in(odds_ * commonness(connection, request))) return;
   const Ambush& ambush = chance_.pick(ambushes_);
   announce(ambush.name);
@@ -198,10 +198,18 @@ std::vector<Faults::Ambush> Faults::ambushes() {
        [this](Connection& on, Message&) {
          then(on, [this](Process& sender) { pause(sender, outage_end()); });
        }},
+      {"fault: offer withdrawn in mid-step",
+       [this](Connection& on, Message& request) {
+         const Address address = request.op == Op::kCas ? read_as<Cas>(request.payload).address : Address{};
+         if (!on.server->layout.offers.contains(address)) return;
+         on.pipe(Way::kDown).held_until = world_.end_of(chance_.up_to(2ms));
+         const uint64_t inbox = on.server->layout.offers.index_of(address) / kOffersPerHead;
+         cast_.admin.cut_offers_short(on.server->index, Head{} + inbox);
+       }},
       {"fault: device killed in mid-batch",
        [this](Connection& on, Message& request) {
          reset(on);
-         if (request.op == Op::kCas && !request.payload.empty()) {
+         if (request.op == Op::kCas) {
            request.payload.resize(chance_.between(1, request.payload.size() / sizeof(Cas)) * sizeof(Cas));
          }
          on.pipe(Way::kUp).messages.resize(1);

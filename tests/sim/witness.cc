@@ -80,8 +80,12 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
     const auto cas = read_as<Cas>(request, index);
     if (next_miss < misses.size() / sizeof(Miss) && read_as<Miss>(misses, next_miss).index == index) {
       const auto miss = read_as<Miss>(misses, next_miss++);
-      if (layout_.table.contains(cas.address) && miss.seen == cas.desired)
+      if (!layout_.table.contains(cas.address)) continue;
+      if (miss.seen == cas.desired) {
         scheduler_.count("CASes that had won before");
+      } else if (Word(cas.expect).owner().state() == BlockState::kOffered && !Word(cas.desired).is_free()) {
+        scheduler_.count("blocks withdrawn under their acceptor");
+      }
     } else if (layout_.table.contains(cas.address)) {
       change(caller, Block{} + layout_.table.index_of(cas.address), Word(cas.expect), Word(cas.desired));
     } else {
