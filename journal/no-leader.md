@@ -32,7 +32,9 @@ heals: they come back over a few polls, and the moment that half are back, the r
 a mass silence now starts every count over.
 
 **A short patience for beats has a cost.** A beat that gets no answer in 200 ms is sent again on a new connection. A link whose round trip
-is longer than that would never finish a handshake, so a failed beat is also sent on the agent's patient connection.
+is longer than that would never finish a handshake, so a failed beat is also sent on the agent's patient connection. That
+repeat first carried the same value, and the simulator had it arrive after later beats: a manager saw no change, and fenced a host 1.1 s after a
+good beat. No value is stored twice now.
 
 **Rival agents.** An agent may unseat a live incarnation once after a boot. At first it counted its turn as used only when it *saw* itself
 live. The simulator found two agents with one head overtaking each other between the attach and that look, for 30 incarnations. Now the turn

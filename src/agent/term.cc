@@ -57,6 +57,7 @@ Task<Reply> Term::beat() {
 
 // A link that is merely slow never gets through a handshake within the beats' patience.
 void Term::beat_patiently() {
+  ++beat_;  // a value stored twice could, by arriving late, look like no change
   commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
     if (ends_term(reply.status)) last_word_ = Reply{reply.status, reply.cause};
   });
