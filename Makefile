@@ -22,12 +22,12 @@ BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 # Python is not built with the sanitizers, so it must load their run time first; and it leaks by design.
 library = $(shell g++ -print-file-name=$(1))
 python_asan = LD_PRELOAD=$(call library,libasan.so):$(call library,libstdc++.so) LSAN_OPTIONS=detect_leaks=0
-python_tsan = LD_PRELOAD=$(call library,libtsan.so)
+python_tsan = LD_PRELOAD=$(call library,libtsan.so) TSAN_OPTIONS=die_after_fork=0
 export UBSAN_OPTIONS := print_stacktrace=1
 
 # A cluster test keeps several processes busy.
 pytest = TENURE_BUILD=$(CURDIR)/$(BUILD) $(python_$(FLAVOR)) $(PYTHON) -m pytest -q -p no:cacheprovider \
-	-n $$(( ($(JOBS) + 3) / 4 ))
+	-n $$(( $(JOBS) / 2 + 1 ))
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \

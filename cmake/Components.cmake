@@ -12,7 +12,8 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-semantic-
 add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}" $<$<BOOL:${TENURE_NARROW}>:TENURE_NARROW>)
 include_directories(${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 if(TENURE_SANITIZE)
-  add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
+  add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1
+    $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>) # instrumented code misleads it
   add_link_options(-fsanitize=${TENURE_SANITIZE})
 endif()
 if(TENURE_FUZZ)

@@ -12,4 +12,10 @@ busy machine:
 
 I expected the precompiled header to win by far. It saves 1.4 s a file, so it pays only from the eighth file
 on, holds up all of them while it is made, needs ccache's checks loosened, and cannot be read by clang-tidy.
-Chosen: `-O0` for `src/cli` alone. Work that takes time belongs in a component, which is optimized.
+
+I first chose `-O0` for `src/cli` alone, thinking that commands only parse and print. That was wrong. The linker
+keeps the first copy of each template and inline function, and the commands' objects come first, so their
+unoptimized copies replaced the daemons' own. A profile of `tenure-bench`, built the same way, showed a call to
+`time_since_epoch` taking 1% of the time.
+
+Chosen: the same flags everywhere, and ccache.

@@ -2,9 +2,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(tenure_cli ${sources})
 set_target_properties(tenure_cli PROPERTIES OUTPUT_NAME tenure)
 
-# Commands parse arguments and print. Optimizing CLI11 again in each file costs 40% more time to compile.
-target_compile_options(tenure_cli PRIVATE -O0)
-
 foreach(name cluster net device server log audit control agent manager supervisor extents)
   target_link_libraries(tenure_cli PRIVATE $<TARGET_NAME_IF_EXISTS:tenure_${name}>)
 endforeach()

@@ -17,6 +17,7 @@ namespace {
 // Between fork and exec, so nothing here may allocate or lock. Returns only on failure, with errno set.
 void become(char* const* argv, const ChildOptions& options, const Fd& input, const Fd& output, pid_t parent) {
   if (options.own_session) setsid();
+  if (options.own_group) setpgid(0, 0);
   if (options.die_with_parent) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) return;

@@ -16,6 +16,7 @@ struct ChildOptions {
   std::filesystem::path output;  // stdout and stderr are appended here; empty: ours
   std::vector<int> keep;         // descriptors that the child inherits, under the same numbers
   bool own_session = false;      // out of reach of the terminal's signals
+  bool own_group = false;        // likewise, but scheduled as one of our session
   bool die_with_parent = true;   // killed when the *thread* that started it ends
 };
 

@@ -164,6 +164,7 @@ def test_each_place_can_be_set_apart(configure, tmp_path):
     cluster.set_config("manager", 0, state=str(elsewhere / "state"))
     cluster.set_config("host", 0, run=str(elsewhere / "run"), socket=str(elsewhere / "agent" / "0.sock"))
     cluster.up().connect(0).claim(blocks=1).write(0, b"x")
+    cluster.tenure("ban", "1")
     assert memory.exists()
     assert {path.name for path in elsewhere.iterdir()} == {"log", "rings", "state", "run", "agent"}
     cluster.tenure("down")
