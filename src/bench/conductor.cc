@@ -17,15 +17,10 @@ constexpr Duration kStartLimit = 300s;
 constexpr Duration kDrainLimit = 2 * kDefaultTimeout + 10s;
 constexpr Duration kSettleLimit = kReclaimLimit + 5s;
 
-sigset_t stop_signals() {
+void throw_if_stopped() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals, number);
-  return signals;
-}
-
-void throw_if_stopped() {
-  const sigset_t signals = stop_signals();
+  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
   const timespec no_wait{};
   if (const int number = sigtimedwait(&signals, nullptr, &no_wait); number > 0) throw Interrupted{number};
 }
@@ -44,11 +39,6 @@ std::unique_ptr<Rig> start_rig(const Venue& venue) {
 }
 
 }  // namespace
-
-void hold_back_stop_signals() {
-  const sigset_t signals = stop_signals();
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-}
 
 Conductor::Conductor(const Workload& workload, const Options& options, std::optional<Part> part)
     : workload_(workload),

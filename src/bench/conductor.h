@@ -19,9 +19,7 @@ struct Interrupted {
   int signal = 0;
 };
 
-// Call it before any thread begins.
-void hold_back_stop_signals();
-
+// REQUIRES: net::block_stop_signals() ran before any thread began.
 class Conductor {
  public:
   Conductor(const Workload& workload, const Options& options, std::optional<Part> part = {});

@@ -39,9 +39,11 @@ void Crew::enlist(Member member, std::vector<std::string> argv) {
   start(member);
 }
 
+// Outside our process group, which the kernel hangs up on if it is orphaned while a member is paused.
 void Crew::start(Member member) {
   Process& process = processes_.at(member);
-  process.child.emplace(process.argv, cluster::ChildOptions{.output = output_of(member)});
+  process.child.emplace(process.argv,
+                        cluster::ChildOptions{.output = output_of(member), .own_session = true});
 }
 
 void Crew::signal(Member member, int number) {

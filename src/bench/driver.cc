@@ -94,6 +94,7 @@ void Driver::drain() {
 void Driver::idle() {
   while (!cues_.quit) {
     if (holdings_.is_quiet()) {
+      holdings_.mend_ledger();
       seat_.clear_at_seen = clear_at_;
       seat_.stage = Stage::kDone;
     }

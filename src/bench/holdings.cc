@@ -114,6 +114,17 @@ void Holdings::settle() {
   batch_.clear();
 }
 
+void Holdings::mend_ledger() {
+  for (const View& view : views_) {
+    if (view.life == LifeId::kNone || !ledger_[view.life].stands() ||
+        !ledger_[view.life].displaced.exchange(false))
+      continue;
+    for (ClaimId id = 0; id < entries_.size(); ++id) {
+      if (is_granted(id) && entries_[id].life == view.life) ledger_.enter_again(view.life, blocks_of(id));
+    }
+  }
+}
+
 void Holdings::give_up() {
   for (Entry& entry : entries_) {
     if (entry.state != State::kClaiming && entry.state != State::kLeaving && entry.state != State::kReleasing)
@@ -143,6 +154,7 @@ void Holdings::on_claim(ClaimId id, const Answer& answer) {
     // A claim that was under way across a fence may belong to either side of it, so it cannot be kept.
     if (call.sent >= view->changed_at) return hold(id, *device, blocks);
   } else {
+    if (answer.outcome == Outcome::kLost) recorder_.note_fence(answer.at);
     recorder_.claim(call, answer, std::nullopt);
   }
   holding_[call.kind] -= call.blocks;

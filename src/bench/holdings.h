@@ -43,6 +43,8 @@ class Holdings {
   void write_late();
   // Takes in the client's answers.
   void settle();
+  // Makes again the entries in the ledger that a fenced worker wrote over.
+  void mend_ledger();
   // Counts the calls still under way as unanswered.
   void give_up();
 

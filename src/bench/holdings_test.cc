@@ -171,6 +171,19 @@ TEST_F(Bench, AFenceExcusesOnlyWhatWasTakenAfterIt) {
   EXPECT_EQ(ledger.breaches().double_holds, 3);
 }
 
+TEST_F(Bench, AGrantThatIsReadAfterItsFenceAccusesNobody) {
+  a.holdings.claim({.due = now(), .blocks = 3});
+  const Instant fenced = now();
+  free_all();
+  b.claim(3);
+  a.settle();
+  EXPECT_EQ(ledger.breaches().double_holds, 3);
+  ledger.lives()[1].fenced_at = fenced;
+  for (Host* host : {&b, &a}) host->holdings.mend_ledger();
+  EXPECT_THAT(ledger.breaches(), FieldsAre(0, 0, 0));
+  EXPECT_EQ(leaks(), 0);
+}
+
 TEST_F(Bench, FindsAChangedStampAtEitherEnd) {
   for (const PoolBlock block : {0, 2}) {
     const ClaimId id = a.claim(3);

@@ -6,13 +6,15 @@
 namespace tenure::bench {
 
 Ledger::Ledger(BlockCount blocks, const std::string& path)
-    : memory_(kMaxLives * sizeof(Life) + blocks * sizeof(LifeId), path),
-      lives_(memory_.array<Life>(0, kMaxLives)),
-      holders_(memory_.array<std::atomic<LifeId>>(lives_.size_bytes(), blocks)) {}
+    : memory_(kMostKept * (sizeof(Life) + sizeof(Clash)) + blocks * sizeof(LifeId), path),
+      lives_(memory_.array<Life>(0, kMostKept)),
+      clashes_(memory_.array<Clash>(lives_.size_bytes(), kMostKept)),
+      holders_(memory_.array<std::atomic<LifeId>>(lives_.size_bytes() + clashes_.size_bytes(), blocks)) {}
 
 LifeId Ledger::begin(const Life::Name& name) {
-  if (begun() >= kMaxLives / 2) throw std::runtime_error("workers rejoined too often for the ledger");
-  const LifeId id{++begun()};
+  if (counts().lives >= kMostKept - kMaxHeads * kMaxSlots)
+    throw std::runtime_error("too many fences for one run");
+  const LifeId id{++counts().lives};
   (*this)[id].name = name;
   (*this)[id].named = true;
   return id;
@@ -22,16 +24,26 @@ void Ledger::enter(LifeId life, std::span<const PoolBlock> blocks) {
   for (const PoolBlock block : blocks) {
     if (block >= holders_.size()) throw std::out_of_range("a granted block lies outside the pool");
     const LifeId earlier = holders_[block].exchange(life);
-    if (earlier == LifeId::kNone) continue;
-    Life& other = (*this)[earlier];
-    if (other.taken_at.load() == Instant()) {
-      Instant never;
-      other.taken_at.compare_exchange_strong(never, now());
-    } else if (other.ended()) {
-      continue;  // the usual case after a fence, in which all the finders only read
-    }
-    ++other.taken;
+    if (earlier != LifeId::kNone && !(*this)[earlier].ended()) note_clash(life, earlier);
   }
+}
+
+void Ledger::enter_again(LifeId life, std::span<const PoolBlock> blocks) {
+  for (const PoolBlock& block : blocks) {
+    if (holders_[block] != life) enter(life, {&block, 1});
+  }
+}
+
+void Ledger::note_clash(LifeId finder, LifeId earlier) {
+  Clash*& clash = own_clashes_[{finder, earlier}];
+  if (clash == nullptr) {
+    if (counts().clashes >= kMostKept - kMaxHeads * kMaxSlots)
+      throw std::runtime_error("too many fences for one run");
+    clash = &(clashes_[counts().clashes++] = {finder, earlier, now()});
+  }
+  ++clash->blocks;
+  // After a fence all the finders come here at once, and reading keeps the line shared.
+  if (std::atomic<bool>& displaced = (*this)[earlier].displaced; !displaced) displaced = true;
 }
 
 void Ledger::strike(LifeId life, std::span<const PoolBlock> blocks) {
@@ -53,12 +65,16 @@ std::vector<Owner> Ledger::owners() const {
 
 Breaches Ledger::breaches() const {
   const auto or_never = [](Instant time) { return time == Instant() ? Instant::max() - 1s : time; };
+  const auto end_of = [&](LifeId id) {
+    return std::min(or_never((*this)[id].fenced_at), or_never((*this)[id].lapsed_at));
+  };
   Breaches found;
+  for (const Clash& clash : clashes()) {
+    if (clash.first_at + kClockError < std::min(end_of(clash.finder), end_of(clash.earlier)))
+      found.double_holds += clash.blocks;
+  }
   for (const Life& life : lives()) {
-    const Instant fenced = or_never(life.fenced_at);
-    const Instant ended = std::min(fenced, or_never(life.lapsed_at));
-    if (or_never(life.taken_at) + kClockError < ended) found.double_holds += life.taken;
-    if (life.wrote_at.load() > fenced + kClockError) ++found.fenced_writes;
+    if (life.wrote_at.load() > or_never(life.fenced_at) + kClockError) ++found.fenced_writes;
     if (life.given_up && !life.ended()) ++found.claims_taken;
   }
   return found;

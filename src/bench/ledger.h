@@ -3,11 +3,13 @@
 // A worker enters a block after the grant and strikes it out before the release, so the ledger's span lies
 // inside the true one, and two entries that overlap really were two holders.
 //
-// A paused or cut-off holder cannot know that it was fenced, so finding its entry proves nothing yet. The
-// finder only notes the time. The verdict comes at the end, when the times of all the fences are known.
+// A paused or cut-off holder cannot know that it was fenced. Its entries stay, and it may even enter a grant
+// that it reads on waking over the next owner's. So a clash proves nothing yet, and the finder only notes it.
+// The verdict comes at the end, when the times of all the fences are known.
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "bench/shared_memory.h"
 #include "bench/workload.h"
@@ -34,9 +36,8 @@ struct alignas(128) Life {
   std::atomic<BlockCount> held;   // from each grant until its release is answered
   std::atomic<Instant> wrote_at;  // when it sent the latest write that succeeded
 
-  // Other workers write these, on being granted its blocks.
-  alignas(64) std::atomic<Instant> taken_at;  // the first time
-  std::atomic<BlockCount> taken;
+  // Another life's entry has replaced one of this life's, which must be made again before leaks are counted.
+  alignas(64) std::atomic<bool> displaced;
 
   // The conductor writes these.
   std::atomic<Instant> lapsed_at;  // its process was killed, or it was last seen unfenced
@@ -49,6 +50,14 @@ struct alignas(128) Life {
 };
 
 enum class LifeId : uint32_t { kNone };
+
+// Two lives believed that they held the same blocks.
+struct Clash {
+  LifeId finder{};
+  LifeId earlier{};
+  Instant first_at;
+  BlockCount blocks = 0;
+};
 
 struct Breaches {
   uint64_t double_holds = 0;   // blocks
@@ -65,9 +74,11 @@ class Ledger {
 
   LifeId begin(const Life::Name& name);
   Life& operator[](LifeId id) const { return lives_[raw(id)]; }
-  std::span<Life> lives() const { return lives_.subspan(1, begun().load()); }
+  std::span<Life> lives() const { return lives_.subspan(1, counts().lives); }
+  std::span<const Clash> clashes() const { return clashes_.first(counts().clashes); }
 
   void enter(LifeId life, std::span<const PoolBlock> blocks);
+  void enter_again(LifeId life, std::span<const PoolBlock> blocks);  // those that it was displaced from
   void strike(LifeId life, std::span<const PoolBlock> blocks);
 
   LifeId holder(PoolBlock block) const { return holders_[block]; }
@@ -77,15 +88,23 @@ class Ledger {
   Breaches breaches() const;
 
  private:
-  static constexpr size_t kMaxLives = 1 << 22;
+  struct Used {
+    std::atomic<uint32_t> lives;
+    std::atomic<uint32_t> clashes;
+  };
+
+  static constexpr size_t kMostKept = 1 << 23;  // of each; memory is taken only as they are used
   // A device's clock is the system's, carried on by the steady clock; ours is converted the other way.
   static constexpr Duration kClockError = 200us;
 
-  std::atomic<uint32_t>& begun() const { return memory_.array<std::atomic<uint32_t>>(0, 1)[0]; }
+  Used& counts() const { return memory_.array<Used>(0, 1)[0]; }
+  void note_clash(LifeId finder, LifeId earlier);
 
   SharedMemory memory_;
-  std::span<Life> lives_;  // the count lies in place of the first
+  std::span<Life> lives_;  // the counts lie in place of the first
+  std::span<Clash> clashes_;
   std::span<std::atomic<LifeId>> holders_;
+  std::map<std::pair<LifeId, LifeId>, Clash*> own_clashes_;  // those that this process found
 };
 
 // The blocks on which the two disagree, either way.

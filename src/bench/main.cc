@@ -224,7 +224,7 @@ int dispatch(Arguments& args) {
   const Workload workload = load_workload(args.file);
   for (const fs::path& output : {args.json, args.map, args.records}) check_writable(output);
   if (!args.merge.empty()) return merge(args, workload);
-  hold_back_stop_signals();
+  net::block_stop_signals();
   return args.hosts.empty() ? run_here(args, workload) : run_part(args, workload);
 }
 

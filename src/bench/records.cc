@@ -47,10 +47,10 @@ constexpr int kVersion = 1;
 struct LifeRecord {
   Life::Name name;
   bool given_up = false;
-  BlockCount taken = 0;
+  std::vector<std::pair<size_t, BlockCount>> clashes;  // with other lives of the file
   std::vector<std::pair<PoolBlock, BlockCount>> runs;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LifeRecord, name, given_up, taken, runs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LifeRecord, name, given_up, clashes, runs)
 
 struct Records {
   int version = kVersion;
@@ -113,17 +113,17 @@ void add_figures(Results& sum, Results part, bool apart) {
   sum.worst_host_p99_us = std::max(sum.worst_host_p99_us, part.worst_host_p99_us);
 }
 
-// Machines share no clock, so a life that was fenced at all is excused, whenever its blocks were taken.
-void add_life(Ledger& ledger, const LifeRecord& record, const PoolView& pool, const Harm& harm) {
+// Machines share no clock, so a life that was fenced at all is excused, whenever it clashed.
+bool was_fenced(const LifeRecord& record, const PoolView& pool, const Harm& harm) {
   const std::vector<HeadRecord>& heads = pool.heads.at(raw(record.name.device));
   const size_t head = raw(record.name.head);
-  const bool fenced = head < heads.size() && heads[head].tenancy.fenced_through() >= record.name.incarnation;
-  if (fenced || (record.given_up && contains(harm.wiped, record.name.device))) return;
+  return (head < heads.size() && heads[head].tenancy.fenced_through() >= record.name.incarnation) ||
+         (record.given_up && contains(harm.wiped, record.name.device));
+}
 
+void add_life(Ledger& ledger, const LifeRecord& record, const PoolView& pool) {
   const LifeId id = ledger.begin(record.name);
   ledger[id].given_up = record.given_up;
-  ledger[id].taken = record.taken;
-  if (record.taken > 0) ledger[id].taken_at = now();
   std::vector<PoolBlock> blocks;
   for (const auto& [first, count] : record.runs) {
     blocks.resize(std::min<BlockCount>(count, pool.table.size() + 1));
@@ -153,7 +153,10 @@ void save_records(const std::filesystem::path& file, const Workload& workload, T
                   const Part& part, const Results& results, const Ledger& ledger) {
   Records records{kVersion,   workload.name, workload.seed, target, part.start.time_since_epoch().count(),
                   part.heads, results};
-  for (const Life& life : ledger.lives()) records.lives.push_back({life.name, life.given_up, life.taken});
+  for (const Life& life : ledger.lives()) records.lives.push_back({life.name, life.given_up});
+  for (const Clash& clash : ledger.clashes()) {
+    records.lives.at(raw(clash.finder) - 1).clashes.emplace_back(raw(clash.earlier) - 1, clash.blocks);
+  }
   for (PoolBlock block = 0; block < workload.blocks; ++block) {
     const LifeId life = ledger.holder(block);
     if (life == LifeId::kNone || !ledger[life].stands()) continue;
@@ -183,6 +186,7 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
               .seconds = std::vector<Histogram>(Demand(workload).seconds()),
               .room_judged = false};
   Ledger ledger(workload.blocks);
+  BlockCount clashed = 0;  // within one machine
   std::vector<Head> heard;
   std::optional<std::pair<Target, int64_t>> run;
   for (const std::filesystem::path& file : files) {
@@ -201,7 +205,12 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
     add_figures(sum, records.results,
                 std::ranges::any_of(records.heads, [&](Head head) { return contains(harm.hosts, head); }));
     if (records.target != Target::kTenure) continue;
-    for (const LifeRecord& life : records.lives) add_life(ledger, life, view(), harm);
+    for (const LifeRecord& life : records.lives) {
+      if (was_fenced(life, view(), harm)) continue;
+      add_life(ledger, life, view());
+      for (const auto& [other, blocks] : life.clashes)
+        clashed += was_fenced(records.lives.at(other), view(), harm) ? 0 : blocks;
+    }
   }
   for (Head head{}; raw(head) < workload.hosts; head = head + 1) {
     if (!contains(heard, head) && !contains(harm.hosts, head)) {
@@ -211,6 +220,7 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
   }
   if (run && run->first == Target::kTenure) {
     sum.breaches = ledger.breaches();
+    sum.breaches.double_holds += clashed;
     sum.leaked_blocks = count_leaks(view().table, ledger.owners());
     sum.fences = last_fences(view(), DeviceTime(Duration(run->second)), harm);
   }

@@ -71,6 +71,11 @@ TEST_F(Merge, FindsABlockHeldOnTwoMachines) {
   EXPECT_EQ(merge().violations(), 1);
 }
 
+TEST_F(Merge, KeepsAClashWithinOneMachine) {
+  save_host_1({9, 9});
+  EXPECT_EQ(merge().violations(), 1);
+}
+
 TEST_F(Merge, FindsLeaksEitherWay) {
   save_host_1({10});
   EXPECT_EQ(merge().leaked_blocks, 2);
