@@ -43,7 +43,7 @@ void Crew::enlist(Member member, std::vector<std::string> argv) {
 void Crew::start(Member member) {
   Process& process = processes_.at(member);
   process.child.emplace(process.argv,
-                        cluster::ChildOptions{.output = output_of(member), .own_session = true});
+                        cluster::ChildOptions{.output = output_of(member), .own_group = true});
 }
 
 void Crew::signal(Member member, int number) {
