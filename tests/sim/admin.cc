@@ -5,6 +5,19 @@
 #include "describe.h"
 
 namespace tenure::sim {
+namespace {
+
+// As on the command line, an error is an answer.
+Task<> run_then(Scheduler& scheduler, Task<> work, Runtime::Callback then) {
+  try {
+    co_await work;
+  } catch (const std::exception& error) {
+    scheduler.trace("a command fails: {}", error.what());
+  }
+  scheduler.after(0s, std::move(then));
+}
+
+}  // namespace
 
 Admin::Command::Command(World& world, Machine machine)
     : process(world.network, machine, "command"),
@@ -13,9 +26,7 @@ Admin::Command::Command(World& world, Machine machine)
 
 Admin::Admin(World& world, const std::deque<ManagerHost>& managers)
     : world_(world), managers_(managers), machine_(world.new_machine()) {
-  for (Server& server : world.servers) {
-    server.witness.on_gain = [this, &server](Head head, bool grew) { judge_gain(server.index, head, grew); };
-  }
+  world.on_gain = [this](DeviceIndex device, Head head, bool grew) { judge_gain(device, head, grew); };
 }
 
 void Admin::run(const std::function<Task<>(Command&)>& body) {
@@ -24,11 +35,7 @@ void Admin::run(const std::function<Task<>(Command&)>& body) {
     commands_.remove_if([pid](const Command& each) { return each.process.pid == pid; });
   };
   command.process.crash = exit;
-  command.task = [](Task<> work, Scheduler& scheduler, Runtime::Callback then) -> Task<> {
-    co_await work;
-    scheduler.after(0s, std::move(then));
-  }(body(command), world_.scheduler, exit)
-                                                                                      .in_background();
+  command.task = run_then(world_.scheduler, body(command), exit).in_background();
 }
 
 void Admin::allow_fence(Head head, FenceCause cause) {
@@ -68,6 +75,12 @@ void Admin::set_quota(Head head, std::optional<BlockCount> blocks) {
   run([&](Command& command) { return decide(command.op, head, Topic::kQuota, blocks); });
 }
 
+void Admin::revoke_keys(Head head, uint32_t below) {
+  world_.scheduler.trace("the operator revokes head {}'s key", raw(head));
+  allow_fence(head, FenceCause::kKeyRevoked);
+  run([&](Command& command) { return decide(command.op, head, Topic::kKey, below); });
+}
+
 // A command that fails may still take effect at any later time, so it leaves its topic in doubt for good.
 Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optional<BlockCount> limit) {
   Decision& decision = decisions_[{head, topic}];
@@ -75,6 +88,7 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   const uint64_t number = ++decision.commands;
 
   Task<control::Outcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
+                                  : topic == Topic::kKey ? op.revoke_keys(head, limit.value_or(0))
                                   : limit                ? op.ban(head)
                                                          : op.unban(head);
   const control::Outcome outcome = co_await change;
@@ -83,16 +97,17 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   if (!outcome.complete() || !first || number != decision.commands) co_return;
 
   world_.scheduler.count("commands completed");
-  decision = {.limit = limit, .commands = number, .lost = decision.lost};
+  decision = {.limit = limit, .commands = number, .lost = decision.lost, .devices = world_.servers.size()};
   for (const Server& server : world_.servers) {
     decision.setting = std::max(decision.setting, setting_on(server, head, topic));
-    if (topic == Topic::kBan && limit && server.witness.live(head)) judge_gain(server.index, head, false);
+    if (server.witness.live(head)) judge_gain(server.index, head, false);
   }
 }
 
 uint64_t Admin::setting_on(const Server& server, Head head, Topic topic) const {
-  const size_t field = topic == Topic::kBan ? offsetof(PolicyRecord, banned) : offsetof(PolicyRecord, quota);
-  return server.witness.value_at(server.layout.policy.at(raw(head)) + field);
+  constexpr std::array kFields{offsetof(PolicyRecord, banned), offsetof(PolicyRecord, quota),
+                               offsetof(PolicyRecord, key_floor)};
+  return server.witness.value_at(server.layout.policy.at(raw(head)) + kFields[raw(topic)]);
 }
 
 void Admin::count_copies() {
@@ -103,7 +118,8 @@ void Admin::count_copies() {
     const bool on_a_disk = std::ranges::any_of(managers_, [&](const ManagerHost& manager) {
       const auto found = manager.disk().heads.find(head);
       if (found == manager.disk().heads.end()) return false;
-      return (topic == Topic::kBan ? found->second.banned : found->second.quota).bits() >= setting;
+      const control::HeadPolicy& saved = found->second;
+      return std::array{saved.banned, saved.quota, saved.key_floor}[raw(topic)].bits() >= setting;
     });
     const bool on_every_device = std::ranges::all_of(
         world_.servers, [&](const Server& server) { return setting_on(server, head, topic) >= setting; });
@@ -113,20 +129,31 @@ void Admin::count_copies() {
 
 bool Admin::unrestricted(Head head) const {
   return std::ranges::all_of(decisions_, [head](const auto& each) {
-    return each.first.first != head || (each.second.sure() && !each.second.limit);
+    return each.first.first != head || each.first.second == Topic::kKey ||
+           (each.second.sure() && !each.second.limit);
   });
 }
 
 // Lowering a quota takes nothing away, so only the devices where the head has grown since then count.
+// Adding a device lowers the others' shares in the same way, so it is counted apart from them.
 void Admin::judge_gain(DeviceIndex device, Head head, bool grew) {
   for (auto& [subject, decision] : decisions_) {
     if (subject.first != head || !decision.sure() || !decision.limit) continue;
     if (subject.second == Topic::kBan) {
       return world_.scheduler.fail("head {} is banned, but is live on d{}", raw(head), raw(device));
     }
+    if (subject.second == Topic::kKey) {
+      if (world_.servers[raw(device)].witness.live(head).value_or(Identity()).key_generation >=
+          *decision.limit)
+        continue;
+      return world_.scheduler.fail("head {}'s key is revoked, but is live on d{}", raw(head), raw(device));
+    }
     if (grew) decision.grown.insert(device);
     BlockCount blocks = 0;
-    for (const DeviceIndex each : decision.grown) blocks += world_.servers[raw(each)].witness.blocks_of(head);
+    for (const DeviceIndex each : decision.grown) {
+      const bool together = each == device || std::max(raw(each), raw(device)) < decision.devices;
+      if (together) blocks += world_.servers[raw(each)].witness.blocks_of(head);
+    }
     if (blocks > *decision.limit) {
       world_.scheduler.fail("head {} grew to {} blocks, past its quota of {}", raw(head), blocks,
                             *decision.limit);

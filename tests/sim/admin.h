@@ -16,6 +16,7 @@ class Admin {
   void fence(Head head);
   void ban(Head head, bool banned);
   void set_quota(Head head, std::optional<BlockCount> blocks);
+  void revoke_keys(Head head, uint32_t below);
   // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
   void deal_in_extents(bool by_force);
   // What a janitor does after seconds, at once: withdraws the head's offers that are being written or taken.
@@ -23,20 +24,21 @@ class Admin {
   // One block, with the tag as its id.
   void add_one(Head head, const std::string& tag);
 
-  // After a wipe or a lost disk: forgets the decisions that no disk has and some device lacks.
+  // After a wipe, a new device or a lost disk: forgets the decisions that no disk has and some device lacks.
   void count_copies();
   // Whether the head is known to have neither a ban nor a quota.
   bool unrestricted(Head head) const;
 
  private:
-  enum class Topic : uint8_t { kBan, kQuota };
+  enum class Topic : uint8_t { kBan, kQuota, kKey };
   // What the operator can be sure of, for one head and topic.
   struct Decision {
-    std::optional<BlockCount> limit;  // 0 for a ban
+    std::optional<BlockCount> limit;  // 0 for a ban; of keys, the lowest generation
     uint64_t setting = 0;             // as the devices had it when it was acknowledged
     unsigned open = 0;                // commands that may yet take effect
     uint64_t commands = 0;
     bool lost = false;            // for good: a running process may bring it back over a later decision
+    size_t devices = 0;           // when it was acknowledged
     std::set<DeviceIndex> grown;  // since it was acknowledged
 
     bool sure() const { return open == 0 && !lost; }

@@ -5,26 +5,18 @@
 namespace tenure::sim {
 namespace {
 
-constexpr Duration kTimeout = 5s;
-
 template <typename T>
 Task<bool> finished(Task<T> work) {
   co_await work;
   co_return true;
 }
 
-// As the command line does: within a timeout, and taking a refusal for an answer.
 template <typename T>
 Task<> attempt(Scheduler& scheduler, Process& process, Task<T> work) {
-  Task<std::optional<bool>> limited = control::within(process, kTimeout, finished(std::move(work)));
-  try {
-    const std::optional<bool> done = co_await limited;
-    if (done) scheduler.count("extent commands completed");
-  } catch (const Error& error) {
-    scheduler.trace("{}: {}", process.name, error.what());
-  } catch (const std::invalid_argument& error) {
-    scheduler.trace("{}: {}", process.name, error.what());
-  }
+  Task<std::optional<bool>> limited =
+      control::within(process, control::Operator::kTimeout, finished(std::move(work)));
+  const std::optional<bool> done = co_await limited;
+  if (done) scheduler.count("extent commands completed");
 }
 
 Task<> ask_back(extents::Desk& desk, Head head, ReleaseOrder order) {

@@ -6,17 +6,6 @@ namespace tenure::sim {
 namespace {
 
 constexpr uint64_t kBothWays = 3;
-// An agent gives up on a connection within this long, so holding one up for longer costs it no more.
-constexpr Duration kRedialTime = 2s;
-
-// The steps of fences, sweeps, offers and commands are rare among requests, so they are ambushed most.
-uint64_t commonness(const Connection& connection, const Message& request) {
-  if (request.op == Op::kFence) return 1;
-  if (request.op != Op::kCas) return request.op == Op::kLoad || request.op == Op::kStore ? 64 : 4;
-  if (connection.credential.identity.role != Role::kWorker) return 2;
-  return connection.server->layout.offers.contains(read_as<Cas>(request.payload).address) ? 2 : 16;
-}
-
 }  // namespace
 
 Faults::Faults(World& world, Cast& cast) : world_(world), cast_(cast), chance_(world.chance) {
@@ -56,15 +45,6 @@ void Faults::strike_later() {
     blow.strike();
     strike_later();
   });
-}
-
-void Faults::on_arrival(Connection& connection, Message& request) {
-  if (ambushes_.empty() || world_.calm() || request.payload.empty()) return;
-  if (!chance_.one_in(odds_ * commonness(connection, request))) return;
-  const Ambush& ambush = chance_.pick(ambushes_);
-  announce(ambush.name);
-  world_.scheduler.trace("  on {}'s {}", connection.name, name_of(request.op));
-  ambush.spring(connection, request);
 }
 
 std::vector<Faults::Blow> Faults::process_blows() {
@@ -149,6 +129,16 @@ std::vector<Faults::Blow> Faults::pool_blows() {
          chance_.pick(cast_.managers).lose_disk(outage_end());
          cast_.admin.count_copies();
        }},
+      {"fault: manager's disk unwritable",
+       [this] { chance_.pick(cast_.managers).fail_saves_until(outage_end()); }},
+      {"fault: device added", [this] { add_device(); }},
+      {"fault: host replaced, its key revoked",
+       [this] {
+         if (cast_.hosts.size() > world_.heads) return;
+         Host& successor = cast_.hosts.emplace_back(world_, world_.any_head(), 1);
+         successor.power_off(outage_end());
+         cast_.admin.revoke_keys(successor.head, successor.key_generation);
+       }},
       {"fault: garbage hints", [this] { scribble_on_hints(any_server()); }},
       {"fault: operator's fence", [this] { cast_.admin.fence(world_.any_head()); }},
       {"fault: ban or unban",
@@ -161,60 +151,6 @@ std::vector<Faults::Blow> Faults::pool_blows() {
          const Head head = world_.any_head();
          cast_.admin.set_quota(
              head, chance_.one_in(3) ? std::nullopt : std::optional(chance_.spread(1, world_.blocks) - 1));
-       }},
-  };
-}
-
-std::vector<Faults::Ambush> Faults::ambushes() {
-  const auto crash = [](Process& process) { Runtime::Callback(process.crash)(); };
-  return {
-      {"fault: request held up", [this](Connection& on, Message&) { hold(on, Way::kUp); }},
-      {"fault: reply held up", [this](Connection& on, Message&) { hold(on, Way::kDown); }},
-      {"fault: request lost",
-       [this](Connection& on, Message&) {
-         reset(on);
-         world_.network.drop(on);
-       }},
-      {"fault: reply lost", [this](Connection& on, Message&) { reset(on); }},
-      {"fault: request outlives its connection",
-       [this](Connection& on, Message&) {
-         reset(on);
-         hold(on, Way::kUp);
-       }},
-      {"fault: request outlives its sender",
-       [=, this](Connection& on, Message&) {
-         hold(on, Way::kUp);
-         then(on, crash);
-       }},
-      {"fault: request outlives its host",
-       [this](Connection& on, Message&) {
-         hold(on, Way::kUp);
-         then(on, [this](const Process& sender) {
-           if (Host* host = host_of(sender.machine)) reboot(*host);
-         });
-       }},
-      {"fault: sender killed in mid-step", [=, this](Connection& on, Message&) { then(on, crash); }},
-      {"fault: sender paused in mid-step",
-       [this](Connection& on, Message&) {
-         then(on, [this](Process& sender) { pause(sender, outage_end()); });
-       }},
-      {"fault: offer withdrawn in mid-step",
-       [this](Connection& on, Message& request) {
-         const Address address = request.op == Op::kCas ? read_as<Cas>(request.payload).address : Address{};
-         if (!on.server->layout.offers.contains(address)) return;
-         on.pipe(Way::kDown).held_until = world_.end_of(chance_.up_to(2ms));
-         const uint64_t inbox = on.server->layout.offers.index_of(address) / kOffersPerHead;
-         cast_.admin.cut_offers_short(on.server->index, Head{} + inbox);
-       }},
-      {"fault: device killed in mid-batch",
-       [this](Connection& on, Message& request) {
-         reset(on);
-         if (request.op == Op::kCas) {
-           request.payload.resize(chance_.between(1, request.payload.size() / sizeof(Cas)) * sizeof(Cas));
-         }
-         on.pipe(Way::kUp).messages.resize(1);
-         world_.scheduler.after(0s,
-                                [this, server = on.server] { world_.kill(*server, outage_end(), false); });
        }},
   };
 }
@@ -281,27 +217,12 @@ void Faults::cut(Machine machine, DeviceIndex device, uint64_t ways, Time end) {
   if (const Host* host = host_of(machine)) world_.alibis.impair(host->head, device, end);
 }
 
-void Faults::hold(Connection& connection, Way way) {
-  const Time end = outage_end();
-  connection.pipe(way).held_until = end;
-  impair(connection, end - world_.now());
-}
-
-void Faults::reset(Connection& connection) {
-  world_.network.reset(connection);
-  impair(connection, 250ms);
-}
-
-void Faults::impair(const Connection& connection, Duration length) {
-  const Identity& who = connection.credential.identity;
-  if (who.role != Role::kAgent) return;
-  world_.alibis.impair(who.head, who.device_index, world_.now() + std::min(length, kRedialTime));
-}
-
-void Faults::then(const Connection& connection, std::function<void(Process&)> action) {
-  world_.scheduler.after(0s, [this, pid = connection.pid, action = std::move(action)] {
-    if (Process* sender = world_.network.find(pid)) action(*sender);
-  });
+void Faults::add_device() {
+  if (world_.servers.size() == World::kMostDevices) return;
+  world_.add_device();
+  cast_.admin.count_copies();
+  for (Host& host : cast_.hosts) host.reconfigure(outage_end() - world_.now());
+  for (ManagerHost& manager : cast_.managers) manager.reconfigure(outage_end() - world_.now());
 }
 
 void Faults::scribble_on_hints(Server& server) {

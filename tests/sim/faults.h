@@ -50,6 +50,7 @@ class Faults {
   void impair(const Connection& connection, Duration length);
   // Just after the request has run, unless it is held up.
   void then(const Connection& connection, std::function<void(Process&)> action);
+  void add_device();
   void scribble_on_hints(Server& server);
 
   World& world_;

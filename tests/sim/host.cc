@@ -14,7 +14,8 @@ Host::Daemon::Daemon(Host& host)
   process.crash = [&host] { host.kill_agent(host.world_.end_of(host.world_.outage())); };
 }
 
-Host::Host(World& world, Head of) : head(of), machine(world.new_machine()), world_(world) {}
+Host::Host(World& world, Head of, uint32_t generation)
+    : head(of), key_generation(generation), machine(world.new_machine()), world_(world) {}
 
 void Host::while_on(Time when, std::function<void()> event) {
   world_.scheduler.at(when, [this, boot = boots_, event = std::move(event)] {
@@ -41,7 +42,8 @@ void Host::power_off(std::optional<Time> boot_at) {
 }
 
 void Host::start_agent() {
-  const agent::Options options{head, 0, head_key(world_.root, head, 0), world_.heads, world_.sites};
+  const agent::Options options{head, key_generation, head_key(world_.root, head, key_generation),
+                               world_.heads, world_.sites};
   Daemon& daemon = daemon_.emplace(*this);
   daemon.agent.emplace(daemon.process, options, static_cast<Environment&>(*this), saved_);
   for (const auto& [use, user] : users_) join(use);
@@ -102,6 +104,10 @@ void Host::close_worker(agent::Use use) {
   user.process.post(0s, [this, use, &user] {
     user.close([this, use] { while_on(world_.now(), [this, use] { kill_worker(use); }); });
   });
+}
+
+void Host::reconfigure(Duration delay) {
+  if (daemon_) daemon_->process.post(delay, [this] { daemon_->agent->extend(world_.sites, world_.heads); });
 }
 
 void Host::fail_saves_until(Time end) {

@@ -9,7 +9,7 @@ namespace tenure::sim {
 
 class Host final : private agent::Environment {
  public:
-  Host(World& world, Head of);
+  Host(World& world, Head of, uint32_t generation = 0);
 
   bool on() const { return on_; }
   void boot();
@@ -21,10 +21,13 @@ class Host final : private agent::Environment {
   void kill_worker(agent::Use use);
   void close_worker(agent::Use use);
   void fail_saves_until(Time end);
+  // Its agent reads the list of devices again, after `delay`.
+  void reconfigure(Duration delay);
 
   const std::map<agent::Use, std::unique_ptr<User>>& users() const { return users_; }
 
   const Head head;
+  const uint32_t key_generation;
   const Machine machine;
 
  private:

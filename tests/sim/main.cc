@@ -7,7 +7,6 @@
 #include <CLI/CLI.hpp>
 #include <cstring>
 #include <nlohmann/json.hpp>
-#include <regex>
 #include <thread>
 
 #include "base/system.h"
@@ -23,7 +22,7 @@ struct Options {
   uint64_t seeds = 1000;
   unsigned jobs = std::min(8U, std::thread::hardware_concurrency());
   uint64_t most_failures = 10;
-  std::string until;
+  std::vector<std::string> until;
   bool twice = false;
   bool counts = false;
 };
@@ -111,13 +110,13 @@ int expect_none_to_fail(const Options& options) {
 }
 
 int expect_one_to_fail(const Options& options) {
-  const std::regex expected(options.until);
   bool caught = false;
   run_each(options, [&](const Outcome& outcome) {
-    caught |= std::regex_search(outcome.failure, expected);
+    for (const std::string& expected : options.until)
+      caught |= outcome.failure.find(expected) != std::string::npos;
     return !caught;
   });
-  if (!caught) fmt::print("No seed failed with \"{}\"\n", options.until);
+  if (!caught) fmt::print("No seed failed with: {}\n", fmt::join(options.until, " or "));
   return caught ? 0 : 1;
 }
 
@@ -142,7 +141,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 256));
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
-  app.add_option("--until", options.until, "For a planted bug: succeed once a failure matches this pattern");
+  app.add_option("--until", options.until, "For a planted bug: succeed once a failure has one of these texts")
+      ->delimiter('|');
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
   app.add_option("--replay", seed, "Run this one seed, and print its trace");

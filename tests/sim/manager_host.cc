@@ -3,15 +3,14 @@
 namespace tenure::sim {
 
 ManagerHost::ManagerHost(World& world, unsigned index, unsigned managers)
-    : world_(world),
-      machine_(world.new_machine()),
-      options_{index, managers, managers_key(world.root), world.sites} {
+    : world_(world), machine_(world.new_machine()), options_{index, managers, managers_key(world.root)} {
   start();
 }
 
 void ManagerHost::start() {
   Process& process = process_.emplace(world_.network, machine_, fmt::format("manager{}", options_.index));
   process.crash = [this] { kill(world_.end_of(world_.outage())); };
+  options_.devices = world_.sites;
   manager_.emplace(process, options_, static_cast<Environment&>(*this), disk());
 }
 
@@ -30,7 +29,12 @@ void ManagerHost::lose_disk(Time restart_at) {
   disks_.resize(world_.chance.between(1, disks_.size()));
 }
 
+void ManagerHost::reconfigure(Duration delay) {
+  if (process_) process_->post(delay, [this] { manager_->extend(world_.sites); });
+}
+
 bool ManagerHost::save(const control::Policy& policy) {
+  if (world_.now() < saves_fail_until_) return false;
   disks_.push_back(policy);
   return true;
 }

@@ -14,6 +14,9 @@ class ManagerHost final : private manager::Environment {
   void kill(std::optional<Time> restart_at);
   // Kills it too. The disk goes back to what it held at some earlier time, or to nothing.
   void lose_disk(Time restart_at);
+  void fail_saves_until(Time end) { saves_fail_until_ = end; }
+  // It reads the list of devices again, after `delay`.
+  void reconfigure(Duration delay);
   const control::Policy& disk() const { return disks_.back(); }
 
  private:
@@ -23,7 +26,8 @@ class ManagerHost final : private manager::Environment {
 
   World& world_;
   const Machine machine_;
-  const manager::Options options_;
+  manager::Options options_;
+  Time saves_fail_until_{};
   std::vector<control::Policy> disks_{1};  // every state that it has had
   uint64_t deaths_ = 0;
   std::optional<Process> process_;

@@ -23,7 +23,7 @@ def plant(name: str, bug: dict[str, str], copy: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     action = parser.add_mutually_exclusive_group(required=True)
-    action.add_argument("--list", choices=["usual", "narrow"], help="print each bug's name, file and pattern")
+    action.add_argument("--list", choices=["usual", "narrow"], help="print each bug's name, file and texts")
     action.add_argument("--plant", nargs=2, metavar=("NAME", "COPY"))
     options = parser.parse_args()
 

@@ -49,7 +49,8 @@ class Scenario {
     // Of two agents with one head, either may hold each device. The operator ends that by stopping one.
     if (cast_.hosts.size() > world_.heads) {
       Host& twin = cast_.hosts.back();
-      (chance_.one_in(2) ? twin : cast_.hosts[raw(twin.head)]).power_off(std::nullopt);
+      (twin.key_generation == 0 && chance_.one_in(2) ? twin : cast_.hosts[raw(twin.head)])
+          .power_off(std::nullopt);
       if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::Agent::kGrace);
     }
     if (world_.trading) clear_offers();

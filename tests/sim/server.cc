@@ -34,7 +34,8 @@ Server::Server(Scheduler& scheduler, Alibis& alibis, const Key& root, DeviceInde
       witness(scheduler, alibis, where.blocks),
       scheduler_(scheduler),
       root_(root),
-      epoch_(1'800'000'000s + scheduler.chance.up_to(1h)) {}
+      epoch_(1'800'000'000s + scheduler.chance.up_to(1h)),
+      memory_budget_(scheduler.chance.one_in(8) ? scheduler.chance.spread(1, 16) * 4096 : 0) {}
 
 void Server::start() {
   if (running()) return;
@@ -44,6 +45,7 @@ void Server::start() {
   device_.emplace(device::Options{.memory = fmt::format("/proc/self/fd/{}", memory_.get()),
                                   .first_block = site.first_block,
                                   .blocks = site.blocks,
+                                  .memory_budget = memory_budget_,
                                   .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
                                   .ring = [this](std::optional<Head> head) { ring(head); }},
                   clock());

@@ -52,6 +52,7 @@ class Server final : private log::Sink {
   Scheduler& scheduler_;
   const Key root_;
   const DeviceTime epoch_;
+  const uint64_t memory_budget_;
   Fd memory_;
   DeviceInfo info_;
   std::optional<device::Device> device_;

@@ -39,7 +39,7 @@ class User {
     std::vector<bool> let_go;  // by block
     bool busy = false;
 
-    bool fenced() const { return server->witness.is_fenced(wins.front().identity); }
+    bool fenced() const { return server->witness.is_shut_out(wins.front().identity); }
     PoolBlock pool_block(const Win& win) const { return server->site.first_block + raw(win.block); }
   };
   using ClaimRef = std::shared_ptr<Claim>;

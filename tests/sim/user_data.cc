@@ -75,8 +75,9 @@ void User::access_raw() {
   auto pair = std::make_unique<Pair>();
   const worker::Buffer buffer = buffer_over(*pair, chance_.one_in(2));
   const Duration timeout = some_timeout();
-  client_.access_raw(chance_.below(world_.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
-                     answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
+  const Ticket& last = client_.router().grant().devices.back();
+  client_.access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer,
+                     timeout, answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
 }
 
 }  // namespace tenure::sim

@@ -48,7 +48,7 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
     case Op::kCas:
       return cases(caller, request, reply.payload);
     case Op::kAttach:
-      return attach(who.head, read_as<tenure::Tenancy<Incarnation>>(reply.payload).number());
+      return attach(who, read_as<tenure::Tenancy<Incarnation>>(reply.payload).number());
     case Op::kFence: {
       const auto order = read_as<Fence>(request);
       return fence(order.head, order.incarnation, order.cause);
@@ -134,10 +134,11 @@ Witness::Tenancy* Witness::tenancy_named(Owner owner) {
   return tenancy.live && owner.names(owner.head(), tenancy.incarnation) ? &tenancy : nullptr;
 }
 
-void Witness::attach(Head head, Incarnation incarnation) {
+void Witness::attach(const Identity& agent, Incarnation incarnation) {
+  const Head head = agent.head;
   if (incarnation == heads_[head].incarnation) return;
   fence(head, heads_[head].incarnation, FenceCause::kReattached);
-  heads_[head] = {incarnation, true, scheduler_.now(), scheduler_.now()};
+  heads_[head] = {incarnation, true, agent.key_generation, scheduler_.now(), scheduler_.now()};
   if (Owner::low_bits(incarnation) != raw(incarnation))
     scheduler_.count("incarnations past the field's width");
   on_gain(head, false);
@@ -197,11 +198,17 @@ bool Witness::is_fenced(const Identity& who) const {
   return who.role == Role::kWorker && who.epoch <= heads_.at(who.head).fenced_epochs[raw(who.slot)];
 }
 
+bool Witness::is_shut_out(const Identity& who) const {
+  const uint64_t floor = value_at(layout_.policy.at(raw(who.head)) + offsetof(PolicyRecord, key_floor));
+  return is_fenced(who) || who.key_generation < static_cast<uint32_t>(floor);
+}
+
 std::optional<Identity> Witness::live(Head head) const {
   const auto found = heads_.find(head);
   if (found == heads_.end() || !found->second.live) return std::nullopt;
   return Identity{.device = id_,
                   .incarnation = found->second.incarnation,
+                  .key_generation = found->second.key_generation,
                   .head = head,
                   .role = Role::kAgent,
                   .device_index = index_};

@@ -39,6 +39,8 @@ class Witness {
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
 
   bool is_fenced(const Identity& who) const;
+  // Fenced, or as good as: its key is revoked, which a fence follows.
+  bool is_shut_out(const Identity& who) const;
   // The head's live incarnation, as its agent.
   std::optional<Identity> live(Head head) const;
   BlockCount blocks_of(Head head) const;
@@ -64,6 +66,7 @@ class Witness {
   struct Tenancy {
     Incarnation incarnation{};
     bool live = false;
+    uint32_t key_generation = 0;
     Time attached{};
     Time last_beat{};
     Time last_take{};  // of any offer
@@ -74,7 +77,7 @@ class Witness {
   void access(const Caller& caller, const Range& range);
   void cases(const Caller& caller, ByteView request, ByteView misses);
   void change(const Caller& caller, Block block, Word before, Word after);
-  void attach(Head head, Incarnation incarnation);
+  void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
   void fence_slot(Identity who, const SlotCommand& command);
   Tenancy* tenancy_named(Owner owner);

@@ -23,14 +23,18 @@ World::World(Scheduler& on, unsigned head_count)
       network(on),
       heads(head_count),
       trading(chance.one_in(2)) {
-  const uint64_t devices = chance.one_in(2) ? 1 : chance.between(2, 3);
-  for (uint8_t index = 0; index < devices; ++index) {
-    sites.push_back({{std::to_string(index)}, blocks, device_size(chance)});
-    blocks += sites.back().blocks;
-    network.add(servers.emplace_back(scheduler, alibis, root, DeviceIndex{index}, sites.back()));
-    scheduler.trace("d{} has {} blocks", index, sites.back().blocks);
-    servers.back().start();
-  }
+  for (uint64_t left = chance.one_in(2) ? 1 : chance.between(2, kMostDevices); left > 0; --left) add_device();
+}
+
+void World::add_device() {
+  const auto index = static_cast<DeviceIndex>(sites.size());
+  sites.push_back({{std::to_string(raw(index))}, blocks, device_size(chance)});
+  blocks += sites.back().blocks;
+  Server& server = servers.emplace_back(scheduler, alibis, root, index, sites.back());
+  server.witness.on_gain = [this, index](Head head, bool grew) { on_gain(index, head, grew); };
+  network.add(server);
+  scheduler.trace("d{} has {} blocks", raw(index), server.site.blocks);
+  server.start();
 }
 
 Duration World::outage() {

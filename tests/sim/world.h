@@ -22,6 +22,8 @@ struct Parcel {
 
 class World {
  public:
+  static constexpr size_t kMostDevices = 3;
+
   // The seed decides the devices' number and sizes.
   World(Scheduler& on, unsigned head_count);
 
@@ -36,6 +38,7 @@ class World {
   Server& server_of(PoolBlock block);
   // Returns its tag.
   std::string post(Parcel parcel);
+  void add_device();
   // Kills the device's server, and starts it again at `end`.
   void kill(Server& server, Time end, bool wipe);
 
@@ -51,6 +54,7 @@ class World {
   const unsigned heads;
   const bool trading;  // whether there are hand-overs and extents
   std::map<std::string, Parcel> parcels;
+  std::function<void(DeviceIndex, Head, bool grew)> on_gain;  // as Witness::on_gain
 
  private:
   uint8_t machines_ = 0;
