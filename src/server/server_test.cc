@@ -439,8 +439,9 @@ TEST_P(RingServerTest, ImpossiblePositionsEndOnlyThatConnection) {
     for (const uint64_t value : {uint64_t{1} << 40, ~uint64_t{0} - (1 << 20)}) {
       RawClient client = raw_client(worker(1));
       const Mapping header(client.memory, net::Ring::kHeaderBytes);
-      client.send(request({.reply_bytes = 1 << 20}));
       header.as<net::Ring::Signals>()->*position = value;
+      // The device looks at `read` only when it runs out of room, and at `written` only while it has some.
+      if (position == &net::Ring::Signals::read) client.send(request({.reply_bytes = 1 << 20}));
       net::send_some(client.pipe->socket(), bytes_of('\0'), {});
       EXPECT_TRUE(RawClient::wait_for(client.pipe->socket(), 0) & POLLHUP);
       EXPECT_TRUE(serves_others());
