@@ -54,7 +54,7 @@ async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = Fal
     serial = start(calls.completions)
     calls.futures[serial] = future
     try:
-        outcome = (await (asyncio.shield(future) if lends_buffer else future)).pop()
+        box = await (asyncio.shield(future) if lends_buffer else future)
     except asyncio.CancelledError:
         calls.completions.stop(serial)
         while not future.done():
@@ -63,9 +63,9 @@ async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = Fal
         if not future.cancelled():
             future.result().clear()  # the traceback keeps `future`, which must not keep a claim
         raise
-    if isinstance(outcome, Error):
-        raise outcome
-    return outcome
+    if isinstance(box[0], Error):
+        raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
+    return box.pop()
 
 
 class _Memory:

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import gc
 
 import numpy as np
@@ -131,3 +132,22 @@ def test_a_cancelled_accept_leaves_the_offer_for_the_next(one_cluster):
         assert await claim.release_blocks((await request).blocks) == 2
 
     asyncio.run(main())
+
+
+def test_an_error_does_not_keep_a_dropped_claim_until_a_garbage_collection(one_cluster):
+    worker = tenure.aio.Worker(one_cluster.connect())
+
+    async def fail_while_holding():
+        claim = await worker.claim()  # noqa: F841
+        await worker.claim(2049)
+
+    async def main():
+        with contextlib.suppress(tenure.Refused):
+            await fail_while_holding()
+        await asyncio.to_thread(wait_until, lambda: one_cluster.status()["owned"] == 0)
+
+    gc.disable()
+    try:
+        asyncio.run(main())
+    finally:
+        gc.enable()

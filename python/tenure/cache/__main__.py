@@ -32,7 +32,7 @@ def main() -> None:
         sys.exit(0 if options.on_demand else f"a keeper already serves {socket}: stop it first")
     if options.on_demand and os.fork() != 0:
         os._exit(0)  # serving stacks end their whole process tree when they stop
-    gc.set_threshold(700, 10, 1 << 30)  # a full collection would walk every value, and find nothing
+    gc.set_threshold(700, 10, 1 << 30)  # a full collection would walk every value, for seconds
     worker = tenure.connect(socket=socket, name="cache-keeper")
     asyncio.run(Keeper(Store(worker)).serve(socket, options.on_demand))
     os.close(lock)
