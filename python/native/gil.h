@@ -1,7 +1,6 @@
 // The library is only ever entered without the GIL, and its own thread never takes the GIL.
 #pragma once
 
-#include <cxxabi.h>
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
@@ -40,7 +39,7 @@ class GilReleased {
   void take_gil() {
     try {
       PyEval_RestoreThread(thread_);
-    } catch (const abi::__forced_unwind&) {
+    } catch (...) {  // the unwinding of pthread_exit
       while (true) pause();
     }
   }

@@ -70,7 +70,10 @@ class Transfer {
 
   // Whether each value was moved whole.
   std::vector<bool> run(const std::vector<Plan>& plans, std::vector<Memory>& memory) {
-    for (const Plan& plan : plans) whole_.push_back(plan.has_value());
+    for (const Plan& plan : plans) {
+      whole_.push_back(plan.has_value());
+      if (plan) unstarted_ += size_of(*plan);
+    }
     for (size_t value = 0; value < plans.size(); ++value) {
       if (plans[value]) start_value(value, *plans[value], memory[value]);
     }
@@ -112,9 +115,18 @@ class Transfer {
       }
       changed_.notify_one();
     };
+    unstarted_ -= bytes.size();
     try {
-      direction_ == kStore ? worker_.store_async(permit, offset, bytes, done, timeout_)
-                           : worker_.load_async(permit, offset, bytes, done, timeout_);
+      if (unstarted_ > 0) {
+        return direction_ == kStore ? worker_.store_async(permit, offset, bytes, done, timeout_)
+                                    : worker_.load_async(permit, offset, bytes, done, timeout_);
+      }
+      // The last one blocks, so that this thread reads the answers itself, and no other need wake it.
+      direction_ == kStore ? worker_.store(permit, offset, bytes, timeout_)
+                           : worker_.load(permit, offset, bytes, timeout_);
+      done(std::monostate());
+    } catch (const Error& error) {
+      done(error);
     } catch (const std::exception& error) {  // must not unwind past the accesses in flight
       done(Error(Failure::kNotOwner, error.what()));
     }
@@ -123,7 +135,8 @@ class Transfer {
   Worker& worker_;
   const Direction direction_;
   const Timeout timeout_;
-  std::mutex mutex_;  // guards the rest
+  uint64_t unstarted_ = 0;  // bytes
+  std::mutex mutex_;        // guards the rest
   std::condition_variable changed_;
   std::vector<bool> whole_;
   uint64_t in_flight_ = 0;  // bytes

@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from fixtures import *  # noqa: F403
-from harness import is_running, wait_until
+from harness import TROUBLE, is_running, wait_until
 
 # On a busy machine the default of 1 s would turn a slow answer into a miss.
 PATIENT = 20
@@ -19,12 +19,14 @@ def one_cluster(configure):
 
 @pytest.fixture
 def open_cache(configure):
-    """Opens caches, and ends their keepers before their clusters."""
+    """Opens caches. Afterwards it ends their keepers, and fails if one of those logged a bug."""
     from tenure.cache import Cache
 
     caches = []
+    folders = set()
 
     def open_one(cluster, head=0, timeout=PATIENT, **options):
+        folders.add(cluster.runtime)
         caches.append(Cache(cluster.dir, head, timeout=timeout, **options))
         return caches[-1]
 
@@ -36,3 +38,5 @@ def open_cache(configure):
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda pid=pid: not is_running(pid))
+    said = "".join(log.read_text() for folder in folders for log in folder.rglob("*.cache.log"))
+    assert not TROUBLE.search(said) and "Traceback" not in said, said

@@ -15,6 +15,7 @@ import tracemalloc
 
 import numpy as np
 import pytest
+from values import forks
 
 import tenure
 from harness import BLOCK, wait_until
@@ -249,6 +250,7 @@ time.sleep(0.2)
     wait_until(lambda: owned(one_cluster) == 0)
 
 
+@forks
 def test_a_forked_child_cannot_harm_its_parents_claims(one_cluster):
     body = f"""
 claim = worker.claim()

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from values import KIB, MIB, REAL_SIZES, spawn_user, value_of
+from values import KIB, MIB, REAL_SIZES, forks, spawn_user, value_of
 
 import tenure
 from harness import BLOCK, is_running, wait_until
@@ -167,10 +167,11 @@ def test_the_keeper_drops_a_client_that_talks_nonsense_and_serves_the_rest(one_c
             client.connect(str(keeper_socket(one_cluster)))
             client.sendall(line + b"\n")
             assert client.recv(1) == b""
+    keeper_socket(one_cluster).with_suffix(".log").unlink()  # it has the tracebacks
     assert cache.get("key") == b"value"
 
 
-def test_threads_and_forked_children_share_a_cache(one_cluster, open_cache):
+def test_threads_share_a_cache(one_cluster, open_cache):
     cache = open_cache(one_cluster)
 
     def job(n):
@@ -178,6 +179,11 @@ def test_threads_and_forked_children_share_a_cache(one_cluster, open_cache):
 
     with ThreadPoolExecutor(8) as threads:
         assert all(threads.map(job, range(200)))
+
+
+@forks
+def test_a_forked_child_goes_on_using_its_parents_cache(one_cluster, open_cache):
+    assert open_cache(one_cluster).set("7", value_of(7, 50_000))
     assert spawn_user(one_cluster).execute("""
 if os.fork() == 0:
     os._exit(0 if cache.get("7") == value_of(7, 50_000) and cache.set("child", b"hello") else 1)

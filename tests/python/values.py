@@ -1,10 +1,17 @@
 """Cached values that prove what they are, and processes that use a cache."""
 
+import os
 import random
 from pathlib import Path
 
+import pytest
+
 KIB, MIB = 1 << 10, 1 << 20
 REAL_SIZES = [643 * KIB, int(3.12 * MIB), 32 * MIB + 28]
+
+forks = pytest.mark.skipif(
+    "libtsan" in os.environ.get("LD_PRELOAD", ""), reason="TSan allows a forked child no threads"
+)
 
 
 def value_of(key, size):
