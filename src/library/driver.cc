@@ -83,12 +83,14 @@ void Driver::turn(Lock& lock, Instant until) {
 
 void Driver::run_callbacks(Lock& lock) {
   if (callbacks_.empty()) return;
-  auto due = std::exchange(callbacks_, {});
+  auto due = std::exchange(callbacks_, std::exchange(spare_, {}));
   callbacks_expected_ -= due.size();
   hand_over();  // they may take long
   lock.unlock();
   for (auto& callback : due) std::exchange(callback, nullptr)();
+  due.clear();
   lock.lock();
+  spare_ = std::move(due);
 }
 
 void Driver::hand_over() {

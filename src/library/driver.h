@@ -18,6 +18,7 @@ namespace tenure::library {
 class Driver {
  public:
   using Lock = std::unique_lock<std::mutex>;
+  using Callback = absl::AnyInvocable<void()>;
 
   // A thread inside a blocking call.
   struct Waiter {
@@ -41,7 +42,7 @@ class Driver {
 
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
   void expect_callback() { ++callbacks_expected_; }
-  void post_callback(absl::AnyInvocable<void()> callback) { callbacks_.push_back(std::move(callback)); }
+  void post_callback(Callback callback) { callbacks_.push_back(std::move(callback)); }
   // After a call that nobody will wait for: sees to it that its requests leave, and that its answer is
   // noticed.
   void dispatch(Lock& lock);
@@ -58,7 +59,8 @@ class Driver {
   net::Loop loop_;
   std::thread::id turner_;  // none between turns
   std::list<Waiter*> followers_;
-  std::vector<absl::AnyInvocable<void()>> callbacks_;
+  std::vector<Callback> callbacks_;
+  std::vector<Callback> spare_;  // only its room
   size_t callbacks_expected_ = 0;
 
   std::thread background_;

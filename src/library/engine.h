@@ -28,7 +28,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     struct Blocked : Driver::Waiter {
       std::optional<Result<T>> result;
     };
-    const auto blocked = std::make_shared<Blocked>();
+    const auto blocked = make_recycled<Blocked>();
     const worker::Cancel cancel = begin(client_, [this, blocked](Result<T> result) {
       blocked->result.emplace(std::move(result));
       driver_.finish(*blocked);
@@ -41,13 +41,19 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
   template <typename T, typename Begin, typename Finish>
   worker::Cancel start(Begin begin, Finish finish) {
-    // Shared, so that the program's callback is never destroyed under the lock: it may own a Claim.
-    const auto kept = std::make_shared<Finish>(std::move(finish));
+    struct Started : Recycled {
+      Finish finish;
+      std::optional<Result<T>> result;
+    };
+    // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
+    std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     Driver::Lock lock = enter();
-    worker::Cancel cancel = begin(client_, [this, kept](Result<T> result) mutable {
+    worker::Cancel cancel = begin(client_, [this, started = owned.get()](Result<T> result) {
+      started->result.emplace(std::move(result));
       driver_.post_callback(
-          [kept = std::move(kept), result = std::move(result)]() mutable { (*kept)(std::move(result)); });
+          [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
     });
+    std::ignore = owned.release();  // nothing was thrown, so the client will answer, and that takes it over
     driver_.expect_callback();
     driver_.dispatch(lock);
     return cancel;

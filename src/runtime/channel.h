@@ -77,7 +77,7 @@ class Channel : private Link::Observer {
 
   enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
   std::unique_ptr<Link> link_;
-  std::deque<Handler> waiting_;
+  std::deque<Handler, Recycling<Handler>> waiting_;
   std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens
   std::optional<std::pair<Status, FenceCause>> shut_;
   Runtime::Callback on_ring_;

@@ -5,6 +5,8 @@
 #include <exception>
 #include <list>
 
+#include "base/recycler.h"
+
 namespace tenure {
 
 // Destroying the set cancels the jobs that are still in it.
@@ -21,12 +23,13 @@ class Jobs {
 
  private:
   friend struct Job;
-  std::list<std::coroutine_handle<>> running_;
+  using List = std::list<std::coroutine_handle<>, Recycling<std::coroutine_handle<>>>;
+  List running_;
 };
 
 // A function that returns Job takes, as its first argument or its object, something with a `Jobs& jobs()`.
 struct Job {
-  class promise_type {  // NOLINT(readability-identifier-naming)
+  class promise_type : public Recycled {  // NOLINT(readability-identifier-naming)
    public:
     template <typename Host, typename... Rest>
     explicit promise_type(Host& host, Rest&...)
@@ -41,8 +44,8 @@ struct Job {
     void unhandled_exception() { std::terminate(); }
 
    private:
-    std::list<std::coroutine_handle<>>& running_;
-    std::list<std::coroutine_handle<>>::iterator place_;
+    Jobs::List& running_;
+    Jobs::List::iterator place_;
   };
 };
 

@@ -10,6 +10,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/recycler.h"
 #include "protocol/identity.h"
 #include "protocol/wire.h"
 
@@ -84,7 +85,7 @@ class Runtime {
   void run_due_timers();
 
  private:
-  std::map<Timer::Key, Callback> timers_;
+  std::map<Timer::Key, Callback, std::less<>, Recycling<std::pair<const Timer::Key, Callback>>> timers_;
   uint64_t timers_made_ = 0;
 };
 

@@ -37,7 +37,7 @@ struct Outcome<void> {
 template <typename T = void>
 class [[nodiscard]] Task {
  public:
-  struct promise_type : detail::Outcome<T> {  // NOLINT(readability-identifier-naming)
+  struct promise_type : detail::Outcome<T>, Recycled {  // NOLINT(readability-identifier-naming)
     struct ResumeWaiter : std::suspend_always {
       std::coroutine_handle<> await_suspend(std::coroutine_handle<promise_type> self) noexcept {
         return self.promise().waiter;

@@ -1,1 +1,1 @@
-tenure_component(worker tenure_offers absl::any_invocable)
+tenure_component(worker tenure_offers absl::any_invocable absl::inlined_vector)

@@ -44,9 +44,9 @@ class Call final : public Cancellable {
   Call(const Call&) = delete;
   Call& operator=(const Call&) = delete;
 
-  // Unless answered first, it is Unavailable after `timeout`, because of `obstacle` as it then stands.
-  void limit(Runtime& runtime, Duration timeout, const Status& obstacle) {
-    deadline_ = runtime.after(timeout, [this, &obstacle] {
+  // Unless answered first, it is Unavailable at `deadline`, because of `obstacle` as it then stands.
+  void limit(Runtime& runtime, Instant deadline, const Status& obstacle) {
+    deadline_ = runtime.at(deadline, [this, &obstacle] {
       answer(unavailable(std::string("timed out: ").append(explain(obstacle))));
     });
   }

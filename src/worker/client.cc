@@ -48,9 +48,9 @@ Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<
   if (blocks < 1 || blocks > kMaxClaimBlocks) {
     throw std::invalid_argument(fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, blocks));
   }
-  const auto claiming = std::make_shared<Claiming>(blocks, contiguous && blocks > 1, std::move(done));
+  const auto claiming = make_recycled<Claiming>(blocks, contiguous && blocks > 1, std::move(done));
   claiming->began = runtime_.now();
-  claiming->call.limit(runtime_, timeout, obstacle_);
+  claiming->call.limit(runtime_, claiming->began + timeout, obstacle_);
   route(claiming);
   return std::shared_ptr<Cancellable>(claiming, &claiming->call);
 }
@@ -113,7 +113,7 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
     }
 
     Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
-    placement.look_ahead();
+    placement.look_ahead(claiming->began);
     const std::vector<Miss> misses = co_await taking;
     if (misses.empty()) continue;
     if (drop_misses(placement, won, first, misses)) failure = Failure::kQuota;
@@ -150,7 +150,7 @@ Job Client::free_entries(Handle handle, Entries entries, Duration timeout, Done<
   Call<Freed> call(std::move(done));
   const Port& port = handle->tenant->port;
   const BlockCount count = entries.size();
-  call.limit(runtime_, timeout, port.obstacle());
+  call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
   co_await handle->idle();
   co_await give_back(*handle->tenant, std::move(entries));
   ++tally_.releases;
@@ -164,8 +164,8 @@ void Client::release_part(const Handle& handle, std::span<const PoolBlock> block
   for (size_t index = 0; index < handle->entries.size() && !handle->let_go; ++index) {
     const Entry& entry = handle->entries[index];
     if (!handle->holds(index) || !named.contains(handle->tenant->port.pool_block(entry.block))) continue;
-    handle->gaps.resize(handle->entries.size());
-    handle->gaps[index] = true;
+    handle->need_extras().gaps.resize(handle->entries.size());
+    handle->extras->gaps[index] = true;
     part.push_back(entry);
   }
   free_entries(handle, std::move(part), timeout, std::move(done));

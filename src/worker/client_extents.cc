@@ -24,7 +24,7 @@ ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, c
   BlockCount held = 0;
   for (const Handle& handle : ledger.handles()) {
     if (handle->tenant.get() != &tenant) continue;
-    const bool by_tag = request.wish == Wish::kTag && handle->tag == asked.tag;
+    const bool by_tag = request.wish == Wish::kTag && handle->extras && handle->extras->tag == asked.tag;
     const size_t before = asked.blocks.size();
     handle->for_each_held([&](const Entry& entry) {
       ++held;
@@ -53,7 +53,7 @@ Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeou
     call.answer(port.lost() ? fenced(port.cause()) : not_held());
     co_return;
   }
-  call.limit(runtime_, timeout, port.obstacle());
+  call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
   co_await handle->idle();
   Proposal proposal{.to = head, .tag = tag, .confirm = [&call] { return still_wanted(call); }};
   const Published outcome = co_await publish(*handle->tenant, handle->held(), std::move(proposal));
@@ -127,7 +127,7 @@ Task<> Client::read_offers(std::shared_ptr<Tenant> tenant) {
       continue;
     }
     const Handle handle = ledger_.add(tenant, std::move(*taken));
-    handle->tag = accepting->tag;
+    handle->need_extras().tag = accepting->tag;
     accepting->call.answer(handle);
   }
 }

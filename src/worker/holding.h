@@ -24,15 +24,23 @@ inline Task<> give_back(Tenant& tenant, Entries entries) {
 // A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
 // one.
 struct Holding {
-  uint64_t id = 0;
-  std::shared_ptr<Tenant> tenant;
-  Entries entries;         // in the order that offsets run through them; never changed
-  std::string tag;         // of the offer that it came from
-  std::vector<bool> gaps;  // by entry: released on its own. Empty if none was
-  bool let_go = false;
-  size_t place = 0;  // in the ledger
+  // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
+  struct Extras {
+    std::string tag;         // of the offer that it came from
+    std::vector<bool> gaps;  // by entry: released on its own. Empty if none was
+    std::vector<std::coroutine_handle<>> idle_waiters;
+  };
 
-  bool holds(size_t index) const { return gaps.empty() || !gaps[index]; }
+  Entries entries;  // in the order that offsets run through them; never changed
+  std::shared_ptr<Tenant> tenant;
+  std::unique_ptr<Extras> extras;
+  uint64_t id = 0;
+  uint32_t place = 0;  // in the ledger
+  uint32_t accesses : 31 = 0;
+  uint32_t let_go : 1 = 0;
+
+  Extras& need_extras() { return extras ? *extras : *(extras = std::make_unique<Extras>()); }
+  bool holds(size_t index) const { return !extras || extras->gaps.empty() || !extras->gaps[index]; }
   template <typename Visit>
   void for_each_held(Visit visit) const {
     for (size_t index = 0; index < entries.size(); ++index) {
@@ -50,12 +58,12 @@ struct Holding {
   struct Idle {
     Holding& holding;
     bool await_ready() const { return holding.accesses == 0; }
-    void await_suspend(std::coroutine_handle<> waiter) { holding.idle_waiters.push_back(waiter); }
+    void await_suspend(std::coroutine_handle<> waiter) {
+      holding.need_extras().idle_waiters.push_back(waiter);
+    }
     void await_resume() const {}
   };
   Idle idle() { return {*this}; }
-  unsigned accesses = 0;
-  std::vector<std::coroutine_handle<>> idle_waiters;
 };
 using Handle = std::shared_ptr<Holding>;
 
@@ -63,7 +71,7 @@ using Handle = std::shared_ptr<Holding>;
 class Ledger {
  public:
   Handle add(std::shared_ptr<Tenant> tenant, Entries entries) {
-    Handle handle = std::make_shared<Holding>();
+    Handle handle = make_recycled<Holding>();
     handle->id = ++ids_;
     handle->tenant = std::move(tenant);
     handle->entries = std::move(entries);
@@ -73,17 +81,18 @@ class Ledger {
 
   // False if it was let go before.
   bool remove(Holding& holding) {
-    if (std::exchange(holding.let_go, true)) return false;
+    if (holding.let_go) return false;
+    holding.let_go = true;
     handles_.back()->place = holding.place;
     std::swap(handles_[holding.place], handles_.back());
     handles_.pop_back();
     return true;
   }
 
-  const std::vector<Handle>& handles() const { return handles_; }
+  const std::deque<Handle>& handles() const { return handles_; }
 
  private:
-  std::vector<Handle> handles_;
+  std::deque<Handle> handles_;  // growing a vector would stall a claim
   uint64_t ids_ = 0;
 };
 

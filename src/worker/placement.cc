@@ -49,8 +49,7 @@ void Placement::relinquish(const Entry& entry) {
   }
 }
 
-void Placement::look_ahead() {
-  const Instant now = port_.runtime().now();
+void Placement::look_ahead(Instant now) {
   scout_.renew_homes(now);
   if (stock_.size() < low_water_ && now >= next_look_ahead_ && !scarce()) start_restocking();
 }

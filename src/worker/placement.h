@@ -43,7 +43,7 @@ class Placement {
   void forget(Segment segment) { stock_.forget(segment); }
 
   // Reads ahead, if the stock is low. Call it after sending a claim, so that the claim goes first.
-  void look_ahead();
+  void look_ahead(Instant now);
 
   // Asks the device how much is free.
   void probe();

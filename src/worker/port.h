@@ -8,6 +8,8 @@
 //  3. Once lost, a port stays lost. Its blocks are the sweep's business.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <set>
 
 #include "base/system.h"
@@ -22,7 +24,7 @@ struct Entry {
   Block block;
   Word word;
 };
-using Entries = std::vector<Entry>;
+using Entries = absl::InlinedVector<Entry, 2, Recycling<Entry>>;
 
 struct CasCounts {
   uint64_t sent = 0;

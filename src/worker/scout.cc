@@ -135,6 +135,7 @@ Range Scout::table_range(Segment first, uint32_t count) const {
 
 Entries Scout::free_entries(Segment first, ByteView words) const {
   Entries free;
+  free.reserve(kSegmentBlocks / 8);
   for (size_t index = 0; index < words.size() / sizeof(Word); ++index) {
     const Entry entry{first_block_of(first) + index, read_as<Word>(words, index)};
     if (entry.word.is_free() && !port_.is_mine(entry.block)) free.push_back(entry);

@@ -54,9 +54,10 @@ bool Stock::take_run(BlockCount count, Entries& out) {
   out.insert(out.end(), run.begin(), run.end());
   size_ -= count;
   for (Shelf& shelf : shelves_) {
-    std::erase_if(shelf.free, [&](const Entry& e) {
+    const auto in_run = [&](const Entry& e) {
       return e.block >= run.front().block && e.block <= run.back().block;
-    });
+    };
+    shelf.free.erase(std::remove_if(shelf.free.begin(), shelf.free.end(), in_run), shelf.free.end());
   }
   leave_bare_shelves();
   return true;

@@ -22,7 +22,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         call_(std::move(done)) {}
 
   Cancel begin(Duration timeout) {
-    call_.limit(port().runtime(), timeout, port().obstacle());
+    call_.limit(port().runtime(), port().runtime().now() + timeout, port().obstacle());
     if (handle_) ++handle_->accesses;
     advance();
     return std::shared_ptr<Cancellable>(shared_from_this(), &call_);
@@ -48,8 +48,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     }
     if (unanswered_ > 0) return;
     call_.answer(std::monostate());
-    if (!handle_ || --handle_->accesses > 0) return;
-    for (const std::coroutine_handle<> waiter : std::exchange(handle_->idle_waiters, {})) waiter.resume();
+    if (!handle_ || --handle_->accesses > 0 || !handle_->extras) return;
+    for (const std::coroutine_handle<> waiter : std::exchange(handle_->extras->idle_waiters, {}))
+      waiter.resume();
   }
 
   // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
@@ -103,14 +104,14 @@ Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout,
   for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
     if (!handle->holds(index)) return fail(done, not_held());
   }
-  return std::make_shared<Transfer>(std::move(tenant), std::move(handle), offset, Word(), buffer,
-                                    std::move(done))
+  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, Word(), buffer,
+                                 std::move(done))
       ->begin(timeout);
 }
 
 Cancel transfer_raw(std::shared_ptr<Tenant> tenant, Address address, Word expect, Buffer buffer,
                     Duration timeout, Done<> done) {
-  return std::make_shared<Transfer>(std::move(tenant), nullptr, raw(address), expect, buffer, std::move(done))
+  return make_recycled<Transfer>(std::move(tenant), nullptr, raw(address), expect, buffer, std::move(done))
       ->begin(timeout);
 }
 
