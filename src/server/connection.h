@@ -41,7 +41,11 @@ class Connection : private device::ReplyBuffer {
   void ring(DeviceTime now);
 
   bool wants_input() const { return !refused_ && !request_waits_ && !backed_up(); }
-  bool ring_has_work() const { return pipe_->ring()->has_news(wants_input()); }
+  bool ring_has_work() const {
+    const net::Ring& ring = *pipe_->ring();
+    return ring.has_news(true) &&
+           ring.has_news(wants_input());  // the first is cheap, and nearly always false
+  }
   // When it next has work with nothing more from its peer: min() is at once, and max() never.
   DeviceTime next_work() const;
   bool finished() const;
