@@ -151,6 +151,10 @@ class Host:
         ]
         environment = {**os.environ, "PYTHONPATH": str(Path(tenure.__file__).absolute().parent.parent)}
         log_path = protocol.beside(self.agent_socket, "log")
+        if not os.access(log_path.parent, os.W_OK):
+            raise OSError(
+                "no keeper runs, and this user cannot start one: run `python3 -m tenure.cache` as a service"
+            )
         deadline = time.monotonic() + KEEPER_START_TIMEOUT
         with log_path.open("ab") as output:
             starter = subprocess.Popen(

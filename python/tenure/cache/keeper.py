@@ -6,6 +6,7 @@ It never touches a value's bytes. Users move those themselves, straight to and f
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -193,5 +194,9 @@ def _bind(path: Path, agent_socket: Path) -> socket.socket:
     path.unlink(missing_ok=True)
     with protocol.socket_address(path) as address:
         listener.bind(address)
-    path.chmod(agent_socket.stat().st_mode)
+    agent = agent_socket.stat()
+    path.chmod(agent.st_mode)
+    with contextlib.suppress(PermissionError):  # only root can give a file to another user
+        os.chown(path, -1, agent.st_gid)
+        os.chown(path, agent.st_uid, -1)
     return listener

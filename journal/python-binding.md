@@ -1,0 +1,41 @@
+# Python: keeping the GIL and the library apart
+
+## The problem
+
+The library has a lock and a thread of its own, and Python has the GIL. If each can wait for the other, a slow device
+or the interpreter's exit becomes a deadlock. Two rules prevent it: the library is entered only without the GIL, even to
+drop a claim; and the library's thread never takes the GIL.
+
+## What follows from the second rule
+
+- **No Python callbacks.** An asynchronous call's callback only queues its outcome and rings an eventfd. The event loop
+  turns outcomes into objects. Release requests are a queue with a descriptor for the same reason.
+- **The price is two wake-ups.** On a busy 32-core machine, a claim and its release took 8 to 9 µs blocking, 137 to 236 µs
+  from one asyncio task, and 22 to 27 µs each from 64 tasks. So asyncio suits many calls at once, or long ones.
+- **A cancelled read waits.** The library cannot recall one asynchronous access, and returning early would leave the
+  caller's buffer in use. A cancelled `accept` is different: left running, it would swallow the next hand-over under its
+  tag. That is why `accept_async` returns a way to stop it.
+
+## Ctrl-C
+
+Cutting a call into short timeouts, and checking for signals between them, cannot work for a write of 1 GiB. Waiting on
+the asynchronous form would add the wake-ups above to every call. Instead a blocking call asks a hook every 100 ms, and
+the binding runs Python's signal handlers there. A call that is answered promptly pays nothing.
+
+## Exit
+
+Python ends a daemon thread that asks for the GIL during finalization, by unwinding its stack. Through a destructor that
+is `std::terminate`, and past it Python objects would be dropped without the GIL. Such a thread now sleeps until the
+process ends. The first version caught `abi::__forced_unwind&`, which UBSan reported as a null reference.
+
+## Large reads
+
+`read` of 1 GiB ran at 1.1 GB/s against 3.7 GB/s for `read_into`, although neither copies in Python: the new `bytes`
+must be faulted in. Asking for huge pages took 256 MiB from 269 to 164 ms (medians of 15 alternating runs). It did
+nothing for 32 MiB (31 against 30 ms), and `read_into` is still much the faster.
+
+## The wheel
+
+CMake already lays out the whole package. scikit-build-core would be the usual backend, but Debian 12 lacks it, and any
+outside backend needs either a package index or `--no-build-isolation` and its own installation. A backend of 70 lines in
+the tree zips what CMake built, so a plain `pip install` works in a fresh environment with no network.
