@@ -14,7 +14,7 @@
 namespace tenure::cluster {
 namespace {
 
-// Between fork and exec, so nothing here may allocate or lock. Returns only on failure, with errno set.
+// Runs in the parent's memory, so nothing here may allocate or lock. Returns only on failure, with errno set.
 void become(char* const* argv, const ChildOptions& options, const Fd& input, const Fd& output, pid_t parent) {
   if (options.own_session) setsid();
   if (options.own_group) setpgid(0, 0);
@@ -50,12 +50,14 @@ Child::Child(const std::vector<std::string>& argv, const ChildOptions& options) 
   {
     const Fd report(ends[1]);
     const pid_t parent = getpid();
-    pid_ = checked(fork(), what);
-    if (pid_ == 0) {
+    // fork would copy our page tables, which are large in a process that audits a pool.
+    const pid_t pid = vfork();
+    if (pid == 0) {
       become(words.data(), options, input, output, parent);
       const int error = errno;
       _exit(write(report.get(), &error, sizeof error) < 0 ? 126 : 127);
     }
+    pid_ = checked(pid, what);
   }
   int error = 0;
   if (TEMP_FAILURE_RETRY(read(failure.get(), &error, sizeof error)) > 0) {
