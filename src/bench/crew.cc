@@ -42,8 +42,7 @@ void Crew::enlist(Member member, std::vector<std::string> argv) {
 // Outside our process group, which the kernel hangs up on if it is orphaned while a member is paused.
 void Crew::start(Member member) {
   Process& process = processes_.at(member);
-  process.child.emplace(process.argv,
-                        cluster::ChildOptions{.output = output_of(member), .own_group = true});
+  process.child.emplace(process.argv, cluster::ChildOptions{.output = output_of(member), .own_group = true});
 }
 
 void Crew::signal(Member member, int number) {
