@@ -79,7 +79,7 @@ std::string arguments(const Layout& layout, Op op, ByteView request) {
 
 std::string describe(const Identity& identity) {
   if (identity.role == Role::kManager) return fmt::format("manager {}", raw(identity.head));
-  const std::string agent = fmt::format("head {} inc {}", raw(identity.head), raw(identity.incarnation));
+  std::string agent = fmt::format("head {} inc {}", raw(identity.head), raw(identity.incarnation));
   if (identity.role == Role::kAgent) return agent;
   return fmt::format("{} slot {} epoch {}", agent, raw(identity.slot), raw(identity.epoch));
 }

@@ -36,7 +36,7 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
   const std::vector<Win> had = let_go(claim);
   Parcel parcel{.to = to, .size = had.size(), .stamps = claim->stamps, .is_gift = true};
   for (const Win& win : had) parcel.blocks.push_back(claim->pool_block(win));
-  const std::string tag = world_.post(std::move(parcel));
+  std::string tag = world_.post(std::move(parcel));
   world_.scheduler.trace("{} gives claim {} to head {} as {}", process.name, claim->handle->id, raw(to), tag);
 
   const auto judge = [=, this, since = world_.now()](Result<>& result) {
