@@ -122,7 +122,7 @@ std::vector<Faults::Blow> Faults::pool_blows() {
       {"fault: device paused",
        [this] {
          Server& server = any_server();
-         server.paused_until = outage_end();
+         if (server.running()) server.paused_until = outage_end();
        }},
       {"fault: manager's disk old or empty",
        [this] {

@@ -148,7 +148,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--replay", seed, "Run this one seed, and print its trace");
   CLI11_PARSE(app, argc, argv);
   setvbuf(stdout, nullptr, _IOLBF, 0);
-  // Otherwise large replies come and go as fresh pages, whose faults take a third of a run.
+  // Otherwise large replies come and go as fresh pages, whose faults double the time in the kernel.
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
   if (seed) return tenure::sim::replay(*seed);

@@ -23,7 +23,7 @@ def plant(name: str, bug: dict[str, str], copy: Path) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     action = parser.add_mutually_exclusive_group(required=True)
-    action.add_argument("--list", choices=["usual", "narrow"], help="print each bug's name, file and texts")
+    action.add_argument("--list", choices=["usual", "narrow"], help="print a line for each bug")
     action.add_argument("--plant", nargs=2, metavar=("NAME", "COPY"))
     options = parser.parse_args()
 
@@ -33,7 +33,7 @@ def main() -> None:
         plant(name, bugs[name], Path(copy))
     for name, bug in bugs.items():
         if bug.get("build", "usual") == options.list:
-            print(name, bug["file"], bug["caught_by"])
+            print(name, bug["file"], bug.get("label", "planted"), bug["caught_by"])
 
 
 if __name__ == "__main__":

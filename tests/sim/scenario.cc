@@ -51,6 +51,7 @@ class Scenario {
       Host& twin = cast_.hosts.back();
       (twin.key_generation == 0 && chance_.one_in(2) ? twin : cast_.hosts[raw(twin.head)])
           .power_off(std::nullopt);
+      scheduler_.run_until(world_.now() + 1s);  // what it had sent may still arrive
       if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::Agent::kGrace);
     }
     if (world_.trading) clear_offers();

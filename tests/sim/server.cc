@@ -49,7 +49,7 @@ void Server::start() {
                                   .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
                                   .ring = [this](std::optional<Head> head) { ring(head); }},
                   clock());
-  paused_until = {};
+
   scheduler_.trace("d{} starts{}", raw(index), fresh ? ", empty" : "");
   if (fresh == (device_->info() == info_))
     scheduler_.fail("promise 10: a device's identity did not follow its memory");
@@ -57,6 +57,11 @@ void Server::start() {
   if (!fresh) return;
   witness.new_memory(index, info_.id);
   checker_.emplace(info_);
+}
+
+void Server::kill() {
+  device_.reset();
+  paused_until = {};
 }
 
 void Server::wipe() {

@@ -16,7 +16,7 @@ class Server final : private log::Sink {
 
   bool running() const { return device_.has_value(); }
   void start();
-  void kill() { device_.reset(); }
+  void kill();
   // Kills it, and loses its memory.
   void wipe();
 
