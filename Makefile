@@ -25,9 +25,9 @@ python_asan = LD_PRELOAD=$(call library,libasan.so):$(call library,libstdc++.so)
 python_tsan = LD_PRELOAD=$(call library,libtsan.so) TSAN_OPTIONS=die_after_fork=0
 export UBSAN_OPTIONS := print_stacktrace=1
 
-# A cluster test keeps several processes busy.
-pytest = TENURE_BUILD=$(CURDIR)/$(BUILD) $(python_$(FLAVOR)) $(PYTHON) -m pytest -q -p no:cacheprovider \
-	-n $$(( $(JOBS) / 2 + 1 ))
+# Tests send SIGINT, which a shell's background jobs would ignore. Each keeps several processes busy.
+pytest = env --default-signal=INT TENURE_BUILD="$(CURDIR)/$(BUILD)" $(python_$(FLAVOR)) \
+	$(PYTHON) -m pytest -q -p no:cacheprovider -n $$(( $(JOBS) / 2 + 1 ))
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
@@ -61,7 +61,7 @@ soak: all ## 30 minutes of random faults under full load, audited
 	$(BUILD)/bin/tenure-bench workloads/soak.toml
 
 demo: all ## Pause a host under load, and watch it be fenced
-	PATH=$(CURDIR)/$(BUILD)/bin:$$PATH PYTHONPATH=$(BUILD)/python $(PYTHON) scripts/demo.py
+	PATH="$(CURDIR)/$(BUILD)/bin:$$PATH" PYTHONPATH=$(BUILD)/python $(PYTHON) scripts/demo.py
 
 fuzz: ## Run each *_fuzz.cc for FUZZ_SECONDS
 	$(MAKE) --no-print-directory FLAVOR=fuzz configure

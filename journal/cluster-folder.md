@@ -38,3 +38,6 @@ port mappings expect 127.0.0.1.
 
 Daemons could die with `tenure up`, which would leave no orphans. But then killing one idle process would stop
 the whole pool. They outlive it instead, and the next `up` restarts them on the same memory.
+
+`down` refuses to remove memory that a device still locks. I took the lock to end with its process, but in one
+test run it was still held after the killed server had been reaped. `down` now waits up to 2 s for it.

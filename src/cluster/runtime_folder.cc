@@ -10,6 +10,7 @@
 
 #include <fstream>
 #include <iterator>
+#include <thread>
 
 #include "cluster/address.h"
 
@@ -28,6 +29,17 @@ bool can_listen(unsigned port) {
   const Fd probe(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// A killed server's lock can outlast its process by some milliseconds, while the kernel unmaps the memory.
+bool is_served(const Path& memory) {
+  const Fd file = open_file(memory, O_RDONLY);
+  const Instant deadline = Instant::clock::now() + 2s;
+  while (flock(file.get(), LOCK_SH | LOCK_NB) != 0) {
+    if (Instant::clock::now() >= deadline) return true;
+    std::this_thread::sleep_for(2ms);
+  }
+  return false;
 }
 
 }  // namespace
@@ -56,7 +68,7 @@ void make_runtime_folder(const Config& config) {
 
 void release_memory(const Config& config) {
   for (const DeviceConfig& device : config.devices) {
-    if (exists(device.memory) && flock(open_file(device.memory, O_RDONLY).get(), LOCK_SH | LOCK_NB) != 0) {
+    if (exists(device.memory) && is_served(device.memory)) {
       throw std::runtime_error(
           fmt::format("a `tenure pool` that was started by itself still serves {}: stop it first",
                       device.memory.string()));

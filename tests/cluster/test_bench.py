@@ -138,6 +138,8 @@ def test_a_trace_is_replayed_within_its_fill(bench, workload, tmp_path):
     "arguments", ["--target=valkey", "--target=noop", "--target=echo", "--target=echo --transport=shm"]
 )
 def test_other_targets_take_the_same_calls(bench, workload, arguments):
+    if "valkey" in arguments and not shutil.which("valkey-server"):
+        pytest.skip("valkey-server is not on PATH; `scripts/setup bench` installs it")
     total = bench(workload(), *arguments.split())["total"]
     assert 200 < total["kinds"]["one"]["granted"] < 300
     assert total["unanswered"] == 0
