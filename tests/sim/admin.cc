@@ -38,8 +38,9 @@ void Admin::run(const std::function<Task<>(Command&)>& body) {
   command.task = run_then(world_.scheduler, body(command), exit).in_background();
 }
 
+// A command orders again for each device that it finds the first order to have missed.
 void Admin::allow_fence(Head head, FenceCause cause) {
-  world_.alibis.ordered(head, cause, world_.now() + control::Operator::kTimeout);
+  world_.alibis.ordered(head, cause, world_.now() + control::Operator::kTimeout, world_.servers.size());
 }
 
 void Admin::fence(Head head) {

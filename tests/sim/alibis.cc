@@ -14,9 +14,9 @@ void Alibis::impair(Head head, std::optional<DeviceIndex> device, Time end) {
   if (!strict_) impairments_.push_back({head, device, scheduler_.now(), end});
 }
 
-void Alibis::ordered(Head head, FenceCause cause, Time until) {
+void Alibis::ordered(Head head, FenceCause cause, Time until, unsigned orders) {
   Warrant& warrant = warrants_[{head, cause}];
-  warrant = {warrant.count + 1, until};
+  warrant = {warrant.count + orders, until};
 }
 
 void Alibis::seated(const Identity& worker, Pid pid) {

@@ -16,8 +16,9 @@ class Alibis {
   // From now on nothing excuses a fence for silence.
   void accept_none() { strict_ = true; }
   void booted(Head head) { ++warrants_[{head, FenceCause::kReattached}].count; }
-  // A command may fence any incarnation that begins by `until`, and managers may finish it once after that.
-  void ordered(Head head, FenceCause cause, Time until);
+  // A command may fence any incarnation that begins by `until`. Managers finish its `orders` later, each
+  // once.
+  void ordered(Head head, FenceCause cause, Time until, unsigned orders);
   void seated(const Identity& worker, Pid pid);
   void died(Pid pid) { dead_.insert(pid); }
 
