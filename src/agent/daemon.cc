@@ -175,7 +175,7 @@ Task<> Daemon::answer(Peer& peer, std::string topic) {
   post(peer.socket, "answers", std::move(answers));
 }
 
-void run_daemon(const cluster::Config& config, Head head) {
+void run_daemon(const cluster::Config& config, Head head, const Companion& companion) {
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   const cluster::HeadKey key = config.head_key(head);
@@ -186,6 +186,7 @@ void run_daemon(const cluster::Config& config, Head head) {
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     daemon.agent().extend(control::sites_of(now), hosts_in(now));
   });
+  const std::shared_ptr<void> beside = companion(loop, daemon.agent());
   spdlog::info("the agent of head {}, version {}, is running", raw(head), TENURE_VERSION);
   loop.run_until_stopped();
   loop.run(daemon.agent().stop());

@@ -57,7 +57,11 @@ class Daemon : private Environment {
   std::list<Peer> peers_;
 };
 
+// Starts what runs beside the agent, for as long as the result lives. Workers link this component, and must
+// not come to link an HTTP server through it.
+using Companion = std::function<std::shared_ptr<void>(net::Loop&, const Agent&)>;
+
 // Returns on SIGTERM or SIGINT.
-void run_daemon(const cluster::Config& config, Head head);
+void run_daemon(const cluster::Config& config, Head head, const Companion& companion);
 
 }  // namespace tenure::agent

@@ -2,6 +2,7 @@
 #include "agent/daemon.h"
 #include "cli/command.h"
 #include "cluster/keys.h"
+#include "monitor/monitor.h"
 
 namespace tenure::cli {
 namespace {
@@ -25,7 +26,10 @@ const Command kAgent("agent", "Run a host's agent", [](CLI::App& app) -> Action 
           ->type_name("HOST");
   return [host, given](const Common& common) {
     const cluster::Config config = cluster::load_config(common.dir);
-    agent::run_daemon(config, given->empty() ? only_head(config) : config.host(*host).head);
+    const Head head = given->empty() ? only_head(config) : config.host(*host).head;
+    agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Agent& agent) {
+      return monitor::monitor_agent(loop, config, head, agent);
+    });
     return 0;
   };
 });

@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/options.h"
 #include "manager/daemon.h"
+#include "monitor/monitor.h"
 
 namespace tenure::cli {
 namespace {
@@ -15,7 +16,10 @@ const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action
     if (!*index && config.managers.size() > 1) {
       throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
     }
-    manager::run_daemon(config, index->value_or(0));
+    const unsigned chosen = index->value_or(0);
+    manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager) {
+      return monitor::monitor_manager(loop, config, chosen, manager);
+    });
     return 0;
   };
 });

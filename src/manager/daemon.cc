@@ -43,7 +43,7 @@ class Disk : public Environment {
 
 }  // namespace
 
-void run_daemon(const cluster::Config& config, unsigned index) {
+void run_daemon(const cluster::Config& config, unsigned index, const Companion& companion) {
   if (index >= config.managers.size()) {
     throw std::invalid_argument(fmt::format("there is no manager {}: cluster.toml lists {}, counted from 0",
                                             index, config.managers.size()));
@@ -57,6 +57,7 @@ void run_daemon(const cluster::Config& config, unsigned index) {
   Manager manager(loop, options, disk, disk.load());
   const control::ConfigWatch watch(
       loop, config.dir, [&manager](const cluster::Config& now) { manager.extend(control::sites_of(now)); });
+  const std::shared_ptr<void> beside = companion(loop, manager);
   spdlog::info("manager {} of version {} is running", index, TENURE_VERSION);
   loop.run_until_stopped();
 }

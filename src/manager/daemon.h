@@ -2,10 +2,16 @@
 #pragma once
 
 #include "cluster/config.h"
+#include "net/loop.h"
 
 namespace tenure::manager {
 
+class Manager;
+
+// Starts what runs beside the manager, for as long as the result lives.
+using Companion = std::function<std::shared_ptr<void>(net::Loop&, const Manager&)>;
+
 // Returns on SIGTERM or SIGINT.
-void run_daemon(const cluster::Config& config, unsigned index);
+void run_daemon(const cluster::Config& config, unsigned index, const Companion& companion);
 
 }  // namespace tenure::manager

@@ -1,0 +1,14 @@
+pkg_check_modules(web REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib prometheus-cpp-core)
+tenure_component(monitor tenure_agent tenure_manager tenure_server tenure_log PkgConfig::web)
+target_link_libraries(tenure_cli PRIVATE tenure_monitor)
+
+# The live page's files become string constants.
+foreach(kind html css js)
+  file(READ page/page.${kind} page_${kind})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS page/page.${kind})
+endforeach()
+configure_file(page/page.h.in page.h @ONLY)
+target_include_directories(tenure_monitor PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+
+include(GNUInstallDirs)
+install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)

@@ -1,0 +1,35 @@
+#include "monitor/inspector.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tenure::monitor {
+namespace {
+
+constexpr Duration kInterval = 2min;
+
+}  // namespace
+
+std::shared_ptr<const Findings> Inspector::latest(const cluster::Config& config) {
+  const std::lock_guard lock(mutex_);
+  if (Instant::clock::now() >= next_) {
+    next_ = Instant::max();
+    thread_ = std::jthread([this, config](const std::stop_token& stop) { inspect(config, stop); });
+  }
+  return latest_;
+}
+
+void Inspector::inspect(const cluster::Config& config, const std::stop_token& stop) {
+  std::shared_ptr<const Findings> findings;
+  try {
+    findings = std::make_shared<Findings>(
+        check(config, {{.head = kOperator, .role = Role::kManager}, key_},
+              {.ask = [&config](Head head) { return ask_host(config, head); }, .stop = stop}));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot look for leaks: {}", error.what());
+  }
+  const std::lock_guard lock(mutex_);
+  latest_ = std::move(findings);
+  next_ = Instant::clock::now() + kInterval;
+}
+
+}  // namespace tenure::monitor

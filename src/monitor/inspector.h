@@ -1,0 +1,28 @@
+// Runs the search for leaks now and then, for a manager's metrics.
+#pragma once
+
+#include <mutex>
+#include <thread>
+
+#include "monitor/check.h"
+
+namespace tenure::monitor {
+
+class Inspector {
+ public:
+  explicit Inspector(const Key& managers_key) : key_(managers_key) {}
+
+  // Starts a search on a thread of its own if one is due. Returns what the last one found, or null.
+  std::shared_ptr<const Findings> latest(const cluster::Config& config);
+
+ private:
+  void inspect(const cluster::Config& config, const std::stop_token& stop);
+
+  const Key key_;
+  std::mutex mutex_;
+  std::shared_ptr<const Findings> latest_;
+  Instant next_;
+  std::jthread thread_;
+};
+
+}  // namespace tenure::monitor

@@ -1,0 +1,117 @@
+// A manager's metrics, probes and live page. All but its history is read over connections of their own.
+#include <fmt/core.h>
+
+#include "control/config_watch.h"
+#include "control/summary.h"
+#include "manager/manager.h"
+#include "monitor/inspector.h"
+#include "monitor/mirror.h"
+#include "monitor/monitor.h"
+#include "monitor/picture.h"
+#include "page.h"
+
+namespace tenure::monitor {
+namespace {
+
+constexpr Duration kMirrorPeriod = 100ms;  // that of the manager's polls
+constexpr Duration kStatusLimit = 2s;
+constexpr Duration kRest = 200ms;
+
+// Made anew when cluster.toml changes.
+struct View {
+  View(Runtime& runtime, cluster::Config now, const Key& key)
+      : config(std::move(now)), pool(runtime, control::sites_of(config), key), surveyor(pool, config) {}
+
+  const cluster::Config config;
+  control::Operator pool;
+  Surveyor surveyor;
+};
+
+class ManagerSite {
+ public:
+  ManagerSite(net::Loop& loop, const cluster::Config& config, const Key& key, const Mirror<History>& history)
+      : history_(history),
+        view_(std::make_shared<View>(loop, config, key)),
+        inspector_(key),
+        watch_(loop, config.dir, [this, &loop, key](const cluster::Config& now) {
+          view_ = std::make_shared<View>(loop, now, key);
+        }) {}
+
+  Task<Page> scrape() {
+    Picture picture = co_await look();
+    picture.findings = inspector_.latest(view_->config);
+    co_return to_metrics(picture);
+  }
+
+  Task<Page> page_data() {
+    const Picture picture = co_await look();
+    co_return to_page_data(picture);
+  }
+
+ private:
+  Task<Picture> look() {
+    const std::shared_ptr<View> view = view_;
+    const control::PoolStatus status = co_await view->pool.status(kStatusLimit);
+    Picture picture;
+    std::vector<control::Heads> heads;
+    for (const control::DeviceStatus& device : status.devices) {
+      heads.push_back(device.heads);
+      picture.now = std::max(picture.now, device.heads.now);
+    }
+    if (picture.now == DeviceTime()) picture.now = std::chrono::system_clock::now();
+    auto surveying = view->surveyor.latest(std::move(heads));
+    picture.survey = co_await surveying;
+    picture.status = control::summarize(view->config, status);
+    picture.history = history_.get();
+    co_return picture;
+  }
+
+  const Mirror<History>& history_;
+  std::shared_ptr<View> view_;
+  Inspector inspector_;
+  control::ConfigWatch watch_;
+};
+
+std::string obstacle(const History& history) {
+  for (size_t index = 0; index < history.devices.size(); ++index) {
+    const History::Device& device = history.devices[index];
+    const Status status =
+        device.status == Status::kOk && !device.admitting ? Status::kNotReady : device.status;
+    if (status != Status::kOk) return fmt::format("device {}: {}", index, explain(status));
+  }
+  return "";
+}
+
+Route file(const char* text, const std::string& type) {
+  return instant([text, type] { return Page{text, type + "; charset=utf-8"}; });
+}
+
+class ManagerMonitor {
+ public:
+  ManagerMonitor(net::Loop& loop, const cluster::Config& config, unsigned index,
+                 const manager::Manager& manager)
+      : history_(loop, kMirrorPeriod, [&manager](History& history) { history.observe(manager.polls()); }),
+        server_(config.managers[index].http, [this, &config, key = config.managers_key()](net::Loop& web) {
+          const auto site = std::make_shared<ManagerSite>(web, config, key, history_);
+          return history_.with_probes({{"/metrics", {[site] { return site->scrape(); }, kRest}},
+                                       {"/page.json", {[site] { return site->page_data(); }, kRest}},
+                                       {"/", file(kPageHtml, "text/html")},
+                                       {"/page.css", file(kPageCss, "text/css")},
+                                       {"/page.js", file(kPageJs, "text/javascript")}},
+                                      obstacle);
+        }) {}
+
+ private:
+  Mirror<History> history_;
+  WebServer server_;
+};
+
+}  // namespace
+
+Monitor monitor_manager(net::Loop& loop, const cluster::Config& config, unsigned index,
+                        const manager::Manager& manager) {
+  if (config.managers[index].http.empty()) return nullptr;
+  return std::make_shared<ManagerMonitor>(loop, config, index, manager);
+}
+
+}  // namespace tenure::monitor

@@ -1,0 +1,27 @@
+// What each daemon serves at its `http` address. Each call is made on the daemon's loop, and serves until its
+// result is destroyed, which must come before the arguments are. With no address it does nothing.
+#pragma once
+
+#include "cluster/config.h"
+#include "net/loop.h"
+
+namespace tenure::agent {
+class Agent;
+}
+namespace tenure::manager {
+class Manager;
+}
+namespace tenure::server {
+class Server;
+}
+
+namespace tenure::monitor {
+
+using Monitor = std::shared_ptr<void>;
+
+Monitor monitor_device(const cluster::Config& config, unsigned index, const server::Server& server);
+Monitor monitor_manager(net::Loop& loop, const cluster::Config& config, unsigned index,
+                        const manager::Manager& manager);
+Monitor monitor_agent(net::Loop& loop, const cluster::Config& config, Head head, const agent::Agent& agent);
+
+}  // namespace tenure::monitor

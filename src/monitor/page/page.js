@@ -1,0 +1,232 @@
+// Draws page.json once a second while the tab is visible. Text reaches the page only as text nodes.
+"use strict";
+
+const BLOCK_BYTES = 2 ** 21;
+const EVENTS_LISTED = 200;
+let data = null;
+let highlighted = null; // the head under the pointer
+
+const byId = (id) => document.getElementById(id);
+const theme = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
+const colourOf = (head) => `hsl(${(head * 137.508 + 205) % 360} 58% ${52 + (head % 3) * 6}%)`;
+const nameOf = (head) => data.status.hosts.find((host) => host.head === head)?.name ?? `head ${head}`;
+const clock = (time) => new Date(time * 1000).toISOString().slice(11, 19);
+const lapse = (seconds) => (seconds < 1 ? `${(seconds * 1000).toPrecision(3)} ms` : `${seconds.toFixed(1)} s`);
+
+function size(blocks) {
+  const units = ["MiB", "GiB", "TiB"];
+  const power = Math.max(0, Math.min(2, Math.floor(Math.log2(blocks * BLOCK_BYTES) / 10) - 2));
+  const amount = (blocks * BLOCK_BYTES) / 2 ** (20 + 10 * power);
+  return blocks ? `${Number(amount.toFixed(amount < 10 ? 2 : amount < 100 ? 1 : 0))} ${units[power]}` : "0";
+}
+
+function make(tag, className, ...children) {
+  const element = Object.assign(document.createElement(tag), { className });
+  element.append(...children);
+  return element;
+}
+
+function painted(className, style) {
+  const element = make("span", className);
+  Object.assign(element.style, style);
+  return element;
+}
+
+const bar = (share, background = "") => make("span", "track", painted("bar", { width: `${100 * share}%`, background }));
+
+// Rows that are as they were stay, so that a selection or a tooltip outlives the refresh.
+function fill(id, rows) {
+  const parent = byId(id);
+  rows.forEach((row, index) => {
+    const old = parent.children[index];
+    if (!old) parent.append(row);
+    else if (!old.isEqualNode(row)) old.replaceWith(row);
+  });
+  while (parent.children.length > rows.length) parent.lastChild.remove();
+}
+
+function penFor(canvas, height) {
+  canvas.width = canvas.clientWidth * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  canvas.style.height = `${height}px`;
+  const pen = canvas.getContext("2d");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  return pen;
+}
+
+function drawTotals({ status, map }) {
+  const totals = {
+    Pool: size(status.total),
+    Owned: size(Math.max(0, status.owned - status.awaiting_sweep)),
+    Free: size(status.free),
+    Offered: size(status.offered),
+    "Awaiting a sweep": size(status.awaiting_sweep),
+    "Largest free extent": map ? size(map.largest_free) : "…",
+    "Rejected accesses": status.devices.reduce((sum, device) => sum + (device.rejections ?? 0), 0).toLocaleString("en"),
+  };
+  fill("totals", Object.entries(totals).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))));
+}
+
+function mapGrid() {
+  const columns = 2 ** Math.ceil(Math.log2(Math.max(1024, data.map.cells.length)) / 2 + 0.25);
+  return { columns, side: byId("map").clientWidth / columns };
+}
+
+function drawMap({ map }) {
+  if (!map) return;
+  const { columns, side } = mapGrid();
+  const pen = penFor(byId("map"), Math.ceil(map.cells.length / columns) * side);
+  const [free, unread] = [theme("back"), theme("line")];
+  const snap = (cells) => Math.round(cells * side);
+  map.cells.forEach(([read, used, stale, owner], index) => {
+    const [x, y] = [index % columns, Math.floor(index / columns)];
+    const faded = used && highlighted !== null && owner !== highlighted;
+    pen.globalAlpha = faded ? 0.1 : used ? 0.25 + (0.75 * used) / read : 1;
+    pen.fillStyle = !read ? unread : !used ? free : 2 * stale > used ? "white" : colourOf(owner);
+    pen.fillRect(snap(x), snap(y), snap(x + 1) - snap(x) - 1, snap(y + 1) - snap(y) - 1);
+  });
+  byId("map-scale").textContent = `${size(map.cell_blocks)} a cell`;
+}
+
+function pointAtMap(event) {
+  if (!data?.map) return;
+  const { columns, side } = mapGrid();
+  const index = Math.floor(event.offsetY / side) * columns + Math.floor(event.offsetX / side);
+  if (!data.map.cells[index]) return;
+  const [read, used, stale, owner, part] = data.map.cells[index];
+  const facts = [[part, nameOf(owner)], [used - part, "others"], [stale, "awaiting a sweep"], [read - used, "free"]];
+  const text = facts.filter(([blocks]) => blocks).map(([blocks, whose]) => `${whose} ${size(blocks)}`).join(", ");
+  byId("map-detail").textContent = `From block ${index * data.map.cell_blocks}: ${text || "its device does not answer"}`;
+}
+
+function hostRow(host, most) {
+  const notes = [
+    host.awaiting_sweep && `${size(host.awaiting_sweep)} awaiting a sweep`,
+    host.offered && `${size(host.offered)} offered`,
+    host.quota !== null && `quota ${size(host.quota)}`,
+    host.in_grace && "its agent is restarting",
+    host.state === "fenced" && `cause: ${host.last_fence}`,
+    ...host.workers.map((worker) => `${worker.name} ${size(worker.blocks)}`),
+  ].filter(Boolean);
+  const row = make("tr", "",
+    make("td", "", painted("swatch", { background: colourOf(host.head) }), host.name ?? `head ${host.head}`),
+    make("td", host.state, host.state),
+    make("td", "number", host.incarnation ?? "–"),
+    make("td", "number", size(host.blocks)),
+    make("td", "", bar(host.blocks / most, colourOf(host.head))),
+    Object.assign(make("td", "rest dim", notes.join(", ")), { title: notes.join("\n") }));
+  row.dataset.head = host.head;
+  return row;
+}
+
+function drawHosts({ status: { hosts } }) {
+  const most = Math.max(1, ...hosts.map((host) => host.blocks));
+  fill("hosts", hosts.map((host) => hostRow(host, most)));
+  byId("host-count").textContent = `${hosts.filter((host) => host.state === "live").length} of ${hosts.length} live`;
+}
+
+function drawExtents({ map }) {
+  if (!map) return;
+  const sum = (from, to) => map.free_by_size.slice(from, to).reduce((a, b) => a + b, 0);
+  const edges = [0, 1, 3, 6, 9, 12].filter((power) => power < map.free_by_size.length);
+  fill("extents", edges.map((from, index) => {
+    const to = edges[index + 1];
+    const blocks = sum(from, to);
+    const label = !to ? `${size(2 ** from)} or more` : from ? `under ${size(2 ** to)}` : "single blocks";
+    return make("tr", "", make("td", "", label), make("td", "number", size(blocks)), make("td", "rest", bar(blocks / (sum(0) || 1))));
+  }));
+}
+
+// Newest first. `weight` is what an event adds to its bar.
+function eventsOf({ fences, rejections, status }) {
+  const where = (event) => (status.devices.length > 1 ? ` on device ${event.device}` : "");
+  const events = rejections.map((event) => ({
+    at: event.at, kind: "rejected", weight: event.count,
+    text: `${event.count} ${event.count === 1 ? "access" : "accesses"} rejected${where(event)}`,
+  }));
+  for (const fence of fences) {
+    const host = nameOf(fence.head) + where(fence);
+    events.push({ at: fence.at, kind: "fence", weight: 1, text: `${host} fenced (${fence.cause}), losing ${size(fence.lost)}` });
+    if (fence.freed_at === null || !fence.lost) continue;
+    events.push({ at: fence.freed_at, kind: "sweep", weight: 1, text: `${host}: ${size(fence.lost)} free ${lapse(fence.freed_at - fence.at)} after the fence` });
+  }
+  return events.sort((a, b) => b.at - a.at);
+}
+
+function drawTimeline({ now }, events) {
+  const [lane, step] = [30, 5];
+  const lanes = { fence: "bad", sweep: "good", rejected: "warn" };
+  const span = Number(byId("span").value);
+  const width = byId("timeline").clientWidth;
+  const pen = penFor(byId("timeline"), 3 * lane + 18);
+  const bins = Math.floor(width / step);
+  Object.entries(lanes).forEach(([kind, colour], row) => {
+    const sums = new Array(bins).fill(0);
+    for (const event of events) {
+      const age = Math.max(0, Math.floor(((now - event.at) / span) * bins));
+      if (event.kind === kind && age < bins) sums[bins - 1 - age] += event.weight;
+    }
+    const [floor, most] = [(row + 1) * lane, Math.max(...sums)];
+    pen.fillStyle = theme("line");
+    pen.fillRect(0, floor, width, 1);
+    pen.fillStyle = theme(colour);
+    sums.forEach((sum, bin) => sum && pen.fillRect(bin * step, floor, step - 1, -4 - ((lane - 9) * sum) / most));
+  });
+  pen.fillStyle = theme("dim");
+  pen.font = "11px system-ui, sans-serif";
+  for (let tick = 0; tick <= 5; ++tick) {
+    pen.textAlign = tick === 0 ? "left" : tick === 5 ? "right" : "center";
+    pen.fillText(clock(now - span * (1 - tick / 5)), (width * tick) / 5, 3 * lane + 15);
+  }
+}
+
+function drawEvents(events) {
+  const rows = events.slice(0, EVENTS_LISTED).map((event) => make("tr", "",
+    Object.assign(make("td", "dim", clock(event.at)), { title: new Date(event.at * 1000).toISOString() }),
+    make("td", event.kind, event.kind), make("td", "rest", event.text)));
+  fill("events", rows.length ? rows : [make("tr", "", make("td", "dim", "No fences or rejected accesses yet."))]);
+}
+
+function warnings({ status }) {
+  const devices = status.devices.filter((device) => device.state !== "serving");
+  const all = devices.map((device) => `Device ${device.index} is ${device.state}.`);
+  if (status.suspended_s > 0) all.push(`Nobody is fenced for silence for ${Math.ceil(status.suspended_s)} s.`);
+  return all.join(" ");
+}
+
+function draw() {
+  if (!data) return;
+  for (const part of [drawTotals, drawMap, drawHosts, drawExtents]) part(data);
+  const events = eventsOf(data);
+  drawTimeline(data, events);
+  drawEvents(events);
+  byId("about").textContent = `version ${data.version}, ${clock(data.now)} UTC`;
+}
+
+function notify(warning) {
+  Object.assign(byId("notice"), { textContent: warning || "● live", className: warning ? "" : "live" });
+}
+
+async function refresh() {
+  try {
+    if (document.hidden) return;
+    data = await (await fetch("page.json", { signal: AbortSignal.timeout(10000) })).json();
+    notify(warnings(data));
+  } catch {
+    notify("The manager does not answer, so this picture is old. Try another manager.");
+  } finally {
+    setTimeout(refresh, 1000);
+  }
+  draw();
+}
+
+function highlight(head) {
+  highlighted = head === undefined ? null : Number(head);
+  if (data) drawMap(data);
+}
+
+byId("map").onmousemove = pointAtMap;
+byId("hosts").onmouseover = (event) => highlight(event.target.closest("tr")?.dataset.head);
+byId("hosts").onmouseleave = () => highlight();
+byId("span").onchange = window.onresize = draw;
+refresh();

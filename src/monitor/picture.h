@@ -1,0 +1,23 @@
+// The pool as a manager sees it at one moment, and its two renderings.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "monitor/check.h"
+#include "monitor/history.h"
+#include "monitor/survey.h"
+
+namespace tenure::monitor {
+
+struct Picture {
+  nlohmann::json status;  // control::summarize()
+  History history;
+  std::shared_ptr<const Survey> survey;      // may be null
+  std::shared_ptr<const Findings> findings;  // likewise
+  DeviceTime now;
+};
+
+Page to_metrics(const Picture& picture);
+Page to_page_data(const Picture& picture);  // what page/page.js draws
+
+}  // namespace tenure::monitor
