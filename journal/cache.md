@@ -1,6 +1,6 @@
 # The cache: one keeper, and permits that the device checks
 
-Figures are from a shared 32-core AMD EPYC virtual machine, with load averages of 30 to 75 from other work.
+Figures are from a shared 32-core AMD EPYC virtual machine, with load averages of 30 to 90 from other work.
 Times moved by a factor of two to three between runs. Shares of space and counts did not move.
 
 ## The problem
@@ -103,6 +103,6 @@ timeout. With them turned off, the slowest batch took 0.17 s.
 ## Known costs
 
 - The keeper's death, or its upgrade, empties the host's cache. Surviving it would take a stored index and a hand-over.
-- One keeper thread serves a host. Seven readers of small values got 9,000 to 31,000 gets a second in all; batches avoid that.
+- One keeper thread serves a host. Seven readers of small values got 8,000 to 31,000 gets a second in all; batches avoid that.
 - While a device that holds some of the cache is silent, all sets fail, for up to 10 s if other devices work.
 - Nothing is compacted, so after many deletes the claimed space is underused until later sets fill it.

@@ -10,8 +10,8 @@ drop a claim; and the library's thread never takes the GIL.
 
 - **No Python callbacks.** An asynchronous call's callback only queues its outcome and rings an eventfd. The event loop
   turns outcomes into objects. Release requests are a queue with a descriptor for the same reason.
-- **The price is two wake-ups.** On a busy 32-core machine, a claim and its release took 8 to 9 µs blocking, 137 to 236 µs
-  from one asyncio task, and 22 to 27 µs each from 64 tasks. So asyncio suits many calls at once, or long ones.
+- **The price is two wake-ups.** On a busy 32-core machine, a claim and its release took 8 µs at best blocking, 137 to 236 µs
+  from one asyncio task, and 22 to 28 µs each from 64 tasks. So asyncio suits many calls at once, or long ones.
 - **A cancelled read waits.** The library cannot recall one asynchronous access, and returning early would leave the
   caller's buffer in use. A cancelled `accept` is different: left running, it would swallow the next hand-over under its
   tag. That is why `accept_async` returns a way to stop it.

@@ -180,13 +180,8 @@ py::list load_values(Worker& worker, const std::vector<Plan>& plans, const py::l
       values[i] = py::int_(size);
     }
   }
-  const std::vector<bool> whole = without_gil([&] {
-    std::vector<bool> loaded = Transfer(worker, Transfer::kLoad, to_timeout(timeout)).run(plans, memory);
-    const uint64_t hits = std::ranges::count(loaded, true);
-    if (hits > 0) worker.count("cache_hits", hits);
-    if (hits < loaded.size()) worker.count("cache_misses", loaded.size() - hits);
-    return loaded;
-  });
+  const std::vector<bool> whole =
+      without_gil([&] { return Transfer(worker, Transfer::kLoad, to_timeout(timeout)).run(plans, memory); });
   py::list results;
   for (size_t i = 0; i < plans.size(); ++i) results.append(whole[i] ? values[i] : py::none());
   return results;

@@ -166,7 +166,12 @@ class Cache:
                 link.tell("unpin")
             return values
 
-        return self._in_batches([0] * len(keys), load, None)
+        results = self._in_batches([0] * len(keys), load, None)
+        if host := self._host:
+            misses = results.count(None)
+            host.count("cache_hits", len(results) - misses)
+            host.count("cache_misses", misses)
+        return results
 
     def _ask(self, failed: object, *request: object) -> Any:
         return self._in_batches([0], lambda worker, link, part: [link.ask(*request)], failed)[0]

@@ -98,6 +98,10 @@ class Host:
     def give_back(self, link: Link) -> None:
         self._idle.append(link)
 
+    def count(self, name: str, amount: int) -> None:
+        if self._worker and amount:
+            self._worker.count(name, amount)
+
     def failed(self, error: Exception) -> None:
         with self._lock:
             self._mend_later(error)

@@ -28,6 +28,7 @@ class Store:
         self.index = Index(self.space, self._grow)
         self._chosen_blocks: int | None = None
         self._ceiling = (0, -math.inf)  # the blocks left by the last release request, and until when
+        self._evictions_counted = 0
         self._claim_timeout = 0.0
         self._claims_fail = False  # so only the background tries, and no user waits for it
         self._wants_to_grow = False
@@ -60,6 +61,8 @@ class Store:
 
     def tend(self) -> None:
         """Called a few times a second."""
+        self.worker.count("cache_evictions", self.index.evictions - self._evictions_counted)
+        self._evictions_counted = self.index.evictions
         self.index.drop(self.space.empty)
         for era in self._unanswered_since.keys() - self.space.blocks.keys():
             del self._unanswered_since[era]
