@@ -1,0 +1,21 @@
+"""The C++ worker library under threads, timeouts and close(). The cases are in tests/library."""
+
+import re
+
+import pytest
+
+from faults import Cuts
+from harness import BUILD, ROOT, run
+
+CASES = re.findall(r"^TEST\(Library, (\w+)\)", (ROOT / "tests/library/library_test.cc").read_text(), re.M)
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_library(configure, transport, case):
+    cluster = configure(transport=transport)
+    cuts = Cuts(cluster)
+    cluster.start()
+    env = {"TENURE_DIR": str(cluster.dir), "TENURE_CUTS": str(cuts.file)}
+    done = run(BUILD / "test" / "library_test", f"--gtest_filter=Library.{case}", env=env, timeout=300)
+    assert "[  PASSED  ] 1 test" in done.stdout
+    cluster.audit()

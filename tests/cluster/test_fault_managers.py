@@ -1,0 +1,88 @@
+"""Managers that die or stall, at each step of a fence and a sweep."""
+
+import time
+
+import pytest
+
+from faults import STALLS, Load, claim_when_free, dead, is_swept, measure, paused
+from harness import wait_until
+from wiretap import *  # noqa: F403
+
+# Which request, how much of it reaches the device, and how many such go before it.
+STEPS = {
+    "before-the-fence": ("fence", 0, 0),
+    "in-mid-fence": ("fence", 0.5, 0),
+    "after-the-fence": ("fence", 1, 0),
+    "before-the-sweep": ("cas", 0, 0),
+    "in-mid-batch": ("cas", 0.5, 1),
+    "between-batches": ("cas", 1, 1),
+}
+HELD = 30_000
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("step", STEPS)
+def test_another_manager_finishes_and_the_first_ones_late_request_is_harmless(tapped, step, fault):
+    cluster, tap = tapped(size="64GiB", managers=2)
+    cluster.tenure("silence", "2s")
+    first, second = cluster.managers
+    second.kill()
+    load = Load(cluster, 1)
+    victim = cluster.spawn_worker(0)
+    victim.claim(HELD, timeout=60)
+    op, sent, skip = STEPS[step]
+    trap = tap.trap("manager", op, sent=sent, skip=skip, least=2000 if op == "cas" else 0)
+    cluster.agents[0].kill()
+    victim.kill()
+    trap.wait()
+    getattr(first, fault)()
+
+    second.start()
+    measure(f"free after a manager's {fault} {step}", lambda: is_swept(cluster, 0))
+    cluster.reboot(0)
+    claim = claim_when_free(cluster.connect(0), HELD)
+    trap.let_go()
+    first.resume() if fault == "pause" else first.start()
+    time.sleep(0.3)
+    load.finish_unharmed(claim.blocks)
+    assert cluster.host(0)["incarnation"] == 2
+
+
+def test_with_every_manager_dead_claims_go_on_and_agents_sweep(configure, transport):
+    cluster = configure(transport=transport, size="64GiB", managers=2).start()
+    load = Load(cluster, 1)
+    victim = cluster.spawn_worker(0)
+    victim.claim(HELD, timeout=60)
+    with dead(*cluster.managers):
+        load.goes_on()
+        cluster.agents[0].kill()
+        victim.kill()
+        cluster.tenure("fence", 0)
+        measure("another host's agent sweeps", lambda: is_swept(cluster, 0))
+        load.finish_unharmed()  # the audit fails a sweep that took over 10 s
+
+
+def test_a_host_that_died_while_no_manager_ran_is_fenced_when_one_returns(daemons):
+    load = Load(daemons, 1)
+    victim = daemons.spawn_worker(0)
+    victim.claim(100)
+    with dead(*daemons.managers):
+        daemons.agents[0].kill()
+        victim.kill()
+        load.goes_on()
+    wait_until(lambda: is_swept(daemons, 0))
+    load.finish_unharmed()
+
+
+@pytest.mark.parametrize("stall", STALLS)
+@pytest.mark.parametrize("who", ["managers", "devices", "everything"])
+def test_waking_from_a_stall_fences_nobody(configure, transport, who, stall):
+    cluster = configure(transport=transport, managers=2).start()
+    load = Load(cluster, 0, 1)
+    everything = cluster.managers + cluster.devices + cluster.agents + load.workers
+    with paused(*(everything if who == "everything" else getattr(cluster, who))):
+        time.sleep(stall)
+        if who == "managers":
+            load.goes_on()
+    time.sleep(0.5)
+    load.finish_unharmed()

@@ -1,0 +1,275 @@
+// The C++ worker library on a running cluster: $TENURE_DIR, whose device obeys the switches in $TENURE_CUTS.
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+#include <random>
+#include <thread>
+
+#include "net/cuts.h"
+#include "tenure/tenure.h"
+
+namespace tenure {
+namespace {
+
+constexpr unsigned kThreads = 8;
+constexpr Timeout kPatient = 60s;
+
+Worker join(unsigned head = 0, bool background_thread = true) {
+  return connect({.directory = std::getenv("TENURE_DIR"),
+                  .head = head,
+                  .timeout = kPatient,
+                  .background_thread = background_thread});
+}
+
+// The device leaves that worker's requests unserved for as long as this lives.
+class Cut {
+ public:
+  explicit Cut(const Worker& worker)
+      : switch_(cuts_.worker(static_cast<Head>(worker.head()), static_cast<Slot>(worker.slot()))) {
+    switch_ = true;
+  }
+  ~Cut() { switch_ = false; }
+
+ private:
+  net::Cuts cuts_{std::getenv("TENURE_CUTS")};
+  net::Cuts::Switch& switch_;
+};
+
+template <typename Condition>
+bool eventually(Condition condition) {
+  const auto deadline = std::chrono::steady_clock::now() + kPatient;
+  for (; !condition(); std::this_thread::sleep_for(1ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+  }
+  return true;
+}
+
+// By a worker of another host, so that nothing turns the loop of the worker under test.
+bool pool_empties() {
+  Worker judge = join(1);
+  return eventually([&] {
+    try {
+      return judge.claim({.blocks = judge.pool_blocks()}, kPatient).release(kPatient);
+    } catch (const Refused&) {
+      return false;
+    }
+  });
+}
+
+template <typename Body>
+std::vector<std::jthread> on_threads(Body body) {
+  std::vector<std::jthread> threads;
+  threads.reserve(kThreads);
+  for (unsigned index = 0; index < kThreads; ++index) threads.emplace_back(body, index);
+  return threads;
+}
+
+void check_contents(Claim& claim) {
+  const uint64_t last = claim.size() - sizeof(uint64_t);
+  const uint64_t stamp = claim.id();
+  uint64_t found = 1;
+  const auto into = std::as_writable_bytes(std::span(&found, 1));
+  claim.read(last, into, kPatient);
+  EXPECT_EQ(found, 0U);
+  claim.write(last, std::as_bytes(std::span(&stamp, 1)), kPatient);
+  claim.read(last, into, kPatient);
+  EXPECT_EQ(found, stamp);
+}
+
+TEST(Library, ManyThreadsNeverShareABlock) {
+  Worker worker = join();
+  std::vector<std::atomic<bool>> held(worker.pool_blocks());
+  const auto use = [&](Claim claim) {
+    for (const uint64_t block : claim.blocks()) EXPECT_FALSE(held[block].exchange(true));
+    check_contents(claim);
+    for (const uint64_t block : claim.blocks()) held[block] = false;
+    if (claim.id() % 2 == 0) claim.release(kPatient);
+  };
+  on_threads([&](unsigned index) {
+    for (unsigned round = 0; round < 100; ++round) {
+      const ClaimRequest request{.blocks = 1 + (index + round) % 8, .contiguous = round % 5 == 0};
+      if ((index + round) % 3 != 0) {
+        use(worker.claim(request, kPatient));
+        continue;
+      }
+      const auto used = std::make_shared<std::latch>(1);
+      const auto granted = [&use, used](Result<Claim> result) {
+        use(std::move(result.value()));
+        used->count_down();
+      };
+      worker.claim_async(request, granted, kPatient);
+      used->wait();
+    }
+  });
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, OneOfManyReleasesOfAClaimWins) {
+  Worker worker = join();
+  for (unsigned round = 0; round < 30; ++round) {
+    Claim claim = worker.claim({.blocks = 4}, kPatient);
+    std::atomic<unsigned> wins = 0;
+    on_threads([&](unsigned index) {
+      try {
+        const std::array<std::byte, 64> data{};
+        claim.write(index * data.size(), data, kPatient);
+      } catch (const NotOwner&) {
+        // Another thread has released it.
+      }
+      wins += claim.release(kPatient) ? 1 : 0;
+    });
+    EXPECT_EQ(wins, 1U);
+  }
+}
+
+TEST(Library, CloseEndsEveryCallAndRunsEveryCallbackOnce) {
+  for (unsigned round = 0; round < 12; ++round) {
+    Worker worker = join();
+    std::atomic<unsigned> begun = 0;
+    std::atomic<unsigned> ended = 0;
+    const auto count = [&](auto /*result*/) { ++ended; };
+    static const std::vector<std::byte> kData(300 << 10);
+    auto threads = on_threads([&](unsigned /*index*/) {
+      try {
+        for (;;) {
+          Claim claim = worker.claim({.blocks = 2}, kPatient);
+          begun += 4;
+          claim.write_async(kBlockSize - 1000, kData, count);
+          worker.claim_async({}, count);
+          worker.accept_async({.tag = "nobody gives this"}, count, 1h);
+          claim.release_async(count);
+        }
+      } catch (const Unavailable&) {
+        worker.close();
+      }
+    });
+    ASSERT_TRUE(eventually([&] { return begun > 16 * round; }));
+    std::optional<Cut> cut;
+    if (round % 3 == 0) cut.emplace(worker);
+    worker.close(round % 3 == 2 ? kPatient : 1ms * round);
+    threads.clear();
+    EXPECT_EQ(ended, begun);
+  }
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, ACallThatTimedOutLeavesItsBufferAloneAndHoldsNothing) {
+  Worker worker = join();
+  Claim claim = worker.claim({.blocks = 4}, kPatient);
+  const std::vector ones(claim.size(), std::byte{1});
+  const std::vector twos(claim.size(), std::byte{2});
+  claim.write(0, ones, kPatient);
+  std::vector source = ones;
+  std::vector target = twos;
+  {
+    const Cut cut(worker);
+    EXPECT_THROW(claim.write(0, source, 20ms), Unavailable);
+    EXPECT_THROW(claim.read(0, target, 20ms), Unavailable);
+    EXPECT_THROW(worker.load(claim.block(0) * kBlockSize, std::span(target).first(kBlockSize), 20ms),
+                 Unavailable);
+    on_threads([&](unsigned) { EXPECT_THROW(worker.claim({.blocks = 9}, 20ms), Unavailable); });
+    std::ranges::fill(source, std::byte{3});
+  }
+  std::vector<std::byte> stored(claim.size());
+  claim.read(0, stored, kPatient);
+  EXPECT_TRUE(stored == ones);
+  EXPECT_TRUE(claim.release(kPatient));
+  EXPECT_TRUE(target == twos);
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, TimeoutsThatRaceTheirAnswersLeakNothing) {
+  Worker worker = join();
+  Claim kept = worker.claim({}, kPatient);
+  on_threads([&](unsigned index) {
+    std::minstd_rand chance(index + 1);
+    for (unsigned round = 0; round < 200; ++round) {
+      const Timeout brief = 1us * (chance() % (4 << round % 10));
+      try {
+        std::vector<std::byte> freed_at_once(4096);
+        if (round % 2 == 0) worker.claim({.blocks = 3}, brief).release(brief);
+        if (round % 4 == 1) kept.read(0, freed_at_once, brief);
+        if (round % 4 == 3) kept.write(0, freed_at_once, brief);
+      } catch (const Unavailable&) {
+        // Either outcome will do.
+      }
+    }
+  });
+  kept = {};
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, CallbacksMayDropAndOwnClaims) {
+  Worker worker = join();
+  std::atomic<unsigned> ended = 0;
+  static const std::array<std::byte, 8> kData{};
+  for (unsigned round = 0; round < 100; ++round) {
+    worker.claim_async({.blocks = 2}, [&](Result<Claim> /*dropped*/) { ++ended; });
+    const auto owned = std::make_shared<Claim>(worker.claim({}, kPatient));
+    owned->write_async(0, kData, [&, owned](Result<> result) { ended += result.ok() ? 1 : 0; });
+    worker.claim({}, kPatient).write_async(0, kData, [&](Result<> result) { ended += result.ok() ? 1 : 0; });
+  }
+  EXPECT_TRUE(eventually([&] { return ended == 300; }));
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, WithNoThreadItWorksOnlyInsidePoll) {
+  Worker worker = join(0, false);
+  const std::thread::id caller = std::this_thread::get_id();
+  std::vector<Claim> claims;
+  for (unsigned round = 0; round < 100; ++round) {
+    worker.claim_async({.blocks = 3}, [&](Result<Claim> result) {
+      EXPECT_EQ(std::this_thread::get_id(), caller);
+      claims.push_back(std::move(result.value()));
+    });
+  }
+  std::this_thread::sleep_for(50ms);
+  EXPECT_TRUE(claims.empty());
+  while (claims.size() < 100) worker.poll(std::chrono::steady_clock::time_point::max());
+  check_contents(claims.back());
+  claims.clear();
+  const std::jthread poller([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) worker.poll(std::chrono::steady_clock::now() + 10ms);
+  });
+  on_threads([&](unsigned) { EXPECT_TRUE(worker.claim({}, kPatient).release(kPatient)); });
+  EXPECT_TRUE(pool_empties());
+}
+
+TEST(Library, ACallbackMayDestroyItsWorker) {
+  for (const bool background_thread : {true, false}) {
+    std::optional<Worker> worker = join(0, background_thread);
+    const auto returned = std::make_shared<std::latch>(1);
+    std::atomic<bool> destroyed = false;
+    worker->claim_async({.blocks = 5}, [&, returned](Result<Claim> /*result*/) {
+      returned->wait();
+      worker.reset();
+      destroyed = true;
+    });
+    returned->count_down();
+    while (!background_thread && !destroyed) worker->poll(std::chrono::steady_clock::now() + 1s);
+    EXPECT_TRUE(eventually([&] { return destroyed.load(); }));
+    EXPECT_TRUE(pool_empties());
+  }
+}
+
+TEST(Library, ACallbackMayDropTheLastClaimOfAWorkerThatIsGone) {
+  Claim claim = join().claim({}, kPatient);
+  claim.release_async([&](Result<bool> released) {
+    EXPECT_FALSE(released.value());
+    claim = {};
+  });
+  EXPECT_EQ(claim.block_count(), 0U);
+}
+
+TEST(Library, ACloseWithABadTimeoutChangesNothing) {
+  Worker worker = join();
+  const Claim claim = worker.claim({.blocks = 5}, kPatient);
+  EXPECT_THROW(worker.close(-1s), std::invalid_argument);
+  worker.close();
+  ASSERT_THROW(worker.claim({}), Unavailable);
+  EXPECT_TRUE(pool_empties());
+}
+
+}  // namespace
+}  // namespace tenure
