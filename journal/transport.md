@@ -7,8 +7,8 @@ this is where the claim's p99 is decided.
 backend that only replies, and a process for each client. A run lasts 1.5 s. Times are in µs from the send, unless they
 say "from due". "Cores" is CPU seconds a second. Variants were made by changing the constants in `net/waiter.cc`,
 `net/spinner.h` and `server/lane.cc`. The machine was a 32-vCPU AMD EPYC guest, and **it was never quiet**: builds and
-tests kept 4 to 25 other cores busy. The medians held from run to run. The p99s did not, and most cells are one or two
-runs. Each table says what it had.
+tests kept 4 to 25 other cores busy. The medians were fairly steady while some cores were free. The p99s were
+not, and most cells are one or two runs. Each table says what it had.
 
 ## Both ends poll
 
@@ -123,6 +123,8 @@ TLS was not built. Its pre-shared keys would do, but the handshake must also pas
   device alike over TCP. On `rack.toml` with rings the device's p50 was 86 to 200 in most runs, and `echo`'s 3.9 in one. A
   profile had the claims lanes polling for two thirds of their time and running on 4 of their 8 cores, so the likely cause is
   that they had stopped polling for a busy machine. That needs a quiet machine to confirm.
-- Two runs in a row, one on each transport, stalled for 3 s. The cause was not found. Requests do wait when the log's disk
-  does, and the disk was shared with builds.
+- With 27 to 134 threads runnable, `rack.toml` fell behind its rate and its p99 was 0.08 to 2.4 s, on either transport;
+  `single.toml` stayed under 20 ms. Polling was the suspect, and is not the cause: three alternating runs each gave 0.08 to
+  2.2 s as built, 0.3 to 2.4 s with no polling and 1.5 to 2.0 s with no yielding. The cluster got only 5 to 9 cores in
+  those runs, so it looks like a plain backlog, but that was not proved.
 - A request of 4,096 CASes keeps its lane from everyone else while it runs. Connections are dealt out by count, not by load.
