@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cluster/address.h"
 #include "cluster/config.h"
+#include "monitor/monitor.h"
 #include "net/loop.h"
 
 namespace tenure::cli {
@@ -62,6 +63,7 @@ int run(const Common& common, const Arguments& arguments) {
   }
 
   const server::Pool pool(options);
+  const monitor::Monitor monitor = monitor::monitor_device(config, arguments.index, pool.server());
   spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", arguments.index,
                raw(pool.info().id), cluster::format_size(pool.info().blocks * kBlockBytes),
                pool.server().endpoint().address, options.server.lanes.claims);
