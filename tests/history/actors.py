@@ -1,0 +1,74 @@
+"""Starts recorded processes, and saves what only a device's own machine can read."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+PACE = 0.004  # a thread's mean rest for each step, in seconds
+
+
+class Actor:
+    """A process of roles.py."""
+
+    def __init__(self, out, name, role, head, **options):
+        self.name = name
+        self.role = role
+        self.head = head
+        self.tape = Path(out) / f"{name}.tape"
+        options = {"out": out, "name": name, "role": role, "head": head} | options
+        argv = [sys.executable, HERE / "roles.py", json.dumps(options, default=str)]
+        # The child inherits the mask, so a signal that comes while it starts waits for it.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1, signal.SIGTERM})
+        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, process_group=0)
+        signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
+    def has_noted(self, op):
+        """Whether that is among its last records."""
+        if not self.tape.exists():
+            return False
+        with self.tape.open("rb") as tape:
+            tape.seek(max(0, tape.seek(0, os.SEEK_END) - (1 << 18)))
+            return f'"op":"{op}"'.encode() in tape.read()
+
+    def rest(self):
+        self.process.send_signal(signal.SIGUSR1)
+
+    def stop(self):
+        self.process.send_signal(signal.SIGTERM)
+
+    def pause(self):
+        self.process.send_signal(signal.SIGSTOP)
+
+    def resume(self):
+        self.process.send_signal(signal.SIGCONT)
+
+    def kill(self):
+        self.process.kill()
+        self.wait()
+
+    def wait(self):
+        self.process.wait(timeout=120)
+        self.process.stdin.close()
+
+
+def save_log(tape, command, device, audit=True):
+    """`command(*arguments)` runs `tenure`."""
+
+    def rejections():
+        done = command("log", "--rejected", "--json", "--device", str(device))
+        done.check_returncode()
+        records = map(json.loads, done.stdout.splitlines())
+        wanted = (record for record in records if record["result"] == "not-owner")
+        return [[record[key] for key in ("time", "head", "op", "block")] for record in wanted]
+
+    def verdict():
+        done = command("audit", "--device", str(device))
+        return {"status": done.returncode, "report": done.stdout[-2000:] + done.stderr[-2000:]}
+
+    tape.call("log", rejections, device=device)
+    if audit:
+        tape.call("audit", verdict, dict, device=device)

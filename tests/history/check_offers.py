@@ -1,0 +1,203 @@
+"""Hand-overs, extents and release requests."""
+
+import bisect
+from collections import defaultdict, namedtuple
+
+import cells
+from check_ownership import holder
+from promises import promise, verdict
+from spans import Spans
+
+GIFT_TAGS = ("gift", "hasty")
+Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
+# For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
+Sources = namedtuple("Sources", "offers givers orphans")
+
+
+def adds_by_id(case):
+    found = defaultdict(list)
+    for call in case.history.calls("add"):
+        found[call.id].append(call)
+    return found
+
+
+def must_repeat(case, first, repeat):
+    in_time = repeat.end < first.start + first.lifetime
+    fenced = case.excuses.may_fence(first.to).touches(first.earliest, repeat.latest)
+    return first.ok and in_time and not fenced
+
+
+def possible_offers(case):
+    for claim in case.history.claims:
+        for give in claim.endings:
+            if give.op == "give" and (blocks := claim.left_for(give)):
+                yield Offer(give, tuple(blocks), claim)
+    for first, *repeats in case.derive(adds_by_id).values():
+        for add in [first, *(repeat for repeat in repeats if not must_repeat(case, first, repeat))]:
+            yield Offer(add, tuple(add.blocks) if add.ok else None, None)
+
+
+def fits(offer, claim):
+    grant, call = claim.grant, offer.call
+    if call.error in ("Refused", "NotOwner") or call.earliest > grant.latest:
+        return False
+    if not offer.blocks:
+        return len(grant.blocks) == min(call.count, grant.most or call.count)
+    return list(offer.blocks[: grant.most]) == grant.blocks
+
+
+def candidates(case):
+    """For each accepted claim, the offers that it can have come from, the likeliest first."""
+    offers, by_stamp = defaultdict(list), {}
+    for offer in possible_offers(case):
+        offers[offer.call.to, offer.call.tag, offer.blocks and offer.blocks[0]].append(offer)
+        by_stamp.update(
+            {c.stamp: offer for c in (offer.giver.calls if offer.giver else ()) if c.op == "write"}
+        )
+    for claim in (claim for claim in case.history.claims if claim.grant.op == "accept"):
+        read = next((call for call in claim.calls if call.op == "read" and call.ok), None)
+        named = read and by_stamp.get(cells.stamp_of(read.words[0][0]))
+        if claim.grant.tag in GIFT_TAGS and not named and case.history.may_lack_records(claim.grant):
+            continue
+        listed = (o for first in (claim.blocks[0], None) for o in offers[claim.head, claim.grant.tag, first])
+        fitting = [offer for offer in listed if fits(offer, claim) and named in (None, offer)]
+        yield claim, sorted(fitting, key=lambda offer: (not offer.blocks, -offer.call.start))
+
+
+def sources(case):
+    """Pairs as many accepts as possible with an offer of their own."""
+    choices = dict(sorted(candidates(case), key=lambda pair: pair[0].grant.end))
+    takers = {}
+
+    def pair(claim, tried):
+        for offer in sorted(choices[claim], key=lambda offer: offer in takers):
+            if offer not in tried:
+                tried.add(offer)
+                if offer not in takers or pair(takers[offer], tried):
+                    takers[offer] = claim
+                    return True
+        return False
+
+    orphans = [
+        claim for claim in sorted(choices, key=lambda c: len(choices[c]) > 1) if not pair(claim, set())
+    ]
+    offers = {claim: offer.call for offer, claim in takers.items()}
+    return Sources(offers, {claim: offer.giver for offer, claim in takers.items()}, orphans)
+
+
+def judge_accepts(case, gifts):
+    found = case.derive(sources)
+    for claim in [*found.offers, *found.orphans]:
+        if (claim.grant.tag in GIFT_TAGS) == gifts:
+            what = "no offer that was still open has just these blocks, in this order"
+            yield verdict(claim in found.offers, what, claim.grant, *claim.calls[:1])
+
+
+@promise
+def hand_over_whole(case):
+    """A hand-over goes to one acceptor of the named host, whole and in order, or to nobody."""
+    return judge_accepts(case, gifts=True)
+
+
+@promise
+def hand_over_arrives(case):
+    """Once `give` has returned, a waiting receiver gets the claim, whatever becomes of the giver."""
+    history, excuses = case.history, case.excuses
+    arrived = set(case.derive(sources).offers.values())
+    misses = defaultdict(list)
+    for accept in history.calls("accept"):
+        if accept.tag == "gift" and not accept.ok:
+            misses[accept.head].append(accept)
+    for give in history.calls("give"):
+        if not give.ok or give.tag != "gift":
+            continue
+        if give in arrived:
+            yield None
+            continue
+        miss = next((accept for accept in misses[give.to] if accept.earliest > give.latest), None)
+        if not miss or miss.error != "Unavailable" or history.may_lack_records(give):
+            continue
+        start, end = give.earliest, miss.latest
+        # An accept that ends just as it is taking the offer frees it.
+        cut_short = any(a.earliest < end and start < a.latest < give.latest + 0.5 for a in misses[give.to])
+        hit = [f for f in history.select("worker", head=give.to) if f.start < end and start < f.end]
+        receivers = (process for process in history.processes if process.head == give.to)
+        stalled = any(excuses.stalls(process).measure(start, end) > 0.25 for process in receivers)
+        if not (cut_short or hit or stalled or excuses.host_disturbed(give.to).touches(start, end)):
+            yield verdict(False, "the receiver waited in vain", give, miss)
+
+
+@promise
+def extent_as_offered(case):
+    """An extent goes to one acceptor of its host, as the first blocks of what `add` returned."""
+    yield from judge_accepts(case, gifts=False)
+    for add in case.history.calls("add"):
+        if add.ok:
+            right = len(set(add.blocks)) == add.count and (
+                not add.contiguous or max(add.blocks) - add.blocks[0] < add.count
+            )
+            yield from [] if right else [verdict(False, "the extent is not what was asked for", add)]
+
+
+@promise
+def add_repeats(case):
+    """An add that is repeated with its id, within its deadline, is the same offer."""
+    for first, *repeats in case.derive(adds_by_id).values():
+        for repeat in repeats:
+            if repeat.ok and must_repeat(case, first, repeat):
+                yield verdict(first.blocks == repeat.blocks, "it made a second offer", first, repeat)
+
+
+@promise
+def offers_lapse(case):
+    """An extent that nobody accepts is withdrawn within 1 s of its deadline."""
+    lists = [call for call in case.history.calls("list") if call.ok]
+    accepted = set(case.derive(sources).offers.values())
+    for name, adds in case.derive(adds_by_id).items():
+        if all(add.ok for add in adds) and accepted.isdisjoint(adds):
+            hindered = case.excuses.agent_hindered(adds[0].to) & case.excuses.managers_out(False).extended(
+                0.5
+            )
+            hindered |= case.excuses.sweepers_hindered()
+            due = hindered.after(adds[-1].latest + adds[-1].lifetime, 1.0)
+            for later in lists[bisect.bisect_left(lists, due, key=lambda call: call.earliest) :][:1]:
+                yield verdict(name not in later.open, "the offer still stands", adds[-1], later)
+
+
+@promise
+def offered_is_nobodys(case):
+    """No host can reach an extent's blocks before it has asked to accept them."""
+    history = case.history
+    raws = defaultdict(list)
+    for call in history.calls("load", "store"):
+        raws[call.block].append(call)
+    unanswered = Spans(
+        (add.earliest, add.latest + add.lifetime) for add in history.calls("add") if not add.ok
+    )
+    for claim, offer in case.derive(sources).offers.items():
+        start, end = offer.earliest, claim.grant.latest
+        # Otherwise the accept may have taken a later offer of the same blocks.
+        certain = offer.op == "add" and end < start + offer.lifetime and not unanswered.touches(start, end)
+        if certain and not case.excuses.host_disturbed(claim.head).touches(start, end):
+            for call in (call for block in claim.blocks for call in raws[block]):
+                if offer.latest < call.earliest and call.latest < claim.grant.earliest:
+                    yield verdict(not call.ok, "an offered block was reached", offer, call, claim.grant)
+
+
+@promise
+def requests_heard(case):
+    """A release request reaches the worker that holds a block in its range."""
+    history, excuses = case.history, case.excuses
+    heard = defaultdict(list)
+    for note in history.calls("heard"):
+        for claim in note.claims:
+            heard[note.process, claim].append(note)
+    for ask in history.calls("ask"):
+        # It is due within 1 s, even if the agent is down. The rest is for the listener to record it.
+        start, due = ask.earliest, ask.latest + 2
+        claims = {holder(case, block, start, due) for block in range(ask.first, ask.first + ask.count)}
+        for claim in claims - {None} if ask.ok else ():
+            calm = not excuses.host_disturbed(claim.head).touches(start, due)
+            if claim.head == ask.to and calm and excuses.stalls(claim.process).measure(start, due) < 0.5:
+                right = any(start < note.latest for note in heard[claim.process, claim.grant.claim])
+                yield verdict(right, "the holder never heard of it", ask, *claim.story())

@@ -1,0 +1,156 @@
+"""Blocks come back, and nothing leaks."""
+
+import itertools
+from collections import Counter, namedtuple
+
+from check_ownership import holder
+from history import NEVER, host_in
+from promises import promise, verdict
+
+QUIET = 10.0
+Census = namedtuple("Census", "claims start end held")
+
+
+@promise
+def totals_add_up(case):
+    """5. Free, owned and offered blocks add up to the pool, in every status."""
+    for status in case.history.statuses_from(-NEVER):
+        pool = status.value
+        right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"] == case.history.edges[-1]
+        yield verdict(right, "the counts do not add up", status)
+
+
+def swept_in_time(case, barriers):
+    history, excuses = case.history, case.excuses
+    for barrier in barriers:
+        due = excuses.sweepers_hindered().after(barrier.by, 10.0)
+        for status in history.statuses_from(barrier.by):
+            if not host_in(status, barrier.head)["awaiting_sweep"]:
+                yield None
+            elif status.earliest < due:
+                continue
+            elif not any(
+                barrier.by < later.before < status.latest for later in barriers if later.head == barrier.head
+            ):
+                yield verdict(False, f"head {barrier.head}'s blocks were not freed", barrier.evidence, status)
+            break
+
+
+def host_barriers(case):
+    return [barrier for barrier in case.excuses.barriers() if barrier.head is not None]
+
+
+@promise
+def swept_in_10_s(case):
+    """4. Within 10 s of a fence, the host's blocks are free."""
+    return swept_in_time(case, host_barriers(case))
+
+
+@promise
+def swept_without_managers(case):
+    """4. That holds for a fence that comes while no manager runs."""
+    alone = case.excuses.managers_out(True)
+    return swept_in_time(case, [each for each in host_barriers(case) if alone.touches(each.by, each.by)])
+
+
+@promise
+def reclaim_waits(case):
+    """`tenure extent reclaim` returns once the blocks are free."""
+    for order in case.history.select("policy", "reclaim"):
+        status = next(case.history.statuses_from(order.end), None)
+        if (
+            order.complete
+            and status
+            and not case.excuses.may_fence(order.head).touches(order.end + 1e-6, status.latest)
+        ):
+            yield verdict(
+                not host_in(status, order.head)["awaiting_sweep"], "blocks were left", order, status
+            )
+
+
+def blocks_of(status, head, name):
+    return sum(worker["blocks"] for worker in host_in(status, head)["workers"] if worker["name"] == name)
+
+
+@promise
+def dead_workers_swept(case):
+    """7. A dead worker's blocks are back within 1 s."""
+    for death in case.history.select("worker", "kill"):
+        due = case.excuses.agent_hindered(death.head).after(death.end, 1.0)
+        if status := next(case.history.statuses_from(due), None):
+            yield verdict(not blocks_of(status, death.head, death.name), "it still has blocks", death, status)
+
+
+@promise
+def close_releases(case):
+    """Closing a worker releases its claims."""
+    for close in case.history.calls("close"):
+        due = (case.excuses.agent_hindered(close.head)).after(close.latest, 1.0)
+        answered = close.ok and close.end - close.start < close.timeout
+        calm = not case.excuses.host_disturbed(close.head).touches(close.earliest, close.latest)
+        if status := close.ok and next(
+            case.history.statuses_from(close.latest if answered and calm else due), None
+        ):
+            yield verdict(
+                not blocks_of(status, close.head, close.process.name), "it still has blocks", close, status
+            )
+
+
+def census(case):
+    """The census, if 10 quiet seconds came before it and nothing disturbed it."""
+    history = case.history
+    claims = [call for call in history.calls("claim") if call.process.role == "census"]
+    if not claims or any(call.error == "no return" for call in claims):
+        return None
+    start, end = claims[0].earliest, claims[-1].latest
+    work = (c for c in history.calls("claim", "give", "add", "set") if c.process.role != "census")
+    last = max([call.earliest for call in work] + [fault.end for fault in history.faults], default=-NEVER)
+    limits = (each for head in history.heads for each in case.excuses.quotas(head) + case.excuses.bans(head))
+    fenced = any(barrier.by > last + QUIET / 2 for barrier in case.excuses.barriers())
+    if last + QUIET > start or fenced or any(limit.gone == NEVER for limit in limits):
+        return None
+    held = {block: claim for block in range(history.edges[-1]) if (claim := holder(case, block, start, end))}
+    return Census(claims, start, end, held)
+
+
+@promise
+def no_leak(case):
+    """5. Once all is quiet, each worker owns just what it knows of, and every other block can be claimed."""
+    history, taken = case.history, case.derive(census)
+    if not taken:
+        return
+    found = [(call.process, block) for call in taken.claims if call.ok for block in call.blocks]
+    found += [(claim.process, block) for block, claim in taken.held.items()]
+    accounted = {block for _, block in found}
+    for block in range(history.edges[-1]):
+        yield verdict(block in accounted, f"block {block} is neither held nor free", taken.claims[-1])
+    status = next(history.statuses_from(taken.end), None)
+    if status and not any(taken.start < close.earliest < status.latest for close in history.calls("close")):
+        known = Counter(process.name for process, _ in found)
+        listed = Counter({w["name"]: w["blocks"] for host in status.value["hosts"] for w in host["workers"]})
+        right = +listed == known and status.value["owned"] == len(found)
+        yield verdict(right, f"the pool lists {dict(+listed)}, and the workers know of {dict(known)}", status)
+
+
+def longest_run(blocks):
+    runs = itertools.groupby(enumerate(sorted(blocks)), lambda pair: pair[1] - pair[0])
+    return max((len(list(run)) for _, run in runs), default=0)
+
+
+@promise
+def fitting_claim_granted(case):
+    """9. After 10 quiet seconds a claim that fits is granted, and a refusal gives the true reason."""
+    history, taken = case.history, case.derive(census)
+    if not taken:
+        return
+    free = [set(range(start, end)) - set(taken.held) for start, end in itertools.pairwise(history.edges)]
+    most, run = max(map(len, free)), max(map(longest_run, free))
+    for call in taken.claims:
+        if call.ok:
+            free[history.device_of(call.blocks[0])] -= set(call.blocks)
+            most, run = max(map(len, free)), max(map(longest_run, free))
+            yield None
+        elif call.count <= (run if call.contiguous else most):
+            yield verdict(False, f"{most} blocks were free on one device, and {run} side by side", call)
+        elif call.detail != ("fragmented" if call.count <= most else "full"):
+            yield verdict(False, f"the reason is wrong: {most} blocks were free on one device", call)

@@ -1,0 +1,162 @@
+"""What the faults and the measured stalls allow: what was out of action, and who may have been fenced."""
+
+import functools
+import itertools
+from collections import namedtuple
+
+from history import NEVER, WIPES, host_in
+from spans import Spans
+
+SILENCE = 3.0
+BEAT = 0.1
+RETRY = 0.25  # an agent retries a lost connection at least this often
+GRACE = 60.0
+
+# Claims of `head` on `device` that were granted before `before` are lost by `by`. None stands for all.
+Barrier = namedtuple("Barrier", "head device before by evidence")
+# A setting is certain from `since`, and possible from `start`, until `end` and `gone` respectively.
+Setting = namedtuple("Setting", "fault start since end gone")
+
+
+def spans(faults):
+    return Spans((fault.start, fault.end) for fault in faults)
+
+
+class Excuses:
+    def __init__(self, history):
+        self.history = history
+        self.select = history.select
+        for name in dir(self):  # every answer is a pure function of the history
+            if not name.startswith("_") and callable(getattr(Excuses, name, None)):
+                setattr(self, name, functools.cache(getattr(self, name)))
+
+    def stalls(self, process=None):
+        """Of the machines, as their meters measured; and of that process, pauses included."""
+        meters = [each for each in self.history.processes if each.role == "machine" or each is process]
+        return Spans(
+            (start - each.margin, end + each.margin) for each in meters for start, end in each.stalls
+        )
+
+    def device_out(self, device=None):
+        return spans(self.select("device", device=device))
+
+    def link_out(self, role, head=None, device=None):
+        links = self.select("link", role=role, head=head, device=device)
+        return spans(link for link in links if role != "manager" or link.head is None)
+
+    def agent_out(self, head, device=None):
+        return spans(self.select("agent host", head=head)) | self.link_out("agent", head, device)
+
+    def managers_out(self, every):
+        """When all of them, or else any, could not act."""
+        each = [spans(self.select("manager", index=index)) for index in self.history.managers]
+        return functools.reduce(Spans.__and__ if every else Spans.__or__, each) | self.link_out("manager")
+
+    def agent_hindered(self, head):
+        return (self.agent_out(head) | self.device_out()).extended(RETRY + BEAT) | self.stalls()
+
+    def sweepers_hindered(self):
+        agents = functools.reduce(Spans.__and__, map(self.agent_out, self.history.heads))
+        return ((agents & self.managers_out(True)) | self.device_out()).extended(RETRY + BEAT) | self.stalls()
+
+    def host_disturbed(self, head):
+        """Anything that may keep a worker's call from being answered at once."""
+        trouble = (
+            self.agent_out(head) | self.link_out("worker", head) | self.device_out() | self.may_fence(head)
+        )
+        return trouble.extended(1.0)
+
+    def settings(self, head, kinds):
+        """The changes to one setting. An incomplete one may take effect until a later one is complete."""
+        changes = self.select("policy", kinds, head=head)
+        return [
+            Setting(
+                change,
+                change.start,
+                change.end if change.complete else NEVER,
+                next((later.start for later in changes[index + 1 :]), NEVER),
+                next((later.end for later in changes[index + 1 :] if later.complete), NEVER),
+            )
+            for index, change in enumerate(changes)
+        ]
+
+    def bans(self, head):
+        return [setting for setting in self.settings(head, "ban unban") if setting.fault.kind == "ban"]
+
+    def quotas(self, head):
+        return [setting for setting in self.settings(head, "quota") if setting.fault.blocks is not None]
+
+    def silent(self, head, device):
+        """When the managers may have counted a whole timeout without a beat."""
+        own = self.link_out("agent", head, device) | spans(self.select("host", head=head))
+        for fault in self.select("agent", head=head):
+            if fault.kind != "stop" or not self.has_grace(fault):
+                own |= spans([fault])
+        own = own.extended(RETRY + BEAT) | self.stalls().extended(BEAT)
+        # A stalled device does not add to the count, but no beat can end it meanwhile.
+        stretches = own | self.device_out(device).extended(RETRY + BEAT)
+        counted = ((start, end) for start, end in stretches if own.measure(start, end) >= SILENCE)
+        return Spans((start + SILENCE - BEAT - self.history.skew, end) for start, end in counted)
+
+    def has_grace(self, stop):
+        """The agent could record its grace: it had a worker, and was attached and in reach as it stopped."""
+        head = stop.head
+        others = [fault for fault in self.select("agent host", head=head) if fault is not stop]
+        others += self.select("device") + self.select("link", head=head, role="agent")
+        others += self.select("policy", head=head)
+        return (
+            stop.end - stop.start < GRACE
+            and not spans(others).touches(stop.start - 1, stop.start + 1)
+            and self.stalls().measure(stop.start, stop.start + 1) < 0.5
+            and any(
+                call.ok and call.head == head and call.latest < stop.start < call.process.last_seen - 1
+                for call in self.history.calls("connect")
+            )
+        )
+
+    def may_fence(self, head, device=None):
+        """When an incarnation of that head may rightly have ended."""
+        if device is None:
+            return functools.reduce(
+                Spans.__or__, (self.may_fence(head, each) for each in self.history.devices)
+            )
+        unfinished = (self.device_out() | self.managers_out(False)).extended(RETRY + BEAT) | self.stalls()
+        orders = [
+            (order.start, order.end if order.complete else unfinished.after(order.end, 1.0))
+            for order in self.select("policy", "fence reclaim", head=head)
+        ]
+        boots = [
+            (boot.start, self.agent_hindered(head).after(boot.end, 1.0))
+            for boot in self.select("host", "reboot power-loss", head=head)
+        ]
+        bans = [(ban.start, ban.gone) for ban in self.bans(head)]
+        wipes = spans(self.select("device", WIPES, device=device))
+        return Spans([*orders, *boots, *bans, *wipes, *self.silent(head, device)])
+
+    def seen_fences(self):
+        """From one status to the next, an incarnation that was live has ended."""
+        found = []
+        for head, device in itertools.product(self.history.heads, self.history.devices):
+            last = None
+            for status in self.history.statuses:
+                host, identity = host_in(status, head), status.value["devices"][device].get("id")
+                if identity is None or (last and status.earliest < last[0].latest):
+                    continue
+                incarnation, over = host["incarnations"][device], host["state"] == "fenced"
+                if last and last[1] == identity and last[2] and (incarnation > last[2] or over):
+                    found.append((Barrier(head, device, last[0].earliest, status.latest, status), last[3]))
+                last = (status, identity, 0 if over else incarnation, host["state"] == "live")
+        return found
+
+    def barriers(self):
+        orders = [fault for fault in self.select("policy", "fence reclaim ban") if fault.complete]
+        faults = orders + self.select("device", WIPES)
+        ordered = [Barrier(fault.head, fault.device, fault.start, fault.end, fault) for fault in faults]
+        return sorted(
+            ordered + [barrier for barrier, _ in self.seen_fences()], key=lambda barrier: barrier.by
+        )
+
+    def barriers_of(self, head, device):
+        return [
+            each for each in self.barriers() if each.head in (None, head) and each.device in (None, device)
+        ]

@@ -1,0 +1,250 @@
+"""A recorded history: processes, their calls and claims, and the faults."""
+
+import bisect
+import itertools
+import json
+import math
+from collections import defaultdict
+from pathlib import Path
+
+import cells
+from tape import VERSION
+
+NEVER = math.inf
+UNSYNCED = 60.0  # the kernel writes a file back well within this, and no offer stands for longer
+ACCESSES = ("read", "write")
+WIPES = "wipe power-loss"
+ENDINGS = ("release", "release_blocks", "give", "drop")
+FAULT_KINDS = {
+    "worker": {"kill", "stop", "pause"},
+    "keeper": {"kill", "pause"},
+    "agent": {"kill", "stop", "pause"},
+    "host": {"reboot", "pause", "power-loss"},
+    "manager": {"kill", "stop", "pause", "wipe-disk"},
+    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss"},
+    "link": {"reset", "lose-replies", "hold-requests", "hold-replies", "cut", "slow", "stray"},
+    "policy": {"fence", "reclaim", "ban", "unban", "quota"},
+}
+FAULT_FIELDS = {
+    "worker": {"head", "name"},
+    "manager": {"index"},
+    "device": {"device"},
+    "link": set(),
+    "policy": {"head", "complete"},
+}
+
+
+class BadInput(Exception):
+    pass
+
+
+class Call:
+    """Its fields are those of its records. `start` and `end` are by its own machine's clock."""
+
+    error = detail = value = claim = timeout = None
+
+    def __init__(self, process, fields):
+        self.__dict__ = fields
+        self.process = process
+        if "end" not in fields:
+            self.end, self.error = NEVER, "no return"
+
+    @property
+    def ok(self):
+        return self.error is None
+
+    @property
+    def head(self):
+        return self.process.head
+
+    @property
+    def earliest(self):
+        return self.start - self.process.margin
+
+    @property
+    def latest(self):
+        return self.end + self.process.margin
+
+    def __str__(self):
+        hidden = ("process", "op", "start", "end", "call", "done")
+        fields = " ".join(f"{k}={v}" for k, v in vars(self).items() if k not in hidden and v is not None)
+        return (
+            f"{self.start:.6f} {self.end:.6f} {self.process.name} head {self.head} {self.op} {fields[:400]}"
+        )
+
+
+class Fault:
+    head = device = role = index = name = blocks = None
+
+    def __init__(self, fields, margin):
+        target, kind = fields.get("target"), fields.get("kind")
+        if kind not in FAULT_KINDS.get(target, ()):
+            raise BadInput(f"no fault has that target and kind: {fields}")
+        if missing := (FAULT_FIELDS.get(target, {"head"}) | {"start", "end"}) - set(fields):
+            raise BadInput(f"this fault lacks {', '.join(sorted(missing))}: {fields}")
+        self.__dict__ = dict(fields)
+        self.start -= margin
+        self.end += margin
+
+    def __str__(self):
+        fields = " ".join(
+            f"{k}={v}" for k, v in vars(self).items() if k not in ("start", "end") and v is not None
+        )
+        return f"{self.start:.6f} {self.end:.6f} FAULT {fields}"
+
+
+class Process:
+    def __init__(self, records, margin):
+        header = next(records, {})
+        if header.get("history") != VERSION:
+            raise BadInput(f"a tape is not of version {VERSION}: it begins with {header}")
+        self.name, self.role, self.head, self.machine = (
+            header[k] for k in ("name", "role", "head", "machine")
+        )
+        self.margin = margin
+        self.stalls = []
+        fields = {}
+        for record in records:
+            if "stall" in record:
+                self.stalls.append(tuple(record["stall"]))
+            elif "call" in record:
+                fields[record["call"]] = record
+            else:
+                fields[record["done"]].update(record)
+        self.calls = sorted((Call(self, each) for each in fields.values()), key=lambda call: call.start)
+        self.last_seen = self.calls[-1].start if self.calls else -NEVER
+
+
+class Claim:
+    """A grant, and every call through its handle."""
+
+    def __init__(self, grant, calls, device):
+        self.grant = grant
+        self.calls = calls
+        self.device = device
+        self.blocks = grant.blocks
+        self.process = grant.process
+        self.head = grant.head
+        self.endings = [call for call in calls if call.op in ENDINGS]
+        self.proofs = [call for call in calls if proves_holding(call)]
+        # A call that worked shows that the claim had not been fenced when the call began.
+        self.last_proof = self.proofs[-1] if self.proofs else grant
+
+    def touched(self, call):
+        if call.op in ACCESSES:
+            return self.blocks[
+                call.first // cells.PER_BLOCK : (call.first + call.count - 1) // cells.PER_BLOCK + 1
+            ]
+        return call.blocks if call.op == "release_blocks" else self.blocks
+
+    def endings_of(self, blocks):
+        return [
+            end
+            for end in self.endings
+            if end.op != "release_blocks" or not set(end.blocks).isdisjoint(blocks)
+        ]
+
+    def left_for(self, give):
+        """What a give passes on: the blocks that `release_blocks` has not taken."""
+        parts = (end for end in self.endings if end.op == "release_blocks" and end.start < give.start)
+        gone = {block for part in parts for block in part.blocks}
+        return [block for block in self.blocks if block not in gone]
+
+    def held_until(self, block):
+        """The block was this claim's at some moment no earlier than this."""
+        return min(call.earliest for call in [self.last_proof, *self.endings_of([block])])
+
+    def story(self):
+        return list(dict.fromkeys([self.grant, self.last_proof, *self.endings[:3]]))
+
+
+def proves_holding(call):
+    return call.ok and (
+        call.op in (*ACCESSES, "give") or (call.op.startswith("release") and bool(call.value))
+    )
+
+
+class History:
+    """`skew` bounds the difference between any two clocks, that of the list of faults included."""
+
+    def __init__(self, tapes, faults, skew=0.0):
+        self.skew = skew
+        self.processes = [Process(iter(records), skew / 2) for records in tapes]
+        self.faults = sorted((Fault(fields, skew / 2) for fields in faults), key=lambda fault: fault.start)
+        self.by_op = defaultdict(list)
+        for call in sorted((c for process in self.processes for c in process.calls), key=lambda c: c.start):
+            self.by_op[call.op].append(call)
+        self.statuses = [call for call in self.by_op["status"] if call.ok]
+        self.status_starts = [call.earliest for call in self.statuses]
+        if not self.statuses:
+            raise BadInput("no tape has a status of the pool: run the operator's recorder as well")
+        pool = self.statuses[0].value
+        self.edges = [0, *itertools.accumulate(device["total"] for device in pool["devices"])]
+        self.devices = range(len(pool["devices"]))
+        self.managers = range(len(pool["managers"]))
+        self.heads = [host["head"] for host in pool["hosts"]]
+        self.claims = [claim for process in self.processes for claim in self.claims_of(process)]
+
+    def claims_of(self, process):
+        calls = defaultdict(list)
+        for call in process.calls:
+            if call.claim is not None and call.op not in ("claim", "accept"):
+                calls[call.claim].append(call)
+        grants = (call for call in process.calls if call.op in ("claim", "accept") and call.ok)
+        return [Claim(grant, calls[grant.claim], self.device_of(grant.blocks[0])) for grant in grants]
+
+    def device_of(self, block):
+        return bisect.bisect_right(self.edges, block) - 1
+
+    def calls(self, *ops):
+        return itertools.chain.from_iterable(self.by_op[op] for op in ops)
+
+    def may_lack_records(self, call):
+        """A host's power loss may have taken records from shortly before this call, or from during it."""
+        losses = self.select("host", "power-loss")
+        return any(
+            loss.start - UNSYNCED < call.latest and call.earliest < loss.end + UNSYNCED for loss in losses
+        )
+
+    def statuses_from(self, moment):
+        """Those that began no earlier, and that every device answered."""
+        later = itertools.islice(self.statuses, bisect.bisect_left(self.status_starts, moment), None)
+        return (status for status in later if not status.value["unreachable"])
+
+    def select(self, targets, kinds=None, **fields):
+        """The faults on those targets. One that leaves a field open matches any value of it."""
+        return [
+            fault
+            for fault in self.faults
+            if fault.target in targets.split()
+            and (kinds is None or fault.kind in kinds.split())
+            and all(value is None or getattr(fault, key) in (None, value) for key, value in fields.items())
+        ]
+
+
+def host_in(status, head):
+    return next(host for host in status.value["hosts"] if host["head"] == head)
+
+
+def read_lines(path):
+    lines = Path(path).read_text(encoding="utf-8-sig", errors="replace").splitlines()
+    for number, line in enumerate(lines, 1):
+        try:
+            if line.strip():
+                yield json.loads(line)
+        except ValueError as error:
+            # A power loss may tear the end of a tape.
+            if number < len(lines) or Path(path).suffix != ".tape":
+                raise BadInput(f"{path}, line {number}: {error}") from None
+
+
+def load(folders, fault_files=(), skew=0.0):
+    tapes = [
+        path for folder in folders for path in sorted(Path(folder).rglob("*.tape")) if path.stat().st_size
+    ]
+    lists = [
+        *(path for folder in folders for path in Path(folder).rglob("faults.jsonl")),
+        *map(Path, fault_files),
+    ]
+    faults = [fields for path in {path.resolve() for path in lists} for fields in read_lines(path)]
+    return History(map(read_lines, tapes), faults, skew)

@@ -1,0 +1,191 @@
+"""One recorded process: a worker, a user of the cache, the operator, or the census that ends a run.
+
+SIGUSR1 ends its load, and SIGTERM ends it.
+"""
+
+import argparse
+import itertools
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+
+from tape import Tape
+from worker_load import Load, User
+
+import tenure
+from tenure.cache import Cache
+
+
+class Phases:
+    def __init__(self):
+        self.resting = threading.Event()
+        self.closing = threading.Event()
+        threading.Thread(target=self.follow, daemon=True).start()
+
+    def follow(self):
+        while signal.sigwait({signal.SIGUSR1, signal.SIGTERM}) != signal.SIGTERM:
+            self.resting.set()
+        self.resting.set()
+        self.closing.set()
+
+
+def start_all(jobs):
+    def run(job):
+        try:
+            return job()
+        except BaseException:
+            traceback.print_exc()
+            os._exit(1)
+
+    threads = ThreadPoolExecutor(len(jobs))
+    return [threads.submit(run, job) for job in jobs]
+
+
+def keep_trying(tape, phases, op, function, **fields):
+    while not phases.closing.is_set():
+        value, failure = tape.call(op, function, lambda made: {"slot": getattr(made, "slot", None)}, **fields)
+        if not failure:
+            return value
+        time.sleep(0.05)
+    tape.note("exit")
+    sys.exit()
+
+
+def join(tape, options, phases):
+    def connect():
+        return tenure.connect(options.dir, options.head, name=tape.name, timeout=1.0)
+
+    return Load(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
+
+
+def leave(load, held, waiting=()):
+    load.tape.note("rest")
+    load.phases.closing.wait()
+    user = User(load, "last")
+    for claim in held:
+        user.show(claim)
+    for job in waiting:
+        job.result()
+    load.tape.call("close", lambda: load.worker.close(3.0), timeout=3.0)
+
+
+def worker(tape, options, phases):
+    load = join(tape, options, phases)
+    busy, waiting = map(start_all, load.jobs())
+    leave(load, [claim for job in busy for claim in job.result()], waiting)
+
+
+def census(tape, options, phases):
+    load = join(tape, options, phases)
+    leave(load, User(load, 0).take_all())
+
+
+def cache(tape, options, phases):
+    def digest(value):
+        return value and f"{len(value)}:{zlib.crc32(value)}"
+
+    def step(chance):
+        key = f"key-{chance.randrange(24)}"
+        op = chance.choices(["get", "set", "delete"], [12, 6, 1])[0]
+        if op == "get":
+            tape.call(op, lambda: store.get(key), lambda value: {"digest": digest(value)}, key=key)
+        elif op == "delete":
+            tape.call(op, lambda: store.delete(key), key=key)
+        else:
+            value = chance.randbytes(16) * int(2 ** chance.uniform(0, 17.3))
+            tape.call(op, lambda: store.set(key, value), key=key, digest=digest(value))
+
+    def use(number):
+        chance = random.Random(f"{options.seed} {tape.name} {number}")
+        while not phases.resting.wait(chance.expovariate(1 / (4 * options.pace))):
+            step(chance)
+
+    def open_cache():
+        return Cache(options.dir, options.head, capacity=6 << 20, timeout=0.3)
+
+    store = keep_trying(tape, phases, "open", open_cache)
+    for job in start_all([lambda: use(0), lambda: use(1)]):
+        job.result()
+    # An empty cache holds no blocks, so the census need not know the keeper's.
+    while not tape.call("clear", store.clear)[0] and not phases.closing.wait(0.2):
+        pass
+    tape.note("rest")
+    phases.closing.wait()
+    store.close()
+
+
+def status(options):
+    argv = [options.tenure, "status", "--json", "--dir", options.dir]
+    env = {key: value for key, value in os.environ.items() if key != "LD_PRELOAD"}
+    return json.loads(subprocess.run(argv, capture_output=True, check=True, env=env).stdout)
+
+
+def operator(tape, options, phases):
+    def offered(extent):
+        return {"blocks": [block for run in extent.ranges for block in run]}
+
+    def listed(listing):
+        return {"open": [extent.id for extent in listing.extents if extent.id and not extent.accepted]}
+
+    def add(head, tag, name):
+        count, contiguous = chance.randint(1, 4), chance.random() < 0.3
+        lifetime = 0.5 if tag == "late" else 3.0
+        how = {"contiguous": contiguous, "id": name, "lifetime": lifetime, "timeout": 1.0}
+        for _ in range(2 if tag == "late" else 1):
+            fields = {"to": head, "tag": tag, "count": count} | how
+            tape.call("add", lambda: fabric.add(head, tag, count, **how), offered, **fields)
+
+    def ask(head):
+        first = chance.randrange(pool["total"])
+        wanted = range(first, min(pool["total"], first + pool["total"] // 4))
+        fields = {"to": head, "first": first, "count": len(wanted), "lifetime": 3.0}
+        tape.call("ask", lambda: fabric.release(head, range=wanted, lifetime=3.0), **fields)
+
+    def watch():
+        while not phases.closing.wait(0.15):
+            tape.call("status", lambda: status(options))
+        tape.call("status", lambda: status(options))
+
+    chance = random.Random(f"{options.seed} {tape.name}")
+    fabric = tenure.Fabric(options.dir)
+    pool = keep_trying(tape, phases, "open", lambda: status(options))
+    heads = options.heads or [host["head"] for host in pool["hosts"]]
+    watching = start_all([watch])
+    for number in itertools.count():
+        if phases.resting.wait(0.08):
+            break
+        add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
+        tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
+        if number % 8 == 0:
+            ask(chance.choice(heads))
+    tape.note("rest")
+    watching[0].result()
+
+
+ROLES = {role.__name__: role for role in (worker, census, cache, operator)}
+
+
+def end_with_parent():
+    os.read(0, 1)
+    os._exit(1)
+
+
+def main():
+    threading.Thread(target=end_with_parent, daemon=True).start()
+    options = argparse.Namespace(**json.loads(sys.argv[1]))
+    tape = Tape(options.out, options.name, options.role, options.head)
+    tape.measure_stalls()
+    ROLES[options.role](tape, options, Phases())
+    tape.note("exit")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,170 @@
+"""A cluster on this machine behind the proxy, with recorded processes on its hosts."""
+
+import itertools
+import json
+import re
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from actors import HERE, PACE, Actor, save_log
+from tape import Lines, Tape
+
+from harness import TENURE, native_env, run, wait_until
+
+WORKERS = 2
+CACHE_HEAD = 0
+
+
+class Stage:
+    def __init__(self, cluster, out, seed):
+        self.cluster = cluster
+        self.out = out
+        self.seed = seed
+        self.heads = list(range(len(cluster.agents)))
+        self.direct = cluster.dir / "direct"  # the same cluster, not through the proxy
+        self.tape = Tape(out, "stage", "machine")
+        self.faults = Lines(out / "faults.jsonl")
+        self.actors = []
+        self.serials = itertools.count()
+        self.rules = []
+        self.rules_lock = threading.Lock()
+        self.ports = []
+        self.proxy = self.keeper = None
+        self.starter = ThreadPoolExecutor(1)  # a daemon dies with the thread that started it
+
+    def start(self):
+        self.tape.measure_stalls()
+        routes = [self.reroute(index) for index in range(len(self.cluster.devices))]
+        self.write_direct_folder()
+        argv = [sys.executable, HERE / "link_proxy.py", self.out, *routes]
+        self.proxy = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env())
+        assert self.proxy.stdout.readline()
+        self.cluster.start()
+        self.start_keeper()
+        for head in self.heads:
+            self.populate(head)
+        self.spawn("operator", None)
+        wait_until(lambda: all(actor.tape.exists() for actor in self.actors), 120)
+
+    def reserve_port(self):
+        """Bound but not listening: nothing else is given the port, even while its device is down."""
+        holder = socket.socket()
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        self.ports.append(holder)
+        return holder.getsockname()[1]
+
+    def reroute(self, index):
+        front, back = self.reserve_port(), self.reserve_port()
+        file = self.cluster.dir / "cluster.toml"
+        old = self.cluster.config["device"][index]["address"]
+        file.write_text(file.read_text().replace(f'"{old}"', f'"127.0.0.1:{front}"'))
+        self.cluster.set_config("device", index, listen=f"127.0.0.1:{back}", threads=2, log_size="128MiB")
+        return f"{front}:{back}"
+
+    def write_direct_folder(self):
+        file = self.cluster.dir / "cluster.toml"
+        file.write_text(re.sub(r"(?m)^http = .*\n", "", file.read_text()))
+        text = re.sub(r"(?m)^address = .*\n", "", file.read_text()).replace("listen =", "address =")
+        self.direct.mkdir()
+        (self.direct / "cluster.toml").write_text(f'keys = "{self.cluster.dir}/keys"\n{text}')
+
+    def start_keeper(self):
+        argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "tenure.cache"]
+        argv += ["--dir", self.cluster.dir, "--head", str(CACHE_HEAD)]
+        for stale in self.cluster.runtime.glob("*.cache.sock"):
+            stale.unlink()
+        with (self.cluster.dir / "logs" / "keeper.log").open("ab") as output:
+            self.keeper = self.starter.submit(subprocess.Popen, argv, stdout=output, stderr=output).result()
+        # Or else a user would start a keeper of its own, which no fault could reach.
+        wait_until(lambda: any(self.cluster.runtime.glob("*.cache.sock")), 120, "the keeper listens")
+
+    def spawn(self, role, head):
+        options = {"seed": self.seed, "pace": PACE, "workers": WORKERS, "heads": self.heads, "tenure": TENURE}
+        options["has_cache"] = head == CACHE_HEAD
+        directory = self.direct if role == "operator" else self.cluster.dir
+        self.actors.append(
+            Actor(self.out, f"{role}-{next(self.serials)}", role, head, dir=directory, **options)
+        )
+        return self.actors[-1]
+
+    def living(self, head=None, *roles):
+        return [
+            actor
+            for actor in self.actors
+            if actor.process.poll() is None
+            and head in (None, actor.head)
+            and actor.role in (roles or [actor.role])
+        ]
+
+    def populate(self, head):
+        for role, count in (("worker", WORKERS), ("cache", 2 * (head == CACHE_HEAD))):
+            for _ in range(count - len(self.living(head, role))):
+                self.spawn(role, head)
+
+    def change_rules(self, change):
+        with self.rules_lock:
+            change(self.rules)
+            self.proxy.stdin.write(json.dumps(self.rules).encode() + b"\n")
+            self.proxy.stdin.flush()
+            assert self.proxy.stdout.readline()
+
+    def command(self, *arguments, direct=True):
+        return run(TENURE, *arguments, "--dir", self.direct if direct else self.cluster.dir, check=False)
+
+    def device_state(self, index):
+        done = self.command("status", "--json")
+        return json.loads(done.stdout)["devices"][index]["state"] if done.returncode == 0 else "unreachable"
+
+    def save_log(self, device, audit=True):
+        save_log(self.tape, lambda *words: self.command(*words, direct=False), device, audit)
+
+    def settle(self):
+        """Ends the load, lets 10 quiet seconds pass, takes the census, and ends every actor."""
+        self.check_daemons()
+        for actor in self.living():
+            actor.rest()
+        for actor in self.living():
+            wait_until(lambda actor=actor: actor.has_noted("rest"), 120, f"{actor.name} rests")
+        for _ in range(102):  # in steps, so that a stall of the machine does not count
+            time.sleep(0.1)
+        census = self.spawn("census", self.heads[-1])
+        wait_until(lambda: census.has_noted("rest"), 300, "the census ends")
+        self.tape.call("status", lambda: json.loads(self.command("status", "--json").stdout))
+        for roles in (("worker", "cache", "census"), ("operator",)):
+            actors = self.living(None, *roles)
+            for actor in actors:
+                actor.stop()
+            for actor in actors:
+                actor.wait()
+        for device in range(len(self.cluster.devices)):
+            self.save_log(device)
+        self.check_daemons()
+        assert not [
+            actor.name for actor in self.actors if actor.process.returncode not in (0, -signal.SIGKILL)
+        ]
+
+    def check_daemons(self):
+        assert not [daemon.argv for daemon in self.cluster.others if not daemon.running]
+        assert self.keeper.poll() is None
+        assert self.proxy.poll() is None
+
+    def close(self):
+        for actor in self.actors:
+            actor.kill()
+        if self.keeper:
+            self.keeper.send_signal(signal.SIGKILL)
+            self.keeper.wait()
+        for daemon in reversed(self.cluster.others):
+            daemon.stop()
+        if self.proxy:
+            self.proxy.kill()
+            self.proxy.communicate()
+        for holder in self.ports:
+            holder.close()
+        self.starter.shutdown()

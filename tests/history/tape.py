@@ -1,0 +1,77 @@
+"""Writes one process's part of a history. docs/history-check.md has the format."""
+
+import itertools
+import json
+import os
+import socket
+import threading
+import time
+from pathlib import Path
+
+VERSION = 1
+TICK = 0.01
+STALL = 0.02
+
+# One value for all processes of a machine, so that they share a monotonic clock that reads as Unix time.
+EPOCH = float(os.environ.setdefault("TENURE_HISTORY_EPOCH", repr(time.time() - time.monotonic())))
+
+
+def now():
+    return time.monotonic() + EPOCH
+
+
+class Lines:
+    """JSON lines, each with the kernel before write() returns, so that SIGKILL loses none."""
+
+    def __init__(self, path):
+        self.descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL | os.O_APPEND, 0o644)
+
+    def write(self, **fields):
+        os.write(self.descriptor, json.dumps(fields, separators=(",", ":")).encode() + b"\n")
+
+
+class Tape(Lines):
+    def __init__(self, folder, name, role, head=None):
+        super().__init__(Path(folder) / f"{name}.tape")
+        self.name = name
+        self.numbers = itertools.count()
+        self.write(history=VERSION, name=name, role=role, head=head, machine=socket.gethostname())
+
+    def call(self, op, function, describe=lambda value: {"value": value}, **arguments):
+        """Records the call before it is made, and then its outcome. Returns (value, exception)."""
+        number = next(self.numbers)
+        self.write(call=number, op=op, start=now(), **arguments)
+        value = failure = None
+        start = now()
+        try:
+            value = function()
+        except Exception as error:
+            failure = error.with_traceback(None)  # a traceback would keep a dropped claim alive
+        end = now()
+        if failure is None:
+            outcome = describe(value)
+        else:
+            detail = getattr(failure, "reason", None) or getattr(failure, "cause", None)
+            outcome = {"error": type(failure).__name__, "detail": detail, "message": str(failure)}
+        self.write(done=number, start=start, end=end, **outcome)
+        return value, failure
+
+    def note(self, op, **fields):
+        moment = now()
+        self.write(call=next(self.numbers), op=op, start=moment, end=moment, **fields)
+
+    def tick(self, since):
+        """Notes a stall if a sleep of TICK, begun at `since`, ended late. Returns the time."""
+        moment = now()
+        if moment - since > TICK + STALL:
+            self.write(stall=[since + TICK, moment])
+        return moment
+
+    def measure_stalls(self):
+        def measure():
+            moment = now()
+            while True:
+                time.sleep(TICK)
+                moment = self.tick(moment)
+
+        threading.Thread(target=measure, daemon=True).start()

@@ -1,0 +1,504 @@
+"""For each promise, one story told twice: the checker must pass the good telling and catch the bad one."""
+
+import pytest
+from history import BadInput, load
+from promises import all_promises, judge, report
+from story import Story
+
+STORIES = []
+
+
+def story(*names):
+    def add(function):
+        STORIES.extend(pytest.param(name, function, id=f"{name}:{function.__name__}") for name in names)
+        return function
+
+    return add
+
+
+def failing(error, fails=True):
+    return {"error": error} if fails else {}
+
+
+@story("one-owner")
+def granted_twice(s, bad):
+    first = s.a.claim(1, 2)
+    if bad:
+        s.b.claim(2)
+    s.a.release(first)
+    s.b.claim(1)
+
+
+@story("one-owner")
+def late_answer_of_a_fenced_host(s, bad):
+    first = s.a.claim(1)
+    s.fault("pause", "host", 5, head=0)
+    s.b.read(s.b.claim(1))
+    s.a.read(first, **failing("Fenced", not bad))
+
+
+@story("others-rejected")
+def trespass(s, bad):
+    claim = s.a.claim(1)
+    s.b.load(1, **failing("NotOwner", not bad))
+    s.a.release(claim)
+
+
+@story("own-host-allowed")
+def locked_out(s, bad):
+    claim = s.a.claim(1)
+    s.a.load(1, **failing("NotOwner", bad))
+    s.a.release(claim)
+
+
+@story("rejections-logged")
+def two_rejections(s, bad):
+    s.a.load(1, error="NotOwner")
+    s.a.load(1, error="NotOwner")
+    s.machine.call("log", device=0, value=[["t1", 0, "load", 1], ["t1" if bad else "t2", 0, "load", 1]])
+
+
+@story("audit-passes")
+def audit(s, bad):
+    s.machine.call("audit", device=0, status=int(bad))
+
+
+@story("whole-claims")
+def short_claim(s, bad):
+    s.a.claim(1, 2, count=2 + bad)
+
+
+@story("whole-claims")
+def gap_in_a_run(s, bad):
+    s.a.claim(1, 2 + bad, contiguous=True)
+
+
+@story("whole-claims")
+def two_devices(s, bad):
+    s.a.claim(6, 7 + bad)
+
+
+@story("release-once")
+def released_twice(s, bad):
+    claim = s.a.claim(1)
+    s.a.release(claim)
+    s.a.release(claim, bad)
+
+
+@story("dead-handles")
+def use_after_a_release_timed_out(s, bad):
+    claim = s.a.claim(1)
+    s.fault("cut", "link", 1, meanwhile=True, head=0)
+    s.a.release(claim, None, error="Unavailable")
+    s.a.write(claim, 7, **failing("NotOwner", not bad))
+
+
+@story("inert-after-fork")
+def child(s, bad):
+    s.a.call("fork", claim=s.a.claim(1), value=int(bad))
+
+
+@story("zeros")
+def last_owners_data(s, bad):
+    claim = s.a.claim(1)
+    s.a.write(claim, 7)
+    s.a.release(claim)
+    s.b.read(s.b.claim(1), 7 * bad)
+
+
+@story("zeros")
+def raw_store_lands(s, bad):
+    claim = s.a.claim(1)
+    (s.b if bad else s.a).call("store", block=1, stamp=7, error="Unavailable")
+    s.a.read(claim, 7, cell=1)
+
+
+@story("writes-stay")
+def timed_out_write_lands_late(s, bad):
+    claim = s.a.claim(1)
+    s.fault("cut", "link", 1, meanwhile=True, head=0)
+    s.a.write(claim, 7, error="Unavailable")
+    s.a.read(claim, 7)
+    s.a.write(claim, 8)
+    s.a.read(claim, 7 if bad else 8)
+
+
+@story("contents-handed-over")
+def blank_gift(s, bad):
+    claim = s.a.claim(1)
+    s.a.write(claim, 7)
+    s.a.give(claim, 1)
+    s.b.read(s.b.accept("gift", 1), 0 if bad else 7)
+
+
+@story("no-foreign-bytes")
+def raw_load(s, bad):
+    claim = s.a.claim(1)
+    s.a.write(claim, 7)
+    s.a.release(claim)
+    s.b.claim(1)
+    s.b.load(1, 7 * bad)
+
+
+@story("cache-never-wrong")
+def torn_value(s, bad):
+    s.a.call("set", key="k", digest="one", value=True)
+    s.a.call("get", key="k", digest="torn" if bad else "one")
+
+
+@story("cache-never-wrong")
+def replaced_value(s, bad):
+    s.a.call("set", key="k", digest="one", value=True)
+    s.a.call("set", key="k", digest="two", value=bad)
+    s.a.call("get", key="k", digest="one")
+
+
+@story("holder-keeps")
+def not_owner_of_a_live_claim(s, bad):
+    claim = s.a.claim(1)
+    s.a.read(claim, **failing("NotOwner", bad))
+
+
+@story("holder-keeps")
+def fenced_after_a_short_pause(s, bad):
+    claim = s.a.claim(1)
+    s.a.read(claim)
+    s.fault("pause", "host", 2 if bad else 3.1, head=0)
+    s.a.release(claim, False)
+
+
+@story("holder-keeps")
+def fenced_with_or_without_a_stall(s, bad):
+    s.a.read(s.a.claim(1))
+    s.machine.stall(s.now, s.wait(1 if bad else 3.1))
+    s.status(incarnations=[1, 2])
+
+
+def survives(promise, kind, target, lasts=0.1, **fields):
+    @story(promise)
+    def claim_outlives_fault(s, bad):
+        claim = s.a.claim(1)
+        s.wait(2)
+        s.fault(kind, target, lasts, **fields)
+        s.a.read(claim, **failing("Fenced", bad))
+
+
+survives("stalls-fence-nobody", "pause", "manager", 30, index=0)
+survives("stalls-fence-nobody", "pause", "device", 30, device=0)
+survives("restarts-cost-nothing", "kill", "agent", 1, head=0)
+survives("restarts-cost-nothing", "kill", "device", 5, device=0)
+survives("workers-fail-alone", "kill", "worker", head=0, name="other")
+survives("lost-disks-fence-nobody", "wipe-disk", "device", device=0)
+survives("links-cost-nothing", "cut", "link", 10, head=0, role="worker")
+survives("devices-fail-alone", "wipe", "device", device=1)
+survives("quota-takes-nothing", "quota", "policy", head=0, blocks=0, complete=True)
+
+
+@story("grace-after-sigterm")
+def long_upgrade(s, bad):
+    s.a.call("connect")
+    claim = s.a.claim(1)
+    s.fault("stop", "agent", 30, head=0)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("fence-is-a-barrier")
+def write_after_a_fence(s, bad):
+    claim = s.a.claim(1)
+    s.order("fence")
+    s.a.write(claim, 7, **failing("Fenced", not bad))
+
+
+@story("fence-is-a-barrier")
+def write_after_a_new_incarnation(s, bad):
+    claim = s.a.claim(1)
+    s.status()
+    s.fault("reboot", "host", head=0)
+    s.status(incarnations=[2, 2])
+    s.a.write(claim, 7, **failing("Fenced", not bad))
+
+
+@story("stale-release")
+def release_after_a_fence(s, bad):
+    claim = s.a.claim(1)
+    s.order("fence")
+    s.a.release(claim, bad)
+
+
+@story("wipe-fences-holders")
+def zeros_after_a_wipe(s, bad):
+    claim = s.a.claim(1)
+    s.fault("wipe", "device", device=0)
+    s.a.read(claim, **failing("Fenced", not bad))
+
+
+@story("fenced-for-good")
+def comes_back(s, bad):
+    claim = s.a.claim(1)
+    s.fault("pause", "host", 5, head=0)
+    s.a.read(claim, error="Fenced")
+    s.a.read(claim, **failing("Fenced", not bad))
+
+
+@story("silent-hosts-fenced")
+def long_pause(s, bad):
+    s.fault("pause", "host", 8, meanwhile=True, head=0)
+    s.status()
+    s.wait(6)
+    s.status(state="live" if bad else "fenced", last_fence="silence")
+
+
+@story("totals-add-up")
+def block_missing(s, bad):
+    s.status(pool={"free": 16 - bad})
+
+
+@story("swept-in-10-s", "swept-without-managers")
+def slow_sweep(s, bad):
+    s.fault("kill", "manager", 20, meanwhile=True, index=0)
+    s.order("fence")
+    s.wait(9)
+    s.status(awaiting_sweep=1)
+    s.wait(1.1)
+    s.status(awaiting_sweep=int(bad))
+
+
+@story("swept-in-10-s")
+def sweep_waits_for_its_device(s, bad):
+    s.order("fence")
+    s.fault("pause", "device", 1 if bad else 5, meanwhile=True, device=0)
+    s.wait(12)
+    s.status(awaiting_sweep=1)
+    s.status()
+
+
+@story("reclaim-waits")
+def hasty_reclaim(s, bad):
+    s.order("reclaim")
+    s.status(awaiting_sweep=int(bad))
+
+
+@story("dead-workers-swept")
+def dead_worker(s, bad):
+    s.fault("kill", "worker", head=0, name="a")
+    s.wait(1.1)
+    s.status({"a": int(bad)})
+
+
+@story("close-releases")
+def closed_worker(s, bad):
+    s.a.call("close", timeout=3.0)
+    s.status({"a": int(bad)})
+
+
+def take_census(s, *rest, refuse=None, listed=None):
+    claim = s.a.claim(0)
+    s.wait(10.1)
+    census = s.process("census", "census", 0)
+    if refuse:
+        census.fail_claim("Refused", "full", count=refuse)
+    census.claim(*range(8, 16))
+    census.claim(*rest)
+    s.status(listed or {"a": 1, "census": 8 + len(rest)})
+    s.a.read(claim)
+
+
+@story("no-leak")
+def lost_block(s, bad):
+    take_census(s, *range(1 + bad, 8))
+
+
+@story("no-leak")
+def counted_for_another(s, bad):
+    take_census(s, *range(1, 8), listed={"gone" if bad else "a": 1, "census": 15})
+
+
+@story("fitting-claim-granted")
+def refused_with_room(s, bad):
+    take_census(s, *range(1, 8), refuse=8 if bad else 9)
+
+
+@story("hand-over-whole")
+def accepted_twice(s, bad):
+    s.a.give(s.a.claim(1, 2), 1)
+    for _ in range(1 + bad):
+        s.b.release(s.b.accept("gift", 1, 2))
+
+
+@story("hand-over-whole")
+def accepted_in_part(s, bad):
+    s.a.give(s.a.claim(1, 2), 1)
+    s.b.accept("gift", *[1, 2][: 2 - bad])
+
+
+@story("hand-over-whole")
+def accepted_by_another_host(s, bad):
+    s.a.give(s.a.claim(1), 1)
+    (s.a if bad else s.b).accept("gift", 1)
+
+
+@story("hand-over-arrives")
+def giver_dies(s, bad):
+    s.a.give(s.a.claim(1), 1)
+    s.fault("kill", "worker", head=0, name="a")
+    if bad:
+        s.b.call("accept", takes=1, tag="gift", error="Unavailable")
+    else:
+        s.b.accept("gift", 1)
+
+
+@story("extent-as-offered")
+def other_blocks(s, bad):
+    s.add(1, 2)
+    s.a.accept("extent", 1, 2 + bad)
+
+
+@story("add-repeats")
+def second_offer(s, bad):
+    s.add(1)
+    s.add(1 + bad)
+
+
+@story("offers-lapse")
+def overdue(s, bad):
+    s.add(1)
+    s.wait(4.1)
+    s.operator.call("list", open=["first"] * bad)
+
+
+@story("offered-is-nobodys")
+def used_before_accepting(s, bad):
+    s.add(1)
+    s.a.load(1, **failing("NotOwner", not bad))
+    s.a.accept("extent", 1)
+
+
+@story("requests-heard")
+def deaf_holder(s, bad):
+    claim = s.a.claim(1)
+    s.operator.call("ask", to=0, first=0, count=4)
+    s.a.call("heard", claims=[] if bad else [claim])
+    s.wait(3)
+    s.a.release(claim)
+
+
+def restricted(s, kind, wiped, **fields):
+    s.order(kind, **fields)
+    if wiped:
+        s.fault("wipe", "device", device=0)
+
+
+for wiped, suffix in ((False, "holds"), (True, "outlives-wipe")):
+
+    @story(f"ban-{suffix}")
+    def claim_while_banned(s, bad, wiped=wiped):
+        restricted(s, "ban", wiped)
+        s.a.claim(1) if bad else s.a.fail_claim("Fenced")
+
+    @story(f"quota-{suffix}")
+    def past_its_share(s, bad, wiped=wiped):
+        restricted(s, "quota", wiped, blocks=4)
+        first = s.a.claim(1)
+        s.a.claim(*range(2, 3 + bad))
+        s.a.release(first)
+
+
+@story("true-refusals")
+def lifted_quota(s, bad):
+    s.order("quota", blocks=1)
+    s.order("quota", complete=bad)
+    s.a.fail_claim("Refused", "quota")
+
+
+@story("deadlines")
+def late_call(s, bad):
+    claim = s.a.claim(1)
+    s.a.stall(s.now, s.now + (1 if bad else 2))
+    s.a.read(claim, timeout=0.2, takes=2, error="Unavailable")
+
+
+@story("buffers-left-alone")
+def late_reply(s, bad):
+    s.a.call("buffer", intact=not bad)
+
+
+@story("documented-errors")
+def odd_error(s, bad):
+    s.a.fail_claim("RuntimeError" if bad else "Refused", "full")
+
+
+@story("no-crash")
+def tape_ends(s, bad):
+    s.a.claim(1)
+    s.a.exits = False
+    s.fault("kill", "worker", head=0, name="other" if bad else "a")
+
+
+@story("healthy-hosts-served", "no-manager-needed")
+def unanswered(s, bad):
+    s.fault("kill", "manager", 9, meanwhile=True, index=0)
+    s.a.fail_claim("Unavailable", takes=3) if bad else s.a.claim(1)
+
+
+@story("rejoins")
+def stays_out(s, bad):
+    s.a.claim(1)
+    s.order("fence")
+    s.wait(2)
+    s.a.fail_claim("Fenced") if bad else s.a.claim(2)
+
+
+def tell(function, bad, skew=0.0):
+    made_up = Story()
+    function(made_up, bad)
+    history = made_up.history(skew)
+    outcomes = judge(history)
+    print(report(history, outcomes))
+    return outcomes
+
+
+def broken(outcomes):
+    return [name for name, outcome in outcomes.items() if outcome.violations]
+
+
+@pytest.mark.parametrize(("name", "function"), STORIES)
+def test_the_good_telling_passes_and_the_bad_one_is_caught(name, function):
+    good = tell(function, bad=False)
+    assert good[name].exercised
+    assert not broken(good)
+    assert name in broken(tell(function, bad=True))
+
+
+def test_every_promise_has_a_story_and_is_in_the_docs(pytestconfig):
+    assert {each.values[0] for each in STORIES} == set(all_promises())
+    page = (pytestconfig.rootpath / "docs" / "history-check.md").read_text()
+    assert not [name for name in all_promises() if f"`{name}`" not in page]
+
+
+@pytest.mark.parametrize(("overlap", "caught"), [(0.05, False), (0.5, True)])
+def test_an_overlap_counts_only_if_skew_cannot_explain_it(overlap, caught):
+    def overlapping(s, _):
+        first = s.a.claim(1)
+        s.wait(1)
+        second = s.b.claim(1)
+        s.wait(overlap)
+        s.a.release(first)
+        s.wait(1)
+        s.b.release(second)
+
+    assert broken(tell(overlapping, bad=True, skew=0.1)) == ["one-owner"] * caught
+
+
+@pytest.mark.parametrize(
+    ("line", "complaint"),
+    [
+        ('{"kind": "melt", "target": "device"}', "no fault has that target and kind"),
+        ('{"kind": "wipe", "target": "device", "start": 1, "end": 2}', "lacks device"),
+        ("wipe device 0", "line 1"),
+        ("", "no tape has a status"),
+    ],
+)
+def test_bad_input_is_named(tmp_path, line, complaint):
+    (tmp_path / "faults.jsonl").write_text(line)
+    with pytest.raises(BadInput, match=complaint):
+        load([tmp_path])

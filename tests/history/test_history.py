@@ -1,0 +1,98 @@
+"""Records a cluster under load and faults, and checks the history. See docs/history-check.md."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+import nemesis
+import pytest
+from actors import HERE
+from check_history import check
+from stage import Stage
+
+from harness import TENURE, run
+
+# transport, devices, size, seed. The last pool has several segments on each device.
+QUICK = [("tcp", 1, "384MiB", 1), ("shm", 3, "384MiB", 2)]
+LONG = [
+    ("tcp", 1, "384MiB", 11),
+    ("shm", 1, "384MiB", 12),
+    ("tcp", 3, "384MiB", 13),
+    ("shm", 3, "384MiB", 14),
+    ("tcp", 2, "6GiB", 15),
+]
+ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
+
+
+def exercise(configure, folder, shape, seconds):
+    """Returns the promises that were never exercised. A run that fails leaves its history in `folder`."""
+    transport, devices, size, seed = shape
+    folder.mkdir()
+    cluster = configure(hosts=3, size=size, devices=devices, managers=2, transport=transport)
+    stage = Stage(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
+    try:
+        stage.start()
+        nemesis.play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
+        stage.settle()
+    finally:
+        stage.close()
+    outcomes, report = check([folder])
+    print(report)
+    if broken := [name for name, outcome in outcomes.items() if outcome.violations]:
+        shutil.copytree(cluster.dir / "logs", folder / "logs")
+        pytest.fail(f"seed {stage.seed} broke {broken}; the history is in {folder}")
+    shutil.rmtree(folder)
+    return {name for name, outcome in outcomes.items() if not outcome.exercised}
+
+
+def name(shape):
+    return "-".join(map(str, shape[:3]))
+
+
+@pytest.mark.parametrize("shape", QUICK, ids=name)
+def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
+    assert exercise(configure, tmp_path / "history", shape, 20).isdisjoint(ALWAYS_EXERCISED)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", LONG, ids=name)
+def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, shape):
+    needless = {"devices-fail-alone"} if shape[1] == 1 else set()
+    assert exercise(configure, tmp_path / "history", shape, 300) == needless
+
+
+@pytest.mark.long
+def test_recorders_that_are_started_by_hand(configure, tmp_path):
+    """The commands for separate machines, here all on one."""
+    cluster = configure(hosts=2, size="256MiB", devices=2, transport="tcp").start()
+    record = [sys.executable, HERE / "record_history.py"]
+    where = ["--dir", cluster.dir, "--out", tmp_path / "tapes", "--tenure", TENURE]
+    parts = ["host --head 0 --cache", "host --head 1 --census --kill-every 3", "operator"]
+    until = str(time.time() + 15)
+    recorders = [subprocess.Popen([*record, *part.split(), *where, "--until", until]) for part in parts]
+    try:
+        time.sleep(5)
+        start = time.time()
+        cluster.agents[0].pause()
+        time.sleep(5)
+        cluster.agents[0].resume()
+        fault = {"target": "agent", "kind": "pause", "head": 0, "start": start, "end": time.time()}
+        assert [recorder.wait() for recorder in recorders] == [0, 0, 0]
+    finally:
+        for recorder in recorders:
+            recorder.kill()
+    for device in (0, 1):
+        subprocess.run([*record, "log", *where, "--device", str(device)], check=True)
+
+    (tmp_path / "by-hand.jsonl").write_text(json.dumps(fault))
+    outcomes, report = check([tmp_path / "tapes"], [tmp_path / "by-hand.jsonl"], skew=0.02)
+    assert not any(outcome.violations for outcome in outcomes.values()), report
+    assert all(outcomes[name].exercised for name in [*ALWAYS_EXERCISED, "rejections-logged"]), report
+
+    # Without the list, nothing explains the fence.
+    done = run(sys.executable, HERE / "check_history.py", tmp_path / "tapes", "--skew", 0.02, check=False)
+    assert done.returncode == 1
+    assert "head 0 lost claims for no reason" in done.stdout

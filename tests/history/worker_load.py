@@ -1,0 +1,287 @@
+"""A worker's workload. It judges nothing: it only makes calls and records them."""
+
+import collections
+import os
+import random
+import signal
+import time
+
+import cells
+
+import tenure
+
+PATIENT = 3.0
+MIXERS = 3
+
+
+class Load:
+    """What the threads of one worker share."""
+
+    def __init__(self, tape, worker, options, phases):
+        self.tape = tape
+        self.worker = worker
+        self.options = options
+        self.phases = phases
+        self.scale = max(1, worker.pool_blocks // (32 * worker.pool_hosts * options.workers))
+        self.ending = collections.deque(maxlen=16)  # claims that any thread may release, or use too late
+
+    def jobs(self):
+        """Those that end when the load does, and those that go on so that no offer is left standing."""
+        users = (User(self, number) for number in range(MIXERS + 6))
+        busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
+        gift, extent, hasty, late, listener = users
+        return busy, [
+            lambda: gift.receive("gift", 1.0, 0),
+            lambda: extent.receive("extent", 1.0, 0),
+            lambda: hasty.receive("hasty", None, 0.02),
+            lambda: late.receive("late", 0.05, 3.0),
+            listener.listen,
+        ]
+
+
+def granted(claim):
+    return {"claim": claim.id, "blocks": claim.blocks}
+
+
+class User:
+    """One thread."""
+
+    def __init__(self, load, number):
+        self.load = load
+        self.worker = load.worker
+        self.phases = load.phases
+        self.call = load.tape.call
+        self.random = random.Random(f"{load.options.seed} {load.tape.name} {number}")
+        self.held = []
+        self.abandoned = collections.deque()
+
+    def timeout(self):
+        if self.random.random() < 0.1:
+            return 10 ** self.random.uniform(-5, -2)
+        return self.random.choice([0.2, 0.2, 0.5, PATIENT])
+
+    # Threads.
+
+    def mix(self):
+        steps = {self.take: 20, self.use: 30, self.end: 14, self.use_ended: 12}
+        # A raw store may rightly change any block of its host, a cached value too.
+        steps[self.trespass] = 0 if self.load.options.has_cache else 16
+        while not self.phases.resting.is_set():
+            for step in self.random.choices(list(steps), list(steps.values()), k=4):
+                step()
+            self.inspect_buffers()
+            time.sleep(self.random.expovariate(1 / (4 * self.load.options.pace)))
+        for claim in list(self.load.ending):
+            self.release(claim, PATIENT)
+        return self.held
+
+    def keep(self):
+        """Holds a few claims for as long as it can, so that some live through every fault."""
+        while not self.phases.resting.wait(0.1):
+            if len(self.held) < 3 and (claim := self.claim(1, False, 0.5)):
+                self.held.append(claim)
+            for claim in list(self.held):
+                access = self.random.choice([self.read, self.read, self.write])
+                if isinstance(access(claim, *self.some_cells(claim), 0.2), tenure.Fenced):
+                    self.retire(claim)
+            if self.held and self.random.random() < 0.03:
+                self.fork(self.held[0])
+            if self.held and self.random.random() < 0.01:
+                self.retire(self.held[0])
+        return self.held
+
+    def receive(self, tag, timeout, pause):
+        while not self.phases.closing.wait(self.random.uniform(0, 2 * pause)):
+            most = self.random.choice([None, None, None, 1, 2])
+            wait = timeout or (0.5 if self.phases.resting.is_set() else 10 ** self.random.uniform(-4, -1.5))
+            claim, failure = self.accept(tag, most, wait)
+            if failure:
+                time.sleep(0.002)
+                continue
+            # The first cell says which hand-over this is.
+            if not self.read(claim, cells.HEAD, 1, PATIENT):
+                for index in self.some_indexes(claim, 3):
+                    self.read(claim, index * cells.PER_BLOCK, 3, 0.5)
+                self.write(claim, *self.some_cells(claim), 0.5)
+            self.release(claim, self.timeout())
+
+    def listen(self):
+        requests = self.worker.release_requests()
+        while not self.phases.closing.is_set():
+            if request := requests.get(0.2):
+                fields = {"blocks": request.blocks, "claims": request.claims}
+                self.load.tape.note("heard", to_defragment=request.to_defragment, **fields)
+
+    # Steps.
+
+    def take(self):
+        if len(self.held) >= 4:
+            return
+        count = self.random.choice([1, 1, 1, 2, 2, 3, 4, 8, 20]) * self.random.randint(1, self.load.scale)
+        claim = self.claim(count, self.random.random() < 0.3, self.timeout())
+        if claim:
+            self.held.append(claim)
+            self.read(claim, *self.some_cells(claim), self.timeout())
+            self.write(claim, *self.some_cells(claim), self.timeout())
+
+    def use(self):
+        if self.held:
+            claim = self.random.choice(self.held)
+            access = self.random.choice([self.read, self.write])
+            if isinstance(access(claim, *self.some_cells(claim), self.timeout()), tenure.Fenced):
+                self.retire(claim)
+
+    def end(self):
+        if not self.held:
+            return
+        index = self.random.randrange(len(self.held))
+        way = self.random.choices(["release", "race", "part", "give", "drop"], [10, 3, 2, 3, 1])[0]
+        if way == "part":
+            self.release_blocks(self.held[index])
+        elif way == "drop":
+            self.load.tape.note("drop", claim=self.held[index].id)
+            del self.held[index]
+        elif way == "give":
+            self.give(self.held.pop(index))
+        else:
+            self.retire(self.held[index], self.timeout(), shared_first=way == "race")
+
+    def retire(self, claim, timeout=0.5, shared_first=False):
+        self.held.remove(claim)
+        if shared_first:
+            self.load.ending.append(claim)
+            time.sleep(0.002)
+        self.release(claim, timeout)
+        self.load.ending.append(claim)
+
+    def use_ended(self):
+        if ending := list(self.load.ending):
+            claim = self.random.choice([ending[-1], self.random.choice(ending)])
+            if self.random.random() < 0.4:
+                self.release(claim, self.timeout())
+            else:
+                self.random.choice([self.read, self.write])(claim, *self.some_cells(claim), self.timeout())
+
+    def trespass(self):
+        block = self.random.randrange(self.worker.pool_blocks)
+        timeout = self.timeout()
+        if self.random.random() < 0.5:
+            stamp = self.random.getrandbits(48)
+            address = block * cells.BLOCK + cells.offset(cells.SCRATCH)
+            data = cells.fill(stamp, cells.SCRATCH, 1)
+            fields = {"block": block, "stamp": stamp, "timeout": timeout}
+            self.call("store", lambda: self.worker.store(address, data, timeout), **fields)
+        else:
+            self.call(
+                "load",
+                lambda: self.worker.load(block * cells.BLOCK, cells.size(cells.HEAD), timeout),
+                lambda data: {"words": cells.words(data, cells.HEAD, 1)},
+                block=block,
+                timeout=timeout,
+            )
+
+    def inspect_buffers(self):
+        while self.abandoned and self.abandoned[0][0] < time.monotonic():
+            _, buffer = self.abandoned.popleft()
+            self.load.tape.note("buffer", intact=buffer.count(0xA5) == len(buffer))
+
+    def some_indexes(self, claim, most):
+        count = len(claim.blocks)
+        return self.random.sample(range(count), min(most, count))
+
+    def some_cells(self, claim):
+        """Mostly small, often across two blocks, and now and then megabytes."""
+        shapes = [(cells.HEAD, 1), (cells.HEAD, 3), (cells.TAIL, 1), (cells.TAIL, 3), (cells.HEAD, 7)]
+        first, count = self.random.choices(shapes, [30, 30, 10, 30, 0.5])[0]
+        total = len(claim.blocks) * cells.PER_BLOCK
+        first += self.random.choice([0, self.random.randrange(0, total, cells.PER_BLOCK)])
+        return first, min(count, total - first)
+
+    # Calls. Accesses return their exception, or None.
+
+    def claim(self, count, contiguous, timeout):
+        fields = {"count": count, "contiguous": contiguous, "timeout": timeout}
+        return self.call("claim", lambda: self.worker.claim(count, contiguous, timeout), granted, **fields)[0]
+
+    def accept(self, tag, most, timeout):
+        fields = {"tag": tag, "most": most, "timeout": timeout}
+        return self.call("accept", lambda: self.worker.accept(tag, timeout, blocks=most), granted, **fields)
+
+    def read(self, claim, first, count, timeout):
+        buffer = bytearray(b"\xee") * cells.size(first, count)
+        _, failure = self.call(
+            "read",
+            lambda: claim.read_into(cells.offset(first), buffer, timeout),
+            lambda _: {"words": cells.words(buffer, first, count)},
+            claim=claim.id,
+            first=first,
+            count=count,
+            timeout=timeout,
+        )
+        if isinstance(failure, tenure.Unavailable):
+            buffer[:] = b"\xa5" * len(buffer)
+            self.abandoned.append((time.monotonic() + 2, buffer))
+        return failure
+
+    def write(self, claim, first, count, timeout):
+        stamp = self.random.getrandbits(48)
+        data = cells.fill(stamp, first, count)
+        fields = {"claim": claim.id, "first": first, "count": count, "stamp": stamp, "timeout": timeout}
+        _, failure = self.call("write", lambda: claim.write(cells.offset(first), data, timeout), **fields)
+        data[:] = b"\xdd" * len(data)  # shows in the pool if the library still uses the buffer
+        return failure
+
+    def release(self, claim, timeout):
+        self.call("release", lambda: claim.release(timeout), claim=claim.id, timeout=timeout)
+
+    def release_blocks(self, claim):
+        blocks = [claim.blocks[index] for index in self.some_indexes(claim, 2)]
+        timeout = self.timeout()
+        fields = {"claim": claim.id, "blocks": blocks, "timeout": timeout}
+        self.call("release_blocks", lambda: claim.release_blocks(blocks, timeout), **fields)
+
+    def give(self, claim):
+        if self.write(claim, cells.HEAD, 1, 0.5):
+            self.release(claim, 0.5)
+        else:
+            head = self.random.choice(self.load.options.heads or range(self.worker.pool_hosts))
+            tag, timeout = self.random.choice(["gift", "gift", "hasty"]), self.timeout()
+            fields = {"claim": claim.id, "to": head, "tag": tag, "timeout": timeout}
+            self.call("give", lambda: claim.give(head, tag, timeout), **fields)
+        self.load.ending.append(claim)
+
+    def fork(self, claim):
+        """The child's status is 0 if the claim was inert there, and 1 if not."""
+
+        def child():
+            signal.alarm(2)  # a sanitizer's own locks may be held at the fork
+            try:
+                claim.write(0, b"\xdd" * 8, 0.2)
+            except tenure.Unavailable:
+                os._exit(int(claim.release(0.2)))
+            finally:
+                os._exit(1)
+
+        def parent():
+            return os.waitstatus_to_exitcode(os.waitpid(os.fork() or child(), 0)[1])
+
+        self.call("fork", parent, claim=claim.id)
+
+    def show(self, claim):
+        """Reads each block, which shows whether the claim still stands."""
+        for index in range(len(claim.blocks)):
+            if not isinstance(self.read(claim, index * cells.PER_BLOCK, 1, 10.0), tenure.NotOwner):
+                break
+
+    def take_all(self):
+        """Asks for every size from the whole pool down: first for one run, and then for any blocks."""
+        sizes = range(min(self.worker.pool_blocks, 65536), 0, -1)
+        runs = (self.claim(count, True, 10.0) for count in sizes)
+        self.held += [claim] if (claim := next(filter(None, runs), None)) else []
+        for count in sizes:
+            while claim := self.claim(count, False, 10.0):
+                self.held.append(claim)
+        for claim in self.held:
+            for index in range(len(claim.blocks)):
+                self.read(claim, index * cells.PER_BLOCK, 3, 10.0)
+        return self.held
