@@ -15,7 +15,7 @@ import threading
 import time
 import traceback
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 
 from tape import Tape
 from worker_load import Load, User
@@ -38,15 +38,19 @@ class Phases:
 
 
 def start_all(jobs):
-    def run(job):
+    def run(job, result):
         try:
-            return job()
+            result.set_result(job())
         except BaseException:
             traceback.print_exc()
             os._exit(1)
+        # glibc frees an ended thread's variables under a lock that ThreadSanitizer cannot see.
+        threading.Event().wait()
 
-    threads = ThreadPoolExecutor(len(jobs))
-    return [threads.submit(run, job) for job in jobs]
+    results = [Future() for _ in jobs]
+    for pair in zip(jobs, results, strict=True):
+        threading.Thread(target=run, args=pair, daemon=True).start()
+    return results
 
 
 def keep_trying(tape, phases, op, function, **fields):
@@ -183,6 +187,7 @@ def main():
     options = argparse.Namespace(**json.loads(sys.argv[1]))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()
+    tape.measure_starvation()
     ROLES[options.role](tape, options, Phases())
     tape.note("exit")
 

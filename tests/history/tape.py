@@ -1,5 +1,6 @@
 """Writes one process's part of a history. docs/history-check.md has the format."""
 
+import contextlib
 import itertools
 import json
 import os
@@ -75,3 +76,32 @@ class Tape(Lines):
                 moment = self.tick(moment)
 
         threading.Thread(target=measure, daemon=True).start()
+
+    def measure_starvation(self):
+        """Notes as stalls the time that this process's threads spend waiting for a core.
+
+        The scheduler favors a thread that sleeps, so that one's lateness misses what a busy thread suffers,
+        and with it every thread that waits for its lock.
+        """
+
+        def measure():
+            since, before = now(), waits_for_a_core()
+            while True:
+                time.sleep(10 * TICK)
+                waits, moment = waits_for_a_core(), now()
+                added = [wait - before.get(thread, 0) for thread, wait in waits.items()]
+                seconds = max(0, *added, min(sum(added), moment - since))
+                if seconds > STALL:
+                    self.write(stall=[moment - seconds, moment])
+                since, before = moment, waits
+
+        threading.Thread(target=measure, daemon=True).start()
+
+
+def waits_for_a_core():
+    """Each thread's total so far, in seconds."""
+    waits = {}
+    for thread in os.listdir("/proc/self/task"):
+        with contextlib.suppress(OSError), open(f"/proc/self/task/{thread}/schedstat", "rb", 0) as file:
+            waits[thread] = int(file.read(100).split()[1]) / 1e9
+    return waits
