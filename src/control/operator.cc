@@ -223,8 +223,9 @@ Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration tim
   auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
                                                                                const Copies& copies) mutable {
     Setting& floor = policy.heads[head].key_floor;
-    floor = std::max(floor, Setting(0, 0, generation));
-    order(policy, copies);
+    // The floor goes first, or the old key could attach again after the incarnation that the order is for.
+    const Setting before = std::exchange(floor, std::max(floor, Setting(0, 0, generation)));
+    if (floor == before) order(policy, copies);
   };
   return change(std::move(edit), true, timeout);
 }
