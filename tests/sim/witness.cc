@@ -42,7 +42,9 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
       return;
     case Op::kStore:
       if (read_as<Range>(request).address == layout_.heads.at(raw(who.head)) + offsetof(HeadRecord, beat)) {
-        heads_[who.head].last_beat = scheduler_.now();
+        // A dead agent's beat may arrive late with the value that its successor stored.
+        const auto beat = read_as<uint64_t>(request.subspan(sizeof(Range)));
+        if (std::exchange(heads_[who.head].beat, beat) != beat) heads_[who.head].last_beat = scheduler_.now();
       }
       return access(caller, read_as<Range>(request));
     case Op::kCas:
@@ -147,7 +149,8 @@ void Witness::attach(const Identity& agent, Incarnation incarnation) {
 void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   const std::optional<Identity> agent = live(head);
   if (!agent || agent->incarnation != incarnation) return;
-  alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat);
+  const bool cannot_beat = cause == FenceCause::kSilence && is_shut_out(*agent);
+  if (!cannot_beat) alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat);
   scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
   heads_[head].live = false;
   heads_[head].blocks = 0;

@@ -69,6 +69,7 @@ class Witness {
     uint32_t key_generation = 0;
     Time attached{};
     Time last_beat{};
+    uint64_t beat = 0;
     Time last_take{};  // of any offer
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
