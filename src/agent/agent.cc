@@ -25,8 +25,8 @@ const State& Agent::state() const { return shared_->state; }
 std::vector<Status> Agent::standings() const {
   std::vector<Status> standings;
   for (const auto& tenant : tenants_) {
-    const bool trying = tenant->term() == nullptr && tenant->obstacle() == Status::kOk;
-    standings.push_back(trying ? Status::kBroken : tenant->obstacle());
+    const bool heard = tenant->term() != nullptr && tenant->term()->is_heard();
+    standings.push_back(!heard && tenant->obstacle() == Status::kOk ? Status::kBroken : tenant->obstacle());
   }
   return standings;
 }

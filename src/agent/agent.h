@@ -59,7 +59,7 @@ class Agent {
   Task<> stop();
 
   const State& state() const;
-  // By device: kOk if attached, and otherwise why not.
+  // By device: kOk if it is attached and its beats are answered, and otherwise why not.
   std::vector<Status> standings() const;
 
  private:

@@ -49,6 +49,7 @@ Task<Reply> Term::beat() {
       if (reply.ok()) owes_grace_ = false;
     }
     if (ends_term(reply.status)) co_return reply;
+    if (reply.ok()) heard_ = shared_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
     co_await rung_.wait(std::max<Duration>(0s, began + shared_.beat_interval() - shared_.runtime.now()));
@@ -59,6 +60,7 @@ Task<Reply> Term::beat() {
 void Term::beat_patiently() {
   ++beat_;  // a value stored twice could, by arriving late, look like no change
   commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
+    if (reply.status == Status::kOk) heard_ = shared_.runtime.now();
     if (ends_term(reply.status)) last_word_ = Reply{reply.status, reply.cause};
   });
 }

@@ -16,6 +16,9 @@ class Term {
   // Asks for grace, unless it has already. Returns whether the device has answered.
   bool seek_grace();
 
+  // Whether the device has answered a beat in the last few seconds.
+  bool is_heard() const { return shared_.runtime.now() - heard_ < 3s; }
+
   const Identity& identity() const { return beats_.identity(); }
   Slots& slots() { return slots_; }
 
@@ -29,6 +32,7 @@ class Term {
   const Layout layout_;
   const Address record_;
   uint64_t beat_;
+  Instant heard_ = shared_.runtime.now();
   bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it

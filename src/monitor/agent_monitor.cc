@@ -66,7 +66,7 @@ void add_worker(Metrics& metrics, const Labels& host, const Json& worker) {
 std::string obstacle(const Standings& standings) {
   for (size_t device = 0; device < standings.size(); ++device) {
     if (standings[device] != Status::kOk)
-      return fmt::format("not attached to device {}: {}", device, explain(standings[device]));
+      return fmt::format("device {}: {}", device, explain(standings[device]));
   }
   return "";
 }
@@ -91,7 +91,7 @@ class AgentMonitor {
     const Labels host(1, {"host", host_.name});
     const Standings standings = standings_.get();
     for (size_t device = 0; device < standings.size(); ++device) {
-      metrics.gauge({"agent_attached", "Whether the host has a live incarnation on the device."},
+      metrics.gauge({"agent_attached", "Whether the host is attached to the device, and hears from it."},
                     host + Labels::value_type{"device", std::to_string(device)},
                     standings[device] == Status::kOk);
     }

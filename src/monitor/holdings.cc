@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <sstream>
+
 #include "agent/query.h"
 #include "monitor/http.h"
 
@@ -11,6 +13,11 @@ namespace {
 
 using agent::Json;
 
+void parse_runs(const std::string& text, std::vector<Run>& runs) {
+  std::istringstream numbers(text);
+  for (Run run; numbers >> run.first >> run.count;) runs.push_back(run);
+}
+
 WorkerHoldings parse_worker(const Json& worker) {
   WorkerHoldings holdings{.name = worker.at("name")};
   try {
@@ -18,6 +25,10 @@ WorkerHoldings parse_worker(const Json& worker) {
     holdings.busy = answer.at("busy") != 0;
     for (const Json& device : answer.at("devices")) {
       holdings.incarnations[device.at("device")] = device.at("incarnation");
+      if (device.at("runs").is_string()) {
+        parse_runs(device.at("runs"), holdings.runs);
+        continue;
+      }
       for (const Json& run : device.at("runs")) holdings.runs.push_back({run.at(0), run.at(1)});
     }
   } catch (const Json::exception&) {

@@ -75,7 +75,8 @@ Json map_of(const Survey& survey) {
   Json cells = Json::array();
   for (const Survey::Cell& cell : survey.cells)
     cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
-  return {{"cell_blocks", survey.cell_blocks},
+  return {{"at", seconds(survey.began)},
+          {"cell_blocks", survey.cell_blocks},
           {"cells", std::move(cells)},
           {"largest_free", survey.largest_free},
           {"free_by_size", survey.free_by_size}};

@@ -23,6 +23,7 @@ struct Survey {
   void add(PoolBlock first, BlockCount count, std::span<const Word> words, const control::Heads& heads);
   void end_device();
 
+  DeviceTime began;
   BlockCount cell_blocks = 1;
   std::vector<Cell> cells;
   BlockCount largest_free = 0;

@@ -85,7 +85,7 @@ function drawMap({ map }) {
     pen.fillStyle = !read ? unread : !used ? free : 2 * stale > used ? "white" : colourOf(owner);
     pen.fillRect(snap(x), snap(y), snap(x + 1) - snap(x) - 1, snap(y + 1) - snap(y) - 1);
   });
-  byId("map-scale").textContent = `${size(map.cell_blocks)} a cell`;
+  byId("map-scale").textContent = `${size(map.cell_blocks)} a cell${map.at ? `, read at ${clock(map.at)}` : ""}`;
 }
 
 function pointAtMap(event) {

@@ -1,0 +1,40 @@
+# For `promtool test rules`.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy pool, with quick reclaims and one manager that is cut off
+    interval: 1m
+    input_series:
+      - {series: 'tenure_host_leaked_blocks{instance="a", host="h"}', values: 0x30}
+      - {series: 'tenure_host_unchecked_blocks{instance="a", host="h"}', values: 0x30}
+      - {series: 'tenure_host_unchecked_blocks{instance="b", host="h"}', values: 9x30}
+      - {series: 'tenure_sweep_wait_seconds{instance="a", device="0"}', values: 0.2x30}
+      - {series: 'tenure_fence_to_free_seconds_count{instance="a"}', values: 0+3x30}
+      - {series: 'tenure_fence_to_free_seconds_bucket{instance="a", le="10"}', values: 0+3x30}
+      - {series: 'tenure_device_rejections_total{device="0"}', values: 7x30}
+      - {series: 'tenure_device_reachable{instance="a", device="0"}', values: 1x30}
+      - {series: 'tenure_device_reachable{instance="b", device="0"}', values: 0x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: everything goes wrong, and two managers raise each alert once
+    interval: 1m
+    input_series:
+      - {series: 'tenure_host_leaked_blocks{instance="a", host="h"}', values: 2x30}
+      - {series: 'tenure_host_leaked_blocks{instance="b", host="h"}', values: 2x30}
+      - {series: 'tenure_host_unchecked_blocks{instance="a", host="h"}', values: 9x30}
+      - {series: 'tenure_sweep_wait_seconds{instance="a", device="0"}', values: 0+60x30}
+      - {series: 'tenure_fence_to_free_seconds_count{instance="a"}', values: 4x15 5x15}
+      - {series: 'tenure_fence_to_free_seconds_bucket{instance="a", le="10"}', values: 4x30}
+      - {series: 'tenure_device_rejections_total{device="0"}', values: 0x18 1x12}
+      - {series: 'tenure_device_reachable{instance="a", device="0"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TenureBlocksLeaked"}', value: 1}
+          - {labels: '{alertname="TenureLeakCheckIncomplete"}', value: 1}
+          - {labels: '{alertname="TenureReclaimStuck"}', value: 1}
+          - {labels: '{alertname="TenureReclaimSlow"}', value: 1}
+          - {labels: '{alertname="TenureAccessesRejected"}', value: 1}
+          - {labels: '{alertname="TenureDeviceUnreachable"}', value: 1}

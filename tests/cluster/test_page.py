@@ -1,0 +1,103 @@
+"""The live page, in a real browser."""
+
+import time
+
+import pytest
+from selenium.webdriver import ActionChains
+
+import tenure
+from browser import open_browser
+from harness import BLOCK, wait_until
+from monitoring import HOSTILE, address, get, wait_ready
+
+PAINTED = """
+const canvas = document.getElementById(arguments[0]);
+const pixels = new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer);
+return [...new Set(pixels)];
+"""
+MARKS = {"ff6b6bff", "57c785ff", "f2b84bff"}  # a fence, a sweep and a rejection
+
+
+@pytest.fixture
+def browser(tmp_path):
+    with open_browser(tmp_path) as driver:
+        yield driver
+
+
+def text(browser, selector):
+    return browser.execute_script("return document.querySelector(arguments[0])?.textContent ?? ''", selector)
+
+
+def colours(browser, canvas):
+    return {pixel.to_bytes(4, "little").hex() for pixel in browser.execute_script(PAINTED, canvas)}
+
+
+def shows(browser, selector, *parts):
+    wait_until(
+        lambda: all(part in text(browser, selector) for part in parts), what=f"{selector} shows {parts}"
+    )
+
+
+def test_the_page_follows_the_pool(configure, browser):
+    cluster = configure().start()
+    cluster.tenure("silence", "1m")  # a browser that starts may hold up everything else
+    page = f"http://{wait_ready(address(cluster, 'manager'))}/"
+    browser.get(page)
+    shows(browser, "#totals", "Free4 GiB", "Largest free extent4 GiB")
+    empty = colours(browser, "map")
+
+    worker = cluster.connect(1, name=HOSTILE)
+    claims = [worker.claim(blocks=512, contiguous=True) for _ in range(4)]
+    claims.pop().release()
+    shows(browser, "#totals", "Owned3 GiB", "Largest free extent1 GiB")
+    shows(browser, "#hosts [data-head='1']", "host-1live", HOSTILE + " 3 GiB")
+    shows(browser, "#extents", "1 GiB or more1 GiB")
+    assert len(colours(browser, "map") - empty) == 1
+    assert (browser.title, browser.find_elements("tag name", "img")) == ("Tenure", [])
+
+    held = claims[0].blocks[0]
+    area = browser.find_element("id", "map")
+    down = (held // 64 + 0.5) * area.size["width"] / 64 - area.size["height"] / 2
+    ActionChains(browser).move_to_element_with_offset(area, 5 - area.size["width"] // 2, int(down)).perform()
+    shows(browser, "#map-detail", f"From block {held}: host-1 2 MiB")
+
+    assert not MARKS & colours(browser, "timeline")
+    with pytest.raises(tenure.NotOwner):
+        cluster.connect(0).store(held * BLOCK, b"x")
+    shows(browser, "#events", "1 access rejected")
+    cluster.tenure("ban", 1)
+    shows(browser, "#events", "host-1 fenced (ban), losing 3 GiB", "host-1: 3 GiB free")
+    shows(browser, "#hosts [data-head='1']", "banned")
+    assert colours(browser, "timeline") >= MARKS
+
+    fetched = browser.execute_script(
+        "return performance.getEntriesByType('resource').map((each) => each.name)"
+    )
+    assert set(fetched) == {page + name for name in ("page.css", "page.js", "page.json")}
+    assert [entry for entry in browser.get_log("browser") if entry["level"] == "SEVERE"] == []
+
+    cluster.devices[0].kill()
+    shows(browser, "#notice", "Device 0 is unreachable")
+    cluster.managers[0].kill()
+    shows(browser, "#notice", "The manager does not answer")
+    cluster.devices[0].start()
+    cluster.managers[0].start()
+    shows(browser, "#notice", "live")
+    shows(browser, "#events", "host-1 fenced (ban)")  # from the device's records alone
+
+
+def test_the_table_is_read_only_for_a_viewer_and_at_a_bounded_rate(configure):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(blocks=1)
+    manager = wait_ready(address(cluster, "manager"))
+
+    def table_reads():
+        return sum(each["role"] == "manager" and each.get("area") == "table" for each in cluster.log())
+
+    time.sleep(1.5)
+    assert table_reads() == 0
+    began = time.monotonic()
+    for _ in range(12):
+        assert get(manager, "/page.json")[0] == 200
+    assert 1 <= table_reads() <= 1 + (time.monotonic() - began) / 0.9
+    assert claim.release()
