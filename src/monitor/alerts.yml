@@ -4,7 +4,7 @@ groups:
     rules:
       - alert: TenureBlocksLeaked
         expr: max without (instance) (tenure_host_leaked_blocks) > 0
-        for: 3m # two checks agree
+        for: 6m # two checks agree
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.host }} has {{ $value }} blocks that no worker knows of"

@@ -5,7 +5,7 @@
 namespace tenure::monitor {
 namespace {
 
-constexpr Duration kInterval = 2min;
+constexpr Duration kInterval = 5min;  // since a worker makes no claims while it lists its blocks
 
 }  // namespace
 

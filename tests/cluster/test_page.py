@@ -12,8 +12,8 @@ from monitoring import HOSTILE, address, get, wait_ready
 
 PAINTED = """
 const canvas = document.getElementById(arguments[0]);
-const pixels = new Uint32Array(canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height).data.buffer);
-return [...new Set(pixels)];
+const image = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+return [...new Set(new Uint32Array(image.data.buffer))];
 """
 MARKS = {"ff6b6bff", "57c785ff", "f2b84bff"}  # a fence, a sweep and a rejection
 
