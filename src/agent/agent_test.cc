@@ -71,6 +71,8 @@ TEST_F(AgentTest, ACrashAtAnyStepCostsNoIncarnation) {
     host.join(1);
     EXPECT_EQ(incarnation(), before + 1);
     EXPECT_EQ(rig.claim(host.worker(1), steps), Status::kOk);
+    // Narrowed bits come round within this loop, and Attach rightly waits until they have been swept.
+    if (kIncarnationBits < 5) pool.pass(1s);
   }
 }
 
