@@ -3,7 +3,7 @@
 from promises import promise, verdict
 from spans import Spans
 
-LATENESS = 0.25  # for a thread to wake and get the interpreter, apart from the stalls that were measured
+LATENESS = 0.2  # on the way into a call and out of it, apart from the stalls that were measured
 ERRORS = {
     "claim": {"Refused", "Fenced", "Unavailable"},
     "accept": {"Fenced", "Unavailable"},
@@ -24,8 +24,9 @@ def deadlines(case):
         for call in process.calls:
             end = min(call.end, max(call.start, process.last_seen))
             if call.timeout is not None and end - call.start >= call.timeout:
-                due = stalls.after(call.start + call.timeout, LATENESS)
-                yield verdict(end <= due, f"it was {end - due + LATENESS:.3f} s late, stalls aside", call)
+                # A stall may also come before the library has read the clock.
+                due = stalls.after(stalls.after(call.start, LATENESS) + call.timeout, LATENESS)
+                yield verdict(end <= due, f"it ended {end - due:.3f} s later than stalls explain", call)
 
 
 @promise

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from stage import CACHE_HEAD
 from tape import now
 
-from harness import wait_until
+from harness import run, wait_until
 
 LANES = 2
 PAST_SILENCE = 5.5
@@ -239,8 +239,14 @@ def wipe_device_disk(turn):
 
 @card("device", "copies of the policy")
 def wipe_device(turn):
+    """Its memory is gone, or is a copy, which must count as gone."""
     with turn.down("wipe", "device", turn.device, device=turn.index):
-        turn.device.wipe_memory()
+        if turn.random.random() < 0.7:
+            turn.device.wipe_memory()
+        else:
+            copy = turn.device.memory.with_suffix(".copy")
+            run("cp", "--sparse=always", turn.device.memory, copy)
+            copy.replace(turn.device.memory)
 
 
 @card("host", copies=2)
@@ -258,16 +264,24 @@ def delay_past_fence(turn):
         turn.linger(0.3, 0.8)
 
 
-@card("host", "device", "copies of the policy", copies=2)
-def restrict(turn):
-    """A ban or a quota, which mostly has to outlive a wipe."""
-    ban = turn.random.random() < 0.5
-    turn.insist("ban") if ban else turn.insist("quota", turn.random.choice([6, 12, 24]))
-    turn.linger(0.3, 0.6)
-    if turn.random.random() < 0.7:
-        wipe_device(turn)
-        turn.linger(0.6, 1)
-    turn.insist("unban" if ban else "quota")
+def outlive_wipe(turn):
+    turn.linger(0.4, 0.7)
+    wipe_device(turn)
+    turn.linger(0.6, 1)
+
+
+@card("host", "device", "copies of the policy")
+def ban(turn):
+    turn.insist("ban")
+    outlive_wipe(turn)
+    turn.insist("unban")
+
+
+@card("host", "device", "copies of the policy")
+def quota(turn):
+    turn.insist("quota", turn.random.choice([12, 24, 48]) * turn.stage.pool_blocks // 192)
+    outlive_wipe(turn)
+    turn.insist("quota")
 
 
 def link_card(kind):

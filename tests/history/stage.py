@@ -34,7 +34,7 @@ class Stage:
         self.rules = []
         self.rules_lock = threading.Lock()
         self.ports = []
-        self.proxy = self.keeper = None
+        self.proxy = self.keeper = self.pool_blocks = None
         self.starter = ThreadPoolExecutor(1)  # a daemon dies with the thread that started it
 
     def start(self):
@@ -44,7 +44,7 @@ class Stage:
         argv = [sys.executable, HERE / "link_proxy.py", self.out, *routes]
         self.proxy = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env())
         assert self.proxy.stdout.readline()
-        self.cluster.start()
+        self.pool_blocks = self.cluster.start().status()["total"]
         self.start_keeper()
         for head in self.heads:
             self.populate(head)

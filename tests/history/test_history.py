@@ -15,14 +15,15 @@ from stage import Stage
 
 from harness import TENURE, run
 
-# transport, devices, size, seed. The last pool has several segments on each device.
-QUICK = [("tcp", 1, "384MiB", 1), ("shm", 3, "384MiB", 2)]
+# Transport, devices, size and seed. Between them, the quick seeds deal nearly every kind of fault early.
+# The last pool has several segments on each device.
+QUICK = [("tcp", 1, "384MiB", 11), ("shm", 3, "384MiB", 17)]
 LONG = [
-    ("tcp", 1, "384MiB", 11),
-    ("shm", 1, "384MiB", 12),
-    ("tcp", 3, "384MiB", 13),
-    ("shm", 3, "384MiB", 14),
-    ("tcp", 2, "6GiB", 15),
+    ("tcp", 1, "384MiB", 21),
+    ("shm", 1, "384MiB", 22),
+    ("tcp", 3, "384MiB", 23),
+    ("shm", 3, "384MiB", 24),
+    ("tcp", 2, "6GiB", 25),
 ]
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
