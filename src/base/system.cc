@@ -41,6 +41,8 @@ Mapping::~Mapping() {
   if (!bytes_.empty()) munmap(bytes_.data(), bytes_.size());
 }
 
+void Mapping::populate() const { madvise(bytes_.data(), bytes_.size(), MADV_POPULATE_WRITE); }
+
 std::string read_file(const std::filesystem::path& path) {
   const Fd file = open_file(path, O_RDONLY);
   const std::string what = "cannot read " + path.string();

@@ -53,6 +53,9 @@ class Mapping {
   }
   ~Mapping();
 
+  // Takes the page faults now, all at once.
+  void populate() const;
+
   std::span<std::byte> bytes() const { return bytes_; }
   template <typename T>
   T* as(size_t offset = 0) const {

@@ -51,6 +51,7 @@ bool Driver::wait(Lock& lock, Waiter& waiter, Instant until) {
 
 void Driver::finish(Waiter& waiter) {
   waiter.done = true;
+  loop_.hurry();
   waiter.woken.notify_one();
   // Outside a turn's own callbacks, the waiter may be the very thread that is asleep in the loop.
   if (turner_ != kNobody && turner_ != std::this_thread::get_id()) loop_.wake();

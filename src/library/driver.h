@@ -42,7 +42,10 @@ class Driver {
 
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
   void expect_callback() { ++callbacks_expected_; }
-  void post_callback(Callback callback) { callbacks_.push_back(std::move(callback)); }
+  void post_callback(Callback callback) {
+    callbacks_.push_back(std::move(callback));
+    loop_.hurry();
+  }
   // After a call that nobody will wait for: sees to it that its requests leave, and that its answer is
   // noticed.
   void dispatch(Lock& lock);

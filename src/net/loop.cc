@@ -46,6 +46,7 @@ struct Loop::Parts {
 
   Hub hub;
   Waiter waiter{hub};
+  bool hurried = false;
   std::mt19937_64 random = seeded_at_random();
 };
 
@@ -67,6 +68,11 @@ std::unique_ptr<Loop::Watch> Loop::watch(int fd, Callback callback) {
 void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
   Hub& hub = parts_->hub;
   flush();
+  if (std::exchange(parts_->hurried, false)) {
+    run_due_timers();
+    flush();
+    if (parts_->hurried) until = Instant();
+  }
   parts_->waiter.wait(std::min(until, next_timer().value_or(until)), lock);
   hub.poller.dispatch();
   // By index, since a callback may add to the list.
@@ -74,9 +80,11 @@ void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
     PipeLink* link = hub.rings[i];
     if (link != nullptr && (link->pipe().readable() || link->pipe().stuck())) link->serve();
   }
-  run_due_timers();
+  if (!parts_->hurried) run_due_timers();
   flush();
 }
+
+void Loop::hurry() { parts_->hurried = true; }
 
 void Loop::flush() {
   const Waiter& waiter = parts_->waiter;

@@ -38,6 +38,9 @@ class Loop : public Runtime {
   // differently (an earlier timer, a reply to poll for, output left over), wakes it.
   void flush();
 
+  // From a callback: a caller has its answer, so this turn ends soon, and leaves its timers to the next.
+  void hurry();
+
   // Ends the wait of turn(). The one call that is safe from any thread with no lock.
   void wake();
 

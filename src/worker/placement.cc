@@ -51,6 +51,8 @@ void Placement::relinquish(const Entry& entry) {
 
 void Placement::look_ahead(Instant now) {
   scout_.renew_homes(now);
+  if (last_run_ > 0 && !readying_.running())
+    readying_ = ready_next_run(std::exchange(last_run_, 0)).in_background();
   if (stock_.size() < low_water_ && now >= next_look_ahead_ && !scarce()) start_restocking();
 }
 
@@ -92,11 +94,12 @@ Task<bool> Placement::restock_from(Scope scope) {
   serve_waiters();
   refuse_waiters(scout_.free(), Failure::kFull);
 
-  const Manners manners = scope == Scope::kWhole ? Manners::kTakeOver : Manners::kKeepOut;
-  const BlockCount wanted = shortfall() + (manners == Manners::kKeepOut && !scarce() ? helping_ : 0);
-  std::vector<Segment> homes = choose_homes(*survey, wanted, manners, port_.runtime().random());
+  const Manners manners = scope == Scope::kWhole || !scarce() ? Manners::kTakeOver : Manners::kKeepOut;
+  const BlockCount ahead = scarce() ? 0 : helping_;
+  std::vector<Segment> homes = choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random());
   if (homes.empty()) co_return false;
-  co_await scout_.move_into(*survey, std::move(homes), !scarce());
+  co_await scout_.move_into(*survey, std::move(homes),
+                            scarce() ? Scout::Aim::kScattered : Scout::Aim::kShared);
   serve_waiters();
   co_return true;
 }

@@ -62,6 +62,8 @@ class Placement {
   bool scarce() const;
   void serve_waiters();
   void refuse_waiters(BlockCount above, Failure failure);
+  Task<> move_into(const Survey& survey, Span span);
+  Task<> ready_next_run(BlockCount count);
   Task<std::optional<Span>> find_span(const Survey& survey, BlockCount count, Manners manners);
 
   Port& port_;
@@ -86,7 +88,10 @@ class Placement {
     Instant until;
   } fruitless_;
 
+  BlockCount last_run_ = 0;  // not yet looked ahead for
+
   Task<> restocking_;
+  Task<> readying_;
   Task<std::optional<Survey>> probing_;
 };
 

@@ -9,16 +9,19 @@ namespace {
 using Scope = Scout::Scope;
 
 constexpr unsigned kWindowsToTry = 2;
-constexpr unsigned kMostRaces = 16;
+constexpr unsigned kMostRaces = 64;
+constexpr Duration kRaceBackoff = 20us;
 constexpr size_t kSpansAtOnce = 8;
 constexpr Duration kFruitlessFor = 5s;
 
 }  // namespace
 
 Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& out) {
-  // A run of a segment or more would only strip the stock that small claims are about to need.
-  bool taken = count < kSegmentBlocks && stock_.take_run(count, out);
-  for (unsigned windows = 0, races = 0; !taken;) {
+  last_run_ = count;
+  for (unsigned windows = 0, races = 0; !stock_.take_run(count, out); ++races) {
+    // Rivals that saw the same span would go on colliding in step.
+    if (races > kWindowsToTry)
+      co_await sleep(port_.runtime(), Duration(port_.runtime().random() % (kRaceBackoff * races).count()));
     const bool whole = windows >= kWindowsToTry;
     const std::optional<Survey> survey = co_await scout_.survey(whole ? Scope::kWhole : Scope::kWindow);
     if (!survey) co_return Failure::kFenced;
@@ -26,26 +29,35 @@ Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& ou
 
     const std::optional<Span> span =
         co_await find_span(*survey, count, whole ? Manners::kTakeOver : Manners::kKeepOut);
-    if (!span && !whole) {
+    if (span && races < kMostRaces) {
+      co_await move_into(*survey, *span);
+    } else if (!whole) {
       ++windows;
-      continue;
-    }
-    if (!span || ++races > kMostRaces) {
+    } else {
       const Range wanted{port_.layout().header.start + offsetof(ControlHeader, wanted), sizeof count};
       port_.claims().send(Op::kStore, bytes_of(wanted), bytes_of(count), [](const ReplyView&) {});
       co_return Failure::kFragmented;
     }
-    std::vector<Segment> segments;
-    for (uint32_t index = 0; index < span->count; ++index) segments.push_back(span->first + index);
-    co_await scout_.move_into(*survey, segments, true);
-    taken = stock_.take_run(count, out);
-    // Stock that nobody is asking for would keep others out of segments that are still empty.
-    if (!taken) {
-      for (const Segment segment : segments) stock_.forget(segment);
-    }
   }
   mark_taken(out);
   co_return std::nullopt;
+}
+
+Task<> Placement::move_into(const Survey& survey, Span span) {
+  std::vector<Segment> segments;
+  for (uint32_t index = 0; index < span.count; ++index) segments.push_back(span.first + index);
+  co_await scout_.move_into(survey, std::move(segments), Scout::Aim::kRun);
+}
+
+// So that the next run of up to a segment takes one round trip, like any other claim.
+Task<> Placement::ready_next_run(BlockCount count) {
+  co_await sleep(port_.runtime(), 0s);  // after the claim has left
+  if (count > kSegmentBlocks || stock_.has_run(count)) co_return;
+  const std::optional<Survey> survey = co_await scout_.survey(Scope::kWindow);
+  if (!survey) co_return;
+  std::optional<Span> span = spare_span(*survey);
+  if (span && count < kSegmentBlocks) span = co_await find_span(*survey, count, Manners::kKeepOut);
+  if (span) co_await move_into(*survey, *span);
 }
 
 Task<std::optional<Span>> Placement::find_span(const Survey& survey, BlockCount count, Manners manners) {

@@ -7,6 +7,7 @@ namespace tenure::worker {
 namespace {
 
 constexpr uint32_t kWindowSegments = 512;
+constexpr size_t kLeftToRival = 96;
 constexpr Duration kHomeLease = 3s;
 constexpr Duration kHomeRenewal = 1s;
 
@@ -48,12 +49,12 @@ Task<std::optional<Survey>> Scout::survey(Scope scope) {
   }
   for (const Stock::Shelf& shelf : stock_.shelves()) {
     const uint32_t index = raw(shelf.segment) - raw(survey.first);
-    if (index < count) survey.sites[index].stocked = shelf.free.size();
+    if (index < count && !shelf.for_runs) survey.sites[index].stocked = shelf.free.size();
   }
   co_return survey;
 }
 
-Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, bool insist) {
+Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim aim) {
   const Layout& layout = port_.layout();
   const Home home = new_home();
   std::vector<Cas> hints;
@@ -71,22 +72,25 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, boo
   if (!words) co_return;
 
   const std::vector<Miss> beaten = read_all<Miss>(hinted.payload);
-  const Instant renew_at = port_.runtime().now() + kHomeRenewal;
+  const Instant renew_at =
+      port_.runtime().now() + (aim == Aim::kRun ? kHomeLease - kHomeRenewal : kHomeRenewal);
   ByteView rest = words->payload;
   for (uint32_t index = 0; index < segments.size(); ++index) {
     const ByteView table = rest.first(tables[index].length);
     rest = rest.subspan(table.size());
-    const bool shared = survey.at(segments[index]).taken;
-    if (std::ranges::count(beaten, index, &Miss::index) > 0 && !(shared && insist)) continue;
+    const bool shared = survey.at(segments[index]).taken && aim != Aim::kRun;
+    if (std::ranges::count(beaten, index, &Miss::index) > 0 && !(shared && aim == Aim::kShared)) continue;
 
     Entries free = free_entries(segments[index], table);
     std::ranges::reverse(free);
-    // The other worker goes on from the lowest block until it notices, so start anywhere else.
+    // The other worker goes on from the lowest block until it notices, so leave it some, and start anywhere
+    // else.
+    if (shared && free.size() > 2 * kLeftToRival) free.resize(free.size() - kLeftToRival);
     if (shared && !free.empty()) {
       std::ranges::rotate(free,
                           free.begin() + static_cast<ptrdiff_t>(port_.runtime().random() % free.size()));
     }
-    stock_.put({segments[index], home, renew_at, std::move(free)});
+    stock_.put({segments[index], home, renew_at, std::move(free), aim == Aim::kRun});
   }
 }
 
@@ -114,12 +118,18 @@ void Scout::renew_homes(Instant now) {
   const Home home = new_home();
   std::vector<Cas> hints;
   std::vector<Segment> segments;
+  std::vector<Segment> lapsing;
   for (Stock::Shelf& shelf : stock_.shelves()) {
     if (now < shelf.renew_at || hints.size() == kMaxBatch) continue;
+    if (shelf.for_runs) {
+      lapsing.push_back(shelf.segment);
+      continue;
+    }
     hints.push_back({port_.layout().homes.at(raw(shelf.segment)), shelf.home.bits(), home.bits()});
     segments.push_back(shelf.segment);
     shelf.home = home;
   }
+  for (const Segment segment : lapsing) stock_.forget(segment);
   if (hints.empty()) return;
   port_.claims().send(Op::kCas, bytes_of_all(hints), {}, [this, segments](const ReplyView& reply) {
     for (const Miss& miss : read_all<Miss>(reply.payload)) stock_.forget(segments[miss.index]);
@@ -134,13 +144,14 @@ Range Scout::table_range(Segment first, uint32_t count) const {
 }
 
 Entries Scout::free_entries(Segment first, ByteView words) const {
-  Entries free;
-  free.reserve(kSegmentBlocks / 8);
+  // With no branch, since free and used blocks lie at random.
+  Entries free(words.size() / sizeof(Word));
+  Entry* next = free.data();
   for (size_t index = 0; index < words.size() / sizeof(Word); ++index) {
-    const Entry entry{first_block_of(first) + index, read_as<Word>(words, index)};
-    if (entry.word.is_free() && !port_.is_mine(entry.block)) free.push_back(entry);
+    *next = {first_block_of(first) + index, read_as<Word>(words, index)};
+    next += static_cast<int>(next->word.is_free()) & static_cast<int>(!port_.is_mine(next->block));
   }
-  return free;
+  return {free.data(), next};
 }
 
 Home Scout::new_home() const {

@@ -19,14 +19,19 @@ class Scout {
 
   Task<std::optional<Survey>> survey(Scope scope);
 
-  // Makes the segments homes, and stocks their free blocks. Where the survey saw a segment as nobody's,
-  // or `insist` is false, one that another worker takes first is left to it.
-  Task<> move_into(const Survey& survey, std::vector<Segment> segments, bool insist);
+  enum class Aim : uint8_t {
+    kScattered,
+    kShared,  // scattered, with room for everyone: a home that it takes over may be used by a rival too
+    kRun,
+  };
+  // Makes the segments homes, and stocks their free blocks. One that another worker takes first is left to
+  // it.
+  Task<> move_into(const Survey& survey, std::vector<Segment> segments, Aim aim);
 
   // The first of the spans that has a run of `blocks`, by their tables.
   Task<std::optional<Span>> find_run(std::span<const Span> spans, BlockCount blocks);
 
-  // Keeps the homes' hints from lapsing while the worker is claiming.
+  // Keeps the homes' hints from lapsing while the worker is claiming. Those for runs are left to lapse.
   void renew_homes(Instant now);
 
   // As of the last survey.

@@ -11,7 +11,7 @@ std::vector<Stock::Shelf>::iterator Stock::find(Segment segment) {
 void Stock::put(Shelf shelf) {
   forget(shelf.segment);
   std::erase_if(left_, [&](const auto& left) { return left.first == shelf.segment; });
-  size_ += shelf.free.size();
+  if (!shelf.for_runs) size_ += shelf.free.size();
   shelves_.push_back(std::move(shelf));
   if (shelves_.back().free.empty()) leave_bare_shelves();
 }
@@ -19,45 +19,55 @@ void Stock::put(Shelf shelf) {
 void Stock::forget(Segment segment) {
   const auto shelf = find(segment);
   if (shelf == shelves_.end()) return;
-  size_ -= shelf->free.size();
+  if (!shelf->for_runs) size_ -= shelf->free.size();
   shelf->free.clear();
   leave_bare_shelves();
 }
 
 void Stock::put_back(const Entry& entry) {
   const auto shelf = find(segment_of(entry.block));
-  if (shelf == shelves_.end()) return;
+  if (shelf == shelves_.end() || shelf->for_runs) return;
   shelf->free.push_back(entry);
   ++size_;
 }
 
 void Stock::take(BlockCount count, Entries& out) {
   size_ -= count;
+  bool bared = false;
   for (auto shelf = shelves_.begin(); count > 0; ++shelf) {
+    if (shelf->for_runs) continue;
     const auto taken = static_cast<ptrdiff_t>(std::min<BlockCount>(count, shelf->free.size()));
     out.insert(out.end(), shelf->free.rbegin(), shelf->free.rbegin() + taken);
     shelf->free.erase(shelf->free.end() - taken, shelf->free.end());
     count -= taken;
+    bared |= shelf->free.empty();
   }
-  if (!shelves_.empty() && shelves_.front().free.empty()) leave_bare_shelves();
+  if (bared) leave_bare_shelves();
+}
+
+Entries Stock::blocks_for_runs() const {
+  std::vector<const Shelf*> in_order;
+  for (const Shelf& shelf : shelves_) {
+    if (shelf.for_runs) in_order.push_back(&shelf);
+  }
+  std::ranges::sort(in_order, {}, &Shelf::segment);
+  Entries all;
+  for (const Shelf* shelf : in_order) all.insert(all.end(), shelf->free.rbegin(), shelf->free.rend());
+  return all;
 }
 
 bool Stock::take_run(BlockCount count, Entries& out) {
-  if (count > size_) return false;
-  Entries all;
-  all.reserve(size_);
-  for (const Shelf& shelf : shelves_) all.insert(all.end(), shelf.free.rbegin(), shelf.free.rend());
-  std::ranges::stable_sort(all, {}, &Entry::block);
+  const Entries all = blocks_for_runs();
   const std::span<const Entry> run = first_run(all, count);
   if (run.empty()) return false;
 
   out.insert(out.end(), run.begin(), run.end());
-  size_ -= count;
+  const auto in_run = [&](const Entry& e) {
+    return e.block >= run.front().block && e.block <= run.back().block;
+  };
   for (Shelf& shelf : shelves_) {
-    const auto in_run = [&](const Entry& e) {
-      return e.block >= run.front().block && e.block <= run.back().block;
-    };
-    shelf.free.erase(std::remove_if(shelf.free.begin(), shelf.free.end(), in_run), shelf.free.end());
+    if (shelf.for_runs)
+      shelf.free.erase(std::remove_if(shelf.free.begin(), shelf.free.end(), in_run), shelf.free.end());
   }
   leave_bare_shelves();
   return true;

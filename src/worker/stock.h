@@ -6,16 +6,20 @@
 
 namespace tenure::worker {
 
+// The first `count` adjacent blocks, or none. REQUIRES: `free` is in rising order.
+std::span<const Entry> first_run(std::span<const Entry> free, BlockCount count);
+
 class Stock {
  public:
   struct Shelf {
     Segment segment{};
     Home home;  // the hint that this worker wrote
     Instant renew_at;
-    Entries free;  // taken from the back
+    Entries free;           // taken from the back
+    bool for_runs = false;  // kept from scattered claims, and in falling order
   };
 
-  BlockCount size() const { return size_; }
+  BlockCount size() const { return size_; }  // for scattered claims
   std::span<Shelf> shelves() { return shelves_; }
 
   // Replaces whatever was known of that segment.
@@ -26,22 +30,21 @@ class Stock {
 
   // Appends to `out`, from the oldest shelf first. REQUIRES: count <= size().
   void take(BlockCount count, Entries& out);
-  // Appends `count` adjacent blocks in rising order, if there are such.
+  // Appends `count` adjacent blocks in rising order, if the shelves for runs have such.
   bool take_run(BlockCount count, Entries& out);
+  bool has_run(BlockCount count) const { return !first_run(blocks_for_runs(), count).empty(); }
 
   // The homes left since the last call, whose hints should be cleared.
   std::vector<std::pair<Segment, Home>> take_left() { return std::exchange(left_, {}); }
 
  private:
   std::vector<Shelf>::iterator find(Segment segment);
+  Entries blocks_for_runs() const;
   void leave_bare_shelves();
 
   std::vector<Shelf> shelves_;
   std::vector<std::pair<Segment, Home>> left_;
   BlockCount size_ = 0;
 };
-
-// The first `count` adjacent blocks, or none. REQUIRES: `free` is in rising order.
-std::span<const Entry> first_run(std::span<const Entry> free, BlockCount count);
 
 }  // namespace tenure::worker

@@ -8,7 +8,9 @@ namespace {
 constexpr size_t kMostHomesAtOnce = 64;
 // Reading a segment's table pays off well with this many free blocks, and barely with this few.
 constexpr unsigned kWorthwhile = 96;
-constexpr unsigned kMeagre = 12;
+constexpr unsigned kMeagre = 8;
+// Enough for two workers to share.
+constexpr int kRoomy = 200;
 // Below this share of empty segments, the rest are kept for contiguous claims.
 constexpr unsigned kReservePercent = 10;
 
@@ -16,14 +18,39 @@ bool open_to(const Survey::Site& site, Manners manners) {
   return !site.taken || manners == Manners::kTakeOver;
 }
 
-// Lower is better. The fullest worthwhile segment comes first, so that sparse ones drain and become empty.
-uint32_t rank(const Survey::Site& site, bool empties_to_spare) {
-  const auto tier = [](uint32_t level, uint32_t within) { return level * 1024 + within; };
-  const uint32_t used = kSegmentBlocks - site.free;
-  if (site.taken) return tier(site.home.is_evacuating() ? 6 : 5, site.empty ? kSegmentBlocks : used);
-  if (site.empty) return tier(empties_to_spare ? 1 : 3, 0);
-  if (site.free >= kWorthwhile) return tier(0, site.free);
-  return tier(site.free >= kMeagre ? 2 : 4, used);
+// From the best to the worst.
+enum class Tier : uint8_t {
+  kWorthwhile,  // the fullest first, so that sparse segments drain and become empty
+  kSpareEmpty,
+  kModest,
+  kLastEmpty,
+  kRoomyHome,
+  kMeagre,  // from here on, only for a claim that is waiting
+  kHome,
+  kEvacuating,
+};
+
+Tier tier_of(const Survey::Site& site, bool empties_to_spare) {
+  if (site.taken && site.home.is_evacuating()) return Tier::kEvacuating;
+  if (site.taken) return site.free - site.stocked >= kRoomy && !site.empty ? Tier::kRoomyHome : Tier::kHome;
+  if (site.empty) return empties_to_spare ? Tier::kSpareEmpty : Tier::kLastEmpty;
+  if (site.free >= kWorthwhile) return Tier::kWorthwhile;
+  return site.free >= kMeagre ? Tier::kModest : Tier::kMeagre;
+}
+
+// The order within a tier. Empty segments open from the low end, which leaves long runs at the high end.
+// Other ties fall by chance, so that workers who see the same picture choose differently.
+uint64_t place_in(Tier tier, const Survey::Site& site, uint32_t index, uint64_t chance) {
+  const uint64_t tie = static_cast<uint32_t>(index ^ chance);
+  if (site.empty) return uint64_t{kSegmentBlocks} << 32 | (index ^ chance % 4);
+  if (tier == Tier::kRoomyHome) return tie;
+  return uint64_t{tier == Tier::kWorthwhile ? site.free : kSegmentBlocks - site.free} << 32 | tie;
+}
+
+bool has_empties_to_spare(const Survey& survey, unsigned percent) {
+  const size_t empties =
+      std::ranges::count_if(survey.sites, [](auto& site) { return site.empty && !site.taken; });
+  return empties * 100 > survey.sites.size() * percent;
 }
 
 // Calls `visit(begin, end)` for each longest stretch of empty sites, those of no length too.
@@ -41,32 +68,41 @@ void for_each_stretch(const Survey& survey, Manners manners, Visit visit) {
 
 }  // namespace
 
-std::vector<Segment> choose_homes(const Survey& survey, BlockCount wanted, Manners manners, uint64_t chance) {
-  const size_t empties =
-      std::ranges::count_if(survey.sites, [](auto& site) { return site.empty && !site.taken; });
-  const bool empties_to_spare = empties * 100 > survey.sites.size() * kReservePercent;
-
-  // Empty segments open from the low end, which leaves long runs at the high end. Other ties fall by chance,
-  // so that workers who see the same picture choose differently.
-  std::vector<std::pair<uint64_t, uint32_t>> ranked;
-  ranked.reserve(survey.sites.size());
+std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
+                                  uint64_t chance) {
+  struct Choice {
+    uint64_t rank;
+    uint32_t index;
+    Tier tier;
+  };
+  const bool empties_to_spare = has_empties_to_spare(survey, kReservePercent);
+  std::vector<Choice> choices;
+  choices.reserve(survey.sites.size());
   for (uint32_t index = 0; index < survey.sites.size(); ++index) {
     const Survey::Site& site = survey.sites[index];
     if (site.free <= site.stocked || !open_to(site, manners)) continue;
-    const uint32_t tie = index ^ static_cast<uint32_t>(site.empty && !site.taken ? chance % 4 : chance);
-    ranked.emplace_back(uint64_t{rank(site, empties_to_spare)} << 32 | tie, index);
+    const Tier tier = tier_of(site, empties_to_spare);
+    choices.push_back({uint64_t{raw(tier)} << 48 | place_in(tier, site, index, chance), index, tier});
   }
-  std::ranges::make_heap(ranked, std::greater());
 
+  // Most helpings are of one or two segments, so finding each in turn beats sorting.
   std::vector<Segment> chosen;
-  for (BlockCount found = 0; found < wanted && !ranked.empty() && chosen.size() < kMostHomesAtOnce;) {
-    std::ranges::pop_heap(ranked, std::greater());
-    const uint32_t index = ranked.back().second;
-    ranked.pop_back();
-    chosen.push_back(survey.first + index);
-    found += survey.sites[index].free - survey.sites[index].stocked;
+  for (BlockCount found = 0;
+       found < needed + ahead && !choices.empty() && chosen.size() < kMostHomesAtOnce;) {
+    const auto best = std::ranges::min_element(choices, {}, &Choice::rank);
+    const bool costly = best->tier >= Tier::kMeagre || (best->tier >= Tier::kLastEmpty && found > 0);
+    if (found >= needed && costly) break;
+    chosen.push_back(survey.first + best->index);
+    found += survey.sites[best->index].free - survey.sites[best->index].stocked;
+    *best = choices.back();
+    choices.pop_back();
   }
   return chosen;
+}
+
+std::optional<Span> spare_span(const Survey& survey) {
+  if (!has_empties_to_spare(survey, kReservePercent / 4)) return std::nullopt;
+  return empty_span(survey, kSegmentBlocks, Manners::kKeepOut);
 }
 
 std::optional<Span> empty_span(const Survey& survey, BlockCount blocks, Manners manners) {

@@ -28,8 +28,10 @@ enum class Manners : uint8_t {
   kTakeOver,  // others' homes too, when nothing else will do
 };
 
-// Segments from which to take about `wanted` scattered blocks, best first.
-std::vector<Segment> choose_homes(const Survey& survey, BlockCount wanted, Manners manners, uint64_t chance);
+// Segments from which to take scattered blocks, best first: `needed` now, and `ahead` more if they come
+// cheaply.
+std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
+                                  uint64_t chance);
 
 // Adjacent segments that may hold a run.
 struct Span {
@@ -40,6 +42,9 @@ struct Span {
 
 // The first of the shortest stretch of empty segments that holds `blocks`, so that long stretches survive.
 std::optional<Span> empty_span(const Survey& survey, BlockCount blocks, Manners manners);
+
+// An empty segment to keep ready for the next run, unless they are too few for that.
+std::optional<Span> spare_span(const Survey& survey);
 
 // Spans with used segments in them that have `blocks` free, the roomiest first. Only the table can tell
 // whether those blocks are adjacent. With kTakeOver, every run that exists lies in one of these or in

@@ -23,7 +23,7 @@ Survey survey_of(const std::vector<int>& free_counts) {
 
 std::vector<Segment> choose(const std::vector<int>& free_counts, BlockCount wanted,
                             Manners manners = Manners::kKeepOut) {
-  return choose_homes(survey_of(free_counts), wanted, manners, 0);
+  return choose_homes(survey_of(free_counts), wanted, 0, manners, 0);
 }
 
 TEST(ChooseHomes, TheFullestWorthwhileSegmentComesFirst) {
@@ -43,8 +43,14 @@ TEST(ChooseHomes, TheLastEmptySegmentsAreKept) {
 }
 
 TEST(ChooseHomes, OthersHomesAreTheLastResort) {
-  EXPECT_THAT(choose({-300, 0}, 1), IsEmpty());
-  EXPECT_THAT(choose({-300, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
+  EXPECT_THAT(choose({-100, 0}, 1), IsEmpty());
+  EXPECT_THAT(choose({-100, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
+}
+
+TEST(ChooseHomes, ReadingAheadTakesOverOnlyARoomyHome) {
+  EXPECT_THAT(choose_homes(survey_of({-100, 3, -300, -400}), 0, 999, Manners::kTakeOver, 0),
+              ElementsAre(Segment{2}));
+  EXPECT_THAT(choose_homes(survey_of({-100, 3}), 0, 999, Manners::kTakeOver, 0), IsEmpty());
 }
 
 TEST(EmptySpan, TheShortestStretchThatFitsIsUsed) {
@@ -70,8 +76,8 @@ RC_GTEST_PROP(Spans, EveryRunThatExistsIsCovered, ()) {
             std::ranges::any_of(likely_spans(survey, count, Manners::kTakeOver), covers));
 }
 
-Stock::Shelf shelf_of(const std::vector<uint32_t>& blocks) {
-  Stock::Shelf shelf{.segment = segment_of(Block{blocks.front()})};
+Stock::Shelf shelf_of(const std::vector<uint32_t>& blocks, bool for_runs = false) {
+  Stock::Shelf shelf{.segment = segment_of(Block{blocks.front()}), .for_runs = for_runs};
   for (const uint32_t block : blocks) shelf.free.insert(shelf.free.begin(), {Block{block}});
   return shelf;
 }
@@ -97,13 +103,14 @@ TEST(Stock, ABareShelfIsLeft) {
 
 TEST(Stock, ARunMayCrossSegments) {
   Stock stock;
-  stock.put(shelf_of({512, 513, 515}));
-  stock.put(shelf_of({508, 510, 511}));
+  stock.put(shelf_of({512, 513, 515}, true));
+  stock.put(shelf_of({508, 510, 511}, true));
   Entries taken;
   EXPECT_FALSE(stock.take_run(5, taken));
   EXPECT_TRUE(stock.take_run(4, taken));
   EXPECT_THAT(numbers(taken), ElementsAre(510, 511, 512, 513));
-  EXPECT_EQ(stock.size(), 2);
+  EXPECT_FALSE(stock.has_run(2));
+  EXPECT_EQ(stock.size(), 0);
 }
 
 }  // namespace
