@@ -75,11 +75,12 @@ void Engine::await_first_grant(const ConnectOptions& options) {
 
 void Engine::close(Timeout timeout) {
   if (inert()) return;
+  timeout = worker::checked_timeout(timeout);
   listen(nullptr);
   Driver::Lock lock = driver_.lock();
   if (std::exchange(closing_, true)) return;
   Driver::Waiter closed;
-  client_.close(worker::checked_timeout(timeout), [&](const Result<>&) { driver_.finish(closed); });
+  client_.close(timeout, [&](const Result<>&) { driver_.finish(closed); });
   driver_.wait(lock, closed, Instant::max());
   agent_.reset();
   driver_.stop(std::move(lock));
@@ -138,6 +139,7 @@ void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {
 }
 
 void Engine::poll(Instant until) {
+  const auto alive = shared_from_this();  // a callback may destroy the Worker
   Driver::Lock lock = enter();
   driver_.poll(lock, until);
 }
