@@ -8,6 +8,8 @@ namespace {
 // Quiet is counted in ticks, not on the clock: a process that was itself paused must not blame the device.
 constexpr Duration kTick = 50ms;
 constexpr Duration kLongestBackoff = 100ms;
+// A failure before an idle spell says nothing about the device now.
+constexpr Duration kFailureMemory = 1s;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
   }
   if (state_ == State::kIdle) {
     state_ = State::kDialling;
+    if (runtime_.now() - failed_at_ > kFailureMemory) failures_ = 0;
     const Duration backoff = std::min<Duration>(kLongestBackoff, 1ms * ((1 << std::min(failures_, 8U)) - 1));
     dial_timer_ = runtime_.after(shut_ ? 0s : backoff, [this] { dial(); });
   }
@@ -106,6 +109,7 @@ void Channel::on_close(Status status, FenceCause cause) {
   state_ = State::kIdle;
   quiet_ = {};
   if (!waiting_.empty()) ++failures_;
+  failed_at_ = runtime_.now();
   unsent_.clear();
   for (const Handler& handler : std::exchange(waiting_, {})) handler({status, cause, device_time_});
 }

@@ -51,8 +51,9 @@ class Channel : private Link::Observer {
   uint64_t links_opened() const { return links_opened_; }
   uint64_t requests_sent() const { return requests_sent_; }
   DeviceTime device_time() const { return device_time_; }  // in the latest reply
-  // Whether requests are waiting after a link failed, or have seen no progress for `limit`.
-  bool seems_down(Duration limit) const { return !waiting_.empty() && (failures_ > 0 || quiet_ >= limit); }
+  // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
+  // link says little: the next may open at once.
+  bool seems_down(Duration limit) const { return !waiting_.empty() && (failures_ > 1 || quiet_ >= limit); }
 
  private:
   void on_open(const DeviceInfo& device) override;
@@ -83,6 +84,7 @@ class Channel : private Link::Observer {
   Runtime::Callback on_ring_;
   Runtime::Timer dial_timer_;
   unsigned failures_ = 0;
+  Instant failed_at_;
 
   Runtime::Timer watch_timer_;
   bool watching_ = false;
