@@ -79,9 +79,18 @@ Status Device::Parts::store(const Call& call, ByteView payload) {
 }
 
 Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
+  // A release meets several cache misses for each block. This way they overlap.
+  constexpr size_t kPrefetched = 16;
+  const Region<Word>& words = memory.layout().table;
+  for (size_t index = 0; index < std::min(kPrefetched, batch.size() / sizeof(Cas)); ++index) {
+    const Address word = read_as<Cas>(batch, index).address;
+    if (!words.contains(word)) continue;
+    table.prefetch(static_cast<Block>(words.index_of(word)));
+    latency.prefetch(word);
+  }
   for (uint32_t index = 0; index < batch.size() / sizeof(Cas);) {
     const auto cas = read_as<Cas>(batch, index);
-    if (memory.layout().table.contains(cas.address)) {
+    if (words.contains(cas.address)) {
       index = table.swap(call, batch, index, answer);
     } else {
       control.swap(call, cas, index++, answer);

@@ -31,12 +31,15 @@ Duration Latency::transfer(size_t bytes) const {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * profile_.nanoseconds_per_byte));
 }
 
+DeviceTime& Latency::line_of(Address word) const {
+  return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
+}
+void Latency::prefetch(Address word) const { __builtin_prefetch(&line_of(word), 1); }
+
 // A batch waits for all its lines and then holds them for one CAS's time, so it never queues behind itself.
 // Two lanes that get here within nanoseconds of each other may both go first; the model can bear that.
 DeviceTime Latency::take_lines(ByteView batch, DeviceTime now) {
-  const auto line = [&](size_t index) -> DeviceTime& {
-    return busy_until_[(raw(read_as<Cas>(batch, index).address) - raw(first_line_)) / kLineBytes];
-  };
+  const auto line = [&](size_t index) -> DeviceTime& { return line_of(read_as<Cas>(batch, index).address); };
   const size_t entries = batch.size() / sizeof(Cas);
   DeviceTime start = now;
   for (size_t i = 0; i < entries; ++i) start = std::max(start, get(line(i)));

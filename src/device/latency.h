@@ -26,8 +26,11 @@ class Latency {
   // When a well-formed request is done. `reply_bytes` is the size of its answer.
   DeviceTime charge(const Call& call, Op op, ByteView payload, size_t reply_bytes);
 
+  void prefetch(Address word) const;
+
  private:
   Duration transfer(size_t bytes) const;
+  DeviceTime& line_of(Address word) const;
   DeviceTime take_lines(ByteView batch, DeviceTime now);
 
   Profile profile_;

@@ -113,6 +113,12 @@ Table::Table(Memory& memory, Staging& staging, Census& census, Data& data)
       data_(data),
       segments_(memory.layout().segments()) {}
 
+void Table::prefetch(Block block) const {
+  __builtin_prefetch(&memory_.word(block), 1);
+  __builtin_prefetch(&memory_.contents(block));
+  __builtin_prefetch(&state_of(block), 1);
+}
+
 Status Table::load(const Call& call, const Range& range, std::span<std::byte> out) {
   Access access(*this, call, Op::kLoad, range);
   if (!access.allowed()) return access.verdict();

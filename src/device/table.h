@@ -18,6 +18,9 @@ class Table {
   // Appends a Miss for each that fails.
   uint32_t swap(const Call& call, ByteView batch, uint32_t first, Answer& misses);
 
+  // Starts fetching all that a CAS of that block will touch.
+  void prefetch(Block block) const;
+
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   Status store(const Call& call, const Range& range, ByteView bytes);
 

@@ -36,7 +36,7 @@ Ring::Ring(const Fd& memory, Side side) {
     throw_errno(kWhat);
   }
   mapping_ = std::make_shared<Mapping>(memory, size);
-  if (capacity_ <= kPrefaultedCapacity) madvise(mapping_->as<void>(), size, MADV_POPULATE_WRITE);
+  if (capacity_ <= kPrefaultedCapacity) mapping_->populate();
   const size_t own = side == Side::kClient ? 0 : 1;
   own_ = mapping_->as<Signals>() + own;
   peer_ = mapping_->as<Signals>() + (1 - own);

@@ -18,6 +18,7 @@ constexpr Duration kFruitlessFor = 5s;
 
 Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& out) {
   last_run_ = count;
+  scout_.renew_homes(port_.runtime().now());
   for (unsigned windows = 0, races = 0; !stock_.take_run(count, out); ++races) {
     // Rivals that saw the same span would go on colliding in step.
     if (races > kWindowsToTry)
