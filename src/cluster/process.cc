@@ -107,8 +107,8 @@ int Child::wait() {
 }
 
 int Child::stop(Duration patience) {
-  signal(SIGTERM);
   signal(SIGCONT);
+  signal(SIGTERM);
   if (!wait_for(patience)) signal(SIGKILL);
   return wait();
 }

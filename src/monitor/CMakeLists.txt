@@ -1,6 +1,5 @@
 pkg_check_modules(web REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib prometheus-cpp-core)
 tenure_component(monitor tenure_agent tenure_manager tenure_server tenure_log PkgConfig::web)
-target_link_libraries(tenure_cli PRIVATE tenure_monitor)
 
 # The live page's files become string constants.
 foreach(kind html css js)

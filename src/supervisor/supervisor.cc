@@ -51,8 +51,8 @@ std::string last_line(const Path& file) {
 
 void signal_and_wait(std::vector<cluster::Process>& processes, int number, Duration patience) {
   for (const cluster::Process& process : processes) {
+    kill(process.pid, SIGCONT);  // first: one that lands in LeakSanitizer's last check hangs it
     kill(process.pid, number);
-    kill(process.pid, SIGCONT);
   }
   const Instant deadline = Instant::clock::now() + patience;
   while (!processes.empty() && Instant::clock::now() < deadline) {

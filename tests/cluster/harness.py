@@ -14,7 +14,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from remote import RemoteWorker
+from remote import RemoteWorker, pause
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build")).resolve()
@@ -105,8 +105,7 @@ class Daemon:
         self.start()
 
     def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.pid, os.WSTOPPED)
+        pause(self.pid)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)
@@ -129,8 +128,9 @@ class Daemon:
 
     def _end(self, number):
         if self.running:
+            if number != signal.SIGKILL:
+                self.resume()  # first: a SIGCONT during LeakSanitizer's last check hangs it
             self.process.send_signal(number)
-            self.resume()
         return self._reap()
 
     def _reap(self):

@@ -5,6 +5,18 @@ import pickle
 import signal
 import subprocess
 import sys
+import time
+from contextlib import suppress
+from pathlib import Path
+
+
+def pause(pid):
+    """Returns once every thread of any process has stopped, which takes a while after the signal."""
+    os.kill(pid, signal.SIGSTOP)
+    for stat in Path(f"/proc/{pid}/task").glob("*/stat"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while stat.read_text().rpartition(")")[2].split()[0] not in "TZ":
+                time.sleep(0.001)
 
 
 class Proxy:
@@ -57,8 +69,7 @@ class RemoteWorker(Proxy):
         self.process.wait()
 
     def pause(self):
-        self.process.send_signal(signal.SIGSTOP)
-        os.waitid(os.P_PID, self.pid, os.WSTOPPED)
+        pause(self.pid)
 
     def resume(self):
         self.process.send_signal(signal.SIGCONT)

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from harness import BUILD, ROOT, Daemon, run
+from harness import BUILD, ROOT, Daemon, run, wait_until
 
 pytestmark = pytest.mark.release_only
 
@@ -70,14 +70,19 @@ def test_the_package_names_its_libraries_and_makes_its_user(package, tmp_path):
 
 def test_the_units_command_lines_run_a_cluster(package, configure):
     cluster = configure(hosts=1)
-    for name in ("pool", "manager", "agent"):
+    programs = {"tenure": package / "usr/bin/tenure", "python3": sys.executable}
+
+    def start(name):
         unit = configparser.ConfigParser(interpolation=None)
         unit.read_string((package / f"usr/lib/systemd/system/tenure-{name}@.service").read_text())
         line = unit["Service"]["ExecStart"].replace("%i", "0")
         program, *arguments = shlex.split(line.replace("/var/lib/tenure", shlex.quote(str(cluster.dir))))
-        cluster.others.append(
-            Daemon([package / "usr/bin" / program, *arguments], cluster.dir / "logs/units.log")
-        )
+        cluster.others.append(Daemon([programs[program], *arguments], cluster.dir / "logs/units.log"))
         cluster.others[-1].start()
+
+    for name in ("pool", "manager", "agent"):
+        start(name)
     cluster.wait_attached()
     assert len(cluster.connect(0).claim(blocks=2).blocks) == 2
+    start("cache")
+    wait_until((cluster.runtime / "host-0.cache.sock").exists)

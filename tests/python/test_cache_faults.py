@@ -8,7 +8,7 @@ import time
 import pytest
 from values import KIB, MIB, spawn_user, value_of
 
-from harness import BLOCK, wait_until
+from harness import BLOCK, pause, wait_until
 
 # Stops the process once it knows where a value lies, and before it moves a byte.
 FREEZE_BEFORE = """
@@ -82,7 +82,7 @@ def test_while_a_party_is_paused_calls_miss_without_waiting(daemons, open_cache,
     assert patient.set("key", b"value")
     cache = open_cache(daemons, timeout=1)
     pid = daemons.devices[0].pid if party == "device" else patient.stats().keeper_pid
-    os.kill(pid, signal.SIGSTOP)
+    pause(pid)
     try:
         began = time.monotonic()
         for _ in range(100):
