@@ -4,14 +4,16 @@ import concurrent.futures
 import contextlib
 import itertools
 import random
+import subprocess
 import threading
 import time
 
 import pytest
 
 import tenure
-from faults import Load, claim_when_free
-from harness import BLOCK, wait_until
+from faults import Load, claim_when_free, settles_at
+from harness import BLOCK, TENURE, native_env, wait_until
+from wiretap import *  # noqa: F403
 
 PATIENT = 60
 
@@ -113,3 +115,18 @@ def test_a_quota_is_never_passed_and_never_shrinks(turmoil):
         assert all(claim.release(timeout=PATIENT) for claim in claims)
 
     run(step)
+
+
+def test_clearing_up_after_a_killed_add_spares_a_later_offer_of_the_same_blocks(tapped):
+    cluster, tap = tapped()
+    trap = tap.trap("manager", "cas", least=2000)  # its record is written, and its blocks are still free
+    argv = [TENURE, "extent", "add", "--dir", cluster.dir, "--head=0", "--tag=killed", "--range=0-511"]
+    with subprocess.Popen(argv, env=native_env()) as killed:
+        trap.wait()
+        killed.kill()
+    tenure.Fabric(cluster.dir).add(0, "later", ranges=[range(512)])
+    time.sleep(4)  # a janitor ends the first record after 3 s
+    assert cluster.connect(0).accept("later").blocks == list(range(512))
+    trap.let_go()
+    settles_at(cluster, 0)
+    cluster.audit()
