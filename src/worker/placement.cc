@@ -98,8 +98,8 @@ Task<bool> Placement::restock_from(Scope scope) {
   const BlockCount ahead = scarce() ? 0 : helping_;
   std::vector<Segment> homes = choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random());
   if (homes.empty()) co_return false;
-  co_await scout_.move_into(*survey, std::move(homes),
-                            scarce() ? Scout::Aim::kScattered : Scout::Aim::kShared);
+  const Scout::Aim urgent = scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
+  co_await scout_.move_into(*survey, std::move(homes), waiters_.empty() ? Scout::Aim::kAhead : urgent);
   serve_waiters();
   co_return true;
 }

@@ -79,13 +79,14 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim
     const ByteView table = rest.first(tables[index].length);
     rest = rest.subspan(table.size());
     const bool shared = survey.at(segments[index]).taken && aim != Aim::kRun;
-    if (std::ranges::count(beaten, index, &Miss::index) > 0 && !(shared && aim == Aim::kShared)) continue;
+    if (std::ranges::count(beaten, index, &Miss::index) > 0 && !(shared && aim == Aim::kNeeded)) continue;
 
     Entries free = free_entries(segments[index], table);
     std::ranges::reverse(free);
     // The other worker goes on from the lowest block until it notices, so leave it some, and start anywhere
     // else.
-    if (shared && free.size() > 2 * kLeftToRival) free.resize(free.size() - kLeftToRival);
+    if (shared && aim == Aim::kAhead && free.size() > 2 * kLeftToRival)
+      free.resize(free.size() - kLeftToRival);
     if (shared && !free.empty()) {
       std::ranges::rotate(free,
                           free.begin() + static_cast<ptrdiff_t>(port_.runtime().random() % free.size()));

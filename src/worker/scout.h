@@ -20,8 +20,9 @@ class Scout {
   Task<std::optional<Survey>> survey(Scope scope);
 
   enum class Aim : uint8_t {
-    kScattered,
-    kShared,  // scattered, with room for everyone: a home that it takes over may be used by a rival too
+    kAhead,   // for scattered claims to come: a home that it takes over is split with its worker
+    kNeeded,  // for one that is waiting: it uses such a home even if a third worker takes it too
+    kScarce,  // likewise, but with too little left to go round
     kRun,
   };
   // Makes the segments homes, and stocks their free blocks. One that another worker takes first is left to
