@@ -171,6 +171,7 @@ class Inquiry {
       if (overdue) add_leak(suspect, LeakKind::kUnswept, "");
       return overdue || out_of_patience;
     }
+    if (!answers_[raw(owner.head())]) return out_of_patience;  // it seemed fenced when the others were asked
     const WorkerHoldings* worker = worker_of(owner);
     if (!out_of_patience && (worker == nullptr || !is_sure(*worker, device, owner))) return false;
     add_leak(suspect, worker == nullptr ? LeakKind::kNoWorker : LeakKind::kForgotten,

@@ -14,13 +14,13 @@ constexpr Duration kAnswerLimit = 8s;
 
 class MemoryStream : public httplib::Stream {
  public:
-  explicit MemoryStream(std::string_view input) : input_(input) {}
+  explicit MemoryStream(std::string input) : input_(std::move(input)) {}
 
   bool is_readable() const override { return true; }
   bool is_writable() const override { return true; }
   ssize_t read(char* into, size_t size) override {
     const size_t count = input_.copy(into, size);
-    input_.remove_prefix(count);
+    input_.erase(0, count);
     return static_cast<ssize_t>(count);
   }
   ssize_t write(const char* from, size_t size) override {
@@ -34,14 +34,20 @@ class MemoryStream : public httplib::Stream {
   std::string output;
 
  private:
-  std::string_view input_;
+  std::string input_;
 };
+
+// None matters here, and Range or Accept-Encoding would let a short request cost seconds or gigabytes.
+std::string without_headers(std::string_view request) {
+  const bool whole = request.find("\r\n\r\n") != std::string_view::npos;
+  return fmt::format("{}\r\n{}", request.substr(0, request.find("\r\n")), whole ? "\r\n" : "");
+}
 
 // The library's parser and printer without its sockets, which need a thread each and fail past descriptor
 // 1,023.
 class Exchange : private httplib::Server {
  public:
-  Exchange(std::string_view request, const Page& page) : stream(request) {
+  Exchange(std::string_view request, const Page& page) : stream(without_headers(request)) {
     set_default_headers({{"Cache-Control", "no-store"},
                          {"Content-Security-Policy", "default-src 'self'; img-src data:"},
                          {"X-Content-Type-Options", "nosniff"}});
@@ -57,11 +63,7 @@ class Exchange : private httplib::Server {
       return HandlerResponse::Handled;
     });
     bool closed = false;
-    process_request(stream, true, closed, [](httplib::Request& asked) {
-      // Either would let a short request cost seconds or gigabytes.
-      asked.ranges.clear();
-      asked.headers.erase("Accept-Encoding");
-    });
+    process_request(stream, true, closed, nullptr);
   }
 
   MemoryStream stream;

@@ -219,6 +219,7 @@ def test_idle_clients_and_bad_requests_keep_nobody_out(configure, section):
         assert b" 405 " in answer(b"POST /metrics HTTP/1.1\r\n\r\n")
         assert b" 400 " in answer(b"\xff\x00 nonsense\r\n\r\n")
         assert b" 400 " in answer(b"GET / HTTP/1.1\r\nA: ".ljust(8192, b"a"))
+        assert b" 200 " in answer(b"GET /healthz HTTP/1.1\r\nRange: bytes=" + b"0-," * 2000 + b"0-\r\n\r\n")
         status, body = get(where, "/metric")
         assert status == 404
         assert "/metrics" in body

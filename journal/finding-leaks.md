@@ -1,0 +1,37 @@
+# Finding leaks in a pool that does not hold still
+
+A leak is a block that the table gives to a worker that does not know of it. At any instant a loaded pool is full of blocks
+that look like that: a claim is in the table before its worker records it, and a release leaves the worker's ledger before
+it reaches the table. The workers and the table cannot be read at one instant either.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Stop claims, then compare | Exact, but a stop is what an operator cannot afford at the moment of wanting a check. Not built |
+| Each agent compares the device's count for a slot with its worker's count | 512 bytes a device, but it names no block. A worker that always has calls in progress always differs, so the alert would need a tolerance, and a small leak would hide in it. Not built |
+| Each agent reads the table | 32 MiB a host at 8 TiB, and 512 MiB for each of 1,024 hosts at the limit. Not built |
+| Suspects and generations, run by the command and by the managers | Chosen. One piece of logic gives both the command and the metric |
+
+Every change raises a word's generation. So a word that is the same before and after a worker's answer was the same during
+it. If that worker had no call in progress and did not list the block, the block has leaked, and no clock is involved. Only a
+worker that is busy at every answer needs a time limit. It gets 10 s, so a release that is stuck for longer is called a leak.
+
+## Measured
+
+On 32 cores with a load average of 150 to 200 from other work, so the wall times are high.
+
+`tenure check` ran 11 times through `workloads/storm.toml` (64 hosts, 8 TiB, 40 reboots), comparing 2 to 3.7 million blocks
+a run in 0.8 to 5.0 s. It raised no false alarm, and named the dead hosts as not asked.
+
+The cost that we had not expected was the worker's. It lists its blocks under the library's lock, so its claims wait, and the
+agent passes the list on from the thread that beats. For one worker with 60,000 claims (270,000 blocks), in CPU time:
+
+| The list | Worker | Agent's main thread | Bytes |
+|---|---|---|---|
+| Sorted, as a JSON array of pairs | 37 ms | 13 ms | 364,000 |
+| Unsorted, as one string | 15 ms | 6 ms | 443,000 |
+
+That is why managers check every 5 minutes, and not every 2 as at first. A leak is for good, so finding it sooner gains little.
+Listing in slices would remove the wait, but the ledger reorders itself as claims are released, so a slice could miss a held
+block and the proof above would be lost.
