@@ -18,10 +18,15 @@ Seeds are those of the first failure. A seed names another run once the code cha
 | By reading those traces | `extent add` | A `ready` that won unanswered and was already accepted counted as lost, so the add would offer a second time | It recognises the accepted record |
 | 2102 | Agent | A host was fenced for silence 1.1 s after a good beat. An unanswered beat was stored again with the same value, and arrived after a later one: the counter went N, N + k, N | No value is stored twice |
 | 34808 | Library | After 11 quiet seconds a claim was refused as full while a device had room. A link to that device had failed once, long before, so it seemed down as soon as a probe waited on it | A channel forgets its failures after 1 s of idleness |
+| 60295 | Library | The same refusal, because one idle link had been replaced and its redial was 1 ms away | A device seems down only after two links fail |
+| 106328 | Revoking a key | Reported complete with the old key's incarnation live. The order to fence was tied to one that had ended, and the old key attached again before its floor arrived | The floor is settled before the fence is ordered |
 
 It also showed two limits, which stay. Adding a device splits a quota anew and takes nothing away, so a host at its quota can
 then exceed it: seed 2369 reached 11 blocks on a quota of 10. And with a 3-bit generation, withdrawing a failed offer can
 free a later offer's identical word (seed 451 of the narrow build); that hand-over fails as a whole.
+
+The first 1,000 seeds of each version found the rival agents, the fence and the racing adds, and the next few thousand the beat. The last three each
+showed once in about 170,000 seeds, run in four stretches as the fixes went in.
 
 The simulation found no block with two owners, no leak and no stale data. Those rules had been through the model first.
 Every bug above is in a rule that the model does not have, or has too loosely.
@@ -54,10 +59,10 @@ workers tell it each acknowledgement. A broken promise then fails at the request
 
 **Every fence needs an alibi.** "No healthy host is fenced" could be tested only in runs with gentle faults. Instead each
 fault records whom it held up and for how long, and every fence in every run is judged against that. This check found two of
-the five bugs that seeds found, and neither lost a block's owner, so no other check would have.
+the seven bugs that seeds found, and neither lost a block's owner, so no other check would have.
 
 **A process for each seed.** A crash or a hang then names its seed, and the others go on. Devices live in `memfd` files,
-so a crash leaves nothing behind. The aim was 30 ms a seed, and it is missed: a seed took about 41 ms
+so a crash leaves nothing behind. The aim was 30 ms a seed, and it is missed: a seed takes 41 to 49 ms
 of processor time on a busy machine. At first 21 ms of it was the kernel's, mostly page faults. With `malloc`'s thresholds raised,
 so that large replies reuse their pages, that was 10 ms. The rest is spread thin over some 4,700 requests.
 
@@ -88,4 +93,7 @@ Each of these failed a seed, and the trace showed the simulator to be wrong and 
 - A decision that every disk and device lost stays lost. A command that is still running can bring it back (seed 518).
 - A paused device stays paused once it is killed. That held up a restarted agent's handshake (seed 31732).
   That did show a weak spot, which stays: an agent that has just started waits 2 s on a lost handshake, and beats only after it.
+- A command leaves one order to fence. It orders again when the first has missed, and managers finish both (seed 69488).
+- Every store of the counter is a beat. A dead agent's can arrive late with the value that its successor stored (seed 87848).
+- A host that no fault holds up can beat. Not once its key is revoked (seeds 85364, 156526).
 - `Fenced` is true only after a fence. A revoked key ends a claim as surely, a moment before its fence.
