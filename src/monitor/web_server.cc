@@ -173,13 +173,16 @@ Route instant(std::function<Page()> make) {
   return {[make = std::move(make)] { return ready(make()); }};
 }
 
-WebServer::WebServer(std::string address, std::function<Routes(net::Loop&)> routes)
-    : thread_([this, address = std::move(address), routes = std::move(routes)] {
-        pthread_setname_np(pthread_self(), "http");
-        setpriority(PRIO_PROCESS, gettid(), std::max(kNiceness, getpriority(PRIO_PROCESS, 0)));
-        const Reception reception(loop_, address, routes(loop_));
-        while (!stopping_) loop_.turn(Instant::max());
-      }) {}
+WebServer::WebServer(std::string address, std::function<Routes(net::Loop&)> routes) {
+  spdlog::info("metrics will be at http://{}/metrics",
+               address);  // also makes the logger, before threads share it
+  thread_ = std::jthread([this, address = std::move(address), routes = std::move(routes)] {
+    pthread_setname_np(pthread_self(), "http");
+    setpriority(PRIO_PROCESS, gettid(), std::max(kNiceness, getpriority(PRIO_PROCESS, 0)));
+    const Reception reception(loop_, address, routes(loop_));
+    while (!stopping_) loop_.turn(Instant::max());
+  });
+}
 
 WebServer::~WebServer() {
   stopping_ = true;
