@@ -76,7 +76,7 @@ Task<> Placement::restock() {
     bool found = co_await restock_from(Scope::kWindow);
     // Only two surveys in a row can tell whether others are claiming now.
     if (scarce() && !was_scarce) continue;
-    if (!found && !waiters_.empty() && !(scarce() && scout_.rivals_active())) {
+    if (!found && !waiters_.empty() && !gives_way()) {
       found = co_await restock_from(Scope::kWhole);
     }
     if (found) continue;
@@ -94,7 +94,7 @@ Task<bool> Placement::restock_from(Scope scope) {
   serve_waiters();
   refuse_waiters(scout_.free(), Failure::kFull);
 
-  const Manners manners = scope == Scope::kWhole || !scarce() ? Manners::kTakeOver : Manners::kKeepOut;
+  const Manners manners = scope != Scope::kWhole && gives_way() ? Manners::kKeepOut : Manners::kTakeOver;
   const BlockCount ahead = scarce() ? 0 : helping_;
   std::vector<Segment> homes = choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random());
   if (homes.empty()) co_return false;

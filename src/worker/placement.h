@@ -60,6 +60,7 @@ class Placement {
   void update_appetite();
   BlockCount shortfall() const;
   bool scarce() const;
+  bool gives_way() const { return scarce() && scout_.rivals_active(); }
   void serve_waiters();
   void refuse_waiters(BlockCount above, Failure failure);
   Task<> move_into(const Survey& survey, Span span);
