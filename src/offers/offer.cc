@@ -71,8 +71,13 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer) {
   const Reply ended = co_await channel.cas(ending.address, ending.expect, ending.desired);
   if (!won(ended)) co_return false;
 
+  // An unfinished add may list words that it never won, and that a later add has offered since. What it did
+  // win is now in no record, and so a janitor frees it.
+  const bool unproven = offer.state.stage() == OfferStage::kWriting && offer.terms.is_extent();
+  if (!offer.is_open() || unproven) co_return true;
+
   std::vector<Cas> freeing;
-  for (const Item& item : offer.is_open() ? std::span(*items) : std::span<const Item>()) {
+  for (const Item& item : *items) {
     const Word word = offer.word_of(item);
     // Whatever a body lists, only an offered word may be taken back.
     if (word.owner().state() == BlockState::kOffered)
