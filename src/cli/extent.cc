@@ -39,7 +39,8 @@ BlockRange parse_range(const std::string& text) {
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 std::string amount(uint64_t blocks) {
-  return fmt::format("{} blocks ({})", blocks, cluster::format_size(blocks * kBlockBytes));
+  return fmt::format("{} block{} ({})", blocks, blocks == 1 ? "" : "s",
+                     cluster::format_size(blocks * kBlockBytes));
 }
 // Quoted, so that a tag cannot pass for more of the table or steer the terminal.
 std::string quoted(const std::string& text) {

@@ -27,7 +27,8 @@ void check(const AddOrder& order) {
   if (!order.ranges.empty() && (order.blocks > 0 || order.contiguous)) {
     throw std::invalid_argument("an extent has either a size or listed ranges, not both");
   }
-  if (size_of(order) < 1 || size_of(order) > kMaxClaimBlocks) {
+  if (size_of(order) == 0) throw std::invalid_argument("an extent needs a size or listed ranges");
+  if (size_of(order) > kMaxClaimBlocks) {
     throw std::invalid_argument(
         fmt::format("an extent has 1 to {} blocks (128 GiB); add several for more", kMaxClaimBlocks));
   }

@@ -1,26 +1,34 @@
 #include "library/report.h"
 
-#include <algorithm>
+#include <fmt/compile.h>
 
 namespace tenure::library {
 namespace {
 
 using Json = nlohmann::json;
 
-Json runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) {
-  std::vector<PoolBlock> blocks;
+// Unsorted and as one string, since claims wait while it is made, and the agent's beats while it is passed
+// on.
+std::string runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) {
+  fmt::memory_buffer text;
+  PoolBlock first = 0;
+  PoolBlock end = 0;
+  const auto end_run = [&] {
+    if (end != first) fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {} "), first, end - first);
+  };
   for (const worker::Handle& handle : ledger.handles()) {
     if (handle->tenant.get() != &tenant) continue;
-    handle->for_each_held(
-        [&](const worker::Entry& entry) { blocks.push_back(tenant.port.pool_block(entry.block)); });
+    handle->for_each_held([&](const worker::Entry& entry) {
+      const PoolBlock block = tenant.port.pool_block(entry.block);
+      if (block != end) {
+        end_run();
+        first = block;
+      }
+      end = block + 1;
+    });
   }
-  std::ranges::sort(blocks);
-  std::vector<std::pair<PoolBlock, BlockCount>> runs;
-  for (const PoolBlock block : blocks) {
-    if (runs.empty() || runs.back().first + runs.back().second != block) runs.emplace_back(block, 0);
-    ++runs.back().second;
-  }
-  return runs;
+  end_run();
+  return fmt::to_string(text);
 }
 
 Json holdings(const worker::Client& client) {

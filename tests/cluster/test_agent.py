@@ -171,7 +171,7 @@ def test_a_query_reaches_every_worker_and_outlasts_a_paused_one(configure):
     wait_until(lambda: cluster.status()["owned"] == 5000)
     cluster.spawn_worker(head=0, name="paused").pause()
     scattered, paused = query(cluster, "holdings")["workers"]
-    assert sum(count for _, count in scattered["answer"]["devices"][0]["runs"]) == 5000
+    assert sum(map(int, scattered["answer"]["devices"][0]["runs"].split()[1::2])) == 5000
     assert (paused["name"], "answer" in paused) == ("paused", False)
 
 

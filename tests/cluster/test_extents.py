@@ -106,7 +106,7 @@ def test_adds_with_one_id_are_one_offer_even_at_once_and_after_it_is_accepted(co
         (["--range", "2047-2048"], "one device"),
         (["--range", "1-2,2-3"], "listed twice"),
         (["--range", "1-2", "--size", "4MiB"], "not both"),
-        ([], "1 to 65536"),
+        ([], "needs a size"),
     ],
 )
 def test_a_bad_add_says_why_and_changes_nothing(configure, arguments, message):
