@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import native_env, wait_until
 
 SILENCE = 3
 # Seconds: longer than the silence timeout in `make test`, and in full in `make test-long`.
@@ -140,7 +140,7 @@ def small_disk(folder, size):
     folder.mkdir()
     script = 'mount -t tmpfs -o size="$1" tmpfs "$2" && echo mounted && read -r _'
     argv = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c", script, "sh", size, folder]
-    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as keeper:
+    with subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env()) as keeper:
         if not keeper.stdout.readline():
             pytest.skip("this user may not make namespaces")
         yield Path(f"/proc/{keeper.pid}/root{folder}")
