@@ -1,5 +1,6 @@
 """A fence takes everything, for good; and nothing else takes anything."""
 
+import bisect
 from collections import namedtuple
 
 from excuses import SILENCE, spans
@@ -44,11 +45,19 @@ def wrongful_losses(case):
     return [loss for loss in found if not may_fence(loss.head, loss.device).touches(loss.start, loss.end)]
 
 
+def life(claim):
+    return claim.last_proof.start - claim.grant.end
+
+
+def claims_by_life(case):
+    return sorted(case.history.claims, key=life)
+
+
 def outlived(case, faults, concerns=lambda fault, claim: True):
     """One pass for each claim that lived through one of the faults; and the wrongful losses near them."""
-    lasting = [claim for claim in case.history.claims if claim.last_proof.start > claim.grant.end]
+    lasting = case.derive(claims_by_life)
     for fault in faults:
-        for claim in lasting:
+        for claim in lasting[bisect.bisect_left(lasting, fault.end - fault.start, key=life) :]:
             if (
                 claim.grant.end < fault.start
                 and claim.last_proof.start > fault.end

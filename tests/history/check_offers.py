@@ -166,22 +166,22 @@ def offers_lapse(case):
 
 @promise
 def offered_is_nobodys(case):
-    """No host can reach an extent's blocks before it has asked to accept them."""
+    """No host can reach an extent's blocks while they are on offer."""
     history = case.history
-    raws = defaultdict(list)
+    raws, accepting = defaultdict(list), defaultdict(list)
     for call in history.calls("load", "store"):
         raws[call.block].append(call)
-    unanswered = Spans(
-        (add.earliest, add.latest + add.lifetime) for add in history.calls("add") if not add.ok
-    )
-    for claim, offer in case.derive(sources).offers.items():
-        start, end = offer.earliest, claim.grant.latest
-        # Otherwise the accept may have taken a later offer of the same blocks.
-        certain = offer.op == "add" and end < start + offer.lifetime and not unanswered.touches(start, end)
-        if certain and not case.excuses.host_disturbed(claim.head).touches(start, end):
-            for call in (call for block in claim.blocks for call in raws[block]):
-                if offer.latest < call.earliest and call.latest < claim.grant.earliest:
-                    yield verdict(not call.ok, "an offered block was reached", offer, call, claim.grant)
+    for accept in history.calls("accept"):
+        accepting[accept.head, accept.tag].append((accept.earliest, accept.latest + 0.5))
+    accepting = defaultdict(Spans, {key: Spans(pairs) for key, pairs in accepting.items()})
+    for add, *_ in case.derive(adds_by_id).values():
+        start, end = add.earliest, add.earliest + add.lifetime
+        endings = accepting[add.to, add.tag], case.excuses.may_fence(add.to)
+        end = min([end, *(first for each in endings for first, _ in each.between(start, end))])
+        if add.ok and add.latest < end and not history.may_lack_records(add):
+            for call in (call for block in add.blocks for call in raws[block]):
+                if add.latest < call.earliest and call.latest < end and call.error != "Unavailable":
+                    yield verdict(not call.ok, "an offered block was reached", add, call)
 
 
 @promise
@@ -192,12 +192,13 @@ def requests_heard(case):
     for note in history.calls("heard"):
         for claim in note.claims:
             heard[note.process, claim].append(note)
-    for ask in history.calls("ask"):
+    for ask in (call for call in history.calls("ask") if call.ok):
         # It is due within 1 s, even if the agent is down. The rest is for the listener to record it.
         start, due = ask.earliest, ask.latest + 2
         claims = {holder(case, block, start, due) for block in range(ask.first, ask.first + ask.count)}
-        for claim in claims - {None} if ask.ok else ():
-            calm = not excuses.host_disturbed(claim.head).touches(start, due)
-            if claim.head == ask.to and calm and excuses.stalls(claim.process).measure(start, due) < 0.5:
-                right = any(start < note.latest for note in heard[claim.process, claim.grant.claim])
-                yield verdict(right, "the holder never heard of it", ask, *claim.story())
+        for claim in (claim for claim in claims if claim and claim.head == ask.to):
+            stalled = excuses.stalls(claim.process).measure(start, due) > 0.5
+            if any(start < note.latest for note in heard[claim.process, claim.grant.claim]):
+                yield None
+            elif not stalled and not excuses.host_disturbed(claim.head).touches(start, due):
+                yield verdict(False, "the holder never heard of it", ask, *claim.story())

@@ -168,7 +168,7 @@ def operator(tape, options, phases):
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
-        if number % 8 == 0:
+        if number % 4 == 0:
             ask(chance.choice(heads))
     tape.note("rest")
     watching[0].result()

@@ -24,7 +24,7 @@ class Spans:
         return Spans(piece for start, end in self for piece in other.between(start, end))
 
     def onward(self, moment):
-        return itertools.islice(self.pairs, bisect.bisect_left(self.ends, moment), None)
+        return (self.pairs[index] for index in range(bisect.bisect_left(self.ends, moment), len(self.pairs)))
 
     def between(self, start, end):
         pairs = itertools.takewhile(lambda pair: pair[0] <= end, self.onward(start))

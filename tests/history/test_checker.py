@@ -417,6 +417,15 @@ def late_call(s, bad):
     s.a.read(claim, timeout=0.2, takes=2, error="Unavailable")
 
 
+@story("deadlines")
+def hangs_or_is_killed_as_it_wakes(s, bad):
+    s.b.load(1, takes=0.21, timeout=0.2, error="Unavailable")
+    s.a.call("claim", takes=0, timeout=0.2, count=1)
+    del s.a.records[-1]["end"]
+    for _ in range(1 + 3 * bad):
+        s.a.load(1, takes=0.9, error="Unavailable")
+
+
 @story("buffers-left-alone")
 def late_reply(s, bad):
     s.a.call("buffer", intact=not bad)
