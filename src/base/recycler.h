@@ -66,9 +66,7 @@ class Recycler {
 
 // A base for classes, and for coroutines' promises.
 struct Recycled {
-  static void* operator new(size_t bytes) {
-    return Recycler::take(bytes);
-  }  // NOLINT(misc-new-delete-overloads)
+  static void* operator new(size_t bytes) { return Recycler::take(bytes); }
   static void operator delete(void* memory, size_t bytes) { Recycler::give(memory, bytes); }
 };
 
@@ -80,8 +78,9 @@ struct Recycling {
   template <typename Other>
   Recycling(const Recycling<Other>&) {}  // NOLINT(google-explicit-constructor)
 
-  T* allocate(size_t count) { return static_cast<T*>(Recycler::take(count * sizeof(T))); }
-  void deallocate(T* memory, size_t count) { Recycler::give(memory, count * sizeof(T)); }
+  static constexpr size_t kItemBytes = sizeof(T);  // NOLINT(bugprone-sizeof-expression): T may be a pointer
+  T* allocate(size_t count) { return static_cast<T*>(Recycler::take(count * kItemBytes)); }
+  void deallocate(T* memory, size_t count) { Recycler::give(memory, count * kItemBytes); }
   bool operator==(const Recycling&) const = default;
 };
 

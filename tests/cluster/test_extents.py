@@ -7,8 +7,8 @@ import threading
 import time
 
 import pytest
-import tenure
 
+import tenure
 from harness import BLOCK, TENURE, native_env, wait_until
 
 

@@ -3,8 +3,8 @@
 import random
 
 import pytest
-import tenure
 
+import tenure
 from harness import BLOCK, wait_until
 
 SEGMENT = 512

@@ -4,8 +4,8 @@ import concurrent.futures
 import time
 
 import pytest
-import tenure
 
+import tenure
 from harness import BLOCK, wait_until
 
 POOL = 2048
