@@ -19,8 +19,9 @@ inline constexpr double kDefaultSeconds = std::chrono::duration<double>(kDefault
 
 inline Timeout to_timeout(double seconds, const char* name = "timeout") {
   constexpr double kLongest = 1e9;  // 31 years, which a clock of nanoseconds can still add
-  if (!(seconds >= 0))
+  if (!(seconds >= 0)) {
     throw py::value_error(fmt::format("{} must be 0 or more seconds, not {}", name, seconds));
+  }
   return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kLongest)));
 }
 

@@ -77,8 +77,9 @@ class Completions {
  private:
   static py::object to_python(const Call& call, Outcome& outcome) {
     if (const auto* error = std::get_if<Error>(&outcome)) return to_exception(*error);
-    if (auto* claim = std::get_if<Claim>(&outcome))
+    if (auto* claim = std::get_if<Claim>(&outcome)) {
       return py::cast(BoundClaim(call.worker, std::move(*claim)));
+    }
     if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
     if (const auto* number = std::get_if<uint64_t>(&outcome)) return py::int_(*number);
     return call.result;

@@ -47,8 +47,9 @@ std::string to_host(py::handle host) {
 }
 
 BlockRange to_range(py::handle blocks) {
-  if (PyRange_Check(blocks.ptr()) == 0)
+  if (PyRange_Check(blocks.ptr()) == 0) {
     throw py::type_error("blocks are listed as a range, such as range(512, 1024)");
+  }
   if (!py::getattr(blocks, "step").equal(py::int_(1)) ||
       !py::bool_(py::reinterpret_borrow<py::object>(blocks))) {
     throw py::value_error("a range of blocks must not be empty, and its step must be 1");

@@ -15,8 +15,9 @@ constexpr int kMaxDepth = 32;  // copying and printing JSON recurse
 
 std::string read_enclosure(const Fd& file) {
   struct stat facts {};
-  if (fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode) || facts.st_size > kMaxEnclosedBytes)
+  if (fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode) || facts.st_size > kMaxEnclosedBytes) {
     return {};
+  }
   std::string text(facts.st_size, '\0');
   return pread(file.get(), text.data(), text.size(), 0) == facts.st_size ? text : std::string();
 }

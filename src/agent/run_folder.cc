@@ -18,8 +18,9 @@ constexpr std::string_view kLockPrefix = "worker-";
 
 template <typename Unit>
 Unit below(const Json& number, uint64_t limit) {
-  if (number.get<uint64_t>() >= limit)
+  if (number.get<uint64_t>() >= limit) {
     throw std::runtime_error(fmt::format("{} is out of range", dump(number)));
+  }
   return number;
 }
 

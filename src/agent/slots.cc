@@ -43,8 +43,9 @@ bool Slots::is_clean(Slot slot) const {
 
 std::bitset<kMaxSlots> Slots::unswept() const {
   std::bitset<kMaxSlots> slots;
-  for (size_t slot = 0; slot < kMaxSlots; ++slot)
+  for (size_t slot = 0; slot < kMaxSlots; ++slot) {
     slots[slot] = !in_use(records_[slot]) && records_[slot].owned != 0;
+  }
   return slots;
 }
 

@@ -19,8 +19,9 @@ bool in_hand(BlockCount earlier, BlockCount now) {
 bool is_our_turn(const control::Heads& heads, Head own) {
   for (size_t head = 0; head < heads.records.size(); ++head) {
     const HeadRecord& record = heads.records[head];
-    if (control::needs_sweep(record) && (head == raw(own) || heads.now - record.fenced_at >= kOverdue))
+    if (control::needs_sweep(record) && (head == raw(own) || heads.now - record.fenced_at >= kOverdue)) {
       return true;
+    }
   }
   return false;
 }

@@ -122,8 +122,9 @@ void Checker::Replay::change_owners(const Record& record) {
 // None unless `owner` is of a live incarnation.
 BlockCount* Checker::Replay::count_of(Owner owner) {
   Host& host = hosts_[raw(owner.head())];
-  if (owner.state() == kFree || !is_exact(owner) || !host.tenant.is_live() || !host.is_named_by(owner))
+  if (owner.state() == kFree || !is_exact(owner) || !host.tenant.is_live() || !host.is_named_by(owner)) {
     return nullptr;
+  }
   return owner.state() == kOwned ? &host.slots[raw(owner.slot())].owned : &host.offered;
 }
 

@@ -36,8 +36,9 @@ void Checker::Replay::feed(std::span<const Record> records) {
 void Checker::Replay::feed(const Record& record) {
   if (findings_.records++ == 0) findings_.first = record.stamp;
   findings_.last = record.stamp;
-  if (std::exchange(previous_, record.stamp) >= record.stamp)
+  if (std::exchange(previous_, record.stamp) >= record.stamp) {
     fail(Rule::kLogIntact, record, "is out of order");
+  }
   if (log::is_rejection(record)) {
     ++findings_.rejections;
     return;
@@ -101,8 +102,9 @@ void Checker::Replay::check_reclaims(const Record& record) {
 void Checker::Replay::attach(const Record& record) {
   const Head head = record.after.head();
   Host& host = hosts_[raw(head)];
-  if (record.role != Role::kAgent || record.head != head)
+  if (record.role != Role::kAgent || record.head != head) {
     fail(Rule::kIncarnation, record, "was for another head");
+  }
   if (host.tenant.is_live(record.address)) return;  // a repeat
   if (!host.tenant.may_begin(record.address)) {
     fail(Rule::kIncarnation, record,
@@ -122,8 +124,9 @@ void Checker::Replay::fence(const Record& record) {
     fail(Rule::kHolderKeeps, record,
          fmt::format("hit head {}, which only its agent or a manager may", raw(head)));
   }
-  if (!host.tenant.may_have_begun(record.address))
+  if (!host.tenant.may_have_begun(record.address)) {
     fail(Rule::kIncarnation, record, "hit one that never began");
+  }
   if (host.tenant.is_live(record.address)) {
     BlockCount known = host.offered;
     for (const Worker& worker : host.slots) known += worker.owned;

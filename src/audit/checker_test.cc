@@ -85,8 +85,9 @@ class Rules : public ::testing::Test {
   // Since the last call.
   std::vector<Rule> broken() {
     std::vector<Rule> rules;
-    for (const auto& all = checker_.findings().violations; reported_ < all.size();)
+    for (const auto& all = checker_.findings().violations; reported_ < all.size();) {
       rules.push_back(all[reported_++].rule);
+    }
     return rules;
   }
 

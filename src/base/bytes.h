@@ -40,8 +40,9 @@ requires std::is_trivially_copyable_v<T> T read_as(ByteView bytes, size_t index 
 template <typename T>
 requires std::is_trivially_copyable_v<T> std::vector<T> read_all(ByteView bytes) {
   std::vector<T> values(bytes.size() / sizeof(T));
-  if (!values.empty())
+  if (!values.empty()) {
     std::memcpy(static_cast<void*>(values.data()), bytes.data(), values.size() * sizeof(T));
+  }
   return values;
 }
 

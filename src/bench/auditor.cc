@@ -8,8 +8,9 @@ namespace tenure::bench {
 
 void Auditor::follow(DeviceIndex device, const std::filesystem::path& folder) {
   if (std::ranges::any_of(followers_,
-                          [&](const Follower& f) { return f.device == device && f.thread.joinable(); }))
+                          [&](const Follower& f) { return f.device == device && f.thread.joinable(); })) {
     return;
+  }
   Follower& follower = followers_.emplace_back(Follower{device});
   follower.thread = std::jthread([&follower, folder](const std::stop_token& stop) {
     setpriority(PRIO_PROCESS, gettid(), 19);
@@ -39,8 +40,9 @@ void Auditor::conclude(Results& results) {
     sum.violations += findings.violation_count;
     sum.whole &= follower.report.from_start && !follower.report.fell_behind && follower.report.caught_up;
     const unsigned device = raw(follower.device);
-    if (!follower.error.empty())
+    if (!follower.error.empty()) {
       results.problems.push_back(fmt::format("the audit of device {} failed: {}", device, follower.error));
+    }
     for (const audit::Violation& violation :
          std::span(findings.violations).first(std::min(findings.violations.size(), kMostShown))) {
       results.problems.push_back(

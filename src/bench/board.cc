@@ -28,8 +28,9 @@ BlockCount count_room(const Ledger& ledger, const Cues& cues, std::span<const Bl
   }
   BlockCount room = 0;
   for (size_t device = 0; device < device_blocks.size(); ++device) {
-    if (!cues.outages.at(device).lasts())
+    if (!cues.outages.at(device).lasts()) {
       room += device_blocks[device] - std::min(held.at(device), device_blocks[device]);
+    }
   }
   return room;
 }

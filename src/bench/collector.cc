@@ -30,8 +30,9 @@ Collector::Collector(const Venue& venue, const Demand& demand, const Rig& rig,
 void Collector::advance(Duration time, size_t faults_standing) {
   if (time < due_) return;
   if (!cpu_) cpu_ = venue_.crew.cpu_nanoseconds();
-  while (phases_ended_ < results_.phases.size() && time >= demand_.start_of(phases_ended_ + 1))
+  while (phases_ended_ < results_.phases.size() && time >= demand_.start_of(phases_ended_ + 1)) {
     end_phase(phases_ended_++);
+  }
   const Second second = demand_.second_at(time);
   while (results_.seconds.size() + Board::kSecondsOpen + 1 < second.index) take_second();
   if (time >= sample_due_) take_sample(time);
@@ -55,8 +56,9 @@ Results Collector::finish() {
       Histogram claims;
       for (const uint32_t worker : workers_.subspan(first, workload.workers_per_host)) {
         host.tally += venue_.board.phase(worker, phase);
-        for (size_t kind = 0; kind < host.kinds.size(); ++kind)
+        for (size_t kind = 0; kind < host.kinds.size(); ++kind) {
           host.kinds[kind] += venue_.board.kind(worker, phase, kind);
+        }
       }
       for (const KindTally& kind : host.kinds) claims += kind.claim;
       host.worst_host_p99_us = claims.quantile_us(0.99);
@@ -93,8 +95,9 @@ void Collector::take_sample(Duration time) {
 void Collector::show_progress(Duration time, size_t faults_standing) {
   uint64_t ops = 0;
   for (const uint32_t worker : workers_) {
-    for (size_t phase = 0; phase < results_.phases.size(); ++phase)
+    for (size_t phase = 0; phase < results_.phases.size(); ++phase) {
       ops += venue_.board.phase(worker, phase).counts[Total::kOps];
+    }
   }
   const Second second = demand_.second_at(time);
   show_status(fmt::format("{:.0f}/{:.0f} s  {}  {:.0f} ops/s  claim p99 {:.0f} us  {:.1f}% held{}",

@@ -58,8 +58,9 @@ Conductor::Conductor(const Workload& workload, const Options& options, std::opti
 
 Results Conductor::run() {
   show_status("starting");
-  if (!wait(now() + kStartLimit, [this] { return rig_->ready(); }))
+  if (!wait(now() + kStartLimit, [this] { return rig_->ready(); })) {
     throw std::runtime_error("the servers did not come up");
+  }
   if (part_) board_.cues().start = local_time(part_->start);
   start_workers();
   show_status("filling the pool");
@@ -81,12 +82,14 @@ Results Conductor::run() {
   show_status("settling");
   const bool drained = wait(now() + kDrainLimit, [this] { return workers_are(Stage::kDone); });
   Results results = collector.finish();
-  if (!drained)
+  if (!drained) {
     results.problems.emplace_back(
         "some workers had not rejoined, or still had calls under way, 30 s after the end");
-  if (!filled && !late)
+  }
+  if (!filled && !late) {
     results.problems.emplace_back(
         "some workers were still filling the pool at the start; give --start a later time");
+  }
   settle(results);
   show_status("");
   return results;

@@ -51,8 +51,9 @@ void Crew::signal(Member member, int number) {
 
 void Crew::kill(std::span<const Member> members) {
   for (const Member member : members) {
-    if (const auto& child = processes_.at(member).child)
+    if (const auto& child = processes_.at(member).child) {
       cpu_of_dead_[user_of(member)] += cpu_of(child->pid());
+    }
     signal(member, SIGKILL);
   }
   for (const Member member : members) processes_.at(member).child.reset();

@@ -60,8 +60,9 @@ TEST(Arrivals, ComeAtTheRateWithExponentialGapsAndNoneInAClosedLoop) {
   EXPECT_EQ(before(3500ms), before(2500ms));
   EXPECT_GT(before(5500ms), before(3500ms));
   int long_gaps = 0;
-  for (int i = 1; i < 50000; ++i)
+  for (int i = 1; i < 50000; ++i) {
     long_gaps += calls[i].first - calls[i - 1].first > from_seconds(1 / 24000.0) ? 1 : 0;
+  }
   EXPECT_NEAR(long_gaps / 50000.0, std::exp(-1), 0.01);
 }
 

@@ -12,9 +12,10 @@ class EchoClient : public Client {
   EchoClient(const Job& job, const cluster::Config& config)
       : claims_(open(job, config, Purpose::kClaims)), bulk_(open(job, config, Purpose::kBulk)) {
     const Reply reply = loop_.run(greet());
-    if (!reply.ok())
+    if (!reply.ok()) {
       throw Unavailable(
           Error(Failure::kUnavailable, "the echo server: " + std::string(explain(reply.status))));
+    }
   }
 
   void claim(ClaimId id, ClaimRequest request) override { release(id, request.blocks); }
@@ -22,8 +23,9 @@ class EchoClient : public Client {
   // Replies come in order, so the last batch's stands for them all.
   void release(ClaimId id, BlockCount blocks) override {
     counters_.table_cases += blocks;
-    for (; blocks > kMaxBatch; blocks -= kMaxBatch)
+    for (; blocks > kMaxBatch; blocks -= kMaxBatch) {
       claims_->send(Op::kCas, bytes_of_all(batch_), {}, [](auto) {});
+    }
     claims_->send(Op::kCas, bytes_of_all(std::span(batch_).first(blocks)), {}, on_reply<false>(id));
   }
 

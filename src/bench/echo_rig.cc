@@ -28,8 +28,9 @@ class EchoRig : public Rig {
 std::unique_ptr<Rig> start_echo(const Venue& venue) { return std::make_unique<EchoRig>(venue); }
 
 void serve_echo(const cluster::Config& config, unsigned device) {
-  if (device >= config.devices.size())
+  if (device >= config.devices.size()) {
     throw std::invalid_argument("the cluster has no device " + std::to_string(device));
+  }
   const cluster::DeviceConfig& place = config.devices[device];
   const auto host_of = [](const cluster::DeviceConfig& of) {
     return cluster::parse_address(of.address).host;

@@ -131,8 +131,9 @@ std::vector<HostFence> FenceLog::judge(std::span<const Strike> strikes) const {
     }
     HostFence& entry = entries[place->second];
     entry.blocks += fence.record.lost;
-    if (strike != nullptr)
+    if (strike != nullptr) {
       entry.fault_to_fence = std::max(entry.fault_to_fence.value_or(0s), fence.at - strike->from);
+    }
     if (fence.swept_at && entry.fence_to_free) {
       const Duration taken = *fence.swept_at - fence.at;
       entry.fence_to_free = std::max(*entry.fence_to_free, taken);

@@ -102,8 +102,9 @@ TEST(Verdict, AnyOneFindingFailsTheRun) {
                                 {.fences = {{.overdue = true}}},
                                 {.audit = AuditResult{.violations = 1}},
                                 {.problems = {"any"}}};
-  for (const Check check : {Check::kStampsChanged, Check::kFreshNotZero})
+  for (const Check check : {Check::kStampsChanged, Check::kFreshNotZero}) {
     failures.emplace_back().checks[check] = 1;
+  }
   for (const Results& results : failures) EXPECT_FALSE(results.promises_held());
 }
 

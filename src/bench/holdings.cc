@@ -117,8 +117,9 @@ void Holdings::settle() {
 void Holdings::mend_ledger() {
   for (const View& view : views_) {
     if (view.life == LifeId::kNone || !ledger_[view.life].stands() ||
-        !ledger_[view.life].displaced.exchange(false))
+        !ledger_[view.life].displaced.exchange(false)) {
       continue;
+    }
     for (ClaimId id = 0; id < entries_.size(); ++id) {
       if (is_granted(id) && entries_[id].life == view.life) ledger_.enter_again(view.life, blocks_of(id));
     }
@@ -127,8 +128,10 @@ void Holdings::mend_ledger() {
 
 void Holdings::give_up() {
   for (Entry& entry : entries_) {
-    if (entry.state != State::kClaiming && entry.state != State::kLeaving && entry.state != State::kReleasing)
+    if (entry.state != State::kClaiming && entry.state != State::kLeaving &&
+        entry.state != State::kReleasing) {
       continue;
+    }
     miss(entry.call.due, entry.call.kind, entry.state == State::kClaiming);
     entry.call.due = {};  // an answer that still comes lies outside the figures
   }
@@ -173,8 +176,9 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   entry.state = State::kHeld;
   ledger_.enter(entry.life, blocks);
   ledger_[entry.life].held += entry.call.blocks;
-  if (entry.stamp != 0)
+  if (entry.stamp != 0) {
     at_both_ends(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
+  }
   if (!entry.pinned) listener_->on_granted(id, entry.call.kind);
 }
 
@@ -207,8 +211,9 @@ void Holdings::on_access(AccessId id, const Answer& answer) {
   spare_accesses_.push_back(id);
   if (intent == Intent::kStream) streaming_ = false;
   if (--entry.accesses > 0) return;
-  if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost)
+  if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost) {
     at_both_ends(claim, Intent::kStamp);
+  }
   advance(claim);
 }
 
@@ -231,8 +236,9 @@ void Holdings::advance(ClaimId id) {
   if (entry.accesses > 0) return;
   if (entry.state == State::kLost) return recycle(id);
   if (entry.state != State::kLeaving) return;
-  if (entry.stamp != 0 && std::exchange(entry.reads_before_release, false))
+  if (entry.stamp != 0 && std::exchange(entry.reads_before_release, false)) {
     return at_both_ends(id, Intent::kReadStamp);
+  }
   ledger_.strike(entry.life, blocks_of(id));
   entry.state = State::kReleasing;
   client_.release(id, entry.call.blocks);

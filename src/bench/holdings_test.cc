@@ -30,8 +30,9 @@ class FakeClient : public Client {
 
   void claim(ClaimId id, ClaimRequest request) override {
     const auto run = std::ranges::search_n(pool_.table, static_cast<int>(request.blocks), Owner());
-    if (pool_.fails_claims || run.empty())
+    if (pool_.fails_claims || run.empty()) {
       return answer(id, false, pool_.fails_claims.value_or(Outcome::kRefused));
+    }
     std::ranges::fill(run, Owner::holder(head_, incarnation, Slot{0}));
     std::vector<PoolBlock>& blocks = claims_[id] = std::vector<PoolBlock>(run.size());
     std::iota(blocks.begin(), blocks.end(), run.begin() - pool_.table.begin());

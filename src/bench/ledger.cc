@@ -12,8 +12,9 @@ Ledger::Ledger(BlockCount blocks, const std::string& path)
       holders_(memory_.array<std::atomic<LifeId>>(lives_.size_bytes() + clashes_.size_bytes(), blocks)) {}
 
 LifeId Ledger::begin(const Life::Name& name) {
-  if (counts().lives >= kMostKept - kMaxHeads * kMaxSlots)
+  if (counts().lives >= kMostKept - kMaxHeads * kMaxSlots) {
     throw std::runtime_error("too many fences for one run");
+  }
   const LifeId id{++counts().lives};
   (*this)[id].name = name;
   (*this)[id].named = true;
@@ -37,8 +38,9 @@ void Ledger::enter_again(LifeId life, std::span<const PoolBlock> blocks) {
 void Ledger::note_clash(LifeId finder, LifeId earlier) {
   Clash*& clash = own_clashes_[{finder, earlier}];
   if (clash == nullptr) {
-    if (counts().clashes >= kMostKept - kMaxHeads * kMaxSlots)
+    if (counts().clashes >= kMostKept - kMaxHeads * kMaxSlots) {
       throw std::runtime_error("too many fences for one run");
+    }
     clash = &(clashes_[counts().clashes++] = {finder, earlier, now()});
   }
   ++clash->blocks;
@@ -58,8 +60,9 @@ std::vector<Owner> Ledger::owners() const {
   for (const Life& life : lives()) by_life.push_back(life.stands() ? life.owner() : Owner());
   std::vector<Owner> owners;
   owners.reserve(holders_.size());
-  for (const LifeId life : holders_)
+  for (const LifeId life : holders_) {
     owners.push_back(raw(life) < by_life.size() ? by_life[raw(life)] : Owner());
+  }
   return owners;
 }
 
@@ -70,8 +73,9 @@ Breaches Ledger::breaches() const {
   };
   Breaches found;
   for (const Clash& clash : clashes()) {
-    if (clash.first_at + kClockError < std::min(end_of(clash.finder), end_of(clash.earlier)))
+    if (clash.first_at + kClockError < std::min(end_of(clash.finder), end_of(clash.earlier))) {
       found.double_holds += clash.blocks;
+    }
   }
   for (const Life& life : lives()) {
     if (life.wrote_at.load() > or_never(life.fenced_at) + kClockError) ++found.fenced_writes;

@@ -135,9 +135,10 @@ int deliver(const Arguments& args, Json report, std::span<const Owner> table) {
   }
   if (!args.map.empty()) write_map(args.map, table);
   fmt::print("{}", summarize(report));
-  if (args.search)
+  if (args.search) {
     fmt::print("Highest rate with claim p99 under 1 ms: {:.0f}/s\n",
                report["search"]["highest_rate"].get<double>());
+  }
   return report["promises_held"] == true ? 0 : 1;
 }
 
@@ -145,8 +146,9 @@ int run_here(const Arguments& args, const Workload& workload) {
   const Target target = args.options.target;
   if (!args.dir.empty()) throw std::invalid_argument("--dir goes with --hosts, --merge or --serve-echo");
   if (target == Target::kValkey) check_fits_valkey(workload);
-  if (target == Target::kValkey && args.transport != "tcp")
+  if (target == Target::kValkey && args.transport != "tcp") {
     throw std::invalid_argument("the valkey target has only --transport tcp");
+  }
   if (!args.map.empty() && (target == Target::kEcho || target == Target::kNoop)) {
     throw std::invalid_argument(fmt::format("--map: the {} target owns no blocks", args.target));
   }
@@ -169,9 +171,10 @@ int run_here(const Arguments& args, const Workload& workload) {
 int run_part(const Arguments& args, const Workload& workload) {
   const Target target = args.options.target;
   if (target == Target::kValkey) throw std::invalid_argument("the valkey target runs on one machine only");
-  if (!workload.faults.empty())
+  if (!workload.faults.empty()) {
     throw std::invalid_argument(
         "on separate machines the faults are yours to cause; remove the [[fault]] tables");
+  }
   const double wait = args.start - in_seconds(std::chrono::system_clock::now().time_since_epoch());
   if (!(wait > -workload.seconds() && wait < 24 * 3600)) {
     throw std::invalid_argument(
@@ -212,11 +215,13 @@ int merge(const Arguments& args, const Workload& workload) {
 
 int dispatch(Arguments& args) {
   if (!args.worker.empty()) return run_worker(load_job(args.worker)), 0;
-  if (args.janitor)
+  if (args.janitor) {
     return run_janitor(*args.janitor, args.dir.empty() ? args.options.keep : args.dir, args.dir.empty()), 0;
+  }
   if (args.serve_echo) return serve_echo(cluster::load_config(args.dir), *args.serve_echo), 0;
-  if (args.file.empty())
+  if (args.file.empty()) {
     throw std::invalid_argument("name a workload file, such as workloads/rack.toml; --help says more");
+  }
 
   const std::array targets{"tenure", "valkey", "echo", "noop"};
   args.options.target = static_cast<Target>(std::ranges::find(targets, args.target) - targets.begin());

@@ -76,8 +76,9 @@ Records load_records(const std::filesystem::path& file, const Workload& workload
   Records records;
   try {
     const json document = json::parse(read_file(file));
-    if (document.at("version") != kVersion)
+    if (document.at("version") != kVersion) {
       throw refuse("written by another version of tenure-bench; merge it with that one");
+    }
     document.get_to(records);
   } catch (const json::exception& error) {
     throw refuse(fmt::format("not a whole file of records, as --records writes them ({})", error.what()));
@@ -173,8 +174,9 @@ PoolView view_pool(const cluster::Config& config) {
   PoolView view{.table = read_owners(loop, pool, config.devices.size())};
   for (size_t device = 0; device < config.devices.size(); ++device) {
     control::Heads heads = loop.run(pool.heads(static_cast<DeviceIndex>(device)));
-    if (!heads.ok())
+    if (!heads.ok()) {
       throw std::runtime_error(fmt::format("cannot read device {}: {}", device, explain(heads.status)));
+    }
     view.heads.push_back(std::move(heads.records));
   }
   return view;
@@ -197,9 +199,10 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
           fmt::format("{} and {} differ in --target or --start", files[0].string(), file.string()));
     }
     for (const Head head : records.heads) {
-      if (contains(heard, head))
+      if (contains(heard, head)) {
         throw std::invalid_argument(
             fmt::format("{}: host {} is in an earlier file too", file.string(), raw(head)));
+      }
       heard.push_back(head);
     }
     add_figures(sum, records.results,
@@ -208,8 +211,9 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
     for (const LifeRecord& life : records.lives) {
       if (was_fenced(life, view(), harm)) continue;
       add_life(ledger, life, view());
-      for (const auto& [other, blocks] : life.clashes)
+      for (const auto& [other, blocks] : life.clashes) {
         clashed += was_fenced(records.lives.at(other), view(), harm) ? 0 : blocks;
+      }
     }
   }
   for (Head head{}; raw(head) < workload.hosts; head = head + 1) {

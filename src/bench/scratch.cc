@@ -19,8 +19,9 @@ Scratch::Scratch(const fs::path& keep) {
     if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make " + name);
     path_ = name;
   } else {
-    if (!fs::create_directories(keep))
+    if (!fs::create_directories(keep)) {
       throw std::invalid_argument(keep.string() + " exists; give --keep a new folder");
+    }
     path_ = fs::absolute(keep);
   }
   std::array<int, 2> ends{};

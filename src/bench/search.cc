@@ -21,8 +21,9 @@ bool passes(const Json& total, double rate) {
 }  // namespace
 
 Json search_rate(Workload workload, double seconds, const Trial& trial) {
-  if (workload.replays)
+  if (workload.replays) {
     throw std::invalid_argument("--search needs a workload with phases; a trace has no rate to vary");
+  }
   workload.faults.clear();
   workload.phases.resize(1);
   Phase& phase = workload.phases[0];
@@ -51,8 +52,9 @@ Json search_rate(Workload workload, double seconds, const Trial& trial) {
 
     phase.rate = std::round(high == 0 ? low * 2 : low == 0 ? high / 2 : std::sqrt(low * high));
     if (!held || (high > 0 && high <= low * kResolution) || phase.rate < kLowestRate ||
-        phase.rate > kHighestRate)
+        phase.rate > kHighestRate) {
       break;
+    }
   }
   best["search"] = {{"highest_rate", low}, {"trials", trials}};
   return best;

@@ -30,8 +30,9 @@ std::string calls(const Json& total) {
   for (const auto& [name, kind] : total["kinds"].items()) {
     text += fmt::format("claims of {}: {} asked, {} granted, {} refused", name, kind["asked"].dump(),
                         kind["granted"].dump(), kind["refused"].dump());
-    if (number(kind["refused_with_room"]) > 0)
+    if (number(kind["refused_with_room"]) > 0) {
       text += fmt::format(" ({} with room)", kind["refused_with_room"].dump());
+    }
     text += fmt::format("; p99 {}\n", duration(kind["claim_us"]["p99"]));
   }
   text += fmt::format(
@@ -60,12 +61,14 @@ std::string fences(const Json& all) {
     blocks += number(fence["blocks"]);
     to_fence = std::max(to_fence, number(fence["fault_to_fence_ms"]));
     to_free = std::max(to_free, number(fence["fence_to_free_ms"]));
-    if (fence["healthy"] == true)
+    if (fence["healthy"] == true) {
       text += fmt::format("BROKEN: host {} was fenced for {} with no fault on it\n", fence["head"].dump(),
                           fence["cause"].dump());
-    if (fence["overdue"] == true)
+    }
+    if (fence["overdue"] == true) {
       text += fmt::format("BROKEN: host {}'s blocks were not free within 10 s of its fence\n",
                           fence["head"].dump());
+    }
   }
   return fmt::format(
       "fences: {}, of {:.0f} blocks; at worst {} from fault to fence, and {} from fence to free\n{}",
@@ -88,8 +91,9 @@ std::string checks(const Json& report) {
                                      {"fresh_claims_not_zero", "fresh claims did not read as zeros"}}) {
     if (counts[key] != 0) text += fmt::format("BROKEN: {} {}\n", counts[key].dump(), meaning);
   }
-  for (const Json& problem : report["problems"])
+  for (const Json& problem : report["problems"]) {
     text += fmt::format("BROKEN: {}\n", problem.get<std::string>());
+  }
   return text;
 }
 

@@ -70,8 +70,9 @@ class TenureClient : public Client {
 
   void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override {
     const Claim& claim = claims_[id];
-    for (size_t index = 0, count = claim.block_count(); index < count; ++index)
+    for (size_t index = 0, count = claim.block_count(); index < count; ++index) {
       blocks.push_back(claim.block(index));
+    }
   }
 
   bool keeps_data() const override { return true; }

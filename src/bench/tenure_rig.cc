@@ -18,15 +18,17 @@ uint64_t bytes_in_use(const fs::path& path) {
   struct stat status {};
   uint64_t bytes = lstat(path.c_str(), &status) == 0 ? status.st_blocks * 512 : 0;
   std::error_code gone;
-  for (const fs::directory_entry& entry : fs::directory_iterator(path, gone))
+  for (const fs::directory_entry& entry : fs::directory_iterator(path, gone)) {
     bytes += bytes_in_use(entry.path());
+  }
   return bytes;
 }
 
 void empty_folder(const fs::path& folder) {
   std::error_code missing;
-  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing))
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder, missing)) {
     fs::remove_all(entry.path());
+  }
 }
 
 class TenureRig : public Rig {
@@ -69,8 +71,9 @@ class TenureRig : public Rig {
     strikes_.push_back({blow, time});
     if (blow.action == Action::kCut) switch_of(blow) = true;
     if (blow.action == Action::kFence) order_ban(blow, true);
-    if (blow.action == Action::kKill && blow.target == Party::kHost)
+    if (blow.action == Action::kKill && blow.target == Party::kHost) {
       empty_folder(config_.host(static_cast<Head>(blow.index)).run);
+    }
     if (blow.target == Party::kDevice) devices_[blow.index].relieved_at = Instant::max();
   }
 
@@ -160,8 +163,9 @@ class TenureRig : public Rig {
     if (!outage.lasts() || asked < device.relieved_at) co_return;
     outage.until = now();
     for (Strike& strike : strikes_) {
-      if (strike.blow.target == Party::kDevice && strike.blow.index == raw(index))
+      if (strike.blow.target == Party::kDevice && strike.blow.index == raw(index)) {
         strike.until = std::min(strike.until, now());
+      }
     }
   }
 

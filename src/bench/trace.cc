@@ -29,9 +29,10 @@ std::optional<Request> parse_request(const std::string& line) {
 std::vector<std::vector<Request>> load_trace(const std::filesystem::path& file, double speedup,
                                              uint32_t workers, uint64_t seed) {
   std::ifstream in(file);
-  if (!in)
+  if (!in) {
     throw std::invalid_argument(
         fmt::format("cannot read {}; docs/benchmark.md says where to get a trace", file.string()));
+  }
   std::vector<Request> all;
   std::string line;
   for (size_t number = 1; std::getline(in, line); ++number) {

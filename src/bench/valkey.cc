@@ -54,8 +54,9 @@ Connection dial(const std::string& address) {
 Response checked_response(const Connection& connection, void* reply) {
   Response response(static_cast<redisReply*>(reply));
   if (connection->err != 0) throw std::runtime_error(fmt::format("valkey: {}", connection->errstr));
-  if (response && response->type == REDIS_REPLY_ERROR)
+  if (response && response->type == REDIS_REPLY_ERROR) {
     throw std::runtime_error(fmt::format("valkey: {}", response->str));
+  }
   return response;
 }
 
@@ -202,9 +203,10 @@ void check_fits_valkey(const Workload& workload) {
                       kind.name, kind.max_blocks));
     }
   }
-  if (!workload.faults.empty())
+  if (!workload.faults.empty()) {
     throw std::invalid_argument(
         "the valkey target does not recover from faults; remove the [[fault]] tables");
+  }
 }
 
 }  // namespace tenure::bench

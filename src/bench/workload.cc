@@ -35,8 +35,9 @@ Enum pick(const Toml& value, std::span<const std::string_view> names,
 template <typename Named>
 std::string new_name(const Toml& value, const std::vector<Named>& earlier) {
   std::string name = value.text();
-  if (std::ranges::count(earlier, name, &Named::name) > 0)
+  if (std::ranges::count(earlier, name, &Named::name) > 0) {
     value.fail("is used twice; the report needs names that differ");
+  }
   return name;
 }
 
@@ -108,11 +109,13 @@ Phase read_phase(const Toml& table, const Workload& workload) {
 }
 
 void read_mix(const Toml& file, Workload& workload) {
-  for (const Toml& table : some_tables(file["claim"], kMostKinds))
+  for (const Toml& table : some_tables(file["claim"], kMostKinds)) {
     workload.kinds.push_back(read_kind(table, workload));
+  }
   for (const auto& [key, weight] : {std::pair{"calls", &Kind::calls}, {"space", &Kind::space}}) {
-    if (std::ranges::max(workload.kinds, {}, weight).*weight == 0)
+    if (std::ranges::max(workload.kinds, {}, weight).*weight == 0) {
       file["claim"].items()[0][key].fail("must be above 0 for some kind");
+    }
   }
   for (const Toml& table : some_tables(file["phase"], kMostPhases)) {
     workload.phases.push_back(read_phase(table, workload));
@@ -122,22 +125,25 @@ void read_mix(const Toml& file, Workload& workload) {
 
 void read_trace(const Toml& file, const std::filesystem::path& folder, Workload& workload) {
   const Toml table = file["trace"].only({"file", "blocks_per_id", "speedup", "fill"});
-  if (file["claim"] || file["phase"])
+  if (file["claim"] || file["phase"]) {
     table.fail("takes the place of [[claim]] and [[phase]]; remove either it or them");
+  }
   const auto blocks = static_cast<uint32_t>(table["blocks_per_id"].integer(1, kMaxClaimBlocks));
   const double speedup = table["speedup"].number(1e-3, 1e9, 1);
   workload.replays = true;
   workload.kinds = {{.name = "trace", .min_blocks = blocks, .max_blocks = blocks, .touch_share = 1}};
   workload.phases = {{.name = "trace", .rate = 0, .fill = table["fill"].number(0, 1000)}};
-  if (ids_per_worker(workload) == 0)
+  if (ids_per_worker(workload) == 0) {
     table["fill"].fail("leaves a worker no room for even one id; raise it, or the pool's size");
+  }
 
   const std::filesystem::path path = folder / table["file"].text();
   workload.requests =
       table["file"].blame([&] { return load_trace(path, speedup, workload.workers(), workload.seed); });
   double last = 0;
-  for (const auto& requests : workload.requests)
+  for (const auto& requests : workload.requests) {
     last = std::max(last, requests.empty() ? 0 : requests.back().at);
+  }
   if (last > kLongest) table["speedup"].fail("a run may last a week at most");
   workload.phases[0].seconds = last + 0.001;
 }
@@ -151,10 +157,12 @@ Fault read_fault(const Toml& table, const Workload& workload) {
               .seconds = table["seconds"].number(0, kLongest),
               .every = table["every"].number(0, kLongest, 0)};
   fault.count = table["count"].integer(1, workload.count_of(fault.target), 1);
-  if (fault.action == Action::kFence && fault.target != Party::kHost)
+  if (fault.action == Action::kFence && fault.target != Party::kHost) {
     table["target"].fail(R"("fence" applies to a "host")");
-  if (fault.action == Action::kWipe && fault.target != Party::kDevice)
+  }
+  if (fault.action == Action::kWipe && fault.target != Party::kDevice) {
     table["target"].fail(R"("wipe" applies to a "device")");
+  }
   if (fault.every > 0 && workload.seconds() / fault.every > kMostStrikes) {
     table["every"].fail(fmt::format("a fault may repeat {} times at most", kMostStrikes));
   }

@@ -103,8 +103,9 @@ TEST_F(WorkloadFile, MistakesNameTheirLine) {
 
 TEST_F(WorkloadFile, ATracesRequestsGoByTheirSecondIdAndFallWithinTheirTick) {
   std::string trace;
-  for (int i = 0; i < 40; ++i)
+  for (int i = 0; i < 40; ++i) {
     trace += fmt::format("{{\"timestamp\": {}, \"hash_ids\": [{}, {}]}}\r\n", i / 20 * 3000, i, i % 10);
+  }
   const Workload workload = load(kRack + kTrace, trace + "\n");
   EXPECT_EQ(ids_per_worker(workload), 16);
   EXPECT_EQ(workload.requests[0].size() + workload.requests[1].size(), 40);
@@ -126,8 +127,9 @@ TEST_F(WorkloadFile, ABadTraceNamesItsLine) {
 TEST(Workloads, AllThatShipAreValid) {
   int loaded = 0;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(TENURE_ROOT "/workloads")) {
-    if (entry.path().extension() != ".toml" || entry.path().stem() == "trace")
+    if (entry.path().extension() != ".toml" || entry.path().stem() == "trace") {
       continue;  // its trace does not ship
+    }
     EXPECT_EQ(load_workload(entry.path()).name, entry.path().stem());
     ++loaded;
   }

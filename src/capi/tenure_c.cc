@@ -148,8 +148,9 @@ tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* 
 
 size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room) {
   const size_t count = claim == nullptr ? 0 : claim->block_count();
-  for (size_t index = 0; blocks != nullptr && index < std::min(room, count); ++index)
+  for (size_t index = 0; blocks != nullptr && index < std::min(room, count); ++index) {
     blocks[index] = claim->block(index);
+  }
   return count;
 }
 

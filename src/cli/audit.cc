@@ -103,10 +103,12 @@ void print_text(Result& result) {
                gap.after == DeviceTime{} ? "Before that" : "After " + log::format_time(gap.after),
                explain(gap.kind));
   }
-  if (report.awaiting_sweep != 0)
+  if (report.awaiting_sweep != 0) {
     fmt::print("  {} blocks await a sweep, and are not yet overdue\n", report.awaiting_sweep);
-  if (!report.caught_up)
+  }
+  if (!report.caught_up) {
     fmt::print("  The device seems to be stalled, so its newest records may be missing\n");
+  }
 }
 
 nlohmann::json to_json(const Result& result) {
@@ -122,8 +124,9 @@ nlohmann::json to_json(const Result& result) {
         {{"time", time(violation.stamp)}, {"rule", name_of(violation.rule)}, {"what", violation.what}});
   }
   auto gaps = nlohmann::json::array();
-  for (const audit::Gap& gap : report.gaps)
+  for (const audit::Gap& gap : report.gaps) {
     gaps.push_back({{"after", time(gap.after)}, {"kind", name_of(gap.kind)}});
+  }
   return {{"device", raw(result.device)},
           {"records", found.records},
           {"from", time(found.first)},
@@ -147,8 +150,9 @@ int run(const Common& common, const Options& options) {
   for (Result& result : results) {
     violations += result.report.findings.violation_count;
     // Following is for seeing every record.
-    if (!result.error.empty() || (options.follow && result.report.fell_behind))
+    if (!result.error.empty() || (options.follow && result.report.fell_behind)) {
       incomplete.push_back(raw(result.device));
+    }
     common.json ? devices.push_back(to_json(result)) : print_text(result);
   }
   const bool held = violations == 0 && incomplete.empty();

@@ -44,8 +44,9 @@ Duration parse_duration(std::string_view text) {
     throw std::invalid_argument(
         fmt::format("\"{}\" is not a time; write it like 500ms, 3s, 10m or 1h", text));
   }
-  if (count * unit->second > 24h)
+  if (count * unit->second > 24h) {
     throw std::invalid_argument(fmt::format("\"{}\" is more than 24 hours", text));
+  }
   return std::chrono::round<Duration>(count * unit->second);
 }
 

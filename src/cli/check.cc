@@ -45,17 +45,20 @@ std::string_view name_of(LeakKind kind) {
 }
 
 std::string explain(const monitor::Leak& leak) {
-  if (leak.kind == LeakKind::kForgotten)
+  if (leak.kind == LeakKind::kForgotten) {
     return fmt::format("The worker {} does not know of them. Restart it.", agent::dump(leak.worker));
-  if (leak.kind == LeakKind::kNoWorker)
+  }
+  if (leak.kind == LeakKind::kNoWorker) {
     return "The agent has no worker in that slot. Restart the agent, or else fence the host.";
+  }
   return "The host was fenced, and nobody has swept them. Start a manager.";
 }
 
 std::string list(const std::vector<monitor::Run>& runs) {
   std::vector<std::string> parts;
-  for (const auto& [first, count] : std::span(runs).first(std::min(runs.size(), kRunsShown)))
+  for (const auto& [first, count] : std::span(runs).first(std::min(runs.size(), kRunsShown))) {
     parts.push_back(count == 1 ? std::to_string(first) : fmt::format("{}-{}", first, first + count - 1));
+  }
   if (runs.size() > kRunsShown) parts.emplace_back("... (--json lists all)");
   return fmt::to_string(fmt::join(parts, ", "));
 }
@@ -73,8 +76,9 @@ std::string to_text(const cluster::Config& config, const monitor::Findings& find
                             ? "See whether it is paused, or has stopped polling."
                             : fmt::format("Run `tenure check --head {}` on that host.", raw(unasked.head)));
   }
-  for (const auto& [device, why] : findings.unreached)
+  for (const auto& [device, why] : findings.unreached) {
     text += fmt::format("Could not read device {}: {}\n", raw(device), tenure::explain(why));
+  }
   if (findings.leaks.empty()) text += findings.complete() ? "No leaks.\n" : "The check is incomplete.\n";
   text.pop_back();
   return text;
@@ -92,10 +96,11 @@ Json to_json(const cluster::Config& config, const monitor::Findings& findings) {
     entry.update({{"slot", leak.slot}, {"worker", leak.worker}, {"kind", name_of(leak.kind)}});
     for (const auto& [first, count] : leak.runs) entry["runs"].push_back({first, count});
   }
-  for (const monitor::Unasked& unasked : findings.unasked)
+  for (const monitor::Unasked& unasked : findings.unasked) {
     all["unasked"]
         .emplace_back(common(unasked))
         .update({{"slot", or_null(unasked.slot)}, {"why", unasked.why}});
+  }
   for (const auto& [device, why] : findings.unreached) all["unreachable"].push_back(device);
   return all;
 }

@@ -166,8 +166,9 @@ Action list(CLI::App&) {
                                   asked.tag.empty() ? "" : " " + quoted(asked.tag),
                                   amount(asked.outstanding)));
     }
-    for (const unsigned device : listing.unreached)
+    for (const unsigned device : listing.unreached) {
       lines.push_back(fmt::format("device {} did not answer", device));
+    }
     report(common, json,
            lines.empty() ? "No extents, offers or release requests." : CLI::detail::join(lines, "\n"));
     return listing.unreached.empty() ? 0 : 1;

@@ -89,8 +89,9 @@ bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> dev
   }
   while (const auto hit = search.next()) {
     if (hit->gap == log::Break::kDiskLost) note(hit->source->index, "its disk lost some records");
-    if (hit->gap == log::Break::kOverrun)
+    if (hit->gap == log::Break::kOverrun) {
       note(hit->source->index, "some records were trimmed before they were read");
+    }
     if (hit->gap == log::Break::kDamage) {
       note(hit->source->index, "a damaged part of its log was skipped");
       whole = false;
@@ -107,8 +108,9 @@ int print_records(const Common& common, const cluster::Config& config, std::span
   const size_t enough = isatty(STDOUT_FILENO) != 0 ? 0 : 1 << 16;
   fmt::memory_buffer lines;
   const bool whole = search_logs(config, devices, query, [&](const log::Search::Hit& hit) {
-    if (hit.record != nullptr && (keep == nullptr || keep(*hit.record)))
+    if (hit.record != nullptr && (keep == nullptr || keep(*hit.record))) {
       append(lines, *hit.record, *hit.source);
+    }
     return lines.size() <= enough || flush(lines);
   });
   flush(lines);

@@ -24,8 +24,9 @@ int silence(const Common& common, const Options& options) {
   const control::PoolStatus pool = console.status(options.timeout);
   const double seconds = pool.policy.pool.silence() / 1.0s;
   std::string text = fmt::format("A host is fenced after {} s of silence.", seconds);
-  if (pool.suspension() > 0s)
+  if (pool.suspension() > 0s) {
     text += fmt::format(" That is suspended for another {} s.", pool.suspension() / 1s);
+  }
   return conclude(common, outcome, text, {{"silence_s", seconds}, {"suspended_s", pool.suspension() / 1.0s}});
 }
 

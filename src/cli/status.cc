@@ -55,8 +55,9 @@ void print_hosts(const Json& hosts) {
 void print(const Json& status, const control::PoolStatus& pool) {
   fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", size_of(status["total"]), pool.total,
              size_of(status["free"]), size_of(status["owned"]), size_of(status["offered"]));
-  if (pool.suspension() > 0s)
+  if (pool.suspension() > 0s) {
     fmt::print("Nobody is fenced for silence for another {} s.\n", pool.suspension() / 1s);
+  }
   for (const Json& device : status["devices"]) {
     const control::Heads& heads = pool.devices[device["index"]].heads;
     std::string state = "unreachable, and left out of these figures";

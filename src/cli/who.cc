@@ -58,9 +58,10 @@ History history_of(const cluster::Config& config, DeviceIndex device, const Opti
   history.whole = search_logs(config, {&device, 1}, query, [&](const log::Search::Hit& hit) {
     const log::Record* change = hit.record;
     if (change == nullptr) {
-      if (goes_on())
+      if (goes_on()) {
         spells.back().end =
             hit.gap == log::Break::kNewMemory ? "the device lost its memory" : "the log has a gap";
+      }
     } else if (change->op == Op::kCas && change->result == Status::kOk &&
                hit.source->layout.table.contains(Address{change->address})) {
       if (change->before != Owner()) {

@@ -153,8 +153,9 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
     check_host_name(spec.managers[i]);
     draft.managers.push_back({.http = places.http(kManagerHttpPort + i)});
   }
-  for (size_t i = 0; i < spec.hosts.size(); ++i)
+  for (size_t i = 0; i < spec.hosts.size(); ++i) {
     draft.hosts.push_back(places.host(Head{} + i, spec.hosts[i]));
+  }
 
   const std::string text = render(draft);
   Config config = parse_draft(dir, text);

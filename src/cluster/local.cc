@@ -25,8 +25,9 @@ std::vector<BlockCount> split_pool(BlockCount blocks, unsigned devices) {
   const BlockCount unit = blocks >= BlockCount{devices} * kSegmentBlocks ? kSegmentBlocks : 1;
   const BlockCount units = blocks / unit;
   std::vector<BlockCount> shares;
-  for (unsigned i = 0; i < devices; ++i)
+  for (unsigned i = 0; i < devices; ++i) {
     shares.push_back((units / devices + (i < units % devices ? 1 : 0)) * unit);
+  }
   shares.back() += blocks % unit;
   return shares;
 }
@@ -45,8 +46,9 @@ Config create_local(const Path& dir, const LocalSpec& spec) {
   const auto http = [&] { return spec.http ? ports.pick() : ""; };
   Config draft{
       .transport = spec.transport, .latency = spec.latency, .encrypt_loopback = spec.encrypt_loopback};
-  for (const BlockCount share : shares)
+  for (const BlockCount share : shares) {
     draft.devices.push_back({.address = ports.pick(), .http = http(), .blocks = share});
+  }
   for (unsigned i = 0; i < spec.managers; ++i) draft.managers.push_back({.http = http()});
   for (unsigned i = 0; i < spec.hosts; ++i) draft.hosts.push_back({.head = Head{} + i, .http = http()});
 

@@ -93,8 +93,9 @@ PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
   for (const fs::directory_entry& entry : fs::directory_iterator(kTmpfs)) {
     const Path file = entry.path() / kPortsFile;
     std::error_code unreadable;
-    if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable))
+    if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable)) {
       continue;
+    }
     std::ifstream ports(file);
     taken_.insert(std::istream_iterator<unsigned>(ports), {});
   }
@@ -117,8 +118,9 @@ std::string PortPicker::pick() {
 
 void PortPicker::reserve(const Config& config) {
   std::vector<std::string> addresses;
-  for (const DeviceConfig& device : config.devices)
+  for (const DeviceConfig& device : config.devices) {
     addresses.insert(addresses.end(), {device.listen, device.http});
+  }
   for (const ManagerConfig& manager : config.managers) addresses.push_back(manager.http);
   for (const HostConfig& host : config.hosts) addresses.push_back(host.http);
   Config at_default{.dir = config.dir, .runtime = default_runtime_folder(config.dir)};

@@ -103,8 +103,9 @@ Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
   std::vector<Range> labels;
   for (size_t index = 0; index < slots.records.size(); ++index) {
     const SlotRecord& slot = slots.records[index];
-    if (!heads.records[index / kMaxSlots].tenancy.is_live() || (!slot.tenancy.is_live() && slot.owned == 0))
+    if (!heads.records[index / kMaxSlots].tenancy.is_live() || (!slot.tenancy.is_live() && slot.owned == 0)) {
       continue;
+    }
     workers.records.push_back(
         {static_cast<Head>(index / kMaxSlots), static_cast<Slot>(index % kMaxSlots), slot});
     labels.push_back({port.layout.labels.at(index), sizeof(SlotLabel)});
@@ -153,8 +154,9 @@ std::string Outcome::shortfall() const {
   }
   if (!recorded) return text + "No device is known to have the change; run the command again.";
   if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
-  if (!saved)
+  if (!saved) {
     text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
+  }
   if (!text.empty()) text.pop_back();
   return text;
 }
@@ -175,8 +177,9 @@ Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& man
 Task<PoolStatus> Operator::status(Duration timeout) {
   PoolStatus pool;
   std::vector<Task<std::optional<DeviceStatus>>> reads;
-  for (Port& port : replicas_.ports())
+  for (Port& port : replicas_.ports()) {
     reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));
+  }
   for (size_t index = 0; index < reads.size(); ++index) {
     std::optional<DeviceStatus> read = co_await reads[index];
     const Heads& heads = pool.devices.emplace_back(std::move(read).value_or(DeviceStatus())).heads;
@@ -241,8 +244,9 @@ Task<Outcome> Operator::set_silence(Duration silence, Duration timeout) {
 }
 
 Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
-  if (period < 0s || period > kLongestSilence)
+  if (period < 0s || period > kLongestSilence) {
     throw std::invalid_argument("a suspension lasts at most 24 hours");
+  }
   auto edit = [=, assignment = Assignment(), until = 0U](Policy& policy, const Copies& copies) mutable {
     if (until == 0 && period > 0s) {
       const DeviceTime end = std::ranges::find_if(copies, serves)->heads.now + period;

@@ -82,8 +82,9 @@ uint32_t Policy::highest_counter() const {
 
 Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const {
   const uint32_t counter = std::max(current.counter(), pool.counter_floor.counter());
-  if (counter == kLastCounter)
+  if (counter == kLastCounter) {
     throw std::runtime_error("this setting has been changed as often as it can be");
+  }
   return {counter + 1, author, value};
 }
 

@@ -118,8 +118,9 @@ class Settlement {
       if (!copy.ok()) continue;
       policy_.merge(copy.policy());
       survivor_ |= copy.admitting();
-      if (!copy.admitting())
+      if (!copy.admitting()) {
         blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
+      }
     }
     Setting& floor = policy_.pool.counter_floor;
     if (survivor_ && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
@@ -176,8 +177,9 @@ class Settlement {
   // Fences are tied in a round after the settings, so that a revoked key cannot attach in between.
   Task<> write(size_t device) {
     std::vector<Cas> writes = settings_missing(device);
-    if (writes.empty() && known_[device])
+    if (writes.empty() && known_[device]) {
       writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
+    }
     if (writes.empty() && known_[device]) {
       const std::optional<Cas> step = step_to_admit(device);
       if (!step) co_return;

@@ -41,8 +41,9 @@ Json summarize_host(Head head, const PoolStatus& pool) {
     sum.owned += record.owned;
     sum.offered += record.offered;
     sum.stale += record.stale;
-    if (record.fenced_at > sum.fenced_at)
+    if (record.fenced_at > sum.fenced_at) {
       std::tie(sum.fenced_at, sum.cause) = std::tie(record.fenced_at, record.cause);
+    }
   }
 
   const auto found = pool.policy.heads.find(head);

@@ -70,8 +70,9 @@ class Pass {
     route_ = plan_route(*quarry_, bytes.first(home_bytes), bytes.subspan(home_bytes), start);
 
     std::vector<Task<>> lanes;
-    for (unsigned lane = 0; lane < kChunksInFlight; ++lane)
+    for (unsigned lane = 0; lane < kChunksInFlight; ++lane) {
       lanes.push_back(take_chunks(lane == kChunksInFlight - 1));
+    }
     for (Task<>& lane : lanes) co_await lane;
     if (!over_) co_await check_counts();
     end(Status::kUnswept);
@@ -104,8 +105,9 @@ class Pass {
     std::vector<Range> ranges;
     for (const size_t last = std::min(taken_ + kChunkSegments, route_.size()); taken_ < last; ++taken_) {
       const Address address = layout_.table.at(raw(first_block_of(route_[taken_])));
-      if (ranges.empty() || ranges.back().address + ranges.back().length != address)
+      if (ranges.empty() || ranges.back().address + ranges.back().length != address) {
         ranges.push_back({address});
+      }
       ranges.back().length += layout_.blocks_in(route_[taken_]) * sizeof(Word);
       ++swept_.segments_read;
     }

@@ -20,8 +20,9 @@ inline Start random_start(Runtime& runtime) { return static_cast<Start>(runtime.
 
 // Whether there are blocks to free or a sweep mark to raise.
 inline bool needs_sweep(const HeadRecord& record) {
-  if (record.tenancy.standing() == Standing::kFencing)
+  if (record.tenancy.standing() == Standing::kFencing) {
     return false;  // its count includes what is not yet fenced
+  }
   return record.stale != 0 || record.swept < record.tenancy.fenced_through();
 }
 

@@ -42,8 +42,9 @@ class ControlAreaTest : public testing::Test, public Rig {
 
 TEST_F(ControlAreaTest, HeaderFieldsHaveTheirOwnWriters) {
   const std::vector<std::string> expected{"/", "/", "/", "/m", "mawo/mawo", "m/m"};
-  for (size_t i = 0; i < expected.size(); ++i)
+  for (size_t i = 0; i < expected.size(); ++i) {
     EXPECT_EQ(writers(layout.header.start + 8 * i), expected[i]) << i;
+  }
   EXPECT_EQ(writers(layout.header.end()), "/");
 }
 

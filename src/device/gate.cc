@@ -49,8 +49,9 @@ Verdict Gate::check(const Session& session, Op op) const {
     return check_tenancy(identity);
   }
   const Verdict verdict = check_tenancy(identity);
-  if (verdict.status == Status::kOk && get(newest_serial(identity)) != session.serial)
+  if (verdict.status == Status::kOk && get(newest_serial(identity)) != session.serial) {
     return {Status::kReplaced};
+  }
   return verdict;
 }
 

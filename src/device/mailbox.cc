@@ -32,8 +32,9 @@ Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census,
 Verdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload, Answer& answer) {
   const Head head = op == Op::kFence ? read_as<Fence>(payload).head : call.caller.head;
   // An agent's attach or fence may end the incarnation that its connection names, so it acts as none.
-  if (call.caller.role == Role::kAgent && (op == Op::kAttach || op == Op::kFence))
+  if (call.caller.role == Role::kAgent && (op == Op::kAttach || op == Op::kFence)) {
     call.caller.incarnation = {};
+  }
 
   std::unique_lock lock(heads_[raw(head)]);
   const Incarnation was_fenced = get(memory_.head(head).tenancy).fenced_through();
@@ -103,8 +104,9 @@ Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& co
   const log::Record entry = head_record(call, Op::kAttach, head, command.expect.number() + 1);
   const auto refuse = [&](Status status) { return note(call, entry, status); };
 
-  if (const Status status = call.verdict(agent.role == Role::kAgent); status != Status::kOk)
+  if (const Status status = call.verdict(agent.role == Role::kAgent); status != Status::kOk) {
     return refuse(status);
+  }
   if (before.is_live() && record.nonce == command.nonce) {
     refuse(Status::kMismatch);
     answer.append(before);

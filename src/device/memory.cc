@@ -164,8 +164,9 @@ bool Memory::back(Head head) {
   const std::lock_guard lock(backing_);
   if (raw(head) < backed) return true;
   for (const HeadArray& array : head_arrays()) {
-    if (!allocate_file(control_offset(array.at(backed)), (raw(head) + 1 - backed) * array.stride))
+    if (!allocate_file(control_offset(array.at(backed)), (raw(head) + 1 - backed) * array.stride)) {
       return false;
+    }
   }
   put(backed, raw(head) + 1);
   return true;

@@ -152,8 +152,9 @@ void install_sample(const std::filesystem::path& path) {
     off_t offset = 0;
     fields >> std::hex >> offset;
     fields.ignore();
-    for (uint64_t word = 0; fields >> word;)
+    for (uint64_t word = 0; fields >> word;) {
       std::ranges::copy(bytes_of(word), std::back_inserter(image.pieces[offset]));
+    }
   }
   image.pass_off_as(path);
 }

@@ -84,10 +84,12 @@ class Fuzzer : public Rig {
     };
     const auto head = static_cast<Head>(number());
     if (op == Op::kAttach) add(Attach{record(small(1)).tenancy, number()});
-    if (op == Op::kFence)
+    if (op == Op::kFence) {
       add(Fence{Incarnation{number()}, number(), head, static_cast<FenceCause>(small(9))});
-    if (op == Op::kOpenSlot || op == Op::kFenceSlot)
+    }
+    if (op == Op::kOpenSlot || op == Op::kFenceSlot) {
       add(SlotCommand{Epoch{number()}, static_cast<Slot>(number())});
+    }
     if (op == Op::kRing) add(head);
     for (uint64_t entries = small(4); entries > 0; --entries) {
       if (op == Op::kLoad) add(range());

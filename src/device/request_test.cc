@@ -61,8 +61,9 @@ TEST_F(RequestTest, OneMalformedCasRefusesAll) {
 
 TEST_F(RequestTest, PayloadOfTheWrongSizeOrAnUnknownOperationIsRefused) {
   for (unsigned op = 0; op < 256; ++op) {
-    for (const size_t size : {1, 23, 25})
+    for (const size_t size : {1, 23, 25}) {
       EXPECT_EQ(agent.send(static_cast<Op>(op), Bytes(size)).status(), kBadRequest);
+    }
   }
   EXPECT_EQ(agent.command(Op::kStore, Range{layout.homes.start, 8}), kBadRequest);
   EXPECT_EQ(drain().back().result, kBadRequest);

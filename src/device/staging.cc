@@ -96,8 +96,9 @@ size_t Staging::drain(log::Sink& sink, DeviceTime now) {
   // A server that was killed just after an append has left records that the sink already has.
   std::vector<Cursor> cursors;
   cursors.reserve(rings_.size());
-  for (const Lane lane : rings_)
+  for (const Lane lane : rings_) {
     cursors.push_back({lane, first_above(lane, saved), first_above(lane, through)});
+  }
   merge(cursors);
   if (through > saved) sink.append(merged_, through);
   given = through;

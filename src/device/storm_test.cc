@@ -132,8 +132,9 @@ class Host {
   void use(uint32_t index, const Cas& claim) {
     const Word word(claim.desired);
     if (Word(claim.expect).is_free()) expect(index, Word());
-    if (worker_->send_store(block(kFirst + index), bytes_of_all(pattern_of(word)), word).status() != kOk)
+    if (worker_->send_store(block(kFirst + index), bytes_of_all(pattern_of(word)), word).status() != kOk) {
       return;
+    }
     put(stored()[index], word);
     expect(index, word);
   }

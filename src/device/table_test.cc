@@ -23,8 +23,9 @@ class TableTest : public testing::Test, public Rig {
 };
 
 TEST_F(TableTest, OnlyTheSlotThatIsNamedClaims) {
-  for (const Client& other : {sibling, bob, agent, manager})
+  for (const Client& other : {sibling, bob, agent, manager}) {
     EXPECT_EQ(pass(other, alice.holder(), 5), kDenied);
+  }
   EXPECT_EQ(claim(alice, 5), kOk);
   EXPECT_EQ(word(5), Word(alice.holder(), 1));
 }

@@ -32,8 +32,9 @@ void check(const AddOrder& order) {
     throw std::invalid_argument(
         fmt::format("an extent has 1 to {} blocks (128 GiB); add several for more", kMaxClaimBlocks));
   }
-  if (order.lifetime <= 0s || order.lifetime > kLongestLifetime)
+  if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
     throw std::invalid_argument("an offer lasts for up to 24 hours");
+  }
 }
 
 bool lies_on(const control::Site& site, const BlockRange& range) {
@@ -86,9 +87,10 @@ std::vector<size_t> Desk::devices_for(const AddOrder& order, const control::Pool
     const auto lies_here = [&](const BlockRange& range) { return lies_on(port(device).site, range); };
     if (std::ranges::all_of(order.ranges, lies_here)) devices.push_back(device);
   }
-  if (devices.empty())
+  if (devices.empty()) {
     throw std::invalid_argument(
         "the listed ranges must not be empty, and must lie on one device of the pool");
+  }
   const size_t first = devices.front();
   std::erase_if(devices, [&](size_t device) { return !status.devices[device].heads.ok(); });
   if (devices.empty()) unreachable(first);
@@ -127,8 +129,9 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
       for (const worker::Entry& entry : entries) extend(extent.ranges, tenant.port.pool_block(entry.block));
       co_return extent;
     }
-    if (tenant.port.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff)
+    if (tenant.port.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
       co_return std::nullopt;
+    }
     if (failure || outcome == Published::kQuota) {
       error = worker::refused(failure.value_or(Failure::kQuota), size_of(order));
     } else {
@@ -151,8 +154,9 @@ Task<std::optional<Failure>> Desk::pick(worker::Tenant& tenant, const AddOrder& 
     if (!reply) co_return Failure::kFenced;
     for (uint64_t index = 0; index < range.count; ++index) {
       const worker::Entry entry{first + index, read_as<Word>(reply->payload, index)};
-      if (on.is_mine(entry.block))
+      if (on.is_mine(entry.block)) {
         throw std::invalid_argument(fmt::format("block {} is listed twice", range.first + index));
+      }
       if (!entry.word.is_free()) {
         Error(Failure::kFull,
               fmt::format("block {} is not free: head {} has it", range.first + index,

@@ -65,8 +65,9 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
-    if (head < device.heads.records.size())
+    if (head < device.heads.records.size()) {
       held += device.heads.records[head].owned + device.heads.records[head].offered;
+    }
   }
   return held;
 }

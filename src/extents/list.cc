@@ -28,8 +28,9 @@ Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
     const std::optional<offers::Inbox> inbox = co_await reading[device];
     if (!inbox) unreachable(device);
     for (const offers::Offer& offer : inbox->offers) {
-      if (offer.terms.count > 0 && inbox->is_for_live_head(offer))
+      if (offer.terms.count > 0 && inbox->is_for_live_head(offer)) {
         found.push_back({static_cast<DeviceIndex>(device), inbox->now, offer});
+      }
     }
   }
   co_return found;
@@ -67,8 +68,9 @@ Task<> Desk::list_device(DeviceIndex device, control::Heads heads, Listing& list
     const offers::Inbox inbox = reached(std::move(read), raw(device));
     for (const offers::Offer& offer : inbox.offers) {
       if (offer.terms.count == 0 || offer.state.stage() == OfferStage::kWriting ||
-          !inbox.is_for_live_head(offer))
+          !inbox.is_for_live_head(offer)) {
         continue;
+      }
       const Found found{device, inbox.now, offer};
       Extent extent = co_await describe(head, found);
       if (extent.blocks > 0) listing.extents.push_back(std::move(extent));

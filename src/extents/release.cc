@@ -26,8 +26,9 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
       held += worker.record.owned;
     }
   }
-  if (wanted > held)
+  if (wanted > held) {
     throw std::invalid_argument(fmt::format("head {} holds only {} blocks, not {}", raw(head), held, wanted));
+  }
   for (const auto& [device, worker] : holders) {
     const BlockCount part = wanted * worker.record.owned / held;
     wanted -= part;
@@ -50,14 +51,16 @@ Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
     std::vector<Found> all = co_await offers_to(head);
     std::erase_if(all, [&](const Found& found) { return found.offer.terms.tag.view() != order.tag; });
-    if (all.empty())
+    if (all.empty()) {
       throw std::invalid_argument(
           fmt::format("head {} has no extent or offer with the tag \"{}\"; see `tenure extent list`",
                       raw(head), order.tag));
+    }
     for (const Found& found : all) {
       control::Port& on = pool_.port(found.device);
-      if (found.offer.state.stage() == OfferStage::kReady)
+      if (found.offer.state.stage() == OfferStage::kReady) {
         co_await offers::withdraw(on.reader, on.layout, found.offer);
+      }
       by_device[raw(found.device)] = {.wish = Wish::kTag, .tag = tag};
     }
   }
@@ -89,15 +92,17 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
       1) {
     throw std::invalid_argument("a release names one of a tag, a range and a size");
   }
-  if (order.lifetime <= 0s || order.lifetime > 24h)
+  if (order.lifetime <= 0s || order.lifetime > 24h) {
     throw std::invalid_argument("a release request lasts for up to 24 hours");
+  }
   std::vector<Posted> planned = co_await plan_release(head, order);
   for (Posted& posted : planned) {
     control::Port& on = pool_.port(posted.device);
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
-    if (status == Status::kQuota)
+    if (status == Status::kQuota) {
       worker::unavailable("the host has too many release requests standing; wait for some to end").raise();
+    }
     if (status != Status::kOk) unreachable(raw(posted.device));
   }
   co_return planned;
@@ -107,9 +112,10 @@ Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {
   BlockCount total = 0;
   for (const auto& [device, request] : posted) {
     const BlockCount left = co_await left_of(head, device, request);
-    if (left == 0)
+    if (left == 0) {
       co_await offers::retract_request(pool_.port(device).reader, pool_.port(device).layout, head,
                                        request.until);
+    }
     total += left;
   }
   co_return total;
@@ -134,8 +140,9 @@ Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
     const Region<SlotRecord> region{on.layout.slots.at(Layout::slot_index(head, Slot{})), kMaxSlots};
     const auto slots = co_await control::read_region(on.reader, region, region.count);
     if (!slots.ok()) unreachable(raw(device));
-    for (size_t slot = 0; slot < kMaxSlots; ++slot)
+    for (size_t slot = 0; slot < kMaxSlots; ++slot) {
       left += slots.records[slot].owned - std::min<BlockCount>(slots.records[slot].owned, request.keep[slot]);
+    }
   } else {
     const Region<Word> region{on.layout.table.at(raw(request.first)), request.count};
     const auto words = co_await control::read_region(on.reader, region, region.count);

@@ -38,8 +38,9 @@ auto giving(const Handle& handle, unsigned head, const std::string& tag, Timeout
 
 const worker::Entry& entry_at(const Handle& handle, size_t index) {
   const size_t count = handle ? handle->entries.size() : 0;
-  if (index >= count)
+  if (index >= count) {
     throw std::invalid_argument(fmt::format("a claim of {} blocks has no block {}", count, index));
+  }
   return handle->entries[index];
 }
 

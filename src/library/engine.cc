@@ -52,8 +52,9 @@ void Engine::await_first_grant(const ConnectOptions& options) {
     client_.update(grant);
     if (joined_.done) return;
     join_obstacle_ = explain(client_.obstacle());
-    if (credentials_in(grant) == grant.devices.size() || client_.obstacle() == Status::kBanned)
+    if (credentials_in(grant) == grant.devices.size() || client_.obstacle() == Status::kBanned) {
       driver_.finish(joined_);
+    }
     if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);
   };
   events.rung = [this](DeviceIndex device) { client_.ring(raw(device)); };
@@ -89,8 +90,9 @@ void Engine::close(Timeout timeout) {
 bool Engine::inert() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
 Driver::Lock Engine::enter() {
-  if (inert())
+  if (inert()) {
     worker::unavailable("this worker belongs to the parent process; connect again after a fork").raise();
+  }
   return driver_.lock();
 }
 

@@ -22,8 +22,9 @@ auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer, Tim
     throw std::invalid_argument(
         fmt::format("{} bytes at offset {} pass the end of a permit's block", size, offset));
   }
-  if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+  if (permit.word == 0 || permit.block >= kMaxPoolBlocks) {
     throw std::invalid_argument("that is not a claim's permit");
+  }
   return accessing(permit.block * kBlockBytes + offset, buffer, timeout,
                    worker::Condition{Word(permit.word), permit.era});
 }

@@ -79,8 +79,9 @@ Codec::Codec() : callers_(kCallers * sizeof(Caller)), rows_used_(kCallers / kRow
 
 void Codec::reset(DeviceTime stamp) {
   for (size_t row = 0; row < rows_used_.size(); ++row) {
-    if (std::exchange(rows_used_[row], 0) != 0)
+    if (std::exchange(rows_used_[row], 0) != 0) {
       std::fill_n(&callers_.as<Caller>()[row * kRowCallers], kRowCallers, Caller{});
+    }
   }
   stamp_ = stamp;
   caller_ = 0;

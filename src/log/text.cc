@@ -32,8 +32,9 @@ std::optional<absl::Duration> parse_age(const std::string& text) {
     const size_t letters = rest.find_first_not_of("0123456789.");
     const size_t next = rest.find_first_of("0123456789.", letters);
     double count = 0;
-    if (letters == std::string::npos || !absl::SimpleAtod(rest.substr(0, letters), &count))
+    if (letters == std::string::npos || !absl::SimpleAtod(rest.substr(0, letters), &count)) {
       return std::nullopt;
+    }
     const std::string name = fmt::format(" {} ", rest.substr(letters, next - letters));
     const auto* unit =
         std::ranges::find_if(kUnits, [&](const Unit& u) { return u.names.find(name) != std::string::npos; });

@@ -45,8 +45,9 @@ Task<> Warden::watch() {
 
     const bool suspected = silence_.suspects_network();
     const std::vector<Fence> fences = silence_.observe(latest_);
-    if (silence_.suspects_network() && !suspected)
+    if (silence_.suspects_network() && !suspected) {
       report("most hosts fell silent together; suspecting the network");
+    }
     for (const Fence& fence : fences) {
       report(fmt::format("fencing head {}, incarnation {}, for silence", raw(fence.head),
                          raw(fence.incarnation)));

@@ -39,9 +39,10 @@ void add_answer(Metrics& metrics, const Labels& worker, const Json& answer) {
   metrics.counter({"worker_claims_total", "Claims granted."}, worker, claims);
   metrics.counter({"worker_releases_total", "Releases completed."}, worker, releases);
   metrics.histogram({"worker_claim_seconds", "From a claim's call to its grant."}, worker, times);
-  for (const auto& [reason, count] : refusals)
+  for (const auto& [reason, count] : refusals) {
     metrics.counter({"worker_refusals_total", "Claims refused."},
                     worker + Labels::value_type{"reason", reason}, count);
+  }
   for (const auto& [name, count] : counts) {
     metrics.counter({"worker_events_total", "The worker's own counts, such as cache_hits."},
                     worker + Labels::value_type{"event", name}, count);
@@ -65,8 +66,9 @@ void add_worker(Metrics& metrics, const Labels& host, const Json& worker) {
 
 std::string obstacle(const Standings& standings) {
   for (size_t device = 0; device < standings.size(); ++device) {
-    if (standings[device] != Status::kOk)
+    if (standings[device] != Status::kOk) {
       return fmt::format("device {}: {}", device, explain(standings[device]));
+    }
   }
   return "";
 }

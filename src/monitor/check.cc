@@ -91,8 +91,9 @@ class Inquiry {
     std::vector<std::jthread> askers;
     while (askers.size() < std::min(kHostsAtOnce, queue.size())) {
       askers.emplace_back([&] {
-        for (size_t at = next++; at < queue.size() && !options_.stop.stop_requested(); at = next++)
+        for (size_t at = next++; at < queue.size() && !options_.stop.stop_requested(); at = next++) {
           answers_[raw(queue[at])] = options_.ask(queue[at]);
+        }
       });
     }
   }
@@ -118,8 +119,9 @@ class Inquiry {
     if (worker == nullptr && host->failure.empty()) return false;
     const std::optional<Slot> slot = worker == nullptr ? std::nullopt : std::optional(owner.slot());
     Unasked& unasked = unasked_[{owner.head(), slot}];
-    if (unasked.blocks++ == 0)
+    if (unasked.blocks++ == 0) {
       unasked = {owner.head(), slot, slot ? "the worker did not answer within 2 s" : host->failure, 1};
+    }
     return true;
   }
 
@@ -161,8 +163,9 @@ class Inquiry {
     if (account_for(device, suspect)) return true;
     const Owner owner = suspect.word.owner();
     const bool stale = is_stale(owner, heads_[device]);
-    if (!stale && owner.state() == BlockState::kOffered)
+    if (!stale && owner.state() == BlockState::kOffered) {
       return true;  // to an incarnation newer than the scan
+    }
     if (stale) {
       // The fence may have come during the check, and has the promised time of its own.
       const HeadRecord& record = heads_[device].records[raw(owner.head())];
@@ -189,8 +192,9 @@ class Inquiry {
     const Owner owner = suspect.word.owner();
     const Leak fresh{owner.head(), owner.slot(), kind, worker};
     Leak& leak = leaks_.try_emplace({fresh.head, fresh.slot, kind}, fresh).first->second;
-    if (leak.runs.empty() || leak.runs.back().first + leak.runs.back().count != suspect.block)
+    if (leak.runs.empty() || leak.runs.back().first + leak.runs.back().count != suspect.block) {
       leak.runs.push_back({suspect.block, 0});
+    }
     ++leak.runs.back().count;
     ++leak.blocks;
   }

@@ -27,8 +27,9 @@ class DeviceSite {
   Task<Page> probe(bool must_admit) {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
     if (!heads.ok()) co_return error_page(kUnavailable, "the device does not answer itself; see its output");
-    if (must_admit && heads.header.admitting == 0)
+    if (must_admit && heads.header.admitting == 0) {
       co_return error_page(kUnavailable, std::string(explain(Status::kNotReady)));
+    }
     co_return Page{"ok\n"};
   }
 

@@ -34,8 +34,9 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
   seen.heads.resize(poll.records.size());
   for (Head head{}; raw(head) < poll.records.size(); head = head + 1) {
     observe_head(index, head, poll.records[raw(head)], is_news);
-    if (const auto since = seen.heads[raw(head)].unswept_since)
+    if (const auto since = seen.heads[raw(head)].unswept_since) {
       device.longest_wait = std::max(device.longest_wait, poll.now - *since);
+    }
   }
 }
 

@@ -40,13 +40,15 @@ WorkerHoldings parse_worker(const Json& worker) {
 }
 
 Json ask_by_http(const cluster::Config& config, const cluster::HostConfig& host) {
-  if (host.http.empty())
+  if (host.http.empty()) {
     throw std::runtime_error("its agent is not on this machine, and has no `http` address");
+  }
   cluster::HostPort address = cluster::parse_address(host.http);
   if (address.host == "0.0.0.0" || address.host == "::") address.host = host.name;
   Json answers = Json::parse(fetch(address, "/holdings"));
-  if (answers.at("pool") != name_of_pool(config) || answers.at("head") != host.head)
+  if (answers.at("pool") != name_of_pool(config) || answers.at("head") != host.head) {
     throw std::runtime_error(fmt::format("{} is another host's agent", cluster::format_address(address)));
+  }
   return answers;
 }
 

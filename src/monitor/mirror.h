@@ -38,8 +38,9 @@ class Mirror {
   }
 
   Page probe(const std::string& obstacle) const {
-    if (Instant::clock::now() - turned_.load() > kStuck)
+    if (Instant::clock::now() - turned_.load() > kStuck) {
       return error_page(kUnavailable, "the daemon has been stuck for 10 s; check its disk, or restart it");
+    }
     return obstacle.empty() ? Page{"ok\n"} : error_page(kUnavailable, obstacle);
   }
 

@@ -34,9 +34,10 @@ void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
   }
   metrics.gauge({"host_live", "Whether the host is live on every device that answers."}, labels,
                 host["state"] == "live");
-  if (!host["quota"].is_null())
+  if (!host["quota"].is_null()) {
     metrics.gauge({"host_quota_blocks", "The host's quota, if it has one."}, labels,
                   host["quota"].get<BlockCount>());
+  }
   if (findings == nullptr) return;
 
   const auto total = [head = host["head"].get<Head>()](const auto& entries) {
@@ -73,8 +74,9 @@ double seconds(DeviceTime time) { return time.time_since_epoch() / 1.0s; }
 
 Json map_of(const Survey& survey) {
   Json cells = Json::array();
-  for (const Survey::Cell& cell : survey.cells)
+  for (const Survey::Cell& cell : survey.cells) {
     cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
+  }
   return {{"at", seconds(survey.began)},
           {"cell_blocks", survey.cell_blocks},
           {"cells", std::move(cells)},
@@ -107,8 +109,9 @@ Page to_page_data(const Picture& picture) {
                       {"freed_at", fence.freed_at ? Json(seconds(*fence.freed_at)) : Json()}});
   }
   Json rejections = Json::array();
-  for (const History::RejectionEvent& event : picture.history.rejections)
+  for (const History::RejectionEvent& event : picture.history.rejections) {
     rejections.push_back({{"at", seconds(event.at)}, {"device", event.device}, {"count", event.count}});
+  }
   return json_page({{"version", TENURE_VERSION},
                     {"now", seconds(picture.now)},
                     {"status", picture.status},

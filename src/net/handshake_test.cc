@@ -146,8 +146,9 @@ TEST(Handshake, MatchesTheSample) {
         fmt::format("{} {:02x}\n", name,
                     fmt::join(std::span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()), ""));
   };
-  for (size_t i = 0; i < 4; ++i)
+  for (size_t i = 0; i < 4; ++i) {
     line(std::array{"hello", "challenge", "proof", "verdict"}[i], talk.messages[i]);
+  }
   line("request", request.view());
   line("sealed-request", sealed_by(to_device, request.view()).view());
   line("reply", bytes_of(reply));

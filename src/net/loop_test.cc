@@ -35,8 +35,9 @@ TEST(Loop, ATurnWhoseTimeIsPastStillSeesEveryReadyDescriptor) {
   unsigned calls = 0;
   std::vector<Fd> fds;
   std::vector<std::unique_ptr<Loop::Watch>> watches;
-  for (int i = 0; i < 100; ++i)
+  for (int i = 0; i < 100; ++i) {
     watches.push_back(loop.watch(fds.emplace_back(readable()).get(), [&] { ++calls; }));
+  }
   loop.turn(Instant::min());
   EXPECT_EQ(calls, 100);
 }
@@ -149,11 +150,13 @@ TEST(Socket, OnlyLoopbackCountsAsLocal) {
   const auto loopback = [](const std::string& host) {
     return is_loopback(resolve_numeric(host + ":1").at(0));
   };
-  for (const char* host : {"127.0.0.1", "127.9.9.9", "[::1]", "[::ffff:127.0.0.1]"})
+  for (const char* host : {"127.0.0.1", "127.9.9.9", "[::1]", "[::ffff:127.0.0.1]"}) {
     EXPECT_TRUE(loopback(host)) << host;
+  }
   for (const char* host :
-       {"192.0.2.127", "128.0.0.1", "[2001:db8::1]", "[::ffff:192.0.2.1]", "[::127.0.0.1]"})
+       {"192.0.2.127", "128.0.0.1", "[2001:db8::1]", "[::ffff:192.0.2.1]", "[::127.0.0.1]"}) {
     EXPECT_FALSE(loopback(host)) << host;
+  }
 }
 
 TEST(Socket, ABadAddressIsNamed) {

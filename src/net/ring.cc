@@ -82,8 +82,9 @@ size_t Ring::write(ByteView bytes, const Fd& doorbell) {
 // One side stores a position and then loads `awaits`; the other does the reverse, in doze(). All four are
 // sequentially consistent, so at least one side sees the other's store, and no wake-up is lost.
 void Ring::tell(uint32_t news, const Fd& doorbell) {
-  if ((peer_->awaits & news) != 0 && peer_->awaits.exchange(0) != 0)
+  if ((peer_->awaits & news) != 0 && peer_->awaits.exchange(0) != 0) {
     send(doorbell.get(), "", 1, MSG_NOSIGNAL);
+  }
 }
 
 bool Ring::doze(bool for_data) {

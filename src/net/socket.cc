@@ -71,8 +71,10 @@ int look_up(const std::string& address, int flags, std::vector<SocketAddress>& f
   std::string host = address.substr(0, colon);
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   const char* port = address.c_str() + colon + 1;
-  if (uint16_t number = 0; std::from_chars(port, address.c_str() + address.size(), number).ec != std::errc())
+  if (uint16_t number = 0;
+      std::from_chars(port, address.c_str() + address.size(), number).ec != std::errc()) {
     return EAI_SERVICE;
+  }
 
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
@@ -110,8 +112,9 @@ Fd connect_unix(const std::filesystem::path& path, int type) {
 
 Fd accept_from(const Fd& listener) {
   Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS))
+  if (!socket && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS)) {
     throw_errno("cannot accept a connection");
+  }
   return socket;
 }
 
@@ -125,8 +128,9 @@ std::optional<Message> receive_message(const Fd& socket) {
   if (size < 0 && would_block()) return std::nullopt;
   if (size <= 0 || static_cast<size_t>(size) > kMaxMessageBytes) return Message{};
   Message message{.text = std::string(size, '\0')};
-  if (receive_some(socket, std::as_writable_bytes(std::span(message.text)), message.passed) != size)
+  if (receive_some(socket, std::as_writable_bytes(std::span(message.text)), message.passed) != size) {
     return Message{};
+  }
   return message;
 }
 
@@ -164,8 +168,9 @@ uint16_t port_of(const Fd& listener) {
 
 Fd connect_tcp(const SocketAddress& address) {
   Fd socket = open_tcp(address);
-  if (connect(socket.get(), pointer_to(address), address.size) < 0 && errno != EINPROGRESS)
+  if (connect(socket.get(), pointer_to(address), address.size) < 0 && errno != EINPROGRESS) {
     throw_errno("cannot connect");
+  }
   return socket;
 }
 
@@ -177,8 +182,9 @@ bool is_local(const Fd& socket) {
 
 bool is_loopback(const SocketAddress& address) {
   const sockaddr_storage& peer = address.storage;
-  if (peer.ss_family == AF_INET)
+  if (peer.ss_family == AF_INET) {
     return ntohl(read_as<sockaddr_in>(bytes_of(peer)).sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  }
   const in6_addr host = read_as<sockaddr_in6>(bytes_of(peer)).sin6_addr;
   return IN6_IS_ADDR_LOOPBACK(&host) || (IN6_IS_ADDR_V4MAPPED(&host) && host.s6_addr[12] == IN_LOOPBACKNET);
 }

@@ -45,8 +45,9 @@ Task<> evacuate(Channel& channel, const Layout& layout, Segment first, BlockCoun
       .first = first_block_of(first), .count = static_cast<uint32_t>(blocks), .wish = Wish::kDefragment};
   std::vector<Request> requests(holders.size(), pattern);
   std::vector<Task<Status>> posting;
-  for (const Head head : holders)
+  for (const Head head : holders) {
     posting.push_back(post_request(channel, layout, head, requests[posting.size()], kAskFor));
+  }
   for (Task<Status>& posted : posting) co_await posted;
 }
 

@@ -100,8 +100,9 @@ Task<> Janitor::free_orphans(Head head, Incarnation incarnation) {
   }
   std::vector<Cas> freeing;
   freeing.reserve(orphans.size());
-  for (const auto& [block, word] : orphans)
+  for (const auto& [block, word] : orphans) {
     freeing.push_back({layout_.table.at(raw(block)), word.bits(), word.freed().bits()});
+  }
   co_await cas_all(channel_, std::move(freeing));
 }
 

@@ -28,8 +28,9 @@ Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, He
     Offer& offer = inbox.offers[index];
     const auto stored = read_as<Terms>(bodies.payload, index);
     const uint64_t steps_since_writing = raw(offer.state.stage()) - raw(OfferStage::kWriting);
-    if (stored.serial + steps_since_writing == offer.state.serial() && stored.count <= kMaxClaimBlocks)
+    if (stored.serial + steps_since_writing == offer.state.serial() && stored.count <= kMaxClaimBlocks) {
       offer.terms = stored;
+    }
   }
   co_return inbox;
 }
@@ -80,8 +81,9 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer) {
   for (const Item& item : *items) {
     const Word word = offer.word_of(item);
     // Whatever a body lists, only an offered word may be taken back.
-    if (word.owner().state() == BlockState::kOffered)
+    if (word.owner().state() == BlockState::kOffered) {
       freeing.push_back({layout.table.at(raw(item.block)), word.bits(), word.freed().bits()});
+    }
   }
   co_await cas_all(channel, std::move(freeing));
   co_return true;

@@ -46,8 +46,9 @@ Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Req
 
 Task<> retract_request(Channel& channel, const Layout& layout, Head head, DeviceTime until) {
   std::vector<Cas> wherever;
-  for (size_t index = 0; index < kRequestsPerHead; ++index)
+  for (size_t index = 0; index < kRequestsPerHead; ++index) {
     wherever.push_back({place_of(layout, head, index), bits_of(until), 0});
+  }
   co_await cas_all(channel, std::move(wherever));
 }
 

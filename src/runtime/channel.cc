@@ -93,8 +93,9 @@ void Channel::on_reply(const ReplyView& reply) {
     if (on_ring_) on_ring_();
     return;
   }
-  if (waiting_.empty() || reply.status == Status::kReplaced)
+  if (waiting_.empty() || reply.status == Status::kReplaced) {
     return on_close(Status::kBroken, FenceCause::kNone);
+  }
   ++replies_;
   quiet_ = {};
   device_time_ = reply.now;

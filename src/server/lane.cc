@@ -107,8 +107,9 @@ void Lane::look(Duration timeout) {
 // The caller takes it out of polled_.
 void Lane::stop_polling(Client& client) {
   client.polled = false;
-  if (client.entry && !client.connection.pipe().ring()->doze(client.connection.wants_input()))
+  if (client.entry && !client.connection.pipe().ring()->doze(client.connection.wants_input())) {
     activate(client);
+  }
 }
 
 // Quiet clients give back their large buffers, and their rings stop making each round longer.

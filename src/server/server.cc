@@ -83,8 +83,9 @@ void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); 
 Counters Server::counters() const {
   Counters counters{.failed_handshakes = parts_->failed_handshakes.get()};
   for (const Lane& lane : parts_->lanes) {
-    for (size_t op = 0; op < counters.requests.size(); ++op)
+    for (size_t op = 0; op < counters.requests.size(); ++op) {
       counters.requests[op] += lane.tally().requests[op].get();
+    }
     counters.connections[raw(lane.purpose())] += lane.connections();
     counters.malformed_frames += lane.tally().malformed_frames.get();
   }

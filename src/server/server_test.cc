@@ -270,8 +270,9 @@ TEST_P(ServerTest, AStalledBulkLaneHoldsUpNoOtherPurpose) {
 TEST_P(ServerTest, APollWaitsForEveryBeatThatCameBeforeIt) {
   RawClient manager = raw_client(watcher(Role::kManager, 0));
   std::list<RawClient> agents;
-  for (unsigned head = 0; head < 40; ++head)
+  for (unsigned head = 0; head < 40; ++head) {
     agents.emplace_back(server_->endpoint(), credential(watcher(Role::kAgent, head)));
+  }
   // The manager's own request stalls the lane, which leaves its socket first in epoll's list.
   manager.send(request({.block = true}));
   ASSERT_TRUE(eventually(loop_, [&] { return backend_.served().size() == 1; }));

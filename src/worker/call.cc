@@ -9,8 +9,9 @@ Error refused(Failure failure, BlockCount blocks) {
     return Error(failure, fmt::format("claim of {} blocks refused ({}): {}", blocks, reason, why), reason);
   };
   if (failure == Failure::kQuota) return error("quota", explain(Status::kQuota));
-  if (failure == Failure::kFull)
+  if (failure == Failure::kFull) {
     return error("full", "no device has that many free; release some, or try later");
+  }
   return error("fragmented", "no free run is that long; claim scattered blocks, or try again shortly");
 }
 

@@ -28,8 +28,9 @@ ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, c
     const size_t before = asked.blocks.size();
     handle->for_each_held([&](const Entry& entry) {
       ++held;
-      if (by_tag || (by_place && in_range(entry.block)))
+      if (by_tag || (by_place && in_range(entry.block))) {
         asked.blocks.push_back(tenant.port.pool_block(entry.block));
+      }
     });
     if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
   }
@@ -41,8 +42,9 @@ ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, c
 }  // namespace
 
 void Client::give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout, Done<> done) {
-  if (head >= kMaxHeads)
+  if (head >= kMaxHeads) {
     throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
+  }
   hand_over(handle, static_cast<Head>(head), offers::Tag::of(tag, "a tag"), timeout, std::move(done));
 }
 
@@ -141,8 +143,9 @@ Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {
     mailbox.heard.insert(request.until);
     if (heard.contains(request.until) || !request.concerns(port.identity().incarnation)) continue;
     // Or its next claims would take the very blocks that it gives back.
-    for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks)
+    for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks) {
       tenant.placement.forget(segment_of(request.first + offset));
+    }
     ReleaseRequest asked = interpret(request, tenant, ledger_);
     if (asked.amount > 0 && listener_) listener_(std::move(asked));
   }

@@ -51,8 +51,9 @@ void Placement::relinquish(const Entry& entry) {
 
 void Placement::look_ahead(Instant now) {
   scout_.renew_homes(now);
-  if (last_run_ > 0 && !readying_.running())
+  if (last_run_ > 0 && !readying_.running()) {
     readying_ = ready_next_run(std::exchange(last_run_, 0)).in_background();
+  }
   if (stock_.size() < low_water_ && now >= next_look_ahead_ && !scarce()) start_restocking();
 }
 

@@ -21,8 +21,9 @@ Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& ou
   scout_.renew_homes(port_.runtime().now());
   for (unsigned windows = 0, races = 0; !stock_.take_run(count, out); ++races) {
     // Rivals that saw the same span would go on colliding in step.
-    if (races > kWindowsToTry)
+    if (races > kWindowsToTry) {
       co_await sleep(port_.runtime(), Duration(port_.runtime().random() % (kRaceBackoff * races).count()));
+    }
     const bool whole = windows >= kWindowsToTry;
     const std::optional<Survey> survey = co_await scout_.survey(whole ? Scope::kWhole : Scope::kWindow);
     if (!survey) co_return Failure::kFenced;

@@ -75,8 +75,9 @@ Task<bool> Port::reachable() {
 Port::Pass::Pass(Port& port, std::span<Entry> entries, Owner next)
     : port_(port), entries_(entries), next_(next) {
   if (port_.lost()) return;
-  if (port_.cas_counts_.sent == 0)
+  if (port_.cas_counts_.sent == 0) {
     port_.mine_.populate();  // or later claims would meet the faults one by one
+  }
   port_.cas_counts_.sent += entries_.size();
   for (uint32_t first = 0; first < entries_.size(); first += kMaxBatch) {
     ++unanswered_;

@@ -85,8 +85,9 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim
     std::ranges::reverse(free);
     // The other worker goes on from the lowest block until it notices, so leave it some, and start anywhere
     // else.
-    if (shared && aim == Aim::kAhead && free.size() > 2 * kLeftToRival)
+    if (shared && aim == Aim::kAhead && free.size() > 2 * kLeftToRival) {
       free.resize(free.size() - kLeftToRival);
+    }
     if (shared && !free.empty()) {
       std::ranges::rotate(free,
                           free.begin() + static_cast<ptrdiff_t>(port_.runtime().random() % free.size()));

@@ -66,8 +66,9 @@ bool Stock::take_run(BlockCount count, Entries& out) {
     return e.block >= run.front().block && e.block <= run.back().block;
   };
   for (Shelf& shelf : shelves_) {
-    if (shelf.for_runs)
+    if (shelf.for_runs) {
       shelf.free.erase(std::remove_if(shelf.free.begin(), shelf.free.end(), in_run), shelf.free.end());
+    }
   }
   leave_bare_shelves();
   return true;

@@ -131,8 +131,9 @@ std::vector<Span> likely_spans(const Survey& survey, BlockCount blocks, Manners 
     }
   } else {
     for_each_stretch(survey, manners, [&](uint32_t begin, uint32_t end) {
-      if (BlockCount{end - begin} * kSegmentBlocks < blocks)
+      if (BlockCount{end - begin} * kSegmentBlocks < blocks) {
         consider(std::max(begin, 1U) - 1, std::min(end + 1, size));
+      }
     });
   }
   std::ranges::stable_sort(found, std::greater(), [](const auto& item) { return item.first; });

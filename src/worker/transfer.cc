@@ -49,8 +49,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     if (unanswered_ > 0) return;
     call_.answer(std::monostate());
     if (!handle_ || --handle_->accesses > 0 || !handle_->extras) return;
-    for (const std::coroutine_handle<> waiter : std::exchange(handle_->extras->idle_waiters, {}))
+    for (const std::coroutine_handle<> waiter : std::exchange(handle_->extras->idle_waiters, {})) {
       waiter.resume();
+    }
   }
 
   // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
@@ -69,8 +70,9 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   void settle(uint64_t position, const ReplyView& reply) {
     if (port().should_retry(reply.status, reply.cause)) {
       // No handle keeps a raw store's block, so sending it again could undo a later holder's write.
-      if (writes() && !handle_)
+      if (writes() && !handle_) {
         call_.answer(unavailable("the connection broke; the store may or may not have landed"));
+      }
       if (!call_.answered() || (writes() && handle_)) {
         send(position);
         return;

@@ -169,8 +169,9 @@ class Bench {
 
 int main(int argc, char** argv) try {
   const std::string mode = argc > 1 ? argv[1] : "";
-  if (mode != "sweep" && mode != "idle")
+  if (mode != "sweep" && mode != "idle") {
     throw std::invalid_argument("usage: control_bench sweep|idle [MANAGERS]");
+  }
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;

@@ -145,8 +145,9 @@ void Admin::judge_gain(DeviceIndex device, Head head, bool grew) {
     }
     if (subject.second == Topic::kKey) {
       if (world_.servers[raw(device)].witness.live(head).value_or(Identity()).key_generation >=
-          *decision.limit)
+          *decision.limit) {
         continue;
+      }
       return world_.scheduler.fail("head {}'s key is revoked, but is live on d{}", raw(head), raw(device));
     }
     if (grew) decision.grown.insert(device);

@@ -29,8 +29,9 @@ Task<> withdraw_unfinished(control::Port& port, Head head) {
   if (!inbox) co_return;
   for (const offers::Offer& offer : inbox->offers) {
     const OfferStage stage = offer.state.stage();
-    if (stage == OfferStage::kWriting || stage == OfferStage::kTaken)
+    if (stage == OfferStage::kWriting || stage == OfferStage::kTaken) {
       co_await offers::withdraw(port.reader, port.layout, offer);
+    }
   }
 }
 

@@ -8,8 +8,9 @@ namespace tenure::sim {
 
 struct Cast {
   Cast(World& world, unsigned manager_count) : admin(world, managers) {
-    for (unsigned index = 0; index < manager_count; ++index)
+    for (unsigned index = 0; index < manager_count; ++index) {
       managers.emplace_back(world, index, manager_count);
+    }
     for (uint16_t head = 0; head < world.heads; ++head) hosts.emplace_back(world, Head{head}).boot();
   }
 

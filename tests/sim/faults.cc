@@ -59,8 +59,9 @@ std::vector<Faults::Blow> Faults::process_blows() {
       {"fault: manager killed", [this] { chance_.pick(cast_.managers).kill(outage_end()); }},
       {"fault: process paused",
        [this] {
-         if (!world_.network.processes().empty())
+         if (!world_.network.processes().empty()) {
            pause(*chance_.pick(world_.network.processes()), outage_end());
+         }
        }},
       {"fault: host paused",
        [this] {
@@ -183,8 +184,9 @@ void Faults::blackout() {
   world_.scheduler.after(1s + chance_.up_to(1s), [this] {
     announce("fault: all hosts cut off");
     for (const Host& host : cast_.hosts) {
-      for (const Server& server : world_.servers)
+      for (const Server& server : world_.servers) {
         cut(host.machine, server.index, kBothWays, world_.end_of(10s));
+      }
     }
   });
 }

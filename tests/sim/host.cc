@@ -94,8 +94,9 @@ void Host::join(agent::Use use) {
 void Host::kill_worker(agent::Use use) {
   if (users_.erase(use) == 0) return;
   // The agent sees the socket close, unless a child of the worker keeps it open.
-  if (daemon_ && world_.chance.one_in(2))
+  if (daemon_ && world_.chance.one_in(2)) {
     daemon_->process.post(kSocketDelay, [this] { daemon_->agent->check_workers(); });
+  }
   if (!world_.calm()) while_on(world_.end_of(world_.chance.spread(100us, 1s)), [this] { start_worker(); });
 }
 
@@ -129,8 +130,9 @@ void Host::grant(agent::Use use, const Grant& grant) {
 
 void Host::ring(DeviceIndex device) {
   for (const auto& [use, user] : users_) {
-    if (daemon_->connected.contains(use))
+    if (daemon_->connected.contains(use)) {
       user->process.post(kSocketDelay, [&to = *user, device] { to.ring(device); });
+    }
   }
 }
 

@@ -52,8 +52,9 @@ class Child {
     const rlimit patience{kHungSeconds, kHungSeconds + 1};
     setrlimit(RLIMIT_CPU, &patience);
     Outcome outcome = run_here(seed, false);
-    if (twice && run_here(seed, false).hash != outcome.hash)
+    if (twice && run_here(seed, false).hash != outcome.hash) {
       outcome.failure = "a second run went another way";
+    }
     const std::string text = nlohmann::json(outcome).dump();
     _exit(write(writer.get(), text.data(), text.size()) < 0 ? 1 : 0);
   }
@@ -112,8 +113,9 @@ int expect_none_to_fail(const Options& options) {
 int expect_one_to_fail(const Options& options) {
   bool caught = false;
   run_each(options, [&](const Outcome& outcome) {
-    for (const std::string& expected : options.until)
+    for (const std::string& expected : options.until) {
       caught |= outcome.failure.find(expected) != std::string::npos;
+    }
     return !caught;
   });
   if (!caught) fmt::print("No seed failed with: {}\n", fmt::join(options.until, " or "));

@@ -54,8 +54,9 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
   connection->route = &route(process.machine, connection->server->index);
   connection->credential = credential;
   connection->pid = process.pid;
-  if (scheduler_.verbose())
+  if (scheduler_.verbose()) {
     connection->name = fmt::format("{}/{}>d{}", process.name, ++dials_, endpoint.address);
+  }
   connection->client = &process;
   connection->observer = &observer;
   send(*connection, Way::kUp, {Kind::kOpen});

@@ -51,8 +51,9 @@ void Server::start() {
                   clock());
 
   scheduler_.trace("d{} starts{}", raw(index), fresh ? ", empty" : "");
-  if (fresh == (device_->info() == info_))
+  if (fresh == (device_->info() == info_)) {
     scheduler_.fail("promise 10: a device's identity did not follow its memory");
+  }
   info_ = device_->info();
   if (!fresh) return;
   witness.new_memory(index, info_.id);
@@ -119,8 +120,9 @@ void Server::append(std::span<const log::Record> records, DeviceTime through) {
   checker_->feed(records);
   for (const audit::Violation& violation : std::span(checker_->findings().violations).subspan(known)) {
     // Faults may keep every sweeper away for longer than 10 s. The scenario times reclaim once they are over.
-    if (violation.rule != audit::Rule::kReclaim)
+    if (violation.rule != audit::Rule::kReclaim) {
       scheduler_.fail("audit, {}: {}", name_of(violation.rule), violation.what);
+    }
   }
   for (const log::Record& record : records) {
     const bool rejected = record.result == Status::kFenced || record.result == Status::kNotOwner;
@@ -154,8 +156,9 @@ void Server::audit() {
     free += record.owned + record.offered + record.stale;
     head = head + 1;
   }
-  if (!counts_agree || free != layout.blocks)
+  if (!counts_agree || free != layout.blocks) {
     scheduler_.fail("promise 5: d{}'s counts are not its table's", raw(index));
+  }
 }
 
 }  // namespace tenure::sim

@@ -97,8 +97,9 @@ worker::Done<T> User::answer(std::string_view call, Duration timeout, Then then)
     if (world_.now() > std::max(deadline, process.paused_until()) + 1ms) {
       world_.scheduler.fail("{}'s {} outlasted its timeout", process.name, call);
     }
-    if (!result.ok() && result.error().failure() == Failure::kUnavailable)
+    if (!result.ok() && result.error().failure() == Failure::kUnavailable) {
       world_.scheduler.count("calls unavailable");
+    }
     then(result);
   };
 }

@@ -38,8 +38,9 @@ void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
   auto judge = [=, this, pair = std::move(pair)](Result<>& result) {
     claim->busy = false;
     if (!result.ok()) judge_error(*claim, result.error(), was_let_go);
-    if (result.ok() && was_let_go)
+    if (result.ok() && was_let_go) {
       world_.scheduler.fail("promise 1: {} used a claim that it had let go", process.name);
+    }
     for (size_t half = 0; half < 2; ++half) {
       const uint64_t at = offset + half * sizeof(uint64_t);
       const Address address = address_of(claim->wins[at / kBlockBytes].block) + at % kBlockBytes;
@@ -56,8 +57,9 @@ void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
 void User::judge_read(const std::vector<uint64_t>& stamps, uint64_t value) {
   world_.scheduler.count("stamps read back");
   if (std::ranges::count(stamps, value) > 0) return;
-  if (stamps.front() == 0)
+  if (stamps.front() == 0) {
     return world_.scheduler.fail("promise 6: {} read another holder's data", process.name);
+  }
   world_.scheduler.fail("promise 2: {} did not read back what was written last", process.name);
 }
 
@@ -66,8 +68,9 @@ void User::judge_error(const Claim& claim, const Error& error, bool was_let_go) 
   const bool earned = error.failure() == Failure::kFenced     ? claim.fenced()
                       : error.failure() == Failure::kNotOwner ? was_let_go
                                                               : world_.now() < world_.calm_at + 2 * kPatient;
-  if (!earned && !closing_)
+  if (!earned && !closing_) {
     world_.scheduler.fail("promise 2: {} was wrongly told: {}", process.name, error.what());
+  }
 }
 
 // The witness judges these.

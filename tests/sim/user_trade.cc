@@ -84,8 +84,9 @@ void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& 
   for (size_t index = 0; whole && index < std::min(claim.wins.size(), parcel.blocks.size()); ++index) {
     whole = claim.pool_block(claim.wins[index]) == parcel.blocks[index];
   }
-  if (!whole)
+  if (!whole) {
     world_.scheduler.fail("hand-over: {} got other blocks than were offered as {}", process.name, tag);
+  }
 
   // An add tries again if the host that it had served is fenced.
   const std::optional<Identity> earlier = std::exchange(parcel.acceptor, claim.wins.front().identity);

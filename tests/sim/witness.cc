@@ -23,11 +23,13 @@ void Witness::new_memory(DeviceIndex index, DeviceId id) {
 
 void Witness::observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply) {
   const Identity& who = caller.identity;
-  if (reply.status == Status::kBadRequest)
+  if (reply.status == Status::kBadRequest) {
     scheduler_.fail("{} sent a malformed {}", describe(who), name_of(op));
+  }
   if (reply.status == Status::kFenced) scheduler_.count("requests that came after their fence");
-  if (reply.status == Status::kReplaced)
+  if (reply.status == Status::kReplaced) {
     scheduler_.count("requests that came after their connection was replaced");
+  }
   if (reply.status == Status::kUnswept) scheduler_.count("attaches and slots that waited for a sweep");
   if (reply.status == Status::kFenced && !is_fenced(who)) {
     scheduler_.fail("promise 2: {} was told that it is fenced, and is not", describe(who));
@@ -141,8 +143,9 @@ void Witness::attach(const Identity& agent, Incarnation incarnation) {
   if (incarnation == heads_[head].incarnation) return;
   fence(head, heads_[head].incarnation, FenceCause::kReattached);
   heads_[head] = {incarnation, true, agent.key_generation, scheduler_.now(), scheduler_.now()};
-  if (Owner::low_bits(incarnation) != raw(incarnation))
+  if (Owner::low_bits(incarnation) != raw(incarnation)) {
     scheduler_.count("incarnations past the field's width");
+  }
   on_gain(head, false);
 }
 
@@ -185,13 +188,15 @@ void Witness::disown(const Win& win) {
 
 void Witness::promise(const Win& given, Time since) {
   Cell& cell = table_[raw(given.block)];
-  if (stands(given))
+  if (stands(given)) {
     scheduler_.fail("hand-over: {} still has block {}", describe(given.identity), raw(given.block));
+  }
   // A narrow generation may wrap while an earlier offer that failed still lists the same word, and
   // withdrawing that one then spoils this one.
   if (kGenerationBits < 32) return;
-  if (cell.previous == given.serial && cell.word.owner().state() == BlockState::kOffered)
+  if (cell.previous == given.serial && cell.word.owner().state() == BlockState::kOffered) {
     cell.promised = since;
+  }
 }
 
 bool Witness::is_fenced(const Identity& who) const {
