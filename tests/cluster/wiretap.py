@@ -45,18 +45,19 @@ class Link:
 
     def reset(self):
         """On the client's side only: the device learns of it once the link has nothing more to deliver."""
-        with contextlib.suppress(OSError):
+        with self.tap.lock, contextlib.suppress(OSError):
             self.client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
             self.client.shutdown(socket.SHUT_RDWR)
 
     def carry_requests(self):
-        with self.client, contextlib.suppress(OSError, EOFError):
+        with contextlib.suppress(OSError, EOFError):
             hello = self._read(HELLO)
             self.head, role = struct.unpack_from("<76xHB", hello)
             self.role = ROLES[role]
             with socket.create_connection(self.tap.target) as self.server:
                 self.server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self._carry_replies, daemon=True).start()
+                replies = threading.Thread(target=self._carry_replies, daemon=True)
+                replies.start()
                 try:
                     self._send("requests", self.server, hello)
                     self._send("requests", self.server, self._read(PROOF))
@@ -64,7 +65,11 @@ class Link:
                         header = self._read(8)
                         self._forward(header + self._read(struct.unpack_from("<I", header)[0]))
                 finally:
-                    self.server.shutdown(socket.SHUT_RDWR)
+                    with contextlib.suppress(OSError):
+                        self.server.shutdown(socket.SHUT_RDWR)
+                    replies.join()
+        with self.tap.lock:
+            self.client.close()
 
     def _forward(self, frame):
         trap = self.tap.trap_for(self, frame)
@@ -120,7 +125,8 @@ class Wiretap:
         address = f'"127.0.0.1:{self.listener.getsockname()[1]}"'
         file.write_text(file.read_text().replace(f'"{device["address"]}"', address))
         cluster.set_config("device", 0, listen=device["address"])
-        threading.Thread(target=self._accept, daemon=True).start()
+        self.acceptor = threading.Thread(target=self._accept, daemon=True)
+        self.acceptor.start()
 
     def trap(self, role, op, head=None, sent=0.0, least=0, skip=0):
         """For the next request of that kind with `least` bytes or more, after `skip` of them."""
@@ -164,6 +170,7 @@ class Wiretap:
         for trap in self.traps:
             trap.freed.set()
         self.listener.shutdown(socket.SHUT_RDWR)
+        self.acceptor.join()
         self.listener.close()
         for link in self.links:
             link.reset()
