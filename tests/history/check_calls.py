@@ -21,10 +21,10 @@ def deadlines(case):
     """Every call ends by its timeout."""
     for process in case.history.processes:
         stalls = case.excuses.stalls(process)
-        # A call with no return was still under way then. A stall any later may have died unrecorded.
+        # A stall after this may have gone unrecorded, if the process was killed as it woke.
         alive = max((call.start for call in process.calls if call.start < process.last_seen - 1), default=0)
         for call in process.calls:
-            end = alive if call.error == "no return" else call.end
+            end = min(call.end, alive)
             if call.timeout is not None and end - call.start >= call.timeout:
                 # A stall may also come before the library has read the clock.
                 due = stalls.after(stalls.after(call.start, LATENESS) + call.timeout, LATENESS)

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import re
 import signal
 import socket
@@ -77,12 +78,28 @@ class Stage:
     def start_keeper(self):
         argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "tenure.cache"]
         argv += ["--dir", self.cluster.dir, "--head", str(CACHE_HEAD)]
-        for stale in self.cluster.runtime.glob("*.cache.sock"):
-            stale.unlink()
-        with (self.cluster.dir / "logs" / "keeper.log").open("ab") as output:
-            self.keeper = self.starter.submit(subprocess.Popen, argv, stdout=output, stderr=output).result()
-        # Or else a user would start a keeper of its own, which no fault could reach.
-        wait_until(lambda: any(self.cluster.runtime.glob("*.cache.sock")), 120, "the keeper listens")
+        log = self.cluster.dir / "logs" / "keeper.log"
+
+        def serves():
+            with log.open("ab") as output:
+                start = output.tell()
+                self.keeper = self.starter.submit(
+                    subprocess.Popen, argv, stdout=output, stderr=output
+                ).result()
+            wait_until(lambda: b"serving" in log.read_bytes()[start:] or self.keeper.poll() is not None, 120)
+            if self.keeper.poll() is not None:
+                self.kill_users_keeper()
+            return self.keeper.poll() is None
+
+        wait_until(serves, 120, "the keeper serves")
+
+    def kill_users_keeper(self):
+        """One of our cache users has started a keeper first, and no fault could reach that one."""
+        from tenure.cache import Cache  # the harness puts it on the path
+
+        with Cache(self.cluster.dir, CACHE_HEAD) as cache:
+            if stats := cache.stats():
+                os.kill(stats.keeper_pid, signal.SIGKILL)
 
     def spawn(self, role, head):
         options = {"seed": self.seed, "pace": PACE, "workers": WORKERS, "heads": self.heads, "tenure": TENURE}

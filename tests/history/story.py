@@ -121,6 +121,7 @@ class Story:
     def history(self, skew=0.0):
         for teller in self.tellers:
             if teller.exits:
+                teller.call("rest", takes=1.1)
                 teller.call("exit")
                 teller.exits = False
         return History(

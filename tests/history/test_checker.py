@@ -422,8 +422,11 @@ def hangs_or_is_killed_as_it_wakes(s, bad):
     s.b.load(1, takes=0.21, timeout=0.2, error="Unavailable")
     s.a.call("claim", takes=0, timeout=0.2, count=1)
     del s.a.records[-1]["end"]
+    s.a.load(1, takes=5, timeout=10 if bad else 0.2, error="Unavailable")
     for _ in range(1 + 3 * bad):
-        s.a.load(1, takes=0.9, error="Unavailable")
+        s.a.load(1, takes=0.9 * bad, error="Unavailable")
+    s.a.exits = False
+    s.fault("kill", "worker", head=0, name="a")
 
 
 @story("buffers-left-alone")
