@@ -80,13 +80,27 @@ void Client::route(const std::shared_ptr<Claiming>& claiming) {
 
 // A claim does not wait for a silent device while another may answer.
 void Client::watch(const std::shared_ptr<Claiming>& claiming) {
-  claiming->second_thoughts = runtime_.after(kSecondThoughts, [this, weak = std::weak_ptr(claiming)] {
-    const std::shared_ptr<Claiming> waiting = weak.lock();
-    for (size_t device = 0; device < router_.devices(); ++device) {
-      if (waiting->under_way[device] && router_.answers(device)) return watch(waiting);
+  if (!std::exchange(claiming->watched, true)) watched_.push_back(claiming);
+  relied_on_ |= claiming->under_way;
+  if (!next_look_) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
+}
+
+// Waiting claims cost nothing until a device changes, or a backlog would take the time needed to clear it.
+void Client::look_for_silence() {
+  DeviceSet answering;
+  for (size_t device = 0; device < router_.devices(); ++device) answering[device] = router_.answers(device);
+  if (answering != relied_on_) {
+    for (const std::weak_ptr<Claiming>& weak : std::exchange(watched_, {})) {
+      const std::shared_ptr<Claiming> claiming = weak.lock();
+      if (!claiming || claiming->call.answered()) continue;
+      claiming->watched = false;
+      (claiming->under_way & answering).any() ? watch(claiming) : route(claiming);
     }
-    route(waiting);
-  });
+    relied_on_ = answering;
+  }
+  while (!watched_.empty() && watched_.front().expired()) watched_.pop_front();
+  next_look_.reset();
+  if (!watched_.empty()) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
 }
 
 Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {

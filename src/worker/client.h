@@ -6,6 +6,7 @@
 // close it first to have them all answered. No Handle may outlive the runtime.
 #pragma once
 
+#include <deque>
 #include <list>
 
 #include "offers/request.h"
@@ -73,7 +74,7 @@ class Client {
     DeviceSet tried;
     DeviceSet under_way;
     std::optional<Failure> refusal;
-    Runtime::Timer second_thoughts;
+    bool watched = false;
   };
 
   struct Accepting {
@@ -96,6 +97,7 @@ class Client {
 
   void route(const std::shared_ptr<Claiming>& claiming);
   void watch(const std::shared_ptr<Claiming>& claiming);
+  void look_for_silence();
   Job attempt(std::shared_ptr<Claiming> claiming, size_t device);
   template <typename Freed>
   Job free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done);
@@ -110,6 +112,9 @@ class Client {
   Ledger ledger_;
   Tally tally_;
   std::list<std::shared_ptr<Claiming>> parked_;  // until there is a tenancy
+  std::deque<std::weak_ptr<Claiming>> watched_;  // oldest first
+  DeviceSet relied_on_;  // the devices that answered at the last look, or have had a claim since
+  std::optional<Runtime::Timer> next_look_;
   Status obstacle_ = Status::kBroken;
   std::list<std::shared_ptr<Accepting>> accepting_;
   std::function<void(ReleaseRequest)> listener_;
