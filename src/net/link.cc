@@ -3,6 +3,14 @@
 #include "net/frame.h"
 
 namespace tenure::net {
+namespace {
+
+// A packet costs a network far more than a request does. With this many writes unanswered, small requests
+// wait for a reply and then share a packet, so the slower the path, the fewer packets it is given.
+constexpr size_t kMostFlights = 2;
+constexpr size_t kWorthAPacket = 16 << 10;
+
+}  // namespace
 
 PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
     : hub_(hub), observer_(observer), urgent_(credential.identity.purpose != Purpose::kWatch) {
@@ -32,16 +40,33 @@ void PipeLink::send(Op op, ByteView first, ByteView second) {
   output.prepare(sizeof header + header.size);
   for (const ByteView part : {bytes_of(header), first, second}) output.append(part);
   hub_.moved |= urgent_ && awaited_ == 0;
-  if (urgent_) set_awaited(awaited_ + 1);
+  if (urgent_) {
+    set_awaited(awaited_ + 1);
+    ++unwritten_;
+  }
+  queue();
+}
+
+void PipeLink::queue() {
   if (!std::exchange(queued_, true)) hub_.unsent.push_back(this);
 }
 
 void PipeLink::flush() {
   queued_ = false;
-  write();
+  if (pipe_->ring() != nullptr || flights_.size() < kMostFlights || pipe_->output().size() >= kWorthAPacket)
+    write();
+}
+
+void PipeLink::count_reply() {
+  if (flights_.empty()) return;
+  set_awaited(awaited_ - 1);
+  if (--flights_.front() > 0) return;
+  flights_.pop_front();
+  if (unwritten_ > 0) queue();
 }
 
 void PipeLink::write() {
+  if (unwritten_ > 0) flights_.push_back(std::exchange(unwritten_, 0));
   pipe_->send(pipe_->output().size());
   entry_->want(pipe_->events(true));
 }
@@ -63,7 +88,7 @@ void PipeLink::serve() {
   Frame<ReplyHeader> frame;
   while ((frame = first_frame<ReplyHeader>(input.view())).whole()) {
     input.consume(frame.size());
-    if (awaited_ > 0) set_awaited(awaited_ - 1);
+    count_reply();
     observer_.on_reply({frame.header.status, frame.header.cause, frame.header.now, frame.payload});
     if (!pipe->socket()) return;
   }

@@ -1,6 +1,8 @@
 // A client's connection to a device: requests into a pipe, and replies out of it.
 #pragma once
 
+#include <deque>
+
 #include "net/dialler.h"
 
 namespace tenure::net {
@@ -35,7 +37,9 @@ class PipeLink : public Link {
 
  private:
   void dialled(Outcome outcome, std::unique_ptr<Pipe> pipe);
+  void queue();
   void write();
+  void count_reply();
   void set_awaited(size_t requests);
   void trim_when_idle();
   void close();
@@ -47,7 +51,9 @@ class PipeLink : public Link {
   std::optional<Poller::Entry> entry_;
   const bool urgent_;
   size_t awaited_ = 0;
-  bool queued_ = false;  // in hub_.unsent
+  size_t unwritten_ = 0;        // of those, how many wait for the next write
+  std::deque<size_t> flights_;  // and how many of each earlier write are unanswered
+  bool queued_ = false;         // in hub_.unsent
   bool trimming_ = false;
   Runtime::Timer trim_timer_;
 };
