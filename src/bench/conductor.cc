@@ -48,7 +48,7 @@ Conductor::Conductor(const Workload& workload, const Options& options, std::opti
       scratch_(options.keep),
       board_(workload),
       ledger_(workload.blocks),
-      crew_(scratch_.path()),
+      crew_(scratch_.path(), part_ ? 0 : options.server_cores),
       venue_{workload_, options_, scratch_.path(), loop_, crew_, board_, ledger_},
       rig_(part_ ? std::make_unique<Rig>() : start_rig(venue_)) {
   for (uint32_t worker = 0; worker < workload.workers(); ++worker) {

@@ -34,6 +34,12 @@ uint64_t private_bytes_of(pid_t pid) {
 
 }  // namespace
 
+Crew::Crew(std::filesystem::path folder, unsigned server_cores)
+    : folder_(std::move(folder)), cores_(divide_cores(server_cores)) {
+  if (cores_)
+    checked(sched_setaffinity(0, sizeof cores_->others, &cores_->others), "cannot leave the servers' cores");
+}
+
 void Crew::enlist(Member member, std::vector<std::string> argv) {
   processes_[member].argv = std::move(argv);
   start(member);
@@ -42,7 +48,9 @@ void Crew::enlist(Member member, std::vector<std::string> argv) {
 // Outside our process group, which the kernel hangs up on if it is orphaned while a member is paused.
 void Crew::start(Member member) {
   Process& process = processes_.at(member);
-  process.child.emplace(process.argv, cluster::ChildOptions{.output = output_of(member), .own_group = true});
+  const cpu_set_t* cores = cores_ && member.party == Party::kDevice ? &cores_->servers : nullptr;
+  process.child.emplace(
+      process.argv, cluster::ChildOptions{.output = output_of(member), .own_group = true, .cores = cores});
 }
 
 void Crew::signal(Member member, int number) {

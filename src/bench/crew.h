@@ -4,6 +4,7 @@
 #include <csignal>
 #include <map>
 
+#include "bench/cores.h"
 #include "bench/tally.h"
 #include "bench/workload.h"
 #include "cluster/process.h"
@@ -21,8 +22,9 @@ using Usage = Counts<User>;
 
 class Crew {
  public:
-  // Their output goes to files in `folder`.
-  explicit Crew(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  // Their output goes to files in `folder`. Devices get `server_cores` to themselves, and this thread leaves
+  // those too.
+  Crew(std::filesystem::path folder, unsigned server_cores);
   ~Crew() { kill_all(); }
 
   void enlist(Member member, std::vector<std::string> argv);  // and starts it
@@ -49,6 +51,7 @@ class Crew {
   std::filesystem::path output_of(Member member) const;
 
   const std::filesystem::path folder_;
+  const std::optional<Cores> cores_;
   std::map<Member, Process> processes_;
   Usage cpu_of_dead_;
 };

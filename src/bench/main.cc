@@ -54,6 +54,9 @@ void declare(CLI::App& app, Arguments& args) {
   auto* threads = app.add_option("--threads", args.options.threads,
                                  "Each device's threads for claims, or Valkey's io-threads")
                       ->check(CLI::Range(1, 64));
+  app.add_option("--server-cores", args.options.server_cores,
+                 "Cores that the target has to itself; 0 shares all")
+      ->capture_default_str();
   auto* encrypt = app.add_flag("--encrypt", args.options.encrypt, "Encrypt TCP traffic, as between machines");
   app.add_option("--map", args.map, "Write who owns which blocks at the end, as CSV")->type_name("OUT");
   app.add_option("--keep", args.options.keep, "Run in this new folder, and leave the logs there")

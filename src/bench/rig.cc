@@ -20,8 +20,11 @@ cluster::Config create_cluster(const Venue& venue) {
                                                                 .latency = workload.latency,
                                                                 .encrypt_loopback = venue.options.encrypt,
                                                                 .http = false});
-  if (venue.options.threads != 0) {
-    for (cluster::DeviceConfig& device : config.devices) device.threads = venue.options.threads;
+  // A device cannot tell that its cores are its own, and would leave most of them to workers.
+  const unsigned own_cores = venue.options.server_cores;
+  const unsigned to_suit = own_cores == 0 ? 0 : std::clamp(own_cores * 7 / 10 / workload.devices, 1U, 16U);
+  if (const unsigned threads = venue.options.threads != 0 ? venue.options.threads : to_suit; threads != 0) {
+    for (cluster::DeviceConfig& device : config.devices) device.threads = threads;
     cluster::write_config(config.dir, cluster::render(config));
   }
   return config;

@@ -14,6 +14,7 @@ struct Options {
   Target target = Target::kTenure;
   cluster::Transport transport = cluster::Transport::kTcp;
   unsigned threads = 0;  // of the server; 0: its default
+  unsigned server_cores = default_server_cores();
   bool encrypt = false;
   std::filesystem::path keep;
 };

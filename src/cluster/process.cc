@@ -18,6 +18,7 @@ namespace {
 void become(char* const* argv, const ChildOptions& options, const Fd& input, const Fd& output, pid_t parent) {
   if (options.own_session) setsid();
   if (options.own_group) setpgid(0, 0);
+  if (options.cores != nullptr) sched_setaffinity(0, sizeof *options.cores, options.cores);
   if (options.die_with_parent) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != parent) return;

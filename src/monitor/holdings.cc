@@ -25,11 +25,7 @@ WorkerHoldings parse_worker(const Json& worker) {
     holdings.busy = answer.at("busy") != 0;
     for (const Json& device : answer.at("devices")) {
       holdings.incarnations[device.at("device")] = device.at("incarnation");
-      if (device.at("runs").is_string()) {
-        parse_runs(device.at("runs"), holdings.runs);
-        continue;
-      }
-      for (const Json& run : device.at("runs")) holdings.runs.push_back({run.at(0), run.at(1)});
+      parse_runs(device.at("runs"), holdings.runs);
     }
   } catch (const Json::exception&) {
     return holdings;

@@ -21,8 +21,8 @@ DeviceTime device_now() {
 
 LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
-  const LaneCounts counts{.claims = claims != 0 ? claims : std::clamp(cores / 4, 1U, 8U),
-                          .bulk = std::clamp(cores / 8, 1U, 4U)};
+  if (claims == 0) claims = std::clamp(cores / 4, 1U, 8U);
+  const LaneCounts counts{.claims = claims, .bulk = std::clamp(claims / 2, 1U, 4U)};
   if (const unsigned most = device::kMaxLanes - 2 - counts.bulk; counts.claims > most) {
     throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
   }
