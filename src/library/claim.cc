@@ -5,33 +5,32 @@
 namespace tenure {
 namespace {
 
-using worker::checked_timeout;
 using worker::Client;
 using worker::Handle;
 
-auto accessing(const Handle& handle, uint64_t offset, worker::Buffer buffer, Timeout timeout) {
-  return [=, &handle](Client& client, worker::Done<> done) {
-    return client.access(handle, offset, buffer, checked_timeout(timeout), std::move(done));
+auto accessing(const Handle& handle, uint64_t offset, worker::Buffer buffer) {
+  return [=, &handle](Client& client, Timeout left, worker::Done<> done) {
+    return client.access(handle, offset, buffer, left, std::move(done));
   };
 }
 
-auto releasing(const Handle& handle, Timeout timeout) {
-  return [=, &handle](Client& client, worker::Done<bool> done) {
-    client.release(handle, checked_timeout(timeout), std::move(done));
+auto releasing(const Handle& handle) {
+  return [=, &handle](Client& client, Timeout left, worker::Done<bool> done) {
+    client.release(handle, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-auto releasing(const Handle& handle, std::span<const uint64_t> blocks, Timeout timeout) {
-  return [=, &handle](Client& client, worker::Done<uint64_t> done) {
-    client.release_part(handle, blocks, checked_timeout(timeout), std::move(done));
+auto releasing(const Handle& handle, std::span<const uint64_t> blocks) {
+  return [=, &handle](Client& client, Timeout left, worker::Done<uint64_t> done) {
+    client.release_part(handle, blocks, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-auto giving(const Handle& handle, unsigned head, const std::string& tag, Timeout timeout) {
-  return [=, &handle, &tag](Client& client, worker::Done<> done) {
-    client.give(handle, head, tag, checked_timeout(timeout), std::move(done));
+auto giving(const Handle& handle, unsigned head, const std::string& tag) {
+  return [=, &handle, &tag](Client& client, Timeout left, worker::Done<> done) {
+    client.give(handle, head, tag, left, std::move(done));
     return worker::Cancel();
   };
 }
@@ -88,44 +87,44 @@ Permit Claim::permit(size_t index) const {
 }
 
 void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
-  engine().block<std::monostate>(accessing(holding_, offset, data, timeout)).value();
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, data)).value();
 }
 
 void Claim::read(uint64_t offset, std::span<std::byte> into, Timeout timeout) {
-  engine().block<std::monostate>(accessing(holding_, offset, into, timeout)).value();
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, into)).value();
 }
 
 bool Claim::release(Timeout timeout) {
-  return holding_ && !engine_->inert() && engine_->block<bool>(releasing(holding_, timeout)).value();
+  return holding_ && !engine_->inert() && engine_->block<bool>(timeout, releasing(holding_)).value();
 }
 
 uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout) {
-  return engine().block<uint64_t>(releasing(holding_, blocks, timeout)).value();
+  return engine().block<uint64_t>(timeout, releasing(holding_, blocks)).value();
 }
 
 void Claim::give(unsigned head, const std::string& tag, Timeout timeout) {
-  engine().block<std::monostate>(giving(holding_, head, tag, timeout)).value();
+  engine().block<std::monostate>(timeout, giving(holding_, head, tag)).value();
 }
 
 void Claim::release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done, Timeout timeout) {
-  engine().start<uint64_t>(releasing(holding_, blocks, timeout), std::move(done));
+  engine().start<uint64_t>(timeout, releasing(holding_, blocks), std::move(done));
 }
 
 void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout) {
-  engine().start<std::monostate>(giving(holding_, head, tag, timeout), std::move(done));
+  engine().start<std::monostate>(timeout, giving(holding_, head, tag), std::move(done));
 }
 
 void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done, Timeout timeout) {
-  engine().start<std::monostate>(accessing(holding_, offset, data, timeout), std::move(done));
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, data), std::move(done));
 }
 
 void Claim::read_async(uint64_t offset, std::span<std::byte> into, Callback<> done, Timeout timeout) {
-  engine().start<std::monostate>(accessing(holding_, offset, into, timeout), std::move(done));
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, into), std::move(done));
 }
 
 void Claim::release_async(Callback<bool> done, Timeout timeout) {
   if (!holding_ || engine_->inert()) return done(false);
-  engine_->start<bool>(releasing(holding_, timeout), std::move(done));
+  engine_->start<bool>(timeout, releasing(holding_), std::move(done));
 }
 
 }  // namespace tenure

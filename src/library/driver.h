@@ -27,6 +27,7 @@ class Driver {
   };
 
   Lock lock() { return Lock(mutex_); }
+  Lock try_lock() { return {mutex_, std::try_to_lock}; }
 
   // `owner` is kept alive until the thread has ended.
   void start_background(std::shared_ptr<void> owner);

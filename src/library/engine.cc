@@ -96,6 +96,15 @@ Driver::Lock Engine::enter() {
   return driver_.lock();
 }
 
+Driver::Lock Engine::enter(Timeout& timeout) {
+  timeout = worker::checked_timeout(timeout);
+  if (Driver::Lock lock = inert() ? Driver::Lock() : driver_.try_lock()) return lock;
+  const Instant deadline = std::chrono::steady_clock::now() + timeout;
+  Driver::Lock lock = enter();
+  timeout = std::max<Duration>(deadline - std::chrono::steady_clock::now(), 0s);
+  return lock;
+}
+
 bool Engine::wait(Driver::Lock& lock, Driver::Waiter& waiter) {
   if (!interrupted_) return driver_.wait(lock, waiter, Instant::max());
   while (!driver_.wait(lock, waiter, driver_.loop().now() + kInterruptCheck)) {

@@ -21,15 +21,16 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // lock.
   bool inert() const;
 
-  // `begin(client, done)` starts the operation; it returns a Cancel unless it may simply be left to finish.
+  // `begin(client, time_left, done)` starts the operation; it returns a Cancel unless it may simply be left
+  // to finish.
   template <typename T, typename Begin>
-  Result<T> block(Begin begin) {
-    Driver::Lock lock = enter();
+  Result<T> block(Timeout timeout, Begin begin) {
+    Driver::Lock lock = enter(timeout);
     struct Blocked : Driver::Waiter {
       std::optional<Result<T>> result;
     };
     const auto blocked = make_recycled<Blocked>();
-    const worker::Cancel cancel = begin(client_, [this, blocked](Result<T> result) {
+    const worker::Cancel cancel = begin(client_, timeout, [this, blocked](Result<T> result) {
       blocked->result.emplace(std::move(result));
       driver_.finish(*blocked);
     });
@@ -40,7 +41,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   }
 
   template <typename T, typename Begin, typename Finish>
-  worker::Cancel start(Begin begin, Finish finish) {
+  worker::Cancel start(Timeout timeout, Begin begin, Finish finish) {
     struct Started : Recycled {
       Finish finish;
       std::optional<Result<T>> result;
@@ -48,9 +49,9 @@ class Engine : public std::enable_shared_from_this<Engine> {
     // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
     std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     std::shared_ptr<Engine> alive;
-    Driver::Lock lock = enter();
+    Driver::Lock lock = enter(timeout);
     if (closing_) alive = shared_from_this();  // the callback may run here, and drop the last Claim
-    worker::Cancel cancel = begin(client_, [this, started = owned.get()](Result<T> result) {
+    worker::Cancel cancel = begin(client_, timeout, [this, started = owned.get()](Result<T> result) {
       started->result.emplace(std::move(result));
       driver_.post_callback(
           [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
@@ -82,6 +83,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
  private:
   explicit Engine(const ConnectOptions& options);
   Driver::Lock enter();
+  // Takes any wait for the lock out of `timeout`.
+  Driver::Lock enter(Timeout& timeout);
   bool wait(Driver::Lock& lock, Driver::Waiter& waiter);
   void await_first_grant(const ConnectOptions& options);
 

@@ -6,17 +6,15 @@
 namespace tenure {
 namespace {
 
-using worker::checked_timeout;
 using worker::Client;
 
-auto accessing(uint64_t address, worker::Buffer buffer, Timeout timeout,
-               std::optional<worker::Condition> condition = {}) {
-  return [=](Client& client, worker::Done<> done) {
-    return client.access_raw(address, buffer, checked_timeout(timeout), std::move(done), condition);
+auto accessing(uint64_t address, worker::Buffer buffer, std::optional<worker::Condition> condition = {}) {
+  return [=](Client& client, Timeout left, worker::Done<> done) {
+    return client.access_raw(address, buffer, left, std::move(done), condition);
   };
 }
 
-auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer, Timeout timeout) {
+auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer) {
   const size_t size = worker::size_of(buffer);
   if (offset > kBlockBytes || size > kBlockBytes - offset) {
     throw std::invalid_argument(
@@ -25,19 +23,19 @@ auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer, Tim
   if (permit.word == 0 || permit.block >= kMaxPoolBlocks) {
     throw std::invalid_argument("that is not a claim's permit");
   }
-  return accessing(permit.block * kBlockBytes + offset, buffer, timeout,
+  return accessing(permit.block * kBlockBytes + offset, buffer,
                    worker::Condition{Word(permit.word), permit.era});
 }
 
-auto claiming(ClaimRequest request, Timeout timeout) {
-  return [=](Client& client, worker::Done<worker::Handle> done) {
-    return client.claim(request.blocks, request.contiguous, checked_timeout(timeout), std::move(done));
+auto claiming(ClaimRequest request) {
+  return [=](Client& client, Timeout left, worker::Done<worker::Handle> done) {
+    return client.claim(request.blocks, request.contiguous, left, std::move(done));
   };
 }
 
-auto accepting(const AcceptRequest& request, Timeout timeout) {
-  return [&request, timeout](Client& client, worker::Done<worker::Handle> done) {
-    return client.accept(request.tag, request.blocks, checked_timeout(timeout), std::move(done));
+auto accepting(const AcceptRequest& request) {
+  return [&request](Client& client, Timeout left, worker::Done<worker::Handle> done) {
+    return client.accept(request.tag, request.blocks, left, std::move(done));
   };
 }
 
@@ -100,21 +98,21 @@ Counters Worker::counters() const {
 }
 
 Claim Worker::claim(ClaimRequest request, Timeout timeout) {
-  return std::move(engine_->to_claim(engine_->block<worker::Handle>(claiming(request, timeout))).value());
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, claiming(request))).value());
 }
 
 void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout) {
-  engine_->start<worker::Handle>(claiming(request, timeout), engine_->wrapping_claim(std::move(done)));
+  engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
 }
 
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
-  return std::move(engine_->to_claim(engine_->block<worker::Handle>(accepting(request, timeout))).value());
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request))).value());
 }
 
 std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
                                            Timeout timeout) {
   const worker::Cancel cancel =
-      engine_->start<worker::Handle>(accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
+      engine_->start<worker::Handle>(timeout, accepting(request), engine_->wrapping_claim(std::move(done)));
   return [weak = std::weak_ptr(engine_), cancel] {
     if (const auto engine = weak.lock()) engine->cancel(cancel);
   };
@@ -125,38 +123,38 @@ void Worker::on_release_request(std::function<void(const ReleaseRequest&)> liste
 }
 
 void Worker::store(uint64_t address, std::span<const std::byte> data, Timeout timeout) {
-  engine_->block<std::monostate>(accessing(address, data, timeout)).value();
+  engine_->block<std::monostate>(timeout, accessing(address, data)).value();
 }
 
 void Worker::load(uint64_t address, std::span<std::byte> into, Timeout timeout) {
-  engine_->block<std::monostate>(accessing(address, into, timeout)).value();
+  engine_->block<std::monostate>(timeout, accessing(address, into)).value();
 }
 
 void Worker::store_async(uint64_t address, std::span<const std::byte> data, Callback<> done,
                          Timeout timeout) {
-  engine_->start<std::monostate>(accessing(address, data, timeout), std::move(done));
+  engine_->start<std::monostate>(timeout, accessing(address, data), std::move(done));
 }
 
 void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(accessing(address, into, timeout), std::move(done));
+  engine_->start<std::monostate>(timeout, accessing(address, into), std::move(done));
 }
 
 void Worker::store(const Permit& permit, uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
-  engine_->block<std::monostate>(accessing(permit, offset, data, timeout)).value();
+  engine_->block<std::monostate>(timeout, accessing(permit, offset, data)).value();
 }
 
 void Worker::load(const Permit& permit, uint64_t offset, std::span<std::byte> into, Timeout timeout) {
-  engine_->block<std::monostate>(accessing(permit, offset, into, timeout)).value();
+  engine_->block<std::monostate>(timeout, accessing(permit, offset, into)).value();
 }
 
 void Worker::store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
                          Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(accessing(permit, offset, data, timeout), std::move(done));
+  engine_->start<std::monostate>(timeout, accessing(permit, offset, data), std::move(done));
 }
 
 void Worker::load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
                         Timeout timeout) {
-  engine_->start<std::monostate>(accessing(permit, offset, into, timeout), std::move(done));
+  engine_->start<std::monostate>(timeout, accessing(permit, offset, into), std::move(done));
 }
 
 void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }
