@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
 #include <fstream>
 
+#include "base/text.h"
 #include "bench/collector.h"
 #include "bench/driver.h"
 #include "bench/records.h"
@@ -108,16 +108,12 @@ std::vector<Number> parse_list(const std::string& option, const std::string& tex
   std::istringstream items(text);
   for (std::string item; std::getline(items, item, ',');) {
     std::erase(item, ' ');
-    const char* const end = item.data() + item.size();
-    unsigned first = 0;
-    std::from_chars_result read = std::from_chars(item.data(), end, first);
-    unsigned last = first;
-    if (read.ec == std::errc() && *read.ptr == '-') read = std::from_chars(read.ptr + 1, end, last);
-    if (read.ec != std::errc() || read.ptr != end || first > last || last >= limit) {
+    const std::optional<Interval> range = parse_interval(item, limit);
+    if (!range) {
       throw std::invalid_argument(
           fmt::format("{}: \"{}\" is not a number or a range from 0 to {}", option, item, limit - 1));
     }
-    while (first <= last) numbers.insert(static_cast<Number>(first++));
+    for (uint64_t each = range->first; each <= range->last; ++each) numbers.insert(static_cast<Number>(each));
   }
   return {numbers.begin(), numbers.end()};
 }

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "base/text.h"
 #include "cli/options.h"
 
 namespace tenure::cli {
@@ -34,12 +35,12 @@ void ChangeOptions::add_timeout(CLI::App& app) {
 }
 
 Duration parse_duration(std::string_view text) {
-  static const std::map<std::string, Duration> kUnits = {{"ms", 1ms}, {"", 1s},      {"s", 1s}, {"sec", 1s},
-                                                         {"m", 1min}, {"min", 1min}, {"h", 1h}};
-  const std::string typed = CLI::detail::to_lower(CLI::detail::trim_copy(std::string(text)));
+  static const std::map<std::string_view, Duration> kUnits = {
+      {"ms", 1ms}, {"", 1s}, {"s", 1s}, {"sec", 1s}, {"m", 1min}, {"min", 1min}, {"h", 1h}};
+  const std::string typed = lower_case(trimmed(text));
   double count = 0;
   const auto [end, error] = std::from_chars(typed.data(), typed.data() + typed.size(), count);
-  const auto unit = kUnits.find(CLI::detail::trim_copy(end));
+  const auto unit = kUnits.find(trimmed(end));
   if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {
     throw std::invalid_argument(
         fmt::format("\"{}\" is not a time; write it like 500ms, 3s, 10m or 1h", text));

@@ -1,8 +1,8 @@
 // `tenure extent add`, `release`, `reclaim` and `list`.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
-#include <charconv>
-
+#include "agent/messages.h"
+#include "base/text.h"
 #include "cli/change.h"
 #include "cli/options.h"
 #include "tenure/fabric.h"
@@ -22,19 +22,11 @@ uint64_t parse_blocks(const std::string& size) {
 }
 
 BlockRange parse_range(const std::string& text) {
-  const auto number = [&](const std::string& part) {
-    const std::string digits = CLI::detail::trim_copy(part);
-    uint64_t value = 0;
-    const auto [end, error] = std::from_chars(digits.data(), digits.data() + digits.size(), value);
-    return error == std::errc() && *end == 0 ? value : kMaxPoolBlocks;
-  };
-  const size_t dash = text.find('-');
-  const uint64_t first = number(text.substr(0, dash));
-  const uint64_t last = dash == std::string::npos ? first : number(text.substr(dash + 1));
-  if (first > last || last >= kMaxPoolBlocks) {
+  const std::optional<Interval> range = parse_interval(text, kMaxPoolBlocks);
+  if (!range) {
     throw std::invalid_argument(fmt::format("\"{}\" is not a range of blocks; write it like 512-1023", text));
   }
-  return {first, last - first + 1};
+  return {range->first, range->last - range->first + 1};
 }
 
 double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
@@ -43,9 +35,7 @@ std::string amount(uint64_t blocks) {
                      cluster::format_size(blocks * kBlockBytes));
 }
 // Quoted, so that a tag cannot pass for more of the table or steer the terminal.
-std::string quoted(const std::string& text) {
-  return Json(text).dump(-1, ' ', false, Json::error_handler_t::replace);
-}
+std::string quoted(const std::string& text) { return agent::dump(text); }
 
 Json to_json(const BlockRange& range) { return {{"first", range.first}, {"count", range.count}}; }
 
@@ -169,8 +159,9 @@ Action list(CLI::App&) {
     for (const unsigned device : listing.unreached) {
       lines.push_back(fmt::format("device {} did not answer", device));
     }
-    report(common, json,
-           lines.empty() ? "No extents, offers or release requests." : CLI::detail::join(lines, "\n"));
+    report(
+        common, json,
+        lines.empty() ? "No extents, offers or release requests." : fmt::to_string(fmt::join(lines, "\n")));
     return listing.unreached.empty() ? 0 : 1;
   };
 }

@@ -5,6 +5,8 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "agent/messages.h"
+#include "base/text.h"
 #include "cluster/toml.h"
 
 namespace tenure::cli {
@@ -12,7 +14,7 @@ namespace tenure::cli {
 CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<unsigned>& count,
                        const std::string& help) {
   const auto read = [&count, name](const std::string& typed) {
-    const std::string text = CLI::detail::trim_copy(typed);
+    const std::string text(trimmed(typed));
     const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), count.emplace());
     if (error == std::errc::result_out_of_range) throw CLI::ValidationError(name, text + " is too large");
     if (error != std::errc{} || end != text.data() + text.size()) {
@@ -25,7 +27,7 @@ CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<uns
 CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<std::string>& choice,
                         const std::vector<std::string_view>& choices, const std::string& help) {
   const auto read = [&choice, name, choices](const std::string& typed) {
-    choice = CLI::detail::to_lower(CLI::detail::trim_copy(typed));
+    choice = lower_case(trimmed(typed));
     if (std::find(choices.begin(), choices.end(), *choice) != choices.end()) return;
     throw CLI::ValidationError(
         name, fmt::format("unknown value \"{}\"; {}", typed, cluster::suggest(typed, choices)));
@@ -39,8 +41,6 @@ void report(const Common& common, const nlohmann::json& json, std::string_view t
   std::fflush(stdout);
 }
 
-std::string to_line(const nlohmann::json& value) {
-  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
-}
+std::string to_line(const nlohmann::json& value) { return agent::dump(value) + "\n"; }
 
 }  // namespace tenure::cli

@@ -1,6 +1,7 @@
 // `tenure quota`: shows or sets the most that a host may hold.
 #include <fmt/core.h>
 
+#include "base/text.h"
 #include "cli/change.h"
 
 namespace tenure::cli {
@@ -11,7 +12,7 @@ struct Options : ChangeOptions {
 };
 
 std::optional<BlockCount> parse_quota(const std::string& text) {
-  if (CLI::detail::to_lower(CLI::detail::trim_copy(text)) == "none") return std::nullopt;
+  if (lower_case(trimmed(text)) == "none") return std::nullopt;
   const uint64_t bytes = cluster::parse_size(text);
   return bytes == 0 ? 0 : cluster::whole_blocks(bytes);
 }

@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <charconv>
 #include <stdexcept>
+
+#include "base/text.h"
 
 namespace tenure::cluster {
 
@@ -19,9 +20,8 @@ HostPort parse_address(std::string_view text) {
     return std::isalnum(c) != 0 || marks.find(static_cast<char>(c)) != std::string_view::npos;
   });
 
-  HostPort address{.host = std::string(host)};
-  const char* end = std::from_chars(port.begin(), port.end(), address.port).ptr;
-  if (host.empty() || !plain || address.port == 0 || end != port.end()) {
+  HostPort address{.host = std::string(host), .port = parse_number<uint16_t>(port).value_or(0)};
+  if (host.empty() || !plain || address.port == 0) {
     throw std::invalid_argument(fmt::format(
         "\"{}\" is not an address: write HOST:PORT, as in 10.0.0.5:7400, with a port from 1 to 65535", text));
   }

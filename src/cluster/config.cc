@@ -4,9 +4,9 @@
 #include <strings.h>
 
 #include <algorithm>
-#include <charconv>
 #include <map>
 
+#include "base/text.h"
 #include "cluster/address.h"
 #include "cluster/config_file.h"
 #include "cluster/runtime_folder.h"
@@ -17,11 +17,6 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 63;
 constexpr unsigned kMaxThreads = 24;
-
-std::string lower_case(std::string text) {
-  for (char& c : text) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
-  return text;
-}
 
 class Reader {
  public:
@@ -142,10 +137,7 @@ const HostConfig& Config::host(Head head) const { return host(std::to_string(raw
 
 const HostConfig& Config::host(std::string_view name_or_head) const {
   const std::string typed(name_or_head);
-  unsigned head = kMaxHeads;
-  if (std::from_chars(name_or_head.begin(), name_or_head.end(), head).ptr != name_or_head.end()) {
-    head = kMaxHeads;
-  }
+  const std::optional<unsigned> head = parse_number<unsigned>(name_or_head);
   for (const HostConfig& host : hosts) {
     if (raw(host.head) == head || strcasecmp(host.name.c_str(), typed.c_str()) == 0) return host;
   }

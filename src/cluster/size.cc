@@ -9,21 +9,16 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/text.h"
+
 namespace tenure::cluster {
 namespace {
 
 constexpr std::array<std::string_view, 7> kUnits = {"B", "KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
 constexpr size_t kMaxDigits = 20;  // with a unit of 2^60, still within 128 bits
 
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kSpace = " \t\r\n";
-  text.remove_prefix(std::min(text.size(), text.find_first_not_of(kSpace)));
-  return text.substr(0, text.find_last_not_of(kSpace) + 1);
-}
-
 std::optional<unsigned> shift_of(std::string_view typed) {
-  std::string unit(typed);
-  for (char& c : unit) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
+  const std::string unit = lower_case(typed);
   if (unit.empty() || unit == "b" || unit == "byte" || unit == "bytes") return 0;
   const size_t power = std::string_view("kmgtpe").find(unit[0]);
   const std::string rest = unit.substr(1);
