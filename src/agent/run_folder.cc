@@ -5,8 +5,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "agent/messages.h"
 
 namespace tenure::agent {
@@ -40,15 +38,11 @@ State state_of(const Json& file) {
   return state;
 }
 
-// An agent that was just killed may hold the lock for a moment more.
 Fd lock_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
   Fd lock = open_file(folder / "lock", O_RDWR | O_CREAT);
-  for (int tries = 0; flock(lock.get(), LOCK_EX | LOCK_NB) < 0; ++tries) {
-    if (tries == 200) {
-      throw std::runtime_error(fmt::format("another agent is running in {}; stop it first", folder.string()));
-    }
-    std::this_thread::sleep_for(5ms);
+  if (!lock_within(1s, lock, LOCK_EX, folder)) {
+    throw std::runtime_error(fmt::format("another agent is running in {}; stop it first", folder.string()));
   }
   return lock;
 }
@@ -99,7 +93,7 @@ State parse_state(std::string_view text, Head head, std::string_view boot) {
 RunFolder::RunFolder(std::filesystem::path folder, Head head)
     : folder_(std::move(folder)),
       head_(head),
-      boot_(read_file("/proc/sys/kernel/random/boot_id").substr(0, 36)),
+      boot_(boot_id().substr(0, 36)),
       own_lock_(lock_folder(folder_)) {}
 
 State RunFolder::load() {

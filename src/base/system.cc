@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <array>
 #include <system_error>
+#include <thread>
 
 namespace tenure {
 namespace {
@@ -31,6 +34,16 @@ Fd::~Fd() {
 Fd open_file(const std::filesystem::path& path, int flags) {
   const std::string what = "cannot open " + path.string();
   return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), what));
+}
+
+bool lock_within(Duration patience, const Fd& file, int kind, const std::filesystem::path& path) {
+  constexpr Duration kPause = 2ms;
+  for (; flock(file.get(), kind | LOCK_NB) != 0; patience -= kPause) {
+    if (errno != EWOULDBLOCK) throw_errno("cannot lock " + path.string());
+    if (patience <= 0s) return false;
+    std::this_thread::sleep_for(kPause);
+  }
+  return true;
 }
 
 Mapping::Mapping(const Fd& file, size_t size, size_t offset)
@@ -69,6 +82,18 @@ void replace_file(const std::filesystem::path& path, std::string_view contents) 
   }
   std::filesystem::rename(draft, path);
   checked(fsync(open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
+}
+
+const std::string& boot_id() {
+  static const std::string kId = read_file("/proc/sys/kernel/random/boot_id");
+  return kId;
+}
+
+void allow_many_files() {
+  rlimit files{};
+  checked(getrlimit(RLIMIT_NOFILE, &files), "cannot read the limit on open files");
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);  // if this is refused, the old limit still serves a small pool
 }
 
 }  // namespace tenure

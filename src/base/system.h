@@ -8,6 +8,8 @@
 #include <string_view>
 #include <utility>
 
+#include "base/units.h"
+
 namespace tenure {
 
 // Throws std::system_error for errno: "`what`: No such file or directory".
@@ -41,6 +43,10 @@ class Fd {
 // open(2) with O_CLOEXEC. A file that it creates is its owner's alone.
 Fd open_file(const std::filesystem::path& path, int flags);
 
+// flock(2) with LOCK_EX or LOCK_SH; false if another still holds it after `patience`. A process that was
+// killed keeps its lock until the kernel has taken its mappings down.
+bool lock_within(Duration patience, const Fd& file, int kind, const std::filesystem::path& path);
+
 class Mapping {
  public:
   Mapping() = default;
@@ -70,5 +76,11 @@ std::string read_file(const std::filesystem::path& path);
 
 // After a crash or a power loss the file holds either its old contents or these.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
+
+// The kernel's name for this boot: 36 characters and a newline.
+const std::string& boot_id();
+
+// Raises this process's limit on open files as far as it may.
+void allow_many_files();
 
 }  // namespace tenure

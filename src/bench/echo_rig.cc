@@ -1,6 +1,4 @@
 // The devices' own server, with nothing behind it.
-#include <sys/resource.h>
-
 #include "bench/rig.h"
 #include "cluster/address.h"
 #include "server/server.h"
@@ -36,10 +34,7 @@ void serve_echo(const cluster::Config& config, unsigned device) {
     return cluster::parse_address(of.address).host;
   };
   const unsigned neighbours = std::ranges::count(config.devices, host_of(place), host_of);
-  rlimit files{};
-  checked(getrlimit(RLIMIT_NOFILE, &files), "cannot read the limit on open files");
-  files.rlim_cur = files.rlim_max;
-  checked(setrlimit(RLIMIT_NOFILE, &files), "cannot raise the limit on open files");
+  allow_many_files();
   cluster::make_runtime_folder(config);
   net::block_stop_signals();
   server::Echo echo;

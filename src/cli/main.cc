@@ -1,12 +1,12 @@
 // The `tenure` program: gathers the commands that this folder's files define, and runs one.
 #include <fmt/core.h>
-#include <sys/resource.h>
 
 #include <CLI/App.hpp>
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 #include <map>
 
+#include "base/system.h"
 #include "cli/command.h"
 #include "cluster/toml.h"
 
@@ -64,16 +64,8 @@ std::string explain(const CLI::App& root, const CLI::ParseError& error) {
   return fmt::format("{}\nSee `{} --help`.", why, path);
 }
 
-// A device has a few connections for each of up to 32,768 workers.
-void allow_many_files() {
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
-}
-
 int run(int argc, char** argv) {
-  allow_many_files();
+  allow_many_files();  // a device has a few connections for each of up to 32,768 workers
   CLI::App root("Tenure tracks which host owns each block of a shared memory pool.", "tenure");
   root.set_version_flag("--version", "tenure " TENURE_VERSION);
   root.require_subcommand(1);

@@ -10,7 +10,6 @@
 
 #include <fstream>
 #include <iterator>
-#include <thread>
 
 #include "cluster/address.h"
 
@@ -31,16 +30,7 @@ bool can_listen(unsigned port) {
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-// A killed server's lock can outlast its process by some milliseconds, while the kernel unmaps the memory.
-bool is_served(const Path& memory) {
-  const Fd file = open_file(memory, O_RDONLY);
-  const Instant deadline = Instant::clock::now() + 2s;
-  while (flock(file.get(), LOCK_SH | LOCK_NB) != 0) {
-    if (Instant::clock::now() >= deadline) return true;
-    std::this_thread::sleep_for(2ms);
-  }
-  return false;
-}
+bool is_served(const Path& memory) { return !lock_within(2s, open_file(memory, O_RDONLY), LOCK_SH, memory); }
 
 }  // namespace
 

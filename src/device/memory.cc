@@ -13,28 +13,21 @@ namespace {
 
 constexpr uint64_t round_up(uint64_t bytes, uint64_t unit) { return (bytes + unit - 1) / unit * unit; }
 
-// A killed server keeps its lock until the kernel has taken its mappings down.
 Fd lock_file(const std::filesystem::path& path) {
-  constexpr int kTries = 1000;
   Fd file = open_file(path, O_RDWR | O_CREAT);
-  for (int tries = 1; flock(file.get(), LOCK_EX | LOCK_NB) != 0; ++tries) {
-    if (errno != EWOULDBLOCK) throw_errno("cannot lock " + path.string());
-    if (tries == kTries) {
-      throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
-    }
-    std::this_thread::sleep_for(2ms);
+  if (!lock_within(2s, file, LOCK_EX, path)) {
+    throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
   }
   return file;
 }
 
 Birth birth_of(const Fd& file) {
-  static const std::string boot_id = read_file("/proc/sys/kernel/random/boot_id");
   struct statx status {};
   checked(statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "cannot examine memory");
   Birth birth{.filesystem = makedev(status.stx_dev_major, status.stx_dev_minor),
               .inode = status.stx_ino,
               .nanoseconds = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec};
-  boot_id.copy(birth.boot_id.data(), birth.boot_id.size());
+  boot_id().copy(birth.boot_id.data(), birth.boot_id.size());
   return birth;
 }
 

@@ -57,7 +57,7 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   return locked(File::create(folder, wanted), folder);
 }
 
-uint32_t this_boot() { return hash(bytes_of_all(read_file("/proc/sys/kernel/random/boot_id"))); }
+uint32_t this_boot() { return hash(bytes_of_all(boot_id())); }
 
 class Writer final : public Sink {
  public:

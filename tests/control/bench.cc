@@ -3,7 +3,6 @@
 // The device and the managers are processes. The agents share this one, and it fills the table itself, so
 // that it can lay blocks out worse than any worker would.
 #include <fmt/core.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -172,10 +171,7 @@ int main(int argc, char** argv) try {
   if (mode != "sweep" && mode != "idle") {
     throw std::invalid_argument("usage: control_bench sweep|idle [MANAGERS]");
   }
-  rlimit files{};
-  getrlimit(RLIMIT_NOFILE, &files);
-  files.rlim_cur = files.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &files);
+  tenure::allow_many_files();
   tenure::Bench bench(std::filesystem::temp_directory_path() / fmt::format("control-bench-{}", getpid()),
                       mode == "sweep" ? tenure::kHosts : tenure::kMaxHeads,
                       argc > 2 ? std::stoi(argv[2]) : 2);
