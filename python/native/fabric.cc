@@ -6,6 +6,7 @@
 
 #include <mutex>
 
+#include "base/units.h"
 #include "binding.h"
 
 namespace tenure::python {
@@ -59,7 +60,6 @@ BlockRange to_range(py::handle blocks) {
 }
 
 py::object record(const char* name) { return py::module_::import("tenure.extents").attr(name); }
-double to_seconds(std::chrono::nanoseconds time) { return std::chrono::duration<double>(time).count(); }
 
 template <typename T>
 py::list to_python(const std::vector<T>& items);
@@ -71,13 +71,13 @@ py::object to_python(const BlockRange& range) {
 py::object to_python(const Extent& extent) {
   return record("Extent")(extent.head, extent.device, to_text(extent.id), to_text(extent.tag),
                           extent.accepted, extent.blocks, to_python(extent.ranges),
-                          to_seconds(extent.time_left));
+                          in_seconds(extent.time_left));
 }
 
 py::object to_python(const PendingRelease& release) {
   return record("PendingRelease")(release.head, release.device, release.kind, to_text(release.tag),
                                   to_python(release.range), release.outstanding,
-                                  to_seconds(release.time_left));
+                                  in_seconds(release.time_left));
 }
 
 template <typename T>
@@ -126,11 +126,11 @@ void bind_fabric(py::module_& module) {
                            "Gives hosts capacity, and takes it back. Needs the managers' key.")
       .def(py::init<const std::filesystem::path&>(), "directory"_a)
       .def("add", add, "host"_a, "tag"_a, "blocks"_a = 0, py::kw_only(), "contiguous"_a = false,
-           "ranges"_a = py::tuple(), "id"_a = "", "lifetime"_a = to_seconds(AddOrder().lifetime),
+           "ranges"_a = py::tuple(), "id"_a = "", "lifetime"_a = in_seconds(AddOrder().lifetime),
            timeout_argument(),
            "Offers `blocks`, or the listed `ranges`. A repeat with the same id is the same offer.")
       .def("release", release, "host"_a, py::kw_only(), "tag"_a = "", "range"_a = py::none(), "blocks"_a = 0,
-           "lifetime"_a = to_seconds(ReleaseOrder().lifetime), "wait"_a = 0.0,
+           "lifetime"_a = in_seconds(ReleaseOrder().lifetime), "wait"_a = 0.0,
            "Asks for blocks by tag, range or amount. Returns how many are still held after up to `wait`.")
       .def("held_by", held_by, "host"_a, timeout_argument(), "The blocks that reclaim() would take.")
       .def("reclaim", reclaim, "host"_a, timeout_argument(),

@@ -8,11 +8,6 @@ namespace {
 constexpr Duration kBeatPatience = 200ms;
 constexpr Duration kPatience = 2s;
 
-Credential for_purpose(Credential credential, Purpose purpose) {
-  credential.identity.purpose = purpose;
-  return credential;
-}
-
 bool ends_term(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
 }
@@ -26,9 +21,9 @@ Term::Term(Shared& shared, const control::Site& site, const Credential& credenti
       beat_(record.beat),
       owes_grace_(record.grace_until != DeviceTime()),
       rung_(shared.runtime),
-      beats_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kBeatPatience),
-      commands_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kWatch), kPatience),
-      bulk_(shared.runtime, site.tcp(), for_purpose(credential, Purpose::kBulk), kPatience),
+      beats_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kBeatPatience),
+      commands_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kPatience),
+      bulk_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
       slots_(shared, layout_, commands_, bulk_),
       offers_(bulk_, layout_) {
   beats_.on_ring([this] {

@@ -46,4 +46,6 @@ using Instant = std::chrono::steady_clock::time_point;  // on this process's clo
 using DeviceTime = std::chrono::sys_time<Duration>;     // on a device's clock, which never runs backwards
 using namespace std::chrono_literals;                   // NOLINT(google-build-using-namespace)
 
+constexpr double in_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
 }  // namespace tenure

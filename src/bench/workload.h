@@ -94,7 +94,6 @@ std::string_view name_of(Action action);
 std::string_view name_of(Party party);
 
 inline Duration from_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
-inline double in_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 inline Instant now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace tenure::bench

@@ -29,7 +29,6 @@ BlockRange parse_range(const std::string& text) {
   return {range->first, range->last - range->first + 1};
 }
 
-double seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
 std::string amount(uint64_t blocks) {
   return fmt::format("{} block{} ({})", blocks, blocks == 1 ? "" : "s",
                      cluster::format_size(blocks * kBlockBytes));
@@ -49,7 +48,7 @@ Json to_json(const Extent& extent) {
           {"state", extent.accepted ? "accepted" : "offered"},
           {"blocks", extent.blocks},
           {"ranges", ranges},
-          {"seconds_left", seconds(extent.time_left)}};
+          {"seconds_left", in_seconds(extent.time_left)}};
 }
 
 std::string to_text(const Extent& extent) {
@@ -57,7 +56,7 @@ std::string to_text(const Extent& extent) {
       "head {}: {} {}, {}, {}", extent.head,
       extent.id.empty() ? "hand-over" : "extent " + quoted(extent.id) + " under", quoted(extent.tag),
       amount(extent.blocks),
-      extent.accepted ? "accepted" : fmt::format("offered for {:.0f} s more", seconds(extent.time_left)));
+      extent.accepted ? "accepted" : fmt::format("offered for {:.0f} s more", in_seconds(extent.time_left)));
 }
 
 void add_head(CLI::App& app, std::string& host) {
@@ -151,7 +150,7 @@ Action list(CLI::App&) {
                                   {"tag", asked.tag},
                                   {"range", to_json(asked.range)},
                                   {"outstanding", asked.outstanding},
-                                  {"seconds_left", seconds(asked.time_left)}});
+                                  {"seconds_left", in_seconds(asked.time_left)}});
       lines.push_back(fmt::format("head {}: asked to release ({}{}), {} outstanding", asked.head, asked.kind,
                                   asked.tag.empty() ? "" : " " + quoted(asked.tag),
                                   amount(asked.outstanding)));

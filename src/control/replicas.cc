@@ -213,8 +213,7 @@ class Settlement {
   bool last_round_ = false;
 };
 
-Credential for_purpose(Credential credential, Purpose purpose, DeviceId id) {
-  credential.identity.purpose = purpose;
+Credential for_memory(Credential credential, DeviceId id) {
   credential.identity.device = id;
   return credential;
 }
@@ -245,11 +244,11 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
 Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
     : site(where),
       layout(where.blocks),
-      reader(runtime, where.tcp(), for_purpose(credential, Purpose::kBulk, kAnyMemory)),
+      reader(runtime, where.tcp(), for_memory(credential.for_purpose(Purpose::kBulk), kAnyMemory)),
       credential_(credential) {}
 
 Channel Port::pinned(DeviceId id, Purpose purpose) const {
-  return {reader.runtime(), site.tcp(), for_purpose(credential_, purpose, id)};
+  return {reader.runtime(), site.tcp(), for_memory(credential_.for_purpose(purpose), id)};
 }
 
 Task<Status> Port::fence(DeviceId id, std::vector<Fence> fences) const {

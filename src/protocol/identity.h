@@ -48,6 +48,13 @@ using Key = std::array<unsigned char, 32>;
 struct Credential {
   Identity identity;
   Key key{};
+
+  // One key serves every purpose.
+  Credential for_purpose(Purpose purpose) const {
+    Credential copy = *this;
+    copy.identity.purpose = purpose;
+    return copy;
+  }
   bool operator==(const Credential&) const = default;
 };
 

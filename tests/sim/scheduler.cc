@@ -34,8 +34,6 @@ void Scheduler::mix(ByteView bytes) {
   hash_ = std::rotl(hash_, 7) * 0x9e3779b97f4a7c15 + std::hash<std::string_view>()(text) + now_.count();
 }
 
-void Scheduler::print(const std::string& line) const {
-  fmt::print("{:10.6f} {}\n", std::chrono::duration<double>(now_).count(), line);
-}
+void Scheduler::print(const std::string& line) const { fmt::print("{:10.6f} {}\n", in_seconds(now_), line); }
 
 }  // namespace tenure::sim
