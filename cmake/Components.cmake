@@ -27,6 +27,15 @@ if(TENURE_TESTS)
   include(GoogleTest)
 endif()
 
+# tenure_test_program(NAME SOURCES LIBRARY...): a program in build/test, which may open the formats' samples.
+function(tenure_test_program name sources)
+  add_executable(${name} ${sources})
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  target_compile_definitions(${name} PRIVATE
+    TENURE_FORMATS="${PROJECT_SOURCE_DIR}/docs/formats" TENURE_WORKLOADS="${PROJECT_SOURCE_DIR}/workloads")
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
+endfunction()
+
 # tenure_component(NAME LIBRARY...): the folder's sources become tenure_NAME, its *_test.cc NAME_test,
 # and each X_fuzz.cc the fuzzer NAME_X_fuzz.
 function(tenure_component name)
@@ -37,9 +46,7 @@ function(tenure_component name)
 
   file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
   if(TENURE_TESTS AND tests)
-    add_executable(${name}_test ${tests})
-    target_link_libraries(${name}_test PRIVATE tenure_${name} GTest::gmock GTest::gtest_main rapidcheck)
-    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
+    tenure_test_program(${name}_test "${tests}" tenure_${name} GTest::gmock GTest::gtest_main rapidcheck)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 300)
   endif()
 

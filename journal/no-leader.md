@@ -25,7 +25,7 @@ read goes on a new channel pinned to that memory's id. It costs a handshake for 
 The duplicate work turned out to be a gain: two managers start at opposite ends of the table ([sweep](sweep.md)).
 
 **Silence is counted in polls.** From killing an agent to its fence took 3,051 ms in the median and 3,086 ms at worst, over 7 runs
-(`tests/control/timings.py`).
+(`tests/speed/recovery.py`).
 
 **The mass-silence rule had a hole as first stated.** "Wait 30 s while more than half are silent" fences healthy hosts when a 10 s cut
 heals: they come back over a few polls, and the moment that half are back, the rest have 100 silent polls against a limit of 30. The end of

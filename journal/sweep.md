@@ -6,7 +6,7 @@ promise is 10 s. The aim was 50 ms for one host of 60,000 blocks, and 250 ms for
 **What was built.** One pass serves all fenced heads. It skips empty segments, goes first to those whose home names a fenced head, and has four
 chunks of 64 segments in flight. Each manager starts at its own offset, and a pass ends when the device's count of the words reaches 0.
 
-**Measured** with `build/test/control_bench sweep`: 64 hosts of 60,000 blocks (92% full), TCP on loopback, the `switched` latency, 32 AMD EPYC
+**Measured** with `build/test/control_speed sweep`: 64 hosts of 60,000 blocks (92% full), TCP on loopback, the `switched` latency, 32 AMD EPYC
 cores. Fence to free by the device's clock, median of 7, in ms. The machine was busy with other work, at the load shown, so differences of less than
 about a half are noise.
 
@@ -36,7 +36,7 @@ early would hide blocks for good. Sweepers now go by the device's count alone, a
 random phase, every 1 to 4 s by the size of the cluster. It then looks again after 250 ms, and joins in only if the count is not falling fast enough to
 end within 2 s. That keeps 200 rebooted hosts from each scanning the table behind a manager that is nearly done.
 
-With 1,024 idle hosts the device used 41% to 44% of one core (`control_bench idle`). I blamed the scans, and had managers publish "nothing awaits a sweep" so
+With 1,024 idle hosts the device used 41% to 44% of one core (`control_speed idle`). I blamed the scans, and had managers publish "nothing awaits a sweep" so
 that agents read 8 bytes instead. It stayed at 38% to 43%. A profile showed why: about 26 points are the bulk threads polling for 200 µs after each request of
 any size, and the thread that serves 5,120 beats a second takes 10. That is 3% of the device's 14 threads. The published word stays for the 32 MiB/s of
 traffic that it saves.

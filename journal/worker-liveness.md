@@ -24,7 +24,7 @@ message, and needs no path of its own. Deaths are not saved, since a restarted a
 
 **Noticing.** A lock gives no event. The agent looks when a socket closes, and every 100 ms for the worker whose child keeps the socket open.
 From SIGKILL to 60,000 blocks free in a pool of 8 TiB took 21 ms in the median and 41 ms at worst, and from starting a rebooted host's agent to
-its first claim 25 ms and 44 ms (`tests/control/timings.py`, 7 runs, on a machine with three times as many busy threads as cores).
+its first claim 25 ms and 44 ms (`tests/speed/recovery.py`, 7 runs, on a machine with three times as many busy threads as cores).
 
 **Two traps.**
 

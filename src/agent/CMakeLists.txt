@@ -1,5 +1,4 @@
 tenure_component(agent tenure_control tenure_offers tenure_cluster tenure_net nlohmann_json::nlohmann_json spdlog::spdlog)
 if(TENURE_TESTS)
   target_link_libraries(agent_test PRIVATE tenure_device)
-  target_compile_definitions(agent_test PRIVATE TENURE_FORMATS="${PROJECT_SOURCE_DIR}/docs/formats")
 endif()

@@ -4,7 +4,3 @@ tenure_component(bench tenure_library tenure_control tenure_server tenure_audit 
 add_executable(tenure-bench main.cc)
 target_link_libraries(tenure-bench PRIVATE tenure_bench)
 add_dependencies(tenure-bench tenure_cli)
-
-if(TENURE_TESTS)
-  target_compile_definitions(bench_test PRIVATE TENURE_ROOT="${PROJECT_SOURCE_DIR}")
-endif()

@@ -2,8 +2,8 @@
 #include "bench/records.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
+#include "base/temp_folder.h"
 #include "bench/report.h"
 
 namespace tenure::bench {
@@ -21,7 +21,6 @@ class Merge : public testing::Test {
     std::fill_n(pool.table.begin(), 4, Owner::holder(Head{0}, Incarnation{1}, Slot{0}));
     pool.table[9] = Owner::holder(Head{1}, Incarnation{1}, Slot{0});
   }
-  ~Merge() override { fs::remove(files[1]); }
 
   void save_host_1(const std::vector<PoolBlock>& blocks) const {
     Ledger ledger(workload.blocks);
@@ -51,9 +50,8 @@ class Merge : public testing::Test {
                     .hosts = 2,
                     .kinds = {{.name = "kv"}},
                     .phases = {{.name = "only", .seconds = 1}}};
-  std::vector<fs::path> files{
-      TENURE_ROOT "/docs/formats/bench-records.sample.json",
-      fs::temp_directory_path() / (std::to_string(getpid()) + "-tenure-records.json")};
+  TempFolder folder;
+  std::vector<fs::path> files{TENURE_FORMATS "/bench-records.sample.json", folder / "records.json"};
   PoolView pool;
 };
 

@@ -2,9 +2,10 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <fstream>
+
+#include "base/temp_folder.h"
 
 namespace tenure::bench {
 namespace {
@@ -20,9 +21,6 @@ const std::string kTrace = "[trace]\nfile = \"t.jsonl\"\nblocks_per_id = 8\nspee
 
 class WorkloadFile : public testing::Test {
  protected:
-  WorkloadFile() { fs::create_directories(folder_); }
-  ~WorkloadFile() override { fs::remove_all(folder_); }
-
   Workload load(const std::string& text, const std::string& trace = "") const {
     std::ofstream(folder_ / "w.toml") << text;
     if (!trace.empty()) std::ofstream(folder_ / "t.jsonl") << trace;
@@ -39,7 +37,7 @@ class WorkloadFile : public testing::Test {
   }
 
  private:
-  const fs::path folder_ = fs::temp_directory_path() / fmt::format("tenure-workload-{}", getpid());
+  TempFolder folder_;
 };
 
 TEST_F(WorkloadFile, Defaults) {
@@ -126,7 +124,7 @@ TEST_F(WorkloadFile, ABadTraceNamesItsLine) {
 
 TEST(Workloads, AllThatShipAreValid) {
   int loaded = 0;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(TENURE_ROOT "/workloads")) {
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(TENURE_WORKLOADS)) {
     if (entry.path().extension() != ".toml" || entry.path().stem() == "trace") {
       continue;  // its trace does not ship
     }

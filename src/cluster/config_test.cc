@@ -44,7 +44,7 @@ TEST(Config, DefaultsFollowFromTheFolder) {
 }
 
 TEST(Config, TheSampleSetsEveryKey) {
-  const Config config = parse(read_file(TENURE_SAMPLE));
+  const Config config = parse(read_file(TENURE_FORMATS "/cluster.toml"));
   EXPECT_EQ(config.keys, "/etc/tenure/keys");
   ASSERT_EQ(config.devices.size(), 2);
   EXPECT_EQ(config.devices[0].memory_budget, uint64_t{256} << 30);

@@ -3,8 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include <cstdlib>
-
+#include "base/temp_folder.h"
 #include "cluster/config_file.h"
 
 namespace tenure::cluster {
@@ -16,18 +15,11 @@ inline auto complains(const std::string& part) {
 // A folder for a cluster, which leaves nothing behind there or on tmpfs.
 class Scratch {
  public:
-  Scratch() {
-    std::string name = testing::TempDir() + "tenure-XXXXXX";
-    dir_ = canonical_folder(mkdtemp(name.data()));
-  }
-  ~Scratch() {
-    release_memory({.dir = dir_});
-    remove_all(dir_);
-  }
-  const Path& dir() const { return dir_; }
+  ~Scratch() { release_memory({.dir = dir()}); }
+  const Path& dir() const { return folder_.path(); }
 
  private:
-  Path dir_;
+  TempFolder folder_;
 };
 
 }  // namespace tenure::cluster

@@ -1,5 +1,4 @@
 tenure_component(control tenure_runtime fmt::fmt nlohmann_json::nlohmann_json)
 if(TENURE_TESTS)
   target_link_libraries(control_test PRIVATE tenure_device)
-  target_compile_definitions(control_test PRIVATE TENURE_FORMATS="${PROJECT_SOURCE_DIR}/docs/formats")
 endif()

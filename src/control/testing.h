@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "control/site.h"
-#include "device/rig.h"
+#include "device/testing.h"
 #include "runtime/task.h"
 
 namespace tenure::control {

@@ -6,8 +6,8 @@
 #include <csignal>
 #include <future>
 
-#include "device/rig.h"
 #include "device/sync.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

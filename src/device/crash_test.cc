@@ -9,8 +9,8 @@
 #include <set>
 
 #include "audit/checker.h"
-#include "device/image.h"
-#include "device/rig.h"
+#include "device/testing.h"
+#include "device/testing_image.h"
 
 namespace tenure::device {
 namespace {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

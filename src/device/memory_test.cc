@@ -6,8 +6,8 @@
 #include <future>
 #include <sstream>
 
-#include "device/image.h"
-#include "device/rig.h"
+#include "device/testing.h"
+#include "device/testing_image.h"
 
 namespace tenure::device {
 namespace {
@@ -146,7 +146,7 @@ TEST(Memory, SmallestAndRackSizedDevicesWorkToTheirLastByte) {
 void install_sample(const std::filesystem::path& path) {
   Image image(path);
   image.pieces.clear();
-  std::ifstream sample(TENURE_SAMPLES "/memory-1.hex");
+  std::ifstream sample(TENURE_FORMATS "/memory-1.hex");
   for (std::string line; std::getline(sample, line);) {
     std::istringstream fields(line.substr(0, line.find('#')));
     off_t offset = 0;

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -2,7 +2,7 @@
 // bystander must keep its block and bytes, and the counts and the log must agree with the table.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

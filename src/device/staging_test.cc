@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -8,8 +8,8 @@
 #include <random>
 
 #include "audit/checker.h"
-#include "device/rig.h"
 #include "device/sync.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -1,11 +1,11 @@
 // For the tests of the log and of the audit: a scratch folder, and traffic such as a pool's.
 #pragma once
 
-#include <cstdlib>
 #include <deque>
 #include <fstream>
 #include <random>
 
+#include "base/temp_folder.h"
 #include "log/file.h"
 #include "protocol/layout.h"
 
@@ -15,26 +15,13 @@ inline constexpr DeviceInfo kDevice{.id = DeviceId{7}, .first_block = 1000, .blo
 inline constexpr uint64_t kSmallLog = 4 << 20;
 inline constexpr DeviceTime kDawn{1'800'000'000s};
 
-class Folder {
+class Folder : public TempFolder {
  public:
-  Folder() {
-    std::string name = std::filesystem::temp_directory_path() / "tenure-log-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) throw_errno(name);
-    path_ = name;
-  }
-  Folder(const Folder&) = delete;
-  ~Folder() { std::filesystem::remove_all(path_); }
-
-  const std::filesystem::path& path() const { return path_; }
-
   void spoil(uint64_t offset) const {
-    std::fstream file(path_ / kFileName, std::ios::in | std::ios::out | std::ios::binary);
+    std::fstream file(path() / kFileName, std::ios::in | std::ios::out | std::ios::binary);
     const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
     file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(~byte));
   }
-
- private:
-  std::filesystem::path path_;
 };
 
 // Two workers on each head claim and release runs of blocks, by the rules, each in a part of its own.

@@ -1,4 +1,4 @@
-// Measures sweeps, and what idle hosts cost a device: control_bench sweep|idle [MANAGERS]
+// Measures sweeps, and what idle hosts cost a device: control_speed sweep|idle [MANAGERS]
 //
 // The device and the managers are processes. The agents share this one, and it fills the table itself, so
 // that it can lay blocks out worse than any worker would.
@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "agent/agent.h"
+#include "base/temp_folder.h"
 #include "cluster/process.h"
 #include "control/operator.h"
 #include "net/loop.h"
@@ -57,7 +58,6 @@ class Bench {
   ~Bench() {
     daemons_.clear();
     cluster::release_memory(config_);
-    std::filesystem::remove_all(config_.dir);
   }
 
   Task<> sweep() {
@@ -169,11 +169,11 @@ class Bench {
 int main(int argc, char** argv) try {
   const std::string mode = argc > 1 ? argv[1] : "";
   if (mode != "sweep" && mode != "idle") {
-    throw std::invalid_argument("usage: control_bench sweep|idle [MANAGERS]");
+    throw std::invalid_argument("usage: control_speed sweep|idle [MANAGERS]");
   }
   tenure::allow_many_files();
-  tenure::Bench bench(std::filesystem::temp_directory_path() / fmt::format("control-bench-{}", getpid()),
-                      mode == "sweep" ? tenure::kHosts : tenure::kMaxHeads,
+  const tenure::TempFolder folder;
+  tenure::Bench bench(folder / "cluster", mode == "sweep" ? tenure::kHosts : tenure::kMaxHeads,
                       argc > 2 ? std::stoi(argv[2]) : 2);
   bench.loop.run(mode == "sweep" ? bench.sweep() : bench.idle());
   return 0;

@@ -1,5 +1,5 @@
 // Times writing, reading and auditing a log: that in FOLDER, or else one of made-up claims and releases.
-// Usage: log-speed [FOLDER]
+// Usage: log_speed [FOLDER]
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -58,6 +58,6 @@ int main(int argc, char** argv) try {
     measure(device, testing::Traffic(device, 64).take(kRecords));
   }
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "log-speed: %s\n", error.what());
+  std::fprintf(stderr, "log_speed: %s\n", error.what());
   return 1;
 }

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "device/rig.h"
+#include "device/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -1,4 +1,4 @@
-"""Prints how long recoveries take on a real cluster of 8 TiB: python3 tests/control/timings.py"""
+"""Prints how long recoveries take on a real cluster of 8 TiB: python3 tests/speed/recovery.py"""
 
 import statistics
 import sys

@@ -1,5 +1,0 @@
-add_executable(control_bench bench.cc)
-target_link_libraries(control_bench PRIVATE tenure_agent tenure_cluster)
-target_compile_definitions(control_bench PRIVATE TENURE_PROGRAM="$<TARGET_FILE:tenure_cli>")
-set_target_properties(control_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
-add_dependencies(control_bench tenure_cli)
