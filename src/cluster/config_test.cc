@@ -135,6 +135,16 @@ TEST(Local, HasPrivateKeysThatAgree) {
   EXPECT_THAT([&] { config.head_key(Head{2}); }, complains("head-2.key is missing"));
 }
 
+TEST(Local, OpensTheSampleKey) {
+  const Scratch scratch;
+  const Config config = create_local(scratch.dir(), {});
+  replace_file(head_key_file(config.keys, Head{0}), read_file(TENURE_FORMATS "/head-0.key.sample"));
+  const HeadKey sample = config.head_key(Head{0});
+  EXPECT_EQ(sample.generation, 7);
+  EXPECT_EQ(sample.key.front(), 0x00);
+  EXPECT_EQ(sample.key.back(), 0x1f);
+}
+
 TEST(Local, NeverOverwritesKeys) {
   const Scratch scratch;
   const Config config = create_local(scratch.dir(), {});

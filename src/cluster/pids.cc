@@ -13,6 +13,8 @@
 namespace tenure::cluster {
 namespace {
 
+constexpr std::string_view kFormat = "tenure-pids-1";
+
 // On tmpfs, so that a boot clears it, and under a name that `down` can tell with cluster.toml gone.
 Path pids_file(const Path& dir) { return default_runtime_folder(canonical_folder(dir)) / "pids"; }
 
@@ -42,6 +44,11 @@ std::optional<pid_t> Pids::find(Daemon daemon) const {
 
 Pids read_pids(const Path& dir) {
   std::ifstream file(pids_file(dir));
+  if (std::string format; file >> format && format != kFormat) {
+    throw std::runtime_error(
+        fmt::format("{} is not in the format {}: stop the cluster with the version that started it",
+                    pids_file(dir).string(), kFormat));
+  }
   Pids pids;
   unsigned kind = 0;
   unsigned index = 0;
@@ -53,7 +60,7 @@ Pids read_pids(const Path& dir) {
 }
 
 void publish_pids(const Path& dir, const Pids& pids) {
-  std::string text;
+  std::string text = fmt::format("{}\n", kFormat);
   for (const auto& [daemon, process] : pids.processes) {
     text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
   }

@@ -5,6 +5,7 @@
 
 #include "base/system.h"
 #include "cluster/pids.h"
+#include "cluster/runtime_folder.h"
 #include "cluster/testing.h"
 
 namespace tenure::cluster {
@@ -44,6 +45,21 @@ TEST(Process, IsNotAnotherWithItsPid) {
     EXPECT_FALSE((Process{process.pid, process.started - 1}).alive());
   }
   EXPECT_FALSE(process.alive());
+}
+
+TEST(Pids, OpensTheSampleAndNoOtherVersion) {
+  const Scratch scratch;
+  make_runtime_folder(create_local(scratch.dir(), {}));
+  const Path file = default_runtime_folder(scratch.dir()) / "pids";
+  const std::string sample = read_file(TENURE_FORMATS "/pids.sample");
+  replace_file(file, sample);
+  const Pids pids = read_pids(scratch.dir());
+  EXPECT_EQ(pids.processes.at({Kind::kAgent, 12}).pid, 4116);
+  publish_pids(scratch.dir(), pids);
+  EXPECT_EQ(read_file(file), sample);
+
+  replace_file(file, "tenure-pids-2\n");
+  EXPECT_THAT([&] { read_pids(scratch.dir()); }, complains("is not in the format tenure-pids-1"));
 }
 
 }  // namespace
