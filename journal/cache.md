@@ -100,6 +100,21 @@ the answers itself. Five alternating runs of 5,000 gets:
 With a million values, Python's full garbage collections stalled the keeper for up to 0.73 s, close to its users'
 timeout. With them turned off, the slowest batch took 0.17 s.
 
+## Times of whole calls
+
+Medians for each value, in a full cache where every set evicts, over shared-memory rings. Batches hold 16 values.
+The command is `PYTHONPATH=build/python python3 python/bench/cache_speed.py`. This is one run on a 32-core AMD EPYC
+virtual machine that was busy with other work (load average 85), and times vary two- to threefold between such runs.
+
+| Value | `set` | `set_many` | `get_into` | `get_many_into` | Gets by 7 processes | Claimed space filled |
+|---|---|---|---|---|---|---|
+| 64 B | 87 µs | 19 µs | 47 µs | 9 µs | 15,580/s | 100.0% |
+| 643 KiB | 635 µs | 382 µs | 205 µs | 320 µs | 6,561/s | 99.9% |
+| 3.12 MiB | 2.0 ms | 2.4 ms | 2.3 ms | 1.8 ms | 998/s | 99.9% |
+| 32 MiB + 28 B | 24 ms | 23 ms | 19 ms | 17 ms | 156/s | 99.8% |
+
+A miss takes 32 µs. With `--transport tcp`, `get_into` took 74 µs, 334 µs, 4.1 ms and 38 ms.
+
 ## Known costs
 
 - The keeper's death, or its upgrade, empties the host's cache. Surviving it would take a stored index and a hand-over.

@@ -87,3 +87,16 @@ These were reasoned, not measured against each other.
   tells the writer when the disk has less. At first the writer marked "new memory" as soon as it met a device id
   that was new to it. A test that removed the folder under a following audit then reported a wipe that had not
   happened. The mark now waits for the first append.
+
+## The whole path
+
+These are from the log of 15 s of `workloads/rack.toml`: 6.3 million records. They are CPU times on one core of
+a 32-core AMD EPYC virtual machine that other work had overloaded, and they varied by up to half between runs.
+
+| Measure | Figure | Command |
+|---|---|---|
+| Size | 6.3 bytes a record, 2.5 MB/s; so 4 GiB keeps about 27 minutes | `build/test/log_speed LOG_FOLDER` |
+| Writing, with checksums and system calls | 31 to 37 ns a record | the same |
+| Audit | 14 to 20 million records/s, in 25 MiB | `tenure audit` |
+| Search | 40 to 60 million records/s | `tenure log --block 77` |
+| Printing, as text or JSON | about 2 million records/s | `tenure log >/dev/null` |

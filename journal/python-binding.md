@@ -39,3 +39,21 @@ nothing for 32 MiB (31 against 30 ms), and `read_into` is still much the faster.
 CMake already lays out the whole package. scikit-build-core would be the usual backend, but Debian 12 lacks it, and any
 outside backend needs either a package index or `--no-build-isolation` and its own installation. A backend of 70 lines in
 the tree zips what CMake built, so a plain `pip install` works in a fresh environment with no network.
+
+## Times of whole calls
+
+Medians from one Python thread, by `PYTHONPATH=build/python python3 python/bench/worker_speed.py`. Each cell has
+shared-memory rings, then TCP. This is one run on a 32-core AMD EPYC virtual machine that was busy with other work
+(load average 60 to 90), so it shows sizes of effects and no more.
+
+| Size | Claim, first write, release | Write again | `read_into` | `read` |
+|---|---|---|---|---|
+| 64 B | 57, 69 µs | 4, 18 µs | 4, 35 µs | 4, 20 µs |
+| 64 KiB | 161, 261 µs | 16, 40 µs | 12, 40 µs | 37, 40 µs |
+| 2 MiB | 3.0, 3.7 ms | 1.6, 1.3 ms | 0.3, 0.9 ms | 0.3, 2.2 ms |
+| 32 MiB | 42, 50 ms | 10, 18 ms | 9, 34 ms | 30, 34 ms |
+| 1 GiB | 1.5, 1.8 s | 0.31, 0.60 s | 0.32, 0.82 s | 0.48, 0.69 s |
+
+A claim of 512 blocks and its release take 32 µs over rings and 66 µs over TCP. The first write to a block is the slow
+one, because the device must get memory for it. A lone asyncio call costs about 80 µs, mostly in thread wake-ups; with
+many in flight, 15 to 30 µs each.
