@@ -1,0 +1,15 @@
+# Journal
+
+Why Tenure is built as it is. Each page has one decision: the problem, the options with their numbers, and the wrong guesses.
+Figures are those of the day, often from a busy machine; current ones are in [the performance page](../docs/performance.md).
+A folder beside a page has the code that lost.
+
+| Part | Pages |
+|---|---|
+| Claims | [Straight to the device](workers-go-straight-to-the-device.md), [placement](placement.md), [lost replies](resolving-lost-replies.md), [who waits for a reply](one-loop-many-threads.md), [the transport](transport.md) |
+| The device | [Locking](device-locking.md), [zeros for each new owner](logical-sanitizing.md), [staging the log](log-staging.md), [encoding the log](log-encoding.md) |
+| Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [merging the policy](policy-merge.md), [a worker's sign of life](worker-liveness.md) |
+| Python | [The GIL and the library](python-binding.md), [the cache](cache.md) |
+| Operating | [A cluster's folder and ports](cluster-folder.md), [serving metrics](serving-metrics.md), [finding leaks](finding-leaks.md) |
+| Checking | [The simulation and the model](simulation.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md) |
+| Measuring | [The load generator](a-lean-load-generator.md), [the baseline](baseline.md), [build time](build-time.md) |
