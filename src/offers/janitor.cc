@@ -31,7 +31,8 @@ Task<> Janitor::run(std::optional<Head> only) {
     const Head first = only.value_or(Head{});
     const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
     for (uint64_t index = 0; heads.ok() && index < count; ++index) {
-      const bool full_check = (round + index) % kRoundsPerFullCheck == 0;
+      const bool full_check =
+          (round + index) % kRoundsPerFullCheck == 0 || with_unfinished_.erase(first + index) > 0;
       if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0) co_await tend(first + index);
     }
   }
@@ -60,7 +61,10 @@ Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
   if (stage == OfferStage::kWriting || stage == OfferStage::kTaken) {
     Sighting& sighting = unfinished_[offer.index];
     if (sighting.state != offer.state) sighting = {offer.state, inbox.now};
-    co_return inbox.now - sighting.first >= kStepLimit;
+    // A stall of the device counts as one round, since it held up the offer's parties as well.
+    sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
+    with_unfinished_.insert(static_cast<Head>(offer.index / kOffersPerHead));
+    co_return sighting.stuck >= kStepLimit;
   }
   if (!inbox.is_for_live_head(offer)) co_return true;
   if (inbox.now < offer.terms.deadline) {

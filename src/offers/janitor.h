@@ -23,12 +23,14 @@ class Janitor {
 
   struct Sighting {
     OfferState state;
-    DeviceTime first{};
+    DeviceTime last{};
+    Duration stuck{};
   };
 
   Channel& channel_;
   const Layout layout_;
   std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
+  std::set<Head> with_unfinished_;
   std::set<Head> may_have_orphans_;
   Duration until_next_{};
 };
