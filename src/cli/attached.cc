@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "control/operator.h"
+#include "cli/change.h"
 
 namespace tenure::cli {
 namespace {
@@ -16,8 +16,8 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
     for (const cluster::HostConfig& host : config.hosts) {
       const auto policy = status.policy.heads.find(host.head);
       if (policy != status.policy.heads.end() && policy->second.banned.value() != 0) continue;
-      if (raw(host.head) < heads.records.size() && heads.records[raw(host.head)].tenancy.is_live()) continue;
-      return fmt::format("{} (head {}) is not attached to device {}", host.name, raw(host.head), device);
+      if (heads.of(host.head).tenancy.is_live()) continue;
+      return fmt::format("{} is not attached to device {}", describe(host), device);
     }
   }
   return "";

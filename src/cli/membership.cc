@@ -28,9 +28,9 @@ struct Flags {
 };
 
 // One head, as the running pool sees it.
-class Port {
+class Member {
  public:
-  Port(const Config& config, Head head)
+  Member(const Config& config, Head head)
       : head_(head), pool_(loop_, control::sites_of(config), config.managers_key()) {
     look();
   }
@@ -42,8 +42,7 @@ class Port {
   BlockCount held() const {
     BlockCount blocks = 0;
     for (const control::DeviceStatus& device : status_.devices) {
-      if (raw(head_) >= device.heads.records.size()) continue;
-      const HeadRecord& record = device.heads.records[raw(head_)];
+      const HeadRecord record = device.heads.of(head_);
       if (record.tenancy.is_live()) blocks += record.owned + record.offered;
     }
     return blocks;
@@ -117,37 +116,37 @@ int replace_host(const Common& common, const Flags& flags) {
   const HostConfig old = config.host(flags.host);
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
-  Port port(config, old.head);
-  editor.rekey(old, port.revoke(config.head_key(old.head).generation), text);
-  const bool drained = port.policy().quota.value() == 1;
-  if (drained) port.set_quota(std::nullopt);
+  Member member(config, old.head);
+  editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
+  const bool drained = member.policy().quota.value() == 1;
+  if (drained) member.set_quota(std::nullopt);
   // The supervisor starts it again, with the new key.
   if (const auto agent = cluster::read_pids(config.dir).agent(old.head)) kill(*agent, SIGKILL);
 
   const HostConfig& host = config.host(old.head);
-  const std::string next = port.complete() ? bring_up(config, host) : "";
+  const std::string next = member.complete() ? bring_up(config, host) : "";
   report(common, describe(config, host),
          fmt::format("Revoked the old key of head {}{}. {} has a new one. {}", raw(host.head),
                      drained ? ", and ended its drain" : "", host.name, next));
-  return port.conclude();
+  return member.conclude();
 }
 
 int drain_host(const Common& common, const Flags& flags) {
   const Config config = cluster::load_config(common.dir);
   const HostConfig& host = config.host(flags.host);
-  Port port(config, host.head);
-  port.set_quota(0);
+  Member member(config, host.head);
+  member.set_quota(0);
   const Instant deadline = Instant::clock::now() + flags.wait.value_or(60) * 1s;
-  for (port.look(); port.held() > 0 && Instant::clock::now() < deadline; port.look()) {
+  for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
     std::this_thread::sleep_for(100ms);
   }
-  const bool drained = port.held() == 0 && port.all_reached() && port.complete();
+  const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
-         {{"head", raw(host.head)}, {"name", host.name}, {"blocks", port.held()}, {"drained", drained}},
-         fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, port.held(),
+         {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},
+         fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
                      drained ? "It is drained."
                              : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
-  port.conclude();
+  member.conclude();
   return drained ? 0 : 1;
 }
 
@@ -156,21 +155,21 @@ int remove_host(const Common& common, const Flags& flags) {
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 
-  Port port(editor.config(), host.head);
-  if (!flags.force && (port.held() > 0 || !port.all_reached())) {
+  Member member(editor.config(), host.head);
+  if (!flags.force && (member.held() > 0 || !member.all_reached())) {
     throw std::runtime_error(fmt::format(
         "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
-        port.held() > 0 ? fmt::format("holds {} blocks", port.held())
-                        : "may hold blocks on a device that does not answer",
+        member.held() > 0 ? fmt::format("holds {} blocks", member.held())
+                          : "may hold blocks on a device that does not answer",
         host.name));
   }
-  editor.rekey(host, port.revoke(editor.config().head_key(host.head).generation), text);
+  editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
   // The next host on this head starts afresh.
-  if (port.policy().quota.value() != 0) port.set_quota(std::nullopt);
-  if (port.policy().banned.value() != 0) port.unban();
+  if (member.policy().quota.value() != 0) member.set_quota(std::nullopt);
+  if (member.policy().banned.value() != 0) member.unban();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.", host.name, raw(host.head)));
-  return port.conclude();
+  return member.conclude();
 }
 
 int add_device(const Common& common, const Flags& flags) {

@@ -39,6 +39,9 @@ struct Heads {
 
   bool ok() const { return status == Status::kOk; }
   BlockCount stale() const;  // blocks that await a sweep
+
+  // Blank for a head that this device has never seen, or if it was not reached.
+  HeadRecord of(Head head) const { return raw(head) < records.size() ? records[raw(head)] : HeadRecord{}; }
 };
 
 // One request if there are no more than `expected` heads, and otherwise two.

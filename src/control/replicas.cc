@@ -31,18 +31,13 @@ void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting w
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
 }
 
-Tenancy<Incarnation> tenancy_of(const Replica& copy, Head head) {
-  return raw(head) < copy.heads.records.size() ? copy.heads.records[raw(head)].tenancy
-                                               : Tenancy<Incarnation>();
-}
-
 // An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
 std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const Policy& policy) {
   std::vector<Cas> writes;
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    const auto incarnation = static_cast<uint32_t>(raw(tenancy_of(copy, head).number()));
+    const auto incarnation = static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), author_of(wanted.fence), incarnation});
   }

@@ -33,8 +33,7 @@ Json summarize_host(Head head, const PoolStatus& pool) {
   size_t live = 0;
   bool in_grace = false;
   for (const DeviceStatus& device : pool.devices) {
-    const std::vector<HeadRecord>& records = device.heads.records;
-    const HeadRecord record = raw(head) < records.size() ? records[raw(head)] : HeadRecord{};
+    const HeadRecord record = device.heads.of(head);
     incarnations.push_back(device.heads.ok() ? Json(record.tenancy.number()) : Json());
     live += record.tenancy.is_live() ? 1 : 0;
     in_grace |= record.tenancy.is_live() && record.grace_until > device.heads.now;

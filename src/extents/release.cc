@@ -160,7 +160,7 @@ Task<> Desk::reclaim(Head head) {
     for (;;) {
       const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));
       if (!heads.ok()) unreachable(device);
-      if (raw(head) >= heads.records.size() || heads.records[raw(head)].stale == 0) break;
+      if (heads.of(head).stale == 0) break;
       Channel bulk = port(device).pinned(heads.id, Purpose::kBulk);
       co_await control::sweep_heads(bulk, port(device).layout, heads, control::random_start(runtime_));
     }
