@@ -173,14 +173,15 @@ int run(const Common& common, const Options& options) {
   return held ? 0 : 1;
 }
 
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.add_flag("--follow", options->follow, "Go on with what the devices write, until Ctrl-C or SIGTERM");
+  add_device(app, options->device);
+  return [options](const Common& common) { return run(common, *options); };
+}
+
 const Command kAudit("audit", "Replay the access log against the promises; exit 0 only if they held",
-                     [](CLI::App& app) {
-                       auto options = std::make_shared<Options>();
-                       app.add_flag("--follow", options->follow,
-                                    "Go on with what the devices write, until Ctrl-C or SIGTERM");
-                       add_device(app, options->device);
-                       return [options](const Common& common) { return run(common, *options); };
-                     });
+                     declare);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "base/text.h"
-#include "cli/options.h"
 
 namespace tenure::cli {
 
@@ -29,9 +28,7 @@ void ChangeOptions::add_host(CLI::App& app) {
 }
 
 void ChangeOptions::add_timeout(CLI::App& app) {
-  const auto read = [this](const std::string& text) { timeout = parse_duration(text); };
-  app.add_option_function<std::string>("--timeout", read, "How long to keep trying (default: 5s)")
-      ->type_name("TIME");
+  add_time(app, "--timeout", timeout, "How long to keep trying (default: 5s)");
 }
 
 Duration parse_duration(std::string_view text) {

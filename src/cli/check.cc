@@ -29,13 +29,8 @@ Credential credential_for(const cluster::Config& config, std::optional<Head> onl
   }
 }
 
-std::optional<std::string> name_of(const cluster::Config& config, Head head) {
-  const auto host = std::ranges::find(config.hosts, head, &cluster::HostConfig::head);
-  return host == config.hosts.end() ? std::nullopt : std::optional(host->name);
-}
-
 std::string describe(const cluster::Config& config, Head head, std::optional<Slot> slot) {
-  return fmt::format("{} (head {}){}", name_of(config, head).value_or("an unlisted host"), raw(head),
+  return fmt::format("{} (head {}){}", config.name_of(head).value_or("an unlisted host"), raw(head),
                      slot ? fmt::format(" slot {}", raw(*slot)) : "");
 }
 
@@ -87,7 +82,7 @@ std::string to_text(const cluster::Config& config, const monitor::Findings& find
 Json to_json(const cluster::Config& config, const monitor::Findings& findings) {
   const auto common = [&config](const auto& entry) {
     return Json{
-        {"head", entry.head}, {"host", or_null(name_of(config, entry.head))}, {"blocks", entry.blocks}};
+        {"head", entry.head}, {"host", or_null(config.name_of(entry.head))}, {"blocks", entry.blocks}};
   };
   Json all = {{"confirmed", findings.confirmed}, {"complete", findings.complete()}};
   all["leaks"] = all["unasked"] = all["unreachable"] = Json::array();
@@ -105,24 +100,26 @@ Json to_json(const cluster::Config& config, const monitor::Findings& findings) {
   return all;
 }
 
-const Command kCheck("check", "Compare the table with what workers hold, and name any leak",
-                     [](CLI::App& app) -> Action {
-                       auto host = std::make_shared<std::string>();
-                       const CLI::Option* given =
-                           app.add_option("--head", *host,
-                                          "Only this host, by name or head. Its own key is enough")
-                               ->type_name("HOST");
-                       return [host, given](const Common& common) {
-                         const cluster::Config config = cluster::load_config(common.dir);
-                         monitor::CheckOptions options{
-                             .ask = [&config](Head head) { return monitor::ask_host(config, head); }};
-                         if (!given->empty()) options.only = config.host(*host).head;
-                         const monitor::Findings findings =
-                             monitor::check(config, credential_for(config, options.only), options);
-                         report(common, to_json(config, findings), to_text(config, findings));
-                         return findings.leaks.empty() && findings.complete() ? 0 : 1;
-                       };
-                     });
+int check(const Common& common, const std::optional<std::string>& host) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  monitor::CheckOptions options{.ask = [&config](Head head) { return monitor::ask_host(config, head); }};
+  if (host) options.only = config.host(*host).head;
+  const monitor::Findings findings = monitor::check(config, credential_for(config, options.only), options);
+  report(common, to_json(config, findings), to_text(config, findings));
+  return findings.leaks.empty() && findings.complete() ? 0 : 1;
+}
+
+Action declare(CLI::App& app) {
+  auto host = std::make_shared<std::string>();
+  const CLI::Option* given =
+      app.add_option("--head", *host, "Only this host, by name or head. Its own key is enough")
+          ->type_name("HOST");
+  return [host, given](const Common& common) {
+    return check(common, given->empty() ? std::nullopt : std::optional(*host));
+  };
+}
+
+const Command kCheck("check", "Compare the table with what workers hold, and name any leak", declare);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -30,8 +30,7 @@ BlockRange parse_range(const std::string& text) {
 }
 
 std::string amount(uint64_t blocks) {
-  return fmt::format("{} block{} ({})", blocks, blocks == 1 ? "" : "s",
-                     cluster::format_size(blocks * kBlockBytes));
+  return fmt::format("{} block{} ({})", blocks, blocks == 1 ? "" : "s", cluster::format_blocks(blocks));
 }
 // Quoted, so that a tag cannot pass for more of the table or steer the terminal.
 std::string quoted(const std::string& text) { return agent::dump(text); }
@@ -63,13 +62,6 @@ void add_head(CLI::App& app, std::string& host) {
   app.add_option("--head,--host", host, "A host's name or head")->required()->type_name("HOST");
 }
 
-template <typename T, typename Parse>
-CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value, Parse parse,
-                        const std::string& help) {
-  return app.add_option_function<std::string>(
-      name, [&value, parse](const std::string& text) { value = parse(text); }, help);
-}
-
 Action add(CLI::App& app) {
   struct Options {
     std::string host;
@@ -84,8 +76,7 @@ Action add(CLI::App& app) {
   app.add_flag("--contiguous", order.contiguous, "One run of adjacent blocks");
   app.add_option("--range", options->ranges, "These blocks, such as 512-1023,2048-2559")->delimiter(',');
   app.add_option("--id", order.id, "A repeat with the same id is the same offer");
-  add_parsed(app, "--deadline", order.lifetime, parse_duration, "How long it stands (default: 60s)")
-      ->type_name("TIME");
+  add_time(app, "--deadline", order.lifetime, "How long it stands (default: 60s)");
   return [options](const Common& common) {
     for (const std::string& range : options->ranges) options->order.ranges.push_back(parse_range(range));
     const Extent extent = Fabric(common.dir).add(options->host, options->order);
@@ -107,10 +98,8 @@ Action release(CLI::App& app) {
   add_parsed(app, "--range", order.range, parse_range, "These blocks, such as 512-1023");
   add_parsed(app, "--size", order.blocks, parse_blocks, "This much, whichever blocks the workers choose")
       ->type_name("SIZE");
-  add_parsed(app, "--deadline", order.lifetime, parse_duration, "How long it stands (default: 60s)")
-      ->type_name("TIME");
-  add_parsed(app, "--wait", options->wait, parse_duration, "Wait this long, and fail if any is left")
-      ->type_name("TIME");
+  add_time(app, "--deadline", order.lifetime, "How long it stands (default: 60s)");
+  add_time(app, "--wait", options->wait, "Wait this long, and fail if any is left");
   return [options](const Common& common) {
     options->order.lifetime = std::max(options->order.lifetime, options->wait);
     const uint64_t left = Fabric(common.dir).release(options->host, options->order, options->wait);

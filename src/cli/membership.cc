@@ -189,7 +189,7 @@ int add_device(const Common& common, const Flags& flags) {
           {"folder", folder}},
          fmt::format(
              "Added device {} at {}; the pool now has {}. {}{}", index, device.address,
-             cluster::format_size(config.blocks() * kBlockBytes), next,
+             cluster::format_blocks(config.blocks()), next,
              folder.empty() ? "" : " Then copy cluster.toml to every other machine; none needs a restart."));
   return 0;
 }

@@ -9,6 +9,14 @@
 
 namespace tenure::cli {
 
+// An option whose text goes through `parse`, which may throw.
+template <typename T, typename Parse>
+CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value, Parse parse,
+                        const std::string& help) {
+  return app.add_option_function<std::string>(
+      name, [&value, parse](const std::string& text) { value = parse(text); }, help);
+}
+
 // In decimal, where CLI11 would take 010 for eight.
 CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<unsigned>& count,
                        const std::string& help);

@@ -65,7 +65,7 @@ int run(const Common& common, const Arguments& arguments) {
   const server::Pool pool(options);
   const monitor::Monitor monitor = monitor::monitor_device(config, arguments.index, pool.server());
   spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", arguments.index,
-               raw(pool.info().id), cluster::format_size(pool.info().blocks * kBlockBytes),
+               raw(pool.info().id), cluster::format_blocks(pool.info().blocks),
                pool.server().endpoint().address, options.server.lanes.claims);
   net::Loop().run_until_stopped();
   spdlog::info("device {} stops; its memory stays", arguments.index);

@@ -29,7 +29,7 @@ int quota(const Common& common, const Options& options) {
     blocks = console.status(options.timeout).policy.heads[host.head].limit();
   }
   const std::string limit =
-      blocks ? fmt::format("may hold {} ({} blocks)", cluster::format_size(*blocks * kBlockBytes), *blocks)
+      blocks ? fmt::format("may hold {} ({} blocks)", cluster::format_blocks(*blocks), *blocks)
              : "has no quota";
   return conclude(common, outcome, fmt::format("{} {}.", describe(host), limit),
                   {{"head", host.head}, {"name", host.name}, {"quota", or_null(blocks)}});

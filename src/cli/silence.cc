@@ -30,26 +30,21 @@ int silence(const Common& common, const Options& options) {
   return conclude(common, outcome, text, {{"silence_s", seconds}, {"suspended_s", pool.suspension() / 1.0s}});
 }
 
-CLI::Option* add_time(CLI::App& app, const std::string& name, std::optional<Duration>& time,
-                      const std::string& help) {
-  const auto read = [&time](const std::string& text) { time = parse_duration(text); };
-  return app.add_option_function<std::string>(name, read, help)->type_name("TIME");
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  CLI::Option* time = add_time(app, "time", options->silence, "The new time, from 1s to 24h (at first: 3s)");
+  CLI::Option* suspend =
+      add_time(app, "--suspend", options->suspension, "Fence nobody for silence for this long, as in 10m")
+          ->excludes(time);
+  app.add_flag_callback(
+         "--resume", [options] { options->suspension = 0s; }, "End a suspension")
+      ->excludes(time, suspend);
+  options->add_timeout(app);
+  return [options](const Common& common) { return silence(common, *options); };
 }
 
 const Command kSilence("silence", "Show, change or suspend the time after which a silent host is fenced",
-                       [](CLI::App& app) -> Action {
-                         auto options = std::make_shared<Options>();
-                         CLI::Option* time = add_time(app, "time", options->silence,
-                                                      "The new time, from 1s to 24h (at first: 3s)");
-                         CLI::Option* suspend = add_time(app, "--suspend", options->suspension,
-                                                         "Fence nobody for silence for this long, as in 10m")
-                                                    ->excludes(time);
-                         app.add_flag_callback(
-                                "--resume", [options] { options->suspension = 0s; }, "End a suspension")
-                             ->excludes(time, suspend);
-                         options->add_timeout(app);
-                         return [options](const Common& common) { return silence(common, *options); };
-                       });
+                       declare);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -16,9 +16,7 @@ void add_pids(Json& status, const cluster::Pids& pids) {
   for (Json& manager : status["managers"]) manager["pid"] = or_null(pids.manager(manager["index"]));
 }
 
-std::string size_of(const Json& blocks) {
-  return cluster::format_size(blocks.get<BlockCount>() * kBlockBytes);
-}
+std::string size_of(const Json& blocks) { return cluster::format_blocks(blocks.get<BlockCount>()); }
 
 // Without its quotes, but with JSON's escapes, so that a worker's name cannot drive the terminal.
 std::string text_of(const Json& value) {

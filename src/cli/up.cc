@@ -53,8 +53,7 @@ void check_agreement(const Flags& flags, const Config& config) {
   agree("hosts", flags.hosts, spec.hosts == config.hosts.size(), config.hosts.size());
   agree("devices", flags.devices, spec.devices == config.devices.size(), config.devices.size());
   agree("managers", flags.managers, spec.managers == config.managers.size(), config.managers.size());
-  agree("size", flags.size, spec.blocks == config.blocks(),
-        cluster::format_size(config.blocks() * kBlockBytes));
+  agree("size", flags.size, spec.blocks == config.blocks(), cluster::format_blocks(config.blocks()));
   agree("transport", flags.transport, spec.transport == config.transport, cluster::name_of(config.transport));
   agree("latency", flags.latency, spec.latency == config.latency, config.latency);
 }
@@ -94,9 +93,8 @@ void announce(const Common& common, const Config& config, std::string_view state
           {"managers", config.managers.size()},
           {"page", page}},
          fmt::format("{} in {}: {}, hosts {}, devices {}, managers {}\n{}{}", state, config.dir.string(),
-                     cluster::format_size(config.blocks() * kBlockBytes), config.hosts.size(),
-                     config.devices.size(), config.managers.size(),
-                     page.empty() ? "" : "Live page: " + page + "\n", next));
+                     cluster::format_blocks(config.blocks()), config.hosts.size(), config.devices.size(),
+                     config.managers.size(), page.empty() ? "" : "Live page: " + page + "\n", next));
 }
 
 // Runs the cluster until a signal ends it. Calls `ready` once every host is attached.

@@ -101,17 +101,12 @@ Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock 
   return present;
 }
 
-std::string host_name(const cluster::Config& config, Owner owner) {
-  const auto host = std::ranges::find(config.hosts, owner.head(), &cluster::HostConfig::head);
-  return host == config.hosts.end() ? "" : host->name;
-}
-
 nlohmann::json to_json(const cluster::Config& config, Owner owner) {
   if (owner == Owner()) return {{"state", "free"}};
   const bool owned = owner.state() == BlockState::kOwned;
   nlohmann::json json = {{"state", owned ? "owned" : "offered"},
                          {"head", raw(owner.head())},
-                         {"host", host_name(config, owner)},
+                         {"host", config.name_of(owner.head()).value_or("")},
                          {"incarnation", owner.incarnation_bits()}};
   if (owned) json["slot"] = raw(owner.slot());
   return json;
@@ -133,7 +128,7 @@ nlohmann::json to_json(const cluster::Config& config, const Present& present, co
 }
 
 std::string describe(const cluster::Config& config, Owner owner) {
-  const std::string name = host_name(config, owner);
+  const std::string name = config.name_of(owner.head()).value_or("");
   return log::format_owner(owner) + (owner == Owner() || name.empty() ? "" : " (" + name + ")");
 }
 

@@ -135,6 +135,11 @@ BlockCount Config::blocks() const {
 
 const HostConfig& Config::host(Head head) const { return host(std::to_string(raw(head))); }
 
+std::optional<std::string> Config::name_of(Head head) const {
+  const auto found = std::ranges::find(hosts, head, &HostConfig::head);
+  return found == hosts.end() ? std::nullopt : std::optional(found->name);
+}
+
 const HostConfig& Config::host(std::string_view name_or_head) const {
   const std::string typed(name_or_head);
   const std::optional<unsigned> head = parse_number<unsigned>(name_or_head);

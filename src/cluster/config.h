@@ -67,6 +67,7 @@ struct Config {
   BlockCount blocks() const;
   const HostConfig& host(Head head) const;                      // throws if there is none
   const HostConfig& host(std::string_view name_or_head) const;  // likewise
+  std::optional<std::string> name_of(Head head) const;
 
   // Each throws, naming the file, if this machine lacks that key.
   Key root_key() const;

@@ -68,7 +68,7 @@ BlockCount whole_blocks(uint64_t bytes) {
   const BlockCount blocks = bytes / kBlockBytes;
   if (blocks > kMaxPoolBlocks) {
     throw std::invalid_argument(fmt::format("{} MiB is more than the {} that a pool can hold", bytes >> 20,
-                                            format_size(kMaxPoolBlocks * kBlockBytes)));
+                                            format_blocks(kMaxPoolBlocks)));
   }
   if (blocks == 0) {
     throw std::invalid_argument(fmt::format("{} is less than one 2 MiB block", format_size(bytes)));

@@ -14,6 +14,8 @@ uint64_t parse_size(std::string_view text);
 // "8 TiB", "1.5 GiB": rounded to two decimals, so not for storing.
 std::string format_size(uint64_t bytes);
 
+inline std::string format_blocks(BlockCount blocks) { return format_size(blocks * kBlockBytes); }
+
 // Throws std::invalid_argument unless `bytes` is a whole number of blocks, from one to kMaxPoolBlocks.
 BlockCount whole_blocks(uint64_t bytes);
 
