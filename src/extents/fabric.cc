@@ -61,13 +61,12 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 }
 
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
-  const size_t head = raw(parts_->config.host(host).head);
+  const Head head = parts_->config.host(host).head;
   const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
-    if (head < device.heads.records.size()) {
-      held += device.heads.records[head].owned + device.heads.records[head].offered;
-    }
+    const HeadRecord record = device.heads.of(head);
+    held += record.owned + record.offered;
   }
   return held;
 }
