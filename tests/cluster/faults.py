@@ -1,4 +1,4 @@
-"""What the test_fault_*.py files share: a load that checks itself, cuts, and measured waits."""
+"""What tests of claims and faults share: a load that checks itself, cuts, and measured waits."""
 
 import collections
 import contextlib
@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+import tenure
 from harness import native_env, wait_until
 
 SILENCE = 3
@@ -79,9 +80,17 @@ def is_swept(cluster, head):
     return host["last_fence"] is not None and host["awaiting_sweep"] == 0
 
 
-def claim_when_free(worker, blocks, contiguous=False):
-    import tenure
+def claim_until_refused(worker, blocks=1, contiguous=False):
+    """Returns the claims, and the reason for the refusal."""
+    claims = []
+    while True:
+        try:
+            claims.append(worker.claim(blocks, contiguous))
+        except tenure.Refused as refusal:
+            return claims, refusal.reason
 
+
+def claim_when_free(worker, blocks, contiguous=False):
     def attempt():
         with contextlib.suppress(tenure.Refused):
             return worker.claim(blocks, contiguous)

@@ -9,7 +9,8 @@ import time
 import pytest
 
 import tenure
-from harness import BLOCK, TENURE, native_env, wait_until
+from faults import settles_at
+from harness import BLOCK, TENURE, native_env
 
 
 def add(cluster, head, tag, *arguments):
@@ -22,10 +23,6 @@ def listed(cluster):
 
 def blocks_of(extent):
     return [run["first"] + index for run in extent["ranges"] for index in range(run["count"])]
-
-
-def settles_at(cluster, owned):
-    wait_until(lambda: (cluster.status()["owned"], cluster.status()["offered"]) == (owned, 0), what="no leak")
 
 
 def comply(worker, claim, times):

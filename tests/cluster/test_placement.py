@@ -5,18 +5,10 @@ import random
 import pytest
 
 import tenure
+from faults import claim_until_refused
 from harness import BLOCK, wait_until
 
 SEGMENT = 512
-
-
-def claim_until_refused(worker, blocks=1, contiguous=False):
-    claims = []
-    while True:
-        try:
-            claims.append(worker.claim(blocks, contiguous))
-        except tenure.Refused as refusal:
-            return claims, refusal.reason
 
 
 def is_run(blocks):

@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from faults import claim_until_refused
 from harness import BLOCK, wait_until
 
 import tenure  # isort: skip
@@ -33,16 +34,6 @@ def wipe(device):
     device.wipe_memory()
     device.wipe_disk()
     device.start()
-
-
-def fill(worker):
-    """Claims single blocks until refused. Returns the claims and the reason."""
-    claims = []
-    try:
-        while True:
-            claims.append(worker.claim(blocks=1))
-    except tenure.Refused as refusal:
-        return claims, refusal.reason
 
 
 def test_status_shows_hosts_workers_and_pids(configure):
@@ -205,12 +196,12 @@ def test_a_quota_holds_over_all_devices_and_takes_nothing_away(configure):
     cluster = configure(devices=3, size="6GiB").start()
     worker = cluster.connect(head=0)
     cluster.tenure("quota", 0, "20 mib")
-    claims, reason = fill(worker)
+    claims, reason = claim_until_refused(worker)
     assert (len(claims), reason) == (10, "quota")
     cluster.tenure("quota", 0, 0)
     assert cluster.json("quota", 0)["quota"] == 0
     assert claims.pop().release()
-    assert fill(worker) == ([], "quota")
+    assert claim_until_refused(worker) == ([], "quota")
     assert cluster.host(0)["blocks"] == 9
     cluster.tenure("quota", 0, "None")
     assert len(worker.claim(blocks=100).blocks) == 100
@@ -221,7 +212,7 @@ def test_a_quota_outlives_the_device(configure):
     cluster.tenure("quota", 0, 3 * BLOCK)
     wipe(cluster.devices[0])
     cluster.wait_attached()
-    assert len(fill(cluster.connect(head=0))[0]) == 3
+    assert len(claim_until_refused(cluster.connect(head=0))[0]) == 3
 
 
 def test_the_silence_timeout_can_be_changed_and_suspended(configure):
