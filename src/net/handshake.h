@@ -64,7 +64,8 @@ class Handshake {
   std::span<std::byte> room() const { return room_; }  // empty once no more is to be read
   ByteView received(size_t size);
   bool failed() const { return room_.empty() && !proved_; }
-  const Outcome& outcome() const { return verdict_.outcome; }
+  // kBroken until the end, since nothing proves a part of a verdict.
+  Outcome outcome() const { return room_.empty() ? verdict_.outcome : Outcome{}; }
   // REQUIRES: the peer has proved its key.
   std::optional<Cipher> cipher() const;
 

@@ -68,6 +68,13 @@ Buffer sealed_by(Cipher& cipher, ByteView plain) {
   return sealed;
 }
 
+TEST(Handshake, PartOfAVerdictIsNotBelieved) {
+  ClientHandshake client({kWorker, filled(1)}, false);
+  feed(client, bytes_of(Challenge{.terms = {filled(3)}}));
+  feed(client, bytes_of(kWelcome));
+  EXPECT_EQ(client.outcome().status, Status::kBroken);
+}
+
 TEST(Handshake, EitherSideCanInsistOnEncryption) {
   for (const bool client : {false, true}) {
     for (const bool device : {false, true}) {
