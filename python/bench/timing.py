@@ -16,10 +16,10 @@ TENURE = Path(tenure.__file__).parents[2] / "bin" / "tenure"  # in the same buil
 
 
 @contextlib.contextmanager
-def own_cluster(description: str | None) -> Iterator[str]:
+def own_cluster(description: str | None, hosts: int = 2, size: str = "32GiB") -> Iterator[str]:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--transport", choices=["tcp", "shm"], default="shm")
-    shape = ["--hosts=2", "--size=16GiB", f"--transport={parser.parse_args().transport}"]
+    shape = [f"--hosts={hosts}", f"--size={size}", f"--transport={parser.parse_args().transport}"]
     with tempfile.TemporaryDirectory() as directory:
         subprocess.run(
             [TENURE, "up", "--detach", "--dir", directory, *shape], check=True, stdout=subprocess.PIPE

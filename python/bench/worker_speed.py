@@ -46,7 +46,7 @@ async def time_tasks(worker: tenure.aio.Worker, tasks: int) -> None:
 def main() -> None:
     with own_cluster(__doc__) as directory, tenure.connect(directory, head=0) as worker:
         row("blocks", "claim and release")
-        for blocks in [1, 8, 512]:
+        for blocks in [1, 8, 400, 11_280]:
             time_claims(worker, blocks)
         row("asyncio tasks", "claim and release, mean")
         for tasks in [1, 64]:
