@@ -119,6 +119,9 @@ class Home {
   // A manager is emptying the segment for a contiguous claim: small claims keep out.
   static constexpr Home evacuating(DeviceTime until) { return Home(millis(until) << 16 | kEvacuating); }
 
+  // Nobody's, but last used for contiguous claims: its gaps are long, and scattered claims would spoil them.
+  static constexpr Home of_runs() { return Home(1); }
+
   static constexpr Duration kLongest = 5s;
   constexpr bool stands_at(DeviceTime now) const {
     return (bits_ >> 16) - millis(now) <= uint64_t{kLongest / 1ms};

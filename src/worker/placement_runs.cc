@@ -12,6 +12,8 @@ constexpr unsigned kWindowsToTry = 2;
 constexpr unsigned kMostRaces = 64;
 constexpr Duration kRaceBackoff = 20us;
 constexpr size_t kSpansAtOnce = 8;
+// Homes kept for runs, besides the newest. More would hide their gaps from other workers.
+constexpr size_t kRunShelves = 1;
 constexpr Duration kFruitlessFor = 5s;
 
 }  // namespace
@@ -48,6 +50,7 @@ Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& ou
 Task<> Placement::move_into(const Survey& survey, Span span) {
   std::vector<Segment> segments;
   for (uint32_t index = 0; index < span.count; ++index) segments.push_back(span.first + index);
+  stock_.keep_for_runs(kRunShelves);
   co_await scout_.move_into(survey, std::move(segments), Scout::Aim::kRun);
 }
 

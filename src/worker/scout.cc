@@ -63,8 +63,10 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim
     hints.push_back({layout.homes.at(raw(segment)), survey.at(segment).home.bits(), home.bits()});
     tables.push_back(table_range(segment, 1));
   }
-  for (const auto& [segment, old] : stock_.take_left()) {
-    if (hints.size() < kMaxBatch) hints.push_back({layout.homes.at(raw(segment)), old.bits(), Home().bits()});
+  for (const Stock::Shelf& left : stock_.take_left()) {
+    const Home vacant = left.for_runs ? Home::of_runs() : Home();
+    if (hints.size() < kMaxBatch)
+      hints.push_back({layout.homes.at(raw(left.segment)), left.home.bits(), vacant.bits()});
   }
   Future<Reply> hinting = port_.claims().cas(hints);
   const std::optional<Reply> words = co_await port_.read(tables);

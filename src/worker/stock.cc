@@ -10,7 +10,7 @@ std::vector<Stock::Shelf>::iterator Stock::find(Segment segment) {
 
 void Stock::put(Shelf shelf) {
   forget(shelf.segment);
-  std::erase_if(left_, [&](const auto& left) { return left.first == shelf.segment; });
+  std::erase_if(left_, [&](const auto& left) { return left.segment == shelf.segment; });
   if (!shelf.for_runs) size_ += shelf.free.size();
   shelves_.push_back(std::move(shelf));
   if (shelves_.back().free.empty()) leave_bare_shelves();
@@ -45,20 +45,40 @@ void Stock::take(BlockCount count, Entries& out) {
   if (bared) leave_bare_shelves();
 }
 
-Entries Stock::blocks_for_runs() const {
-  std::vector<const Shelf*> in_order;
+// The fullest first.
+std::vector<const Stock::Shelf*> Stock::shelves_for_runs() const {
+  std::vector<const Shelf*> found;
   for (const Shelf& shelf : shelves_) {
-    if (shelf.for_runs) in_order.push_back(&shelf);
+    if (shelf.for_runs) found.push_back(&shelf);
   }
-  std::ranges::sort(in_order, {}, &Shelf::segment);
-  Entries all;
-  for (const Shelf* shelf : in_order) all.insert(all.end(), shelf->free.rbegin(), shelf->free.rend());
-  return all;
+  std::ranges::stable_sort(found, {}, [](const Shelf* shelf) { return shelf->free.size(); });
+  return found;
+}
+
+// Within one shelf if it can, so that a short run does not break into an empty segment.
+Entries Stock::find_run(BlockCount count) const {
+  const auto run_in = [count](std::span<const Shelf* const> shelves) {
+    Entries rising;
+    for (const Shelf* shelf : shelves) rising.insert(rising.end(), shelf->free.rbegin(), shelf->free.rend());
+    const std::span<const Entry> run = first_run(rising, count);
+    return Entries(run.begin(), run.end());
+  };
+  std::vector<const Shelf*> shelves = shelves_for_runs();
+  for (const Shelf* const& shelf : shelves) {
+    if (shelf->free.size() < count) continue;
+    if (Entries run = run_in(std::span(&shelf, 1)); !run.empty()) return run;
+  }
+  std::ranges::sort(shelves, {}, &Shelf::segment);
+  return run_in(shelves);
+}
+
+void Stock::keep_for_runs(size_t count) {
+  for (auto shelves = shelves_for_runs(); shelves.size() > count; shelves = shelves_for_runs())
+    forget(shelves.front()->segment);
 }
 
 bool Stock::take_run(BlockCount count, Entries& out) {
-  const Entries all = blocks_for_runs();
-  const std::span<const Entry> run = first_run(all, count);
+  const Entries run = find_run(count);
   if (run.empty()) return false;
 
   out.insert(out.end(), run.begin(), run.end());
@@ -76,7 +96,7 @@ bool Stock::take_run(BlockCount count, Entries& out) {
 
 void Stock::leave_bare_shelves() {
   std::erase_if(shelves_, [this](const Shelf& shelf) {
-    if (shelf.free.empty()) left_.emplace_back(shelf.segment, shelf.home);
+    if (shelf.free.empty()) left_.push_back(shelf);
     return shelf.free.empty();
   });
 }

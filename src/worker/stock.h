@@ -32,18 +32,22 @@ class Stock {
   void take(BlockCount count, Entries& out);
   // Appends `count` adjacent blocks in rising order, if the shelves for runs have such.
   bool take_run(BlockCount count, Entries& out);
-  bool has_run(BlockCount count) const { return !first_run(blocks_for_runs(), count).empty(); }
+  bool has_run(BlockCount count) const { return !find_run(count).empty(); }
+
+  // Leaves all but the `count` roomiest shelves for runs.
+  void keep_for_runs(size_t count);
 
   // The homes left since the last call, whose hints should be cleared.
-  std::vector<std::pair<Segment, Home>> take_left() { return std::exchange(left_, {}); }
+  std::vector<Shelf> take_left() { return std::exchange(left_, {}); }
 
  private:
   std::vector<Shelf>::iterator find(Segment segment);
-  Entries blocks_for_runs() const;
+  std::vector<const Shelf*> shelves_for_runs() const;
+  Entries find_run(BlockCount count) const;
   void leave_bare_shelves();
 
   std::vector<Shelf> shelves_;
-  std::vector<std::pair<Segment, Home>> left_;
+  std::vector<Shelf> left_;
   BlockCount size_ = 0;
 };
 

@@ -23,6 +23,7 @@ enum class Tier : uint8_t {
   kWorthwhile,  // the fullest first, so that sparse segments drain and become empty
   kSpareEmpty,
   kModest,
+  kOfRuns,
   kLastEmpty,
   kRoomyHome,
   kMeagre,  // from here on, only for a claim that is waiting
@@ -34,6 +35,7 @@ Tier tier_of(const Survey::Site& site, bool empties_to_spare) {
   if (site.taken && site.home.is_evacuating()) return Tier::kEvacuating;
   if (site.taken) return site.free - site.stocked >= kRoomy && !site.empty ? Tier::kRoomyHome : Tier::kHome;
   if (site.empty) return empties_to_spare ? Tier::kSpareEmpty : Tier::kLastEmpty;
+  if (site.home == Home::of_runs() && site.free >= kMeagre) return Tier::kOfRuns;
   if (site.free >= kWorthwhile) return Tier::kWorthwhile;
   return site.free >= kMeagre ? Tier::kModest : Tier::kMeagre;
 }
@@ -90,7 +92,7 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
   for (BlockCount found = 0;
        found < needed + ahead && !choices.empty() && chosen.size() < kMostHomesAtOnce;) {
     const auto best = std::ranges::min_element(choices, {}, &Choice::rank);
-    const bool costly = best->tier >= Tier::kMeagre || (best->tier >= Tier::kLastEmpty && found > 0);
+    const bool costly = best->tier >= Tier::kMeagre || (best->tier >= Tier::kOfRuns && found > 0);
     if (found >= needed && costly) break;
     chosen.push_back(survey.first + best->index);
     found += survey.sites[best->index].free - survey.sites[best->index].stocked;
@@ -127,7 +129,8 @@ std::vector<Span> likely_spans(const Survey& survey, BlockCount blocks, Manners 
   const auto size = static_cast<uint32_t>(survey.sites.size());
   if (manners == Manners::kKeepOut) {
     for (uint32_t index = 0; index < size; ++index) {
-      if (!survey.sites[index].empty && !survey.sites[index].taken) consider(index, index + 1);
+      if (!survey.sites[index].empty && survey.sites[index].home == Home::of_runs())
+        consider(index, index + 1);
     }
   } else {
     for_each_stretch(survey, manners, [&](uint32_t begin, uint32_t end) {

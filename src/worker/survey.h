@@ -47,7 +47,8 @@ std::optional<Span> empty_span(const Survey& survey, BlockCount blocks, Manners 
 std::optional<Span> spare_span(const Survey& survey);
 
 // Spans with used segments in them that have `blocks` free, the roomiest first. Only the table can tell
-// whether those blocks are adjacent. With kTakeOver, every run that exists lies in one of these or in
+// whether those blocks are adjacent. With kKeepOut, only segments that were last used for runs.
+// With kTakeOver, every run that exists lies in one of these or in
 // empty_span.
 std::vector<Span> likely_spans(const Survey& survey, BlockCount blocks, Manners manners);
 

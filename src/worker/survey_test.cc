@@ -47,6 +47,13 @@ TEST(ChooseHomes, OthersHomesAreTheLastResort) {
   EXPECT_THAT(choose({-100, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
 }
 
+TEST(ChooseHomes, ScatteredClaimsAndRunsKeepToTheirOwnSegments) {
+  Survey survey = survey_of({300, 20, 400});
+  survey.sites[0].home = Home::of_runs();
+  EXPECT_THAT(choose_homes(survey, 1, 999, Manners::kKeepOut, 0), ElementsAre(Segment{2}, Segment{1}));
+  EXPECT_THAT(likely_spans(survey, 17, Manners::kKeepOut), ElementsAre(Span{Segment{0}, 1}));
+}
+
 TEST(ChooseHomes, ReadingAheadTakesOverOnlyARoomyHome) {
   EXPECT_THAT(choose_homes(survey_of({-100, 3, -300, -400}), 0, 999, Manners::kTakeOver, 0),
               ElementsAre(Segment{2}));
@@ -95,7 +102,7 @@ TEST(Stock, ABareShelfIsLeft) {
   Entries taken;
   stock.take(3, taken);
   EXPECT_THAT(numbers(taken), ElementsAre(1, 5, 512));
-  EXPECT_THAT(stock.take_left(), ElementsAre(std::pair(Segment{0}, Home())));
+  EXPECT_THAT(stock.take_left(), ElementsAre(testing::Field(&Stock::Shelf::segment, Segment{0})));
   stock.put_back(taken[0]);
   stock.put_back(taken[2]);
   EXPECT_EQ(stock.size(), 2);

@@ -41,11 +41,12 @@ def test_a_release_makes_room_at_once_for_a_worker_that_was_refused(cluster):
         assert sorted(claims[-1].blocks) == sorted(gone.blocks)
 
 
+@pytest.mark.parametrize("segments", [16, pytest.param(8192, marks=pytest.mark.long)])
 @pytest.mark.parametrize("ending", ["release", "fence"])
-def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configure, ending):
-    cluster = configure(hosts=3, size="16GiB").up()
+def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configure, ending, segments):
+    cluster = configure(hosts=3, size=f"{segments}GiB").up()
     workers = [cluster.connect(head) for head in (0, 1)]
-    claims = [workers[index % 2].claim() for index in range(16 * SEGMENT)]
+    claims = [workers[index % 2].claim() for index in range(segments * SEGMENT)]
     if ending == "release":
         random.Random(1).shuffle(claims)
         assert all(claim.release() for claim in claims)
@@ -56,7 +57,7 @@ def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configu
 
     extents, reason = claim_until_refused(cluster.connect(2), SEGMENT, True)
 
-    assert (len(extents), reason) == (16, "full")
+    assert (len(extents), reason) == (segments, "full")
     assert all(is_run(extent.blocks) for extent in extents)
 
 

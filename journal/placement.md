@@ -1,0 +1,55 @@
+# Placement: short leases on segments, and exact counts
+
+**Problem.** Workers choose blocks with no allocator between them. If they choose the same ones, CASes fail and claims take several
+round trips. If they spread out, no empty gigabyte is left. And the judged number is a p99, so anything that happens to one claim in a
+hundred is on the critical path.
+
+## The options
+
+All were built into the real library (`placement/alternatives.patch`; `PLACEMENT=NAME` chooses) and run on a quiet 32-core machine over
+shared memory at 200,000 operations/s, once each. Phases were cut short: rack 12 s (`start` 4 s), churn 12/5/6/12 s, crowded 5 s each.
+
+| Policy | rack: CASes failed, trips, p99 | rack: 1 GiB granted | churn, last phase: 1 GiB granted | crowded 97%: CASes failed, p99 |
+|---|---|---|---|---|
+| `start`: everyone scans from block 0 | 68%, 6.1, 4.3 s; 121,000/s | 100% | not run | not run |
+| `offset`: each scans on from its own place | 9.6%, 1.30, 621 µs | 92.5% | 11% | 90%, 4.7 s; 181,000/s |
+| `homes`: its own segments, then empty ones | 0.01%, 1.03, 283 µs | 99.6% | 8% | 0.2%, 40 ms |
+| `takeover`: below 10% empty, others' sparse ones first | 0.00%, 1.03, 284 µs | 100% | 100% | 0.2%, 31 ms |
+| `emptiest`: leases, emptiest segment first | not run | not run | 100% | not run |
+| **`leases`**: a home only while its free blocks last; fullest first | 0.00%, 1.03, 190 µs | 100% | 100% | 0.2%, 254 µs |
+
+The first four read the whole device's counts at each restock, since a worker's own segments can be anywhere. That, not their choice of
+segment, is most of why `takeover` is slower than `leases`, and a version that tracked its own segments locally would close much of the
+gap. They also share the leases' exact counts and contiguous claims, so they are shown at better than the first design would have been.
+`emptiest` ties on these workloads; fullest-first stays because only it drains sparse segments when demand falls for good.
+
+## Why homes are not kept
+
+The first design had a worker keep its segments and reuse what it released in them. But with random releases and demand that swings,
+takeover soon mixes every segment's owners, and most releases land in someone else's home. Worse, the worker that is taken over does not
+know, and finds out by a failed CAS. Thousands of takeovers a second would be a few percent of claims, which is the p99. So a worker leases
+only the two or three segments that it is using up, forgets its releases elsewhere, and almost never needs to take anything over.
+
+## Why the device counts
+
+Leases need to know where the free blocks are, and the first design kept that in hints that hosts update. Three ways were weighed, by
+reasoning only: a repair pass (32 MiB of table several times a second, and it needs a manager); a CAS of the count in each release (nearly
+always stale); a fetch-and-add in each release (a new operation, twice the log, and still a repair pass for lost replies). The device
+already holds the segment's lock and counts blocks by head for quotas, so it counts by segment too. It still never searches or allocates,
+but this is one more thing that real hardware lacks, and `docs/hardware.md` says so. The sweep gained from it as well: it skips empty
+segments and stops when nothing is left.
+
+## What went wrong on the way
+
+- **Crowded pools stalled.** 512 workers, each with a fresh segment, had all the free space in their homes, so each restock fell through
+  to a survey of the whole device, 80 KiB. p99 at 97% full was 12 to 21 ms in the first 3 s. Splitting a roomy home within the window cured
+  it; so did the same step for the last blocks of an over-asked pool (grant p99 over shared memory 2.6 ms, then 0.5 ms).
+- **Splitting starved large claims.** Leaving 96 blocks to the other worker meant that a claim for the whole pool never gathered them. Now
+  only reading ahead splits.
+- **"Others are claiming" was judged against an old survey,** so the last blocks were refused to a worker with no rival in sight.
+- **Mixed run sizes ate the empty segments.** On `workloads/runs.toml`, which nothing had been tuned on, 62% of 4 GiB claims and 0.7% of
+  80 MiB ones were refused. Scattered claims nibbled the gaps that runs left, so runs kept opening empty segments, and each worker sat on
+  dozens of half-used ones. Marking a segment as last used for runs, and keeping two such homes at most, made it 10% and none, with the pool
+  ten points fuller. Keeping kinds apart mattered; keeping long-lived claims apart was not tried, since the library cannot tell them.
+- **A wrong guess:** that the three round trips of a 1 GiB claim made the shared-memory tail. Readying the next run, and answering callers
+  before restocking, took the p99 from send only from 112 to 106 µs. `speed.md` has where the rest goes.
