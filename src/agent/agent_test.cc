@@ -6,6 +6,7 @@
 
 #include "agent/messages.h"
 #include "agent/run_folder.h"
+#include "control/policy.h"
 #include "control/testing.h"
 
 namespace tenure::agent {
@@ -133,6 +134,21 @@ TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
   EXPECT_EQ(rig.record(1).stale, 10);
   pool.pass(1300ms);
   EXPECT_EQ(rig.record(1).stale, 0);
+}
+
+TEST_F(AgentTest, LeavesTheSweepToAManagerForAsLongAsItCopes) {
+  host.agent.reset();
+  ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
+  host.start();
+  const Address tended = control::Board::at(rig.layout, offsetof(control::Board, tended));
+  for (int word = 0; word < 8; ++word) {
+    const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();
+    ASSERT_EQ(rig.manager.send_store(tended, bytes_of(now)).status(), Status::kOk);
+    pool.pass(500ms);
+  }
+  EXPECT_EQ(rig.record(0).stale, 10);
+  pool.pass(2s);
+  EXPECT_EQ(rig.record(0).stale, 0);
 }
 
 TEST_F(AgentTest, ADeviceThatIsAwayHoldsUpNoOther) {

@@ -60,7 +60,7 @@ struct Board {
   DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
   DeviceTime saved;  // the latest `asked` that a manager has served
   std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
-  DeviceTime all_swept;  // a manager last saw that nothing awaits a sweep, which spares the agents looking
+  DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
 
   static Board of(const ControlHeader& header) { return read_as<Board>(bytes_of(header.managers)); }
   static Address at(const Layout& layout, size_t offset) {

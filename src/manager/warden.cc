@@ -9,7 +9,10 @@
 namespace tenure::manager {
 namespace {
 
-constexpr Duration kAllSweptInterval = 500ms;
+constexpr Duration kTendedInterval = 500ms;
+// Agents are called in when no block has been freed for this long, or a fence is this old.
+constexpr Duration kStuckAfter = 2s;
+constexpr Duration kHelpAfter = 5s;
 constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
@@ -63,6 +66,7 @@ Task<> Warden::watch() {
 void Warden::take_in(control::Heads poll, bool reconnected) {
   if (poll.status != latest_.status) report(poll.ok() ? "connected" : std::string(explain(poll.status)));
   const control::Board before = control::Board::of(latest_.header);
+  const BlockCount stale_before = latest_.stale();
   latest_ = std::move(poll);
   if (!latest_.ok()) return;
   const control::Board board = control::Board::of(latest_.header);
@@ -70,27 +74,46 @@ void Warden::take_in(control::Heads poll, bool reconnected) {
       board.asked > board.saved) {
     policy_due_.notify();
   }
-  if (std::ranges::any_of(latest_.records, control::needs_sweep)) {
-    sweep_due_.notify();
-  } else if (latest_.now - board.all_swept >= kAllSweptInterval) {
-    std::ignore = polls_.store(control::Board::at(port_.layout, offsetof(control::Board, all_swept)),
+  const bool work = std::ranges::any_of(latest_.records, control::needs_sweep);
+  if (work) sweep_due_.notify();
+  if (!work || latest_.stale() < stale_before) gained_at_ = latest_.now;
+  if (latest_.now - board.tended >= kTendedInterval && is_coping()) {
+    std::ignore = polls_.store(control::Board::at(port_.layout, offsetof(control::Board, tended)),
                                bytes_of(latest_.now));
   }
 }
 
-// Whatever a pass leaves, the next poll finds.
+bool Warden::is_coping() const {
+  const auto overdue = [this](const HeadRecord& record) {
+    return control::needs_sweep(record) && latest_.now - record.fenced_at >= kHelpAfter;
+  };
+  return latest_.now - gained_at_ < kStuckAfter && std::ranges::none_of(latest_.records, overdue);
+}
+
+// Hosts that fail together are fenced over several polls. A pass looks only for those that it began with, so
+// it starts over when the work has grown by a quarter. Whatever a pass leaves, the next poll finds.
 Task<> Warden::sweep() {
+  Task<> pass;
   for (;;) {
     co_await sweep_due_.wait(1h);
     if (!latest_.ok()) continue;
-    const Instant began = runtime_.now();
-    Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
-    const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
-    const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads, sweep_start_);
-    if (swept.segments_read == 0) continue;
+    called_meanwhile_ = pass.running() && latest_.stale() <= sought_ + sought_ / 4;
+    if (!called_meanwhile_) pass = sweep_once().in_background();
+  }
+}
+
+Task<> Warden::sweep_once() {
+  const Instant began = runtime_.now();
+  sought_ = latest_.stale();
+  Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
+  const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
+  sought_ = std::max(sought_, heads.stale());
+  const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads, sweep_start_);
+  if (swept.segments_read > 0) {
     report(fmt::format("swept {} of {} blocks in {:.1f} ms, reading {} segments", swept.freed, heads.stale(),
                        (runtime_.now() - began) / 1.0ms, swept.segments_read));
   }
+  if (called_meanwhile_) sweep_due_.notify();
 }
 
 void Warden::report(const std::string& event) {

@@ -18,6 +18,8 @@ class Warden {
  private:
   Task<> watch();
   Task<> sweep();
+  Task<> sweep_once();
+  bool is_coping() const;
   void take_in(control::Heads poll, bool reconnected);
   void report(const std::string& event);
 
@@ -31,6 +33,9 @@ class Warden {
   offers::Janitor offers_;
   Silence silence_;
   control::Heads latest_;
+  DeviceTime gained_at_;   // when there was last nothing to sweep, or less than before
+  BlockCount sought_ = 0;  // by the pass under way
+  bool called_meanwhile_ = false;
   Signal sweep_due_;
   std::vector<Task<>> duties_;  // each runs for ever; last, so that they end first
 };
