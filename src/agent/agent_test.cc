@@ -136,10 +136,10 @@ TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
   EXPECT_EQ(rig.record(1).stale, 0);
 }
 
-TEST_F(AgentTest, LeavesTheSweepToAManagerForAsLongAsItCopes) {
+TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
   host.agent.reset();
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
-  host.start();
+  host.agent.emplace(pool, Options{.hosts = kMaxHeads, .devices = pool.sites}, host, host.saved);
   const Address tended = control::Board::at(rig.layout, offsetof(control::Board, tended));
   for (int word = 0; word < 8; ++word) {
     const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();
@@ -147,7 +147,7 @@ TEST_F(AgentTest, LeavesTheSweepToAManagerForAsLongAsItCopes) {
     pool.pass(500ms);
   }
   EXPECT_EQ(rig.record(0).stale, 10);
-  pool.pass(2s);
+  pool.pass(6s);
   EXPECT_EQ(rig.record(0).stale, 0);
 }
 

@@ -22,7 +22,8 @@ struct Shared {
   }
 
   // Large clusters beat and look around less often, to bound the load on a device.
-  Duration beat_interval() const { return options.hosts <= 256 ? 100ms : 200ms; }
+  bool is_large() const { return options.hosts > 256; }
+  Duration beat_interval() const { return is_large() ? 200ms : 100ms; }
   Duration scan_interval() const { return 1s * std::clamp(options.hosts / 256, 1U, 4U); }
 };
 

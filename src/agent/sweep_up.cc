@@ -58,7 +58,9 @@ Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool 
   int quick_looks = succeeds ? kQuickLooks : 0;
   for (;;) {
     co_await sleep(runtime, pause);
-    const bool tended = co_await is_tended(bulk, layout);
+    // In a small cluster, one that has reason to hurry can afford to see for itself.
+    bool tended = false;
+    if (pause != kLook || shared.is_large()) tended = co_await is_tended(bulk, layout);
     if (tended) {
       waited = 0s;
       pause = quick_looks > 0 && --quick_looks > 0 ? kLook : shared.scan_interval();
