@@ -12,4 +12,4 @@ A folder beside a page has the code that lost.
 | Python | [The GIL and the library](python-binding.md), [the cache](cache.md) |
 | Operating | [A cluster's folder and ports](cluster-folder.md), [serving metrics](serving-metrics.md), [finding leaks](finding-leaks.md) |
 | Checking | [The simulation and the model](simulation.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md) |
-| Measuring | [The load generator](a-lean-load-generator.md), [the baseline](baseline.md), [build time](build-time.md) |
+| Measuring | [Scaling out](scale-out.md), [the load generator](a-lean-load-generator.md), [the baseline](baseline.md), [build time](build-time.md) |

@@ -40,3 +40,5 @@ With 1,024 idle hosts the device used 41% to 44% of one core (`control_speed idl
 that agents read 8 bytes instead. It stayed at 38% to 43%. A profile showed why: about 26 points are the bulk threads polling for 200 µs after each request of
 any size, and the thread that serves 5,120 beats a second takes 10. That is 3% of the device's 14 threads. The published word stays for the 32 MiB/s of
 traffic that it saves.
+
+On separate machines that rule made a herd at 1,024 hosts: see [scaling out](scale-out.md#every-agent-came-to-help).
