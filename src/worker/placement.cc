@@ -13,6 +13,7 @@ using Scope = Scout::Scope;
 constexpr std::chrono::duration<double> kLowWaterTime = 4ms;
 constexpr std::chrono::duration<double> kHelpingTime = 64ms;
 constexpr BlockCount kMostAhead = 1024;
+constexpr uint32_t kWidestSpread = 256;
 constexpr Duration kLookAheadBackoff = 10ms;
 // With less than this free, workers stop taking over each other's homes while the others are claiming too.
 constexpr double kScarceShare = 0.006;
@@ -97,10 +98,15 @@ Task<bool> Placement::restock_from(Scope scope) {
 
   const Manners manners = scope != Scope::kWhole && gives_way() ? Manners::kKeepOut : Manners::kTakeOver;
   const BlockCount ahead = scarce() ? 0 : helping_;
-  std::vector<Segment> homes = choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random());
+  std::vector<Segment> homes =
+      choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random(), scarce() ? 1 : spread_);
   if (homes.empty()) co_return false;
   const Scout::Aim urgent = scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
+  const Segment best = homes.front();
   co_await scout_.move_into(*survey, std::move(homes), waiters_.empty() ? Scout::Aim::kAhead : urgent);
+  // All who survey within one round trip see the same best segments, so each lost race widens the choice.
+  const bool won = std::ranges::count(stock_.shelves(), best, &Stock::Shelf::segment) > 0;
+  spread_ = won ? std::max(spread_ * 3 / 4, 1U) : std::min(spread_ * 4, kWidestSpread);
   serve_waiters();
   co_return true;
 }

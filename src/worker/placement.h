@@ -72,6 +72,7 @@ class Placement {
   Scout scout_;
   std::vector<Gather*> waiters_;
   uint64_t surveys_ = 0;
+  uint32_t spread_ = 1;  // among how many of the best segments it chooses
 
   // How much to keep in stock follows how fast the worker claims.
   BlockCount low_water_ = 0;

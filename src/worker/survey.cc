@@ -71,7 +71,7 @@ void for_each_stretch(const Survey& survey, Manners manners, Visit visit) {
 }  // namespace
 
 std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
-                                  uint64_t chance) {
+                                  uint64_t chance, uint32_t spread) {
   struct Choice {
     uint64_t rank;
     uint32_t index;
@@ -85,6 +85,12 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
     if (site.free <= site.stocked || !open_to(site, manners)) continue;
     const Tier tier = tier_of(site, empties_to_spare);
     choices.push_back({uint64_t{raw(tier)} << 48 | place_in(tier, site, index, chance), index, tier});
+  }
+
+  if (const size_t passed = (chance >> 32) % std::min<size_t>(spread, choices.size() / 2 + 1)) {
+    const auto kept = choices.begin() + static_cast<ptrdiff_t>(passed);
+    std::ranges::nth_element(choices, kept, {}, &Choice::rank);
+    choices.erase(choices.begin(), kept);
   }
 
   // Most helpings are of one or two segments, so finding each in turn beats sorting.

@@ -29,9 +29,9 @@ enum class Manners : uint8_t {
 };
 
 // Segments from which to take scattered blocks, best first: `needed` now, and `ahead` more if they come
-// cheaply.
+// cheaply. It passes over fewer than `spread` of the best, by chance.
 std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
-                                  uint64_t chance);
+                                  uint64_t chance, uint32_t spread = 1);
 
 // Adjacent segments that may hold a run.
 struct Span {
