@@ -144,12 +144,14 @@ void Placement::serve_waiters() {
   }
 }
 
-void Placement::refuse_waiters(BlockCount above, Failure failure) {
+// Those that `room` cannot cover, in turn. Else a long queue would wait on a trickle of releases.
+void Placement::refuse_waiters(BlockCount room, Failure failure) {
   for (Gather* waiter : std::exchange(waiters_, {})) {
-    if (waiter->count_ > above && waiter->since_survey_ <= surveys_) {
+    if (waiter->count_ > room && waiter->since_survey_ <= surveys_) {
       waiter->failure_ = failure;
       waiter->waiter_.resume();
     } else {
+      room -= std::min(room, waiter->count_);
       waiters_.push_back(waiter);
     }
   }

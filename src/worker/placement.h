@@ -62,7 +62,7 @@ class Placement {
   bool scarce() const;
   bool gives_way() const { return scarce() && scout_.rivals_active(); }
   void serve_waiters();
-  void refuse_waiters(BlockCount above, Failure failure);
+  void refuse_waiters(BlockCount room, Failure failure);
   Task<> move_into(const Survey& survey, Span span);
   Task<> ready_next_run(BlockCount count);
   Task<std::optional<Span>> find_span(const Survey& survey, BlockCount count, Manners manners);
