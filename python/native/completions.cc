@@ -21,6 +21,10 @@ struct Call {
   std::function<void()> stop = [] {};  // ends a wait for something that may never come
 };
 
+// Copies of an exception share its text, by a count inside libstdc++ that TSan cannot see. This one shares
+// nothing, so another thread may have it.
+Error unshared(const Error& error) { return {error.failure(), error.what(), Fenced(error).cause()}; }
+
 class Completions {
  public:
   Completions() = default;
@@ -49,7 +53,8 @@ class Completions {
     try {
       const GilReleased released;
       begin([mailbox = mailbox_.get(), serial](Result<T> result) {
-        mailbox->post({serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(result.error())});
+        mailbox->post(
+            {serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(unshared(result.error()))});
       });
     } catch (const std::exception&) {
       calls_.erase(serial);
