@@ -22,7 +22,8 @@ BUILD := $(if $(filter release,$(FLAVOR)),build,build-$(FLAVOR))
 # Python is not built with the sanitizers, so it must load their run time first; and it leaks by design.
 library = $(shell g++ -print-file-name=$(1))
 python_asan = LD_PRELOAD=$(call library,libasan.so):$(call library,libstdc++.so) LSAN_OPTIONS=detect_leaks=0
-python_tsan = LD_PRELOAD=$(call library,libtsan.so) TSAN_OPTIONS=die_after_fork=0
+python_tsan = LD_PRELOAD=$(call library,libtsan.so) \
+	TSAN_OPTIONS="die_after_fork=0 halt_on_error=1 suppressions='$(CURDIR)/tests/tsan.supp'"
 export UBSAN_OPTIONS := print_stacktrace=1
 
 # Tests send SIGINT, which a shell's background jobs would ignore. Each keeps several processes busy.
