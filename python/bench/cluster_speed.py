@@ -1,4 +1,4 @@
-"""Times hand-over, defragmentation, start-up and commands, and the bare transports. Prints median and worst."""
+"""Times hand-over, defragmentation, start-up, commands and the bare transports: median and worst."""
 
 import contextlib
 import random
