@@ -514,3 +514,9 @@ def test_bad_input_is_named(tmp_path, line, complaint):
     (tmp_path / "faults.jsonl").write_text(line)
     with pytest.raises(BadInput, match=complaint):
         load([tmp_path])
+
+
+def test_the_sample_tape_opens(pytestconfig):
+    history = load([pytestconfig.rootpath / "docs" / "formats"])
+    assert [status.value["total"] for status in history.statuses] == [64]
+    assert history.processes[0].stalls == [(1799109350.11, 1799109350.3)]
