@@ -53,3 +53,6 @@ segments and stops when nothing is left.
   ten points fuller. Keeping kinds apart mattered; keeping long-lived claims apart was not tried, since the library cannot tell them.
 - **A wrong guess:** that the three round trips of a 1 GiB claim made the shared-memory tail. Readying the next run, and answering callers
   before restocking, took the p99 from send only from 112 to 106 µs. `speed.md` has where the rest goes.
+- **A queue waited on a trickle.** With one of four devices away and the rest over-asked, a claim was refused only if it alone exceeded
+  the free count, so on real machines tens of thousands queued for single releases and timed out. Now the queue is measured against the count as
+  a whole. That was checked on one machine only. `scale-out.md` has the other fault that only a real network showed: races for the same segments.
