@@ -156,9 +156,14 @@ def reclaim(bench: Bench, targets: list[str]) -> None:
             )
 
 
+def for_target(target: str, *phases: Table) -> Table:
+    """single.toml, with a smaller pool for Valkey, which takes 20 s to fill and check the whole."""
+    return load("single", *phases) | ({"pool": {"size": "1TiB"}} if target == "valkey" else {})
+
+
 def search(bench: Bench, targets: list[str]) -> None:
     for target in targets:
-        workload = load("single", {"rate": 100_000 if target == "valkey" else 1_600_000})
+        workload = for_target(target, {"rate": 100_000 if target == "valkey" else 1_600_000})
         report = bench.run(workload, target, "--search", "--trial-seconds", "1.5")
         show(f"search/{target}", kops=report["search"]["highest_rate"] / 1e3)
 
@@ -166,7 +171,7 @@ def search(bench: Bench, targets: list[str]) -> None:
 def curve(bench: Bench, targets: list[str]) -> None:
     for target in targets:
         rates = VALKEY_RATES if target == "valkey" else RATES
-        workload = load("single", *({"name": str(k), "rate": k * 1000, "seconds": 1.5} for k in rates))
+        workload = for_target(target, *({"name": str(k), "rate": k * 1000, "seconds": 1.5} for k in rates))
         phases = bench.run(workload, target)["phases"]
         show(f"curve/{target}", **{name: phase["claim_us"]["p99"] for name, phase in phases.items()})
 
