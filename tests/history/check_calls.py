@@ -1,9 +1,14 @@
 """Every call ends in time, in a documented way, and is answered unless something is wrong."""
 
+import itertools
+from collections import defaultdict
+
 from promises import promise, verdict
 from spans import Spans
 
-LATENESS = 0.2  # on the way into a call and out of it, apart from the stalls that were measured
+LATENESS = 0.2  # on the way into a call and out of it together, apart from the stalls that were measured
+USUAL_LATENESS = 0.025
+PROMPT = 1.0  # a claim leaves a silent device after about a tenth of this
 ERRORS = {
     "claim": {"Refused", "Fenced", "Unavailable"},
     "accept": {"Fenced", "Unavailable"},
@@ -16,19 +21,49 @@ ERRORS = {
 }
 
 
+def has_exited(process):
+    return any(call.op == "exit" for call in process.calls[-20:])
+
+
+def recorded_until(process):
+    """A process that is killed as it wakes cannot record that stall."""
+    if has_exited(process):
+        return process.last_seen
+    return max((call.start for call in process.calls if call.start < process.last_seen - 1), default=0)
+
+
+def lateness(case):
+    """For each call that reached its timeout: by how much it passed it, apart from stalls."""
+    found = []
+    for process in case.history.processes:
+        stalls, until = case.excuses.stalls(process), recorded_until(process)
+        for call in process.calls:
+            end = min(call.end, until)
+            if call.timeout is not None and end - call.start >= call.timeout:
+                # A stall may also come before the library has read the clock.
+                due = stalls.after(call.start, LATENESS) - LATENESS + call.timeout
+                found.append((call, max(0, end - due - stalls.measure(due, end)) if end > due else 0))
+    return found
+
+
 @promise
 def deadlines(case):
     """Every call ends by its timeout."""
-    for process in case.history.processes:
-        stalls = case.excuses.stalls(process)
-        # A stall after this may have gone unrecorded, if the process was killed as it woke.
-        alive = max((call.start for call in process.calls if call.start < process.last_seen - 1), default=0)
-        for call in process.calls:
-            end = min(call.end, alive)
-            if call.timeout is not None and end - call.start >= call.timeout:
-                # A stall may also come before the library has read the clock.
-                due = stalls.after(stalls.after(call.start, LATENESS) + call.timeout, LATENESS)
-                yield verdict(end <= due, f"it ended {end - due:.3f} s later than stalls explain", call)
+    for call, late in case.derive(lateness):
+        yield verdict(late <= LATENESS, f"it ended {late:.3f} s later than stalls explain", call)
+
+
+@promise
+def deadlines_are_sharp(case):
+    """Most calls of each kind that time out do so within 25 ms of their timeout."""
+    kinds = defaultdict(list)
+    for call, late in case.derive(lateness):
+        if call.error == "Unavailable":
+            kinds[call.op, call.timeout > LATENESS / 2].append((late, call))
+    for each in kinds.values():
+        if len(each) >= 20:
+            late, call = sorted(each, key=lambda pair: pair[0])[len(each) // 2]
+            yield verdict(late <= USUAL_LATENESS, f"half of {len(each)} were {late:.3f} s late or more", call)
 
 
 @promise
@@ -55,9 +90,7 @@ def no_crash(case):
             kills = history.select("worker", "kill", name=process.name)
             kills += history.select("host", "reboot power-loss", head=process.head)
             last = process.calls[-1]
-            right = any(call.op == "exit" for call in process.calls[-20:]) or any(
-                f.end > last.start for f in kills
-            )
+            right = has_exited(process) or any(f.end > last.start for f in kills)
             yield verdict(right, "its tape ends here, with no fault to explain it", last)
 
 
@@ -84,6 +117,39 @@ def no_manager_needed(case):
     """Claims and releases go on with no manager."""
     alone = case.excuses.managers_out(True)
     return judge_answers(case, lambda call: alone.touches(call.start, call.start))
+
+
+def claims_beside_a_silent_device(case):
+    """Judges each claim that began while one of several devices was out, with nothing else wrong."""
+    history, excuses = case.history, case.excuses
+    if len(history.devices) == 1:
+        return []
+    outs = (excuses.device_out(device).extended(1.0) for device in history.devices)
+    two_out = Spans(piece for one, other in itertools.combinations(outs, 2) for piece in one & other)
+    found = []
+    for process in (process for process in history.processes if process.role == "worker"):
+        stalls, until = excuses.stalls(process), recorded_until(process)
+        trouble = excuses.host_hindered(process.head).extended(1.0) | two_out
+        for call in process.calls:
+            if call.op == "claim" and excuses.device_out().touches(call.start, call.start):
+                end = min(call.end, until)
+                took = end - call.start - stalls.measure(call.start, end)
+                if end > call.start and not trouble.touches(call.earliest, end + process.margin):
+                    found.append((call, verdict(took <= PROMPT, f"it waited for {took:.3f} s", call)))
+    return found
+
+
+@promise
+def claims_move(case):
+    """While one of several devices is silent, a claim that another grants takes under 1 s."""
+    return (result for call, result in case.derive(claims_beside_a_silent_device) if call.ok)
+
+
+@promise
+def refusals_are_prompt(case):
+    """While one of several devices is silent, a claim that the rest cannot cover is refused within 1 s."""
+    judged = case.derive(claims_beside_a_silent_device)
+    return (result for call, result in judged if call.error == "Refused" or (result and not call.ok))
 
 
 @promise

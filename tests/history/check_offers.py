@@ -1,10 +1,9 @@
-"""Hand-overs, extents and release requests."""
+"""Hand-overs and extents."""
 
 import bisect
 from collections import defaultdict, namedtuple
 
 import cells
-from check_ownership import holder
 from promises import promise, verdict
 from spans import Spans
 
@@ -173,6 +172,8 @@ def offered_is_nobodys(case):
         raws[call.block].append(call)
     for accept in history.calls("accept"):
         accepting[accept.head, accept.tag].append((accept.earliest, accept.latest + 0.5))
+    for ask in history.calls("ask_by_tag"):  # it withdraws open offers
+        accepting[ask.to, ask.tag].append((ask.earliest, ask.latest + ask.lifetime))
     accepting = defaultdict(Spans, {key: Spans(pairs) for key, pairs in accepting.items()})
     for add, *_ in case.derive(adds_by_id).values():
         start, end = add.earliest, add.earliest + add.lifetime
@@ -182,23 +183,3 @@ def offered_is_nobodys(case):
             for call in (call for block in add.blocks for call in raws[block]):
                 if add.latest < call.earliest and call.latest < end and call.error != "Unavailable":
                     yield verdict(not call.ok, "an offered block was reached", add, call)
-
-
-@promise
-def requests_heard(case):
-    """A release request reaches the worker that holds a block in its range."""
-    history, excuses = case.history, case.excuses
-    heard = defaultdict(list)
-    for note in history.calls("heard"):
-        for claim in note.claims:
-            heard[note.process, claim].append(note)
-    for ask in (call for call in history.calls("ask") if call.ok):
-        # It is due within 1 s, even if the agent is down. The rest is for the listener to record it.
-        start, due = ask.earliest, ask.latest + 2
-        claims = {holder(case, block, start, due) for block in range(ask.first, ask.first + ask.count)}
-        for claim in (claim for claim in claims if claim and claim.head == ask.to):
-            stalled = excuses.stalls(claim.process).measure(start, due) > 0.5
-            if any(start < note.latest for note in heard[claim.process, claim.grant.claim]):
-                yield None
-            elif not stalled and not excuses.host_disturbed(claim.head).touches(start, due):
-                yield verdict(False, "the holder never heard of it", ask, *claim.story())

@@ -59,12 +59,12 @@ class Excuses:
         agents = functools.reduce(Spans.__and__, map(self.agent_out, self.history.heads))
         return ((agents & self.managers_out(True)) | self.device_out()).extended(RETRY + BEAT) | self.stalls()
 
+    def host_hindered(self, head):
+        return self.agent_out(head) | self.link_out("worker", head) | self.may_fence(head)
+
     def host_disturbed(self, head):
         """Anything that may keep a worker's call from being answered at once."""
-        trouble = (
-            self.agent_out(head) | self.link_out("worker", head) | self.device_out() | self.may_fence(head)
-        )
-        return trouble.extended(1.0)
+        return (self.host_hindered(head) | self.device_out()).extended(1.0)
 
     def settings(self, head, kinds):
         """The changes to one setting. An incomplete one may take effect until a later one is complete."""

@@ -42,7 +42,7 @@ class Case:
 
 
 def all_promises():
-    for topic in ("ownership", "contents", "fencing", "recovery", "offers", "policy", "calls"):
+    for topic in ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls"):
         importlib.import_module(f"check_{topic}")
     return PROMISES
 
@@ -63,14 +63,18 @@ def leniency(history):
     end = max([start + 1, *(fault.end for fault in history.faults)])
     fenceable = [excuses.may_fence(head).measure(start, end) for head in history.heads]
     shares = excuses.stalls().measure(start, end), sum(fenceable) / len(fenceable)
+    lives = [(each, each.calls[0].start, each.last_seen) for each in history.processes if each.calls]
+    stalled = sum(excuses.stalls(each).measure(*life) for each, *life in lives if each.role == "worker")
+    lived = sum(last - first for each, first, last in lives if each.role == "worker")
     text = "Under faults, machines stalled {:.0%} of the time, and a host could rightly be fenced {:.0%}."
-    return text.format(*(seconds / (end - start) for seconds in shares))
+    text += " Workers were stalled or paused for {:.0%} of their lives."
+    return text.format(*(seconds / (end - start) for seconds in shares), stalled / max(lived, 1))
 
 
 def report(history, outcomes, most=3):
-    lines = [f"{'promise':26}{'exercised':>10}{'violated':>10}"]
+    lines = [f"{'promise':28}{'exercised':>10}{'violated':>10}"]
     for name, (exercised, violations) in outcomes.items():
-        lines.append(f"{name:26}{exercised:10}{len(violations):10}  {PROMISES[name].text}")
+        lines.append(f"{name:28}{exercised:10}{len(violations):10}  {PROMISES[name].text}")
     calls = sum(len(process.calls) for process in history.processes)
     lines.append(f"{calls} calls by {len(history.processes)} processes, and {len(history.faults)} faults.")
     lines.append(leniency(history))

@@ -59,7 +59,7 @@ def keep_trying(tape, phases, op, function, **fields):
         if not failure:
             return value
         time.sleep(0.05)
-    tape.note("exit")
+    tape.note_exit()
     sys.exit()
 
 
@@ -153,6 +153,11 @@ def operator(tape, options, phases):
         fields = {"to": head, "first": first, "count": len(wanted), "lifetime": 3.0}
         tape.call("ask", lambda: fabric.release(head, range=wanted, lifetime=3.0), **fields)
 
+    def ask_by(head, **how):
+        fields = {"to": head, "lifetime": 3.0} | how
+        op = "ask_by_tag" if "tag" in how else "ask_by_size"
+        tape.call(op, lambda: fabric.release(head, lifetime=3.0, **how), **fields)
+
     def watch():
         while not phases.closing.wait(0.15):
             tape.call("status", lambda: status(options))
@@ -170,6 +175,14 @@ def operator(tape, options, phases):
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
         if number % 4 == 0:
             ask(chance.choice(heads))
+        if number % 8 == 1:
+            add(keeping := chance.choice(heads), "kept", f"{tape.name}.{number}.kept")
+        if number % 8 == 3:
+            ask_by(keeping, tag="kept")
+        if number % 16 == 6:
+            held, _ = tape.call("held_by", lambda: fabric.held_by(heads[-1]))
+            if held:
+                ask_by(heads[-1], blocks=held)
     tape.note("rest")
     watching[0].result()
 
@@ -189,7 +202,7 @@ def main():
     tape.measure_stalls()
     tape.measure_starvation()
     ROLES[options.role](tape, options, Phases())
-    tape.note("exit")
+    tape.note_exit()
 
 
 if __name__ == "__main__":

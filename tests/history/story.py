@@ -59,6 +59,10 @@ class Teller:
     def give(self, claim, to):
         self.call("give", claim=claim, to=to, tag="gift")
 
+    def hear(self, claim=None, *blocks, **fields):
+        named = {"claims": [claim] if claim else [], "blocks": list(blocks), "amount": len(blocks)}
+        self.call("heard", **(named | {"tag": "", "to_defragment": False} | fields))
+
     def stall(self, start, end):
         self.records.append({"stall": [start, end]})
 

@@ -86,7 +86,7 @@ class Tape(Lines):
 
         def measure():
             since, before = now(), waits_for_a_core()
-            while True:
+            for number in itertools.count():
                 time.sleep(10 * TICK)
                 waits, moment = waits_for_a_core(), now()
                 added = [wait - before.get(thread, 0) for thread, wait in waits.items()]
@@ -94,8 +94,14 @@ class Tape(Lines):
                 if seconds > STALL:
                     self.write(stall=[moment - seconds, moment])
                 since, before = moment, waits
+                if number % 5 == 0:
+                    self.note("alive")  # shows a hang of every other thread, even if a kill ends it
 
         threading.Thread(target=measure, daemon=True).start()
+
+    def note_exit(self):
+        time.sleep(25 * TICK)  # for the meters to record the last stall
+        self.note("exit")
 
 
 def waits_for_a_core():

@@ -377,9 +377,49 @@ def used_before_accepting(s, bad):
 def deaf_holder(s, bad):
     claim = s.a.claim(1)
     s.operator.call("ask", to=0, first=0, count=4)
-    s.a.call("heard", claims=[] if bad else [claim])
+    s.a.hear(claim, 1, to_defragment=bad)
     s.wait(3)
     s.a.release(claim)
+
+
+@story("requests-by-tag-heard")
+def deaf_to_its_tag(s, bad):
+    s.add(1)
+    claim = s.a.accept("extent", 1)
+    s.operator.call("ask_by_tag", to=0, tag="extent", lifetime=3.0)
+    s.a.hear(claim, 1, tag="" if bad else "extent")
+    s.wait(3)
+    s.a.release(claim)
+
+
+@story("requests-by-size-heard")
+def asked_for_nothing(s, bad):
+    claim = s.a.claim(1)
+    s.operator.call("ask_by_size", to=0, blocks=16)
+    s.a.hear(amount=1 - bad)
+    s.wait(3)
+    s.a.release(claim)
+
+
+@story("requests-are-true")
+def asked_for_anothers_block(s, bad):
+    s.a.hear(s.a.claim(1), 1 + bad)
+
+
+@story("requests-are-true")
+def asked_under_another_tag(s, bad):
+    s.add(1)
+    s.a.hear(s.a.accept("extent", 1), 1, tag="other" if bad else "extent")
+
+
+for name, to_defragment in (("requests-take-nothing", False), ("defragmenting-takes-nothing", True)):
+
+    @story(name)
+    def request_is_ignored(s, bad, to_defragment=to_defragment):
+        claim = s.a.claim(1)
+        s.a.hear(claim, 1, to_defragment=to_defragment)
+        s.wait(3)
+        s.a.read(claim, **failing("Fenced", bad))
 
 
 def restricted(s, kind, wiped, **fields):
@@ -427,6 +467,42 @@ def hangs_or_is_killed_as_it_wakes(s, bad):
         s.a.load(1, takes=0.9 * bad, error="Unavailable")
     s.a.exits = False
     s.fault("kill", "worker", head=0, name="a")
+
+
+@story("deadlines")
+def twice_its_timeout(s, bad):
+    s.a.load(1, timeout=0.25, takes=0.5 if bad else 0.26, error="Unavailable")
+
+
+@story("deadlines")
+def stalls_on_the_way_in(s, bad):
+    s.a.stall(s.now + 0.05 + bad, s.now + 1 + bad)
+    s.a.load(1, timeout=3, takes=4, error="Unavailable")
+
+
+@story("deadlines")
+def last_call_is_late(s, bad):
+    s.a.call("close", timeout=3.0, takes=30 if bad else 3.1)
+    s.a.call("exit")
+    s.a.exits = False
+
+
+@story("deadlines-are-sharp")
+def always_a_little_late(s, bad):
+    for _ in range(20):
+        s.a.load(1, timeout=0.01, takes=0.1 if bad else 0.012, error="Unavailable")
+
+
+@story("claims-move")
+def waits_for_a_paused_device(s, bad):
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.a.claim(9, takes=2 if bad else 0.1)
+
+
+@story("refusals-are-prompt")
+def waits_where_it_should_refuse(s, bad):
+    s.fault("pause", "device", 4, meanwhile=True, device=0)
+    s.a.fail_claim("Unavailable", takes=3) if bad else s.a.fail_claim("Refused", "full", takes=0.1)
 
 
 @story("buffers-left-alone")

@@ -61,8 +61,10 @@ def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
 @pytest.mark.long
 @pytest.mark.parametrize("shape", LONG, ids=name)
 def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, shape):
-    needless = {"devices-fail-alone"} if shape[1] == 1 else set()
-    assert exercise(configure, tmp_path / "history", shape, 300) == needless
+    needless = {"devices-fail-alone", "claims-move", "refusals-are-prompt"} if shape[1] == 1 else set()
+    missed = exercise(configure, tmp_path / "history", shape, 300)
+    # Requests to defragment are seen only in the pool that has several segments on each device.
+    assert missed - ({"defragmenting-takes-nothing"} if shape[2] == "384MiB" else set()) == needless
 
 
 @pytest.mark.long

@@ -27,14 +27,15 @@ class Load:
 
     def jobs(self):
         """Those that end when the load does, and those that go on so that no offer is left standing."""
-        users = (User(self, number) for number in range(MIXERS + 6))
+        users = (User(self, number) for number in range(MIXERS + 7))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
-        gift, extent, hasty, late, listener = users
+        gift, extent, hasty, late, kept, listener = users
         return busy, [
             lambda: gift.receive("gift", 1.0, 0),
             lambda: extent.receive("extent", 1.0, 0),
             lambda: hasty.receive("hasty", None, 0.02),
             lambda: late.receive("late", 0.05, 3.0),
+            lambda: kept.receive("kept", 1.0, 0, holds=2.5),
             listener.listen,
         ]
 
@@ -90,7 +91,7 @@ class User:
                 self.retire(self.held[0])
         return self.held
 
-    def receive(self, tag, timeout, pause):
+    def receive(self, tag, timeout, pause, holds=0):
         while not self.phases.closing.wait(self.random.uniform(0, 2 * pause)):
             most = self.random.choice([None, None, None, 1, 2])
             wait = timeout or (0.5 if self.phases.resting.is_set() else 10 ** self.random.uniform(-4, -1.5))
@@ -98,6 +99,8 @@ class User:
             if failure:
                 time.sleep(0.002)
                 continue
+            if holds:  # long enough to be asked for by its tag
+                self.phases.resting.wait(holds)
             # The first cell says which hand-over this is.
             if not self.read(claim, cells.HEAD, 1, PATIENT):
                 for index in self.some_indexes(claim, 3):
@@ -110,6 +113,7 @@ class User:
         while not self.phases.closing.is_set():
             if request := requests.get(0.2):
                 fields = {"blocks": request.blocks, "claims": request.claims}
+                fields |= {"tag": request.tag, "amount": request.amount}
                 self.load.tape.note("heard", to_defragment=request.to_defragment, **fields)
 
     # Steps.

@@ -1,0 +1,114 @@
+"""Release requests: they reach the holder, name what it has, and take nothing."""
+
+from collections import defaultdict
+
+from check_fencing import wrongful_losses
+from check_ownership import holder
+from excuses import spans
+from promises import promise, verdict
+
+
+def notes_by_process(case):
+    found = defaultdict(list)
+    for note in case.history.calls("heard"):
+        found[note.process].append(note)
+    return found
+
+
+def named_claims(case):
+    """Each request that was heard, and the claims that it names. None stands for a grant with no record."""
+    claims = {(claim.process, claim.grant.claim): claim for claim in case.history.claims}
+    return [
+        (note, [claims.get((note.process, number)) for number in note.claims])
+        for note in case.history.calls("heard")
+    ]
+
+
+def judge_asks(case, op, is_wanted, answers):
+    history, excuses = case.history, case.excuses
+    for ask in (call for call in history.calls(op) if call.ok):
+        # It is due within 1 s, even if the agent is down. The rest is for the listener to record it.
+        start, due = ask.earliest, ask.latest + 2
+        held = ((block, holder(case, block, start, due)) for block in range(history.edges[-1]))
+        for claim in {c for block, c in held if c and c.head == ask.to and is_wanted(ask, c, block)}:
+            notes = case.derive(notes_by_process)[claim.process]
+            stalled = excuses.stalls(claim.process).measure(start, due) > 0.5
+            if any(start < n.latest and not n.to_defragment and answers(n, claim) for n in notes):
+                yield None
+            elif not stalled and not excuses.host_disturbed(claim.head).touches(start, due):
+                yield verdict(False, "the holder never heard of it", ask, *claim.story())
+
+
+@promise
+def requests_heard(case):
+    """A release request reaches the worker that holds a block in its range."""
+    return judge_asks(
+        case,
+        "ask",
+        lambda ask, claim, block: ask.first <= block < ask.first + ask.count,
+        lambda note, claim: not note.tag and claim.grant.claim in note.claims,
+    )
+
+
+@promise
+def requests_by_tag_heard(case):
+    """A request by tag reaches the worker that holds an extent with that tag."""
+    return judge_asks(
+        case,
+        "ask_by_tag",
+        lambda ask, claim, block: claim.grant.op == "accept" and claim.grant.tag == ask.tag,
+        lambda note, claim: note.tag and claim.grant.claim in note.claims,
+    )
+
+
+@promise
+def requests_by_size_heard(case):
+    """A request by size, for about all that a host holds, reaches a worker there."""
+    history, excuses = case.history, case.excuses
+    for ask in (call for call in history.calls("ask_by_size") if call.ok):
+        start, due = ask.earliest, ask.latest + 2
+        there = [process for process in history.processes if process.head == ask.to]
+        notes = (note for process in there for note in case.derive(notes_by_process)[process])
+        if any(start < n.latest and n.earliest < due and n.amount and not n.blocks for n in notes):
+            yield None
+            continue
+        # Any one worker's part may round to nothing, and the cache's keeper is not recorded.
+        holders = (holder(case, block, start, due) for block in range(history.edges[-1]))
+        hit = excuses.host_disturbed(ask.to) | spans(history.select("worker", head=ask.to)).extended(2)
+        deaf = any(each.role == "cache" or excuses.stalls(each).measure(start, due) > 0.5 for each in there)
+        if any(claim and claim.head == ask.to for claim in holders) and not (deaf or hit.touches(start, due)):
+            yield verdict(False, "no worker heard of it", ask)
+
+
+@promise
+def requests_are_true(case):
+    """A request names only blocks of the claims that it lists, counts them, and has their extents' tag."""
+    for note, claims in case.derive(named_claims):
+        if (note.blocks or claims) and all(claims):
+            right = note.amount == len(note.blocks)
+            right &= set(note.blocks) <= {block for claim in claims for block in claim.blocks}
+            right &= not note.tag or all(getattr(claim.grant, "tag", "") == note.tag for claim in claims)
+            yield verdict(right, "it does not fit these claims", note, *(claim.grant for claim in claims))
+
+
+def judge_ignored(case, to_defragment):
+    """The workers ignore every request. `holder-keeps` also catches a claim that turns `NotOwner`."""
+    lost = {loss.evidence[0]: loss for loss in case.derive(wrongful_losses)}
+    for note, claims in case.derive(named_claims):
+        for claim in filter(None, claims if note.to_defragment == to_defragment else ()):
+            if loss := lost.get(claim.grant):
+                yield verdict(False, "a claim that was asked for was lost", note, *loss.evidence)
+            elif claim.last_proof.start > note.end + 2:
+                yield None
+
+
+@promise
+def requests_take_nothing(case):
+    """A holder that ignores a release request keeps its claim."""
+    return judge_ignored(case, to_defragment=False)
+
+
+@promise
+def defragmenting_takes_nothing(case):
+    """A holder that ignores a request to defragment keeps its claim."""
+    return judge_ignored(case, to_defragment=True)
