@@ -133,7 +133,7 @@ def cache_never_wrong(case):
         if call.op == "set":
             sets[call.head, call.key, call.digest].append(call)
     for get in history.calls("get"):
-        if get.ok and get.digest and not history.may_lack_records(get):
+        if get.ok and get.digest and not history.may_lack_records(get, get.head):
             matches = [call for call in sets[get.head, get.key, get.digest] if call.start < get.end]
             # A set that returned False has no known end.
             current = [

@@ -1,6 +1,7 @@
 """A fence takes everything, for good; and nothing else takes anything."""
 
 import bisect
+import itertools
 from collections import namedtuple
 
 from excuses import SILENCE, spans
@@ -194,10 +195,14 @@ def silent_hosts_fenced(case):
         during = [status for status in history.statuses_from(start) if status.latest < end]
         if not during or host_in(during[0], fault.head)["state"] != "live":
             continue
-        host = host_in(during[-1], fault.head)
+        # The listed end encloses the pause, so the last status may show the host back already.
+        unfenced = list(
+            itertools.takewhile(lambda s, h=fault.head: host_in(s, h)["state"] != "fenced", during)
+        )
+        host = host_in(unfenced[-1], fault.head)
         silent = {each.head for each in history.select("agent host") if each.start < end and start < each.end}
         patient = host["in_grace"] or 2 * len(silent) > len(history.heads) or hindered.touches(start, end)
-        if host["state"] == "fenced":
-            yield from [None] * (host["last_fence"] == "silence")
-        elif during[-1].earliest > excuses.stalls().after(start, SILENCE + 2) and not patient:
-            yield verdict(False, "a silent host was not fenced", fault, during[-1])
+        if unfenced[-1].earliest > excuses.stalls().after(start, SILENCE + 2) and not patient:
+            yield verdict(False, "a silent host was not fenced", fault, unfenced[-1])
+        elif fenced := during[len(unfenced) :]:
+            yield from [None] * (host_in(fenced[0], fault.head)["last_fence"] == "silence")

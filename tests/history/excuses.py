@@ -34,8 +34,17 @@ class Excuses:
         """Of the machines, as their meters measured; and of that process, pauses included."""
         meters = [each for each in self.history.processes if each.role == "machine" or each is process]
         return Spans(
-            (start - each.margin, end + each.margin) for each in meters for start, end in each.stalls
+            (start - each.margin, end + each.margin)
+            for each in meters
+            for start, end in each.stalls
+            if each is process
+            or not any(f.start <= start and end <= f.end for f in self.pauses(each.machine))
         )
+
+    def pauses(self, machine):
+        """Of a machine that is one host's alone. They stall its meter, but excuse nothing on the others."""
+        heads = {each.head for each in self.history.processes if each.machine == machine} - {None}
+        return self.select("host", "pause", head=heads.pop()) if len(heads) == 1 else []
 
     def device_out(self, device=None):
         return spans(self.select("device", device=device))

@@ -199,9 +199,9 @@ class History:
     def calls(self, *ops):
         return itertools.chain.from_iterable(self.by_op[op] for op in ops)
 
-    def may_lack_records(self, call):
+    def may_lack_records(self, call, head=None):
         """A host's power loss may have taken records from shortly before this call, or from during it."""
-        losses = self.select("host", "power-loss")
+        losses = self.select("host", "power-loss", head=head)
         return any(
             loss.start - UNSYNCED < call.latest and call.earliest < loss.end + UNSYNCED for loss in losses
         )

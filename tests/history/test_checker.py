@@ -174,6 +174,15 @@ def fenced_with_or_without_a_stall(s, bad):
     s.status(incarnations=[1, 2])
 
 
+@story("holder-keeps")
+def another_hosts_machine_is_paused(s, bad):
+    claim = s.a.claim(1)
+    s.machine.records[0]["machine"] = "b"
+    s.fault("pause", "host", 5, head=1)
+    s.machine.stall(s.now - 4.9, s.now - 0.1)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
 def survives(promise, kind, target, lasts=0.1, **fields):
     @story(promise)
     def claim_outlives_fault(s, bad):
@@ -246,6 +255,16 @@ def long_pause(s, bad):
     s.status()
     s.wait(6)
     s.status(state="live" if bad else "fenced", last_fence="silence")
+
+
+@story("silent-hosts-fenced")
+def back_before_the_listed_end(s, bad):
+    s.fault("pause", "host", 9, meanwhile=True, head=0)
+    for seconds, state in ((0, "live"), (3.1, "live" if bad else "fenced"), (3, "live" if bad else "fenced")):
+        s.wait(seconds)
+        s.status(state=state, last_fence="silence")
+    s.status(state="fenced", last_fence="silence")
+    s.status(incarnations=[2, 2])
 
 
 @story("totals-add-up")
