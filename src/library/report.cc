@@ -45,17 +45,17 @@ Json holdings(const worker::Client& client) {
 }
 
 Json metrics(const worker::Tally& tally, const std::map<std::string, uint64_t>& counts) {
-  const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   Json buckets = Json::array();
   for (size_t index = 0; index < tally.claim_times.size(); ++index) {
     const bool last = index + 1 == tally.claim_times.size();
-    buckets.push_back({last ? Json() : Json(seconds(worker::Tally::bound(index))), tally.claim_times[index]});
+    buckets.push_back(
+        {last ? Json() : Json(in_seconds(worker::Tally::bound(index))), tally.claim_times[index]});
   }
   return {{"counts", counts},
           {"claims", tally.claims},
           {"releases", tally.releases},
           {"refusals", tally.refusals},
-          {"claim_seconds", {{"sum", seconds(tally.claim_time)}, {"buckets", buckets}}}};
+          {"claim_seconds", {{"sum", in_seconds(tally.claim_time)}, {"buckets", buckets}}}};
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ class PoolTest : public testing::TestWithParam<Via> {
     return call(*manager_, Op::kFence, Fence{Incarnation{1}, 0, kHead, FenceCause::kOperator}).status;
   }
 
-  Scratch scratch_;
+  TempFolder scratch_{"/dev/shm"};
   PoolOptions options_{.server = options_for(GetParam(), scratch_),
                        .device = {.memory = scratch_ / "memory", .blocks = kLayout.blocks},
                        .log = scratch_ / "log"};

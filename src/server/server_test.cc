@@ -93,7 +93,7 @@ class ServerTest : public testing::TestWithParam<Via> {
   bool serves_others() { return status_with(credential(worker(50))) == Status::kOk; }
   uint64_t claims_connections() const { return server_->counters().connections[raw(Purpose::kClaims)]; }
 
-  Scratch scratch_;
+  TempFolder scratch_{"/dev/shm"};
   Options options_ = options_for(GetParam(), scratch_);
   Scripted backend_;
   std::optional<Server> server_;

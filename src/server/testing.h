@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/temp_folder.h"
 #include "net/cuts.h"
 #include "net/frame.h"
 #include "net/handshake.h"
@@ -24,23 +25,7 @@ enum class Via : uint8_t { kTcp, kEncrypted, kRing };
 inline constexpr auto kVias = std::to_array({Via::kTcp, Via::kEncrypted, Via::kRing});
 inline void PrintTo(Via via, std::ostream* out) { *out << std::array{"Tcp", "Encrypted", "Ring"}[raw(via)]; }
 
-class Scratch {
- public:
-  Scratch() {
-    std::string name = "/dev/shm/tenure-test-XXXXXX";
-    if (mkdtemp(name.data()) == nullptr) throw_errno("cannot make a folder");
-    path_ = name;
-  }
-  Scratch(const Scratch&) = delete;
-  Scratch& operator=(const Scratch&) = delete;
-  ~Scratch() { std::filesystem::remove_all(path_); }
-  std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
-
- private:
-  std::filesystem::path path_;
-};
-
-inline Options options_for(Via via, const Scratch& scratch) {
+inline Options options_for(Via via, const TempFolder& scratch) {
   return {.ring_socket = via == Via::kRing ? scratch / "ring.sock" : "",
           .root_key = random_key(),
           .encrypt_loopback = via == Via::kEncrypted,

@@ -8,19 +8,14 @@ namespace {
 // A store of megabytes may queue behind other hosts' stores, with nothing wrong.
 constexpr Duration kBulkPatience = 3s;
 
-Credential for_purpose(Credential credential, Purpose purpose) {
-  credential.identity.purpose = purpose;
-  return credential;
-}
-
 }  // namespace
 
 Port::Port(Runtime& runtime, const Ticket& ticket)
     : credential_(ticket.credential.value()),  // NOLINT(bugprone-unchecked-optional-access)
       layout_(ticket.blocks),
       first_block_(ticket.first_block),
-      claims_(runtime, ticket.endpoint, for_purpose(credential_, Purpose::kClaims)),
-      bulk_(runtime, ticket.endpoint, for_purpose(credential_, Purpose::kBulk), kBulkPatience),
+      claims_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kClaims)),
+      bulk_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kBulk), kBulkPatience),
       mine_(ticket.blocks / 8 + 1) {}
 
 bool Port::should_retry(Status status, FenceCause cause) {
