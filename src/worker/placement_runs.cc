@@ -75,7 +75,12 @@ Task<std::optional<Span>> Placement::find_span(const Survey& survey, BlockCount 
   const Instant now = port_.runtime().now();
   const bool tried = count >= fruitless_.count && scout_.free() == fruitless_.free && now < fruitless_.until;
   const bool thorough = !empty && manners == Manners::kTakeOver && !scout_.rivals_active() && !tried;
-  const std::vector<Span> likely = likely_spans(survey, count, manners);
+  std::vector<Span> likely = likely_spans(survey, count, manners);
+  // Everyone who is looking sees the same roomiest ones, so begin anywhere in the roomier half.
+  if (manners == Manners::kKeepOut) {
+    const auto first = static_cast<ptrdiff_t>(port_.runtime().random() % (likely.size() / 2 + 1));
+    std::ranges::rotate(likely, likely.begin() + first);
+  }
   for (size_t first = 0; first < likely.size() && (first == 0 || thorough); first += kSpansAtOnce) {
     const auto some = std::span(likely).subspan(first, std::min(kSpansAtOnce, likely.size() - first));
     const std::optional<Span> gap = co_await scout_.find_run(some, count);
