@@ -56,3 +56,6 @@ segments and stops when nothing is left.
 - **A queue waited on a trickle.** With one of four devices away and the rest over-asked, a claim was refused only if it alone exceeded
   the free count, so on real machines tens of thousands queued for single releases and timed out. Now the queue is measured against the count as
   a whole. That was checked on one machine only. `scale-out.md` has the other fault that only a real network showed: races for the same segments.
+- **Marking run segments made everyone race for the roomiest.** Only the last comparison with the baseline showed it: on
+  `workloads/untuned/wide.toml`, closed loop, 1.48 million operations/s had become 0.43 million. Starting the search anywhere in the roomier half
+  brought back 1.26 million against the baseline's 1.32. Keeping four homes for runs instead of two changed nothing.
