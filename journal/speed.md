@@ -30,6 +30,17 @@ wake. A server that only replies adds 30 to 55 µs to that, so "within 25 µs" i
 server's: 1.5 µs of modelled latency, and the rest spread thinly. In the workers' profile no function of the library has over 1.3%; each worker
 wakes about every 600 µs on a cold core, and pays for each line of code and data that it touches.
 
+**What is left over TCP.** These are single runs of 4 or 5 s on a quiet 32-core Xeon guest. At 800,000 operations/s, near the highest rate
+under 1 ms, the workers use 20 of their 22 cores, and 19 against a server that only replies (p99 805 and 502 µs). By the profile, 60% of the
+workers' time and 75% of the device's is the kernel's: a write, a wake-up and a read for each call. Two more device threads changed nothing
+(787 µs). So the last few percent of "8 times Valkey" and of "1.25 times the floor" are the library's cold-cache cost on top of sockets.
+
+**Streaming.** While 8 hosts store 2 MiB blocks, the others' p99 goes from 313 to 1,048 µs, but from send only from 185 to 284 µs. Most of it is
+workers waking late, on the cores where the streaming workers copy, and not waiting at the device. The server that only replies fares worse
+(226 to 1,465 µs, at five times the bytes), and shared memory better (214 to 321 µs). Four more cores for the device, taken from the hosts, gave
+1,766 µs; four claim threads instead of seven gave 808 against 366 µs. The device's bulk threads spend about 0.4 of a core spinning on the memory
+file's lock, which caps the stream but delays no claim. Hosts on separate machines would not share those cores; that was not measured.
+
 **Not tried.** Merging the CASes of several calls into one request. It would help only at depth, where the device is about a quarter of the cost.
 
 **A wrong guess.** Device threads and socket writes were expected to be the limit at depth 64. It was the library's bookkeeping.
