@@ -33,7 +33,7 @@ its own and reported success with the host still live. Ordering again whenever t
 fence twice if a manager had been quicker. The command now goes by the age of that device's last fence: any since it began will do.
 
 **Shares.** Rounding each device's part down loses blocks: a quota of 10 on three devices would be 9. Largest remainders add up, but a part can
-grow when the quota falls, which breaks the merge when two commands pick one counter. D'Hondt's method adds up and is monotone in both the
-quota and the number of devices; a property test checks that. An added device gets a part of 0 until the others have given theirs up.
+grow when the quota falls. D'Hondt's method adds up and is monotone in both the
+quota and the number of devices; a property test checks that. Parts alone do not hold the total: see [a quota over several devices](quota-shares.md).
 
 **Key floors have no counter.** With one, a later revocation of a lower generation would bring keys back to life.

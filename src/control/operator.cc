@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/shares.h"
 #include "control/within.h"
 
 namespace tenure::control {
@@ -21,8 +22,6 @@ void check(Head head) {
         fmt::format("there is no head {}: heads end at {}", raw(head), kMaxHeads - 1));
   }
 }
-
-bool serves(const Replica& copy) { return copy.ok() && copy.admitting(); }
 
 // Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
 class Assignment {
@@ -100,6 +99,7 @@ std::string Outcome::shortfall() const {
   }
   if (!recorded) return text + "No device is known to have the change; run the command again.";
   if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
+  if (unshared && unreached.empty()) text += "The quota is not yet shared out; the managers will finish it. ";
   if (!saved) {
     text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
   }
@@ -126,7 +126,7 @@ Task<Outcome> Operator::unban(Head head, Duration timeout) {
 
 Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
   if (blocks > kMaxPoolBlocks) throw std::invalid_argument("a quota cannot be larger than 128 TiB");
-  return change(assign(head, &HeadPolicy::quota, blocks ? *blocks + 1 : 0), true, timeout);
+  return change(assign(head, &HeadPolicy::quota, blocks ? *blocks + 1 : 0), true, timeout, head);
 }
 
 Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
@@ -156,7 +156,7 @@ Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
   }
   auto edit = [=, assignment = Assignment(), until = 0U](Policy& policy, const Copies& copies) mutable {
     if (until == 0 && period > 0s) {
-      const DeviceTime end = std::ranges::find_if(copies, serves)->heads.now + period;
+      const DeviceTime end = std::ranges::find_if(copies, &Replica::serves)->heads.now + period;
       until = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
     }
     assignment.apply(policy, policy.pool.suspended_until, until);
@@ -164,21 +164,22 @@ Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
   return change(edit, true, timeout);
 }
 
-Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout) {
+Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::optional<Head> limited) {
   Outcome outcome;
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
     outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
   }
-  Task<std::optional<bool>> pursuit = within(runtime_, timeout, pursue(std::move(edit), needs_disk, outcome));
+  Task<std::optional<bool>> pursuit =
+      within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
   co_await pursuit;
   co_return outcome;
 }
 
-Task<bool> Operator::pursue(Edit edit, bool needs_disk, Outcome& outcome) {
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::optional<Head> limited, Outcome& outcome) {
   Policy policy;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
-    if (policy.pool.split.value() > copies.size()) {
+    if (!policy.pool.fits(copies.size())) {
       throw std::runtime_error(
           fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
                       policy.pool.split.value(), copies.size()));
@@ -186,17 +187,22 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, Outcome& outcome) {
     outcome.unreached.clear();
     for (size_t device = 0; device < copies.size(); ++device) {
       const Status why = copies[device].ok() ? Status::kNotReady : copies[device].heads.status;
-      if (!serves(copies[device])) outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
+      if (!copies[device].serves()) outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
     }
     // Only a device that has the policy can tell which counter comes next.
-    if (std::ranges::any_of(copies, serves)) {
+    if (std::ranges::any_of(copies, &Replica::serves)) {
       const Policy before = policy;
       edit(policy, copies);
       if (policy != before) {
         outcome.saved = false;
+        outcome.unshared = limited.has_value();
         continue;
       }
       outcome.recorded = true;
+      if (limited && outcome.unshared) {
+        const bool ended = co_await share_out(replicas_, policy, copies, std::vector(1, *limited));
+        outcome.unshared = !ended || !outcome.unreached.empty();
+      }
       if (!outcome.saved) outcome.saved = !needs_disk && outcome.unreached.empty();
       if (!outcome.saved) outcome.saved = co_await ask_for_disk(copies);
       if (outcome.complete()) co_return true;
@@ -207,7 +213,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, Outcome& outcome) {
 
 // Managers have no address: they learn of the question, and answer it, through a device.
 Task<bool> Operator::ask_for_disk(const Copies& copies) {
-  const auto copy = std::ranges::find_if(copies, serves);
+  const auto copy = std::ranges::find_if(copies, &Replica::serves);
   const Port& port = replicas_.ports()[copy - copies.begin()];
   Channel channel = port.pinned(copy->heads.id, Purpose::kBulk);
   const DeviceTime asked = copy->heads.now;

@@ -20,8 +20,9 @@ struct Outcome {
   std::vector<Unreached> unreached;
   bool recorded = false;  // some device has it, so managers finish it when the others return
   bool saved = false;     // a manager's disk has it too, or it needs none
+  bool unshared = false;  // a quota that the devices' shares may not follow yet
 
-  bool complete() const { return unreached.empty() && saved; }
+  bool complete() const { return unreached.empty() && saved && !unshared; }
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next
 };
 
@@ -84,8 +85,9 @@ class Operator {
   // nothing.
   using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
 
-  Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout);
-  Task<bool> pursue(Edit edit, bool needs_disk, Outcome& outcome);
+  // `limited` is the head whose quota it changes, if any.
+  Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout, std::optional<Head> limited = {});
+  Task<bool> pursue(Edit edit, bool needs_disk, std::optional<Head> limited, Outcome& outcome);
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;

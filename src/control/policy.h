@@ -35,9 +35,11 @@ struct PoolPolicy {
   Setting silence_ms;       // 0: kDefaultSilence
   Setting suspended_until;  // nobody is fenced for silence before this second of a device's clock
   Setting counter_floor;    // a change's counter must be higher than this one's
-  Setting split;            // how many devices may have shares of quotas
+  Setting split;            // among how many devices quotas are split
 
   Duration silence() const { return silence_ms.value() != 0 ? silence_ms.value() * 1ms : kDefaultSilence; }
+  // Whether a party that knows of so many devices knows of all.
+  bool fits(size_t devices) const { return devices >= split.value(); }
   DeviceTime suspension_end() const { return DeviceTime(suspended_until.value() * 1s); }
   bool operator==(const PoolPolicy&) const = default;
 };

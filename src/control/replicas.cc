@@ -17,16 +17,6 @@ constexpr uint32_t kCounterLeap = 256;
 
 Setting order_of(Setting fence) { return {fence.counter(), author_of(fence), 0}; }
 
-// Below the quota's author lies the number of devices, so a split among more overrides one among fewer.
-Setting share_of(Setting quota, size_t device, std::span<const Site> sites, size_t split) {
-  if (quota == Setting()) return {};
-  const bool has_part = device < split;
-  const auto author = static_cast<uint8_t>(author_of(quota) << 4 | (has_part ? sites.size() - 1 : 0));
-  if (quota.value() == 0) return {quota.counter(), author, 0};
-  const BlockCount part = has_part ? split_quota(quota.value() - 1, sites)[device] : 0;
-  return {quota.counter(), author, static_cast<uint32_t>(part + 1)};
-}
-
 void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
 }
@@ -62,9 +52,12 @@ std::vector<Fence> fences_due(const Replica& copy) {
 // One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
 class Settlement {
  public:
-  Settlement(std::deque<Port>& ports, Policy& policy, Head party, unsigned managers)
-      : ports_(ports), policy_(policy), party_(party), managers_(managers) {
-    for (const Port& port : ports) sites_.push_back(port.site);
+  Settlement(Replicas& replicas, Policy& policy, Head party, unsigned managers)
+      : ports_(replicas.ports()),
+        policy_(policy),
+        party_(party),
+        managers_(managers),
+        sites_(replicas.sites()) {
     copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
     known_.resize(sites_.size());
   }
@@ -104,8 +97,6 @@ class Settlement {
     copies_[device] = std::move(copy).value_or(Replica());
   }
 
-  size_t split() const { return std::max<size_t>(1, policy_.pool.split.value()); }
-
   void review() {
     uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
     survivor_ = false;
@@ -121,12 +112,7 @@ class Settlement {
     if (survivor_ && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
       floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
     }
-    // An added device gets its shares only once the others have given them up.
-    bool lowered = split() < sites_.size();
-    for (size_t device = 0; lowered && device < split(); ++device) {
-      lowered = copies_[device].ok() && settings_missing(device).empty();
-    }
-    if (lowered) policy_.pool.split = Setting(0, 0, sites_.size());
+    if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
   }
 
   std::vector<Cas> settings_missing(size_t device) const {
@@ -145,18 +131,18 @@ class Settlement {
       raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
       raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
       raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
-      if (!knows_all_devices()) continue;
-      raise_to(writes, record + offsetof(PolicyRecord, share), held.share,
-               share_of(wanted.quota, device, sites_, split()));
+      const std::optional<BlockCount> quota = wanted.limit();
+      if (!quota) continue;
+      // New memory starts closed: the head may have used up its quota elsewhere.
+      const BlockCount most = copy.admitting() ? split_quota(*quota, sites_)[device] : 0;
+      if (held.share.limit() > most) writes.push_back(change_share(layout, head, held.share, most));
     }
     return writes;
   }
 
-  bool knows_all_devices() const { return sites_.size() >= split(); }
-
   // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
   std::optional<Cas> step_to_admit(size_t device) const {
-    if (copies_[device].admitting() || !knows_all_devices()) return std::nullopt;
+    if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return std::nullopt;
     const Layout& layout = ports_[device].layout;
     const Cas admit{layout.header.start + offsetof(ControlHeader, admitting), 0, 1};
     if (survivor_) return admit;
@@ -199,7 +185,7 @@ class Settlement {
   Policy& policy_;
   const Head party_;
   const unsigned managers_;
-  std::vector<Site> sites_;
+  const std::vector<Site> sites_;
   std::vector<Replica> copies_;
   std::vector<bool> known_;  // the round before read the same memory
   bool survivor_ = false;    // some device that was read this round admits hosts
@@ -236,6 +222,11 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
   co_return copy;
 }
 
+Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) {
+  return {layout.policy.at(raw(head)) + offsetof(PolicyRecord, share), seen.bits(),
+          seen.changed_to(limit).bits()};
+}
+
 Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
     : site(where),
       layout(where.blocks),
@@ -268,12 +259,12 @@ void Replicas::extend(std::span<const Site> sites) {
   while (ports_.size() < sites.size()) {
     Credential credential = credential_;
     credential.identity.device_index = static_cast<DeviceIndex>(ports_.size());
-    ports_.emplace_back(runtime_, sites[ports_.size()], credential);
+    ports_.emplace_back(runtime_, sites_.emplace_back(sites[ports_.size()]), credential);
   }
 }
 
 Task<std::vector<Replica>> Replicas::settle(Policy& policy) {
-  Settlement settlement(ports_, policy, credential_.identity.head, managers_);
+  Settlement settlement(*this, policy, credential_.identity.head, managers_);
   std::vector<Replica> copies = co_await settlement.run();
   co_return copies;
 }

@@ -16,10 +16,13 @@ struct Replica {
 
   bool ok() const { return heads.ok(); }
   bool admitting() const { return heads.header.admitting != 0; }
+  bool serves() const { return ok() && admitting(); }
   Policy policy() const;
 };
 
 Task<Replica> read_replica(Channel& channel, const Layout& layout);
+
+Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
 
 // One device, for a party with the managers' key.
 class Port {
@@ -50,10 +53,12 @@ class Replicas {
   // Takes on the devices that it does not have yet.
   void extend(std::span<const Site> sites);
   std::deque<Port>& ports() { return ports_; }
+  const std::deque<Port>& ports() const { return ports_; }
+  const std::vector<Site>& sites() const { return sites_; }
 
   // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
   // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
-  // that are ok() and admitting(). `policy` must outlive the task.
+  // that serve. It only lowers shares; share_out() raises them. `policy` must outlive the task.
   Task<std::vector<Replica>> settle(Policy& policy);
 
  private:
@@ -61,6 +66,7 @@ class Replicas {
   const Credential credential_;
   const unsigned managers_;
   std::deque<Port> ports_;
+  std::vector<Site> sites_;
 };
 
 }  // namespace tenure::control

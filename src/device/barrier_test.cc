@@ -129,6 +129,17 @@ TEST_F(BarrierTest, FenceWaitsForAnotherPartysBatchWhichMayNameTheHead) {
   EXPECT_EQ(header().free, layout.blocks);
 }
 
+TEST_F(BarrierTest, AChangedShareIsAnsweredOnlyOnceTheClaimsInFlightAreCounted) {
+  Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+  auto counted = start_and_expect_to_wait([&] {
+    const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
+    manager.on(2).swap(share, 0, Share().changed_to(5).bits());
+    return manager.on(2).read<HeadRecord>(layout.heads.at(0)).owned;
+  });
+  batch.finish();
+  EXPECT_EQ(counted.get(), 3);
+}
+
 TEST_F(BarrierTest, SlotFenceWaitsAndCountsWhatWasInFlight) {
   Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
   auto fenced = start_and_expect_to_wait([&] {

@@ -50,9 +50,9 @@ void Census::recount(DeviceTime now) {
 uint32_t Census::reserve(const Transfer& transfer, uint32_t words) {
   if (transfer.to == Owner()) return words;
   const Head head = transfer.to.head();
-  const uint32_t share = get(memory_.policy(head).share).value();
+  const BlockCount limit = get(memory_.policy(head).share).limit();
   const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;
-  if (share == 0 || stays_on_head) {
+  if (limit == Share::kNoLimit || stays_on_head) {
     count_live(transfer.to, words);
     return words;
   }
@@ -63,7 +63,6 @@ uint32_t Census::reserve(const Transfer& transfer, uint32_t words) {
   const BlockCount offered = get(record.offered);
   const BlockCount owned = get(record.owned);
   const BlockCount held = owned + std::max(offered, get(record.offered));
-  const BlockCount limit = share - 1;
   const auto allowed = static_cast<uint32_t>(std::min<BlockCount>(words, limit - std::min(limit, held)));
   count_live(transfer.to, allowed);
   return allowed;

@@ -24,6 +24,7 @@ struct Device::Parts {
   Status load(const Call& call, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView batch, Answer& answer);
+  void await_older_requests(ByteView batch) const;
   Verdict refuse_malformed(const Call& call, Op op);
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
 
@@ -99,6 +100,16 @@ Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
   return call.standing;
 }
 
+// Once a change of policy is answered, the counts include all that an old share let in, and no load that
+// began before it can go on to see a later change.
+void Device::Parts::await_older_requests(ByteView batch) const {
+  for (size_t index = 0; index < batch.size() / sizeof(Cas); ++index) {
+    if (memory.layout().policy.contains(read_as<Cas>(batch, index).address)) {
+      return lanes.drain(Lanes::Concern::kEveryone);
+    }
+  }
+}
+
 Verdict Device::Parts::refuse_malformed(const Call& call, Op op) {
   const Lanes::Section section(lanes, call.lane, Lanes::concern_of(call.caller.head));
   staging.note(call, call.record(op <= Op::kRing ? op : Op{}, Status::kBadRequest));
@@ -132,6 +143,7 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
     verdict = parts.refuse_malformed(call, op);
   } else if (op <= Op::kCas) {
     verdict = parts.access(call, session, op, payload, answer);
+    if (op == Op::kCas && call.caller.is_manager()) parts.await_older_requests(payload);
   } else {
     verdict = parts.mailbox.run(call, session, op, payload, answer);
   }

@@ -1,11 +1,13 @@
 #include "manager/manager.h"
 
+#include "control/shares.h"
 #include "manager/warden.h"
 
 namespace tenure::manager {
 namespace {
 
-// Commands ask for a settling. This one finishes the work of a command that died before it could.
+// Commands ask for a settling. This one finishes the work of a command that died before it could, and
+// gives back the room that hosts over their part of a device have made.
 constexpr Duration kSettleInterval = 1s;
 
 }  // namespace
@@ -45,6 +47,7 @@ Task<> Manager::keep_policy() {
     // Only a question that was seen before the policy was read may be answered.
     const std::vector<control::Heads> questions = polls();
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
+    co_await control::share_out(replicas_, policy_, copies, control::shares_due(replicas_, policy_, copies));
     if (policy_ != on_disk_ && !environment_.save(policy_)) {
       co_await sleep(runtime_, kSettleInterval);
       continue;

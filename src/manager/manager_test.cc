@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "control/operator.h"
+#include "control/shares.h"
 #include "control/testing.h"
 
 namespace tenure::manager {
@@ -43,13 +44,25 @@ class ManagerTest : public testing::Test {
   PolicyRecord policy_on(size_t device) {
     return pool.rigs[device].manager.read<PolicyRecord>(pool.rigs[device].layout.policy.at(raw(kHead)));
   }
-  BlockCount share_on(size_t device) { return policy_on(device).share.value() - 1; }
+  BlockCount share_on(size_t device) { return policy_on(device).share.limit(); }
   bool is_live_on(size_t device) { return pool.rigs[device].record(raw(kHead)).tenancy.is_live(); }
   void wipe(size_t device) {
     device::Rig& rig = pool.rigs[device];
     rig.device.reset();
     unlink(rig.options.memory.c_str());
     rig.open();
+  }
+  void grow(Manager& manager) {
+    pool.add(1024);
+    wipe(pool.rigs.size() - 1);  // as a real one starts: admitting nobody
+    manager.extend(pool.sites);
+  }
+  // A worker that holds the device's first blocks. Its agent does not beat, so silence is suspended.
+  device::Client hold(size_t device, uint32_t blocks) {
+    command([](control::Operator& op) { return op.suspend_silence(1h); });
+    const device::Client worker = pool.rigs[device].worker(raw(kHead));
+    EXPECT_EQ(pool.rigs[device].claim(worker, 0, blocks), Status::kOk);
+    return worker;
   }
 
   control::TestPool pool;
@@ -81,8 +94,7 @@ TEST_F(ManagerTest, AnAddedDeviceGetsItsShareOnlyOnceTheOthersHaveGivenItUp) {
   const auto manager = start(disk);
   ASSERT_TRUE(set_quota(90).complete());
   pool.down[0] = true;
-  pool.add(1024);
-  manager->extend(pool.sites);
+  grow(*manager);
   pool.pass(5s);
   EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(45, 30, 0));
   pool.down[0] = false;
@@ -92,6 +104,73 @@ TEST_F(ManagerTest, AnAddedDeviceGetsItsShareOnlyOnceTheOthersHaveGivenItUp) {
   pool.sites.pop_back();
   EXPECT_THROW(set_quota(1000), std::runtime_error);
   EXPECT_EQ(share_on(0), 30);
+}
+
+TEST_F(ManagerTest, AnExcessOnOneDeviceComesOffTheOthersUntilItIsReleased) {
+  const auto manager = start(disk);
+  const device::Client first = hold(0, 90);
+  const device::Client second = hold(1, 1);
+  ASSERT_TRUE(set_quota(100).complete());
+  EXPECT_EQ(pool.rigs[1].claim(second, 1, 10), Status::kQuota);
+  EXPECT_EQ(pool.rigs[1].record(raw(kHead)).owned, 10);
+  ASSERT_EQ(pool.rigs[0].release(first, 0, 15), Status::kOk);
+  pool.pass(2s);
+  EXPECT_EQ(share_on(1), 25);
+  ASSERT_EQ(pool.rigs[0].release(first, 15, 75), Status::kOk);
+  pool.pass(2s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(50, 50));
+}
+
+TEST_F(ManagerTest, AHostOverItsQuotaCannotClaimAgainWhatItReleases) {
+  const auto manager = start(disk);
+  hold(0, 99);
+  const device::Client second = hold(1, 5);
+  ASSERT_TRUE(set_quota(100).complete());
+  ASSERT_EQ(pool.rigs[1].release(second, 0, 2), Status::kOk);
+  EXPECT_EQ(pool.rigs[1].claim(second, 0), Status::kQuota);
+}
+
+TEST_F(ManagerTest, NewMemoryGivesNoRoomThatTheHostHasUsedElsewhere) {
+  const auto manager = start(disk);
+  hold(0, 80);
+  ASSERT_TRUE(set_quota(90).complete());
+  pool.down[0] = true;
+  grow(*manager);
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(1), share_on(2)), std::tuple(10, 0));
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(share_on(1) + share_on(2), 10);
+}
+
+TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
+  auto manager = start(disk);
+  hold(0, 90);
+  for (Duration lead{}; lead < 20 * pool.kRoundTrip; lead += pool.kRoundTrip / 2) {
+    ASSERT_TRUE(set_quota(1000).complete());
+    control::Replicas late(pool, {}, Head{1}, 2);
+    late.extend(pool.sites);
+    control::Policy old;
+    const std::vector<control::Replica> copies = pool.run(late.settle(old));
+    control::Operator op(pool, pool.sites, {});
+    Task<control::Outcome> change = op.set_quota(kHead, 100);
+    pool.pass(lead);
+    pool.run(control::share_out(late, old, copies, {kHead}));
+    ASSERT_TRUE(pool.run(std::move(change)).complete());
+    EXPECT_LE(share_on(1), 10);
+  }
+}
+
+TEST_F(ManagerTest, WithADeviceAwayAQuotaCanBeLoweredOrLiftedButNotRaised) {
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(100).complete());
+  pool.down[1] = true;
+  EXPECT_FALSE(set_quota(200).complete());
+  EXPECT_EQ(share_on(0), 50);
+  EXPECT_FALSE(set_quota(20).complete());
+  EXPECT_EQ(share_on(0), 10);
+  command([](control::Operator& op) { return op.set_quota(kHead, std::nullopt); });
+  EXPECT_EQ(share_on(0), Share::kNoLimit);
 }
 
 TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {

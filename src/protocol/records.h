@@ -100,11 +100,31 @@ struct SlotLabel {
   std::array<char, 16> version;
 };
 
+// The most that a head may own and be offered on one device. Each change raises the serial above the limit,
+// so a CAS from an old reading fails. Managers may CAS it; the reply waits for the claims that saw the old
+// one.
+class Share {
+ public:
+  static constexpr BlockCount kNoLimit = UINT32_MAX;
+
+  constexpr Share() = default;  // no limit
+
+  constexpr BlockCount limit() const { return static_cast<uint32_t>(bits_ - 1); }
+  constexpr Share changed_to(BlockCount limit) const {
+    return Share(((bits_ >> 32) + 1) << 32 | static_cast<uint32_t>(limit + 1));
+  }
+  constexpr uint64_t bits() const { return bits_; }
+
+ private:
+  explicit constexpr Share(uint64_t bits) : bits_(bits) {}
+  uint64_t bits_ = 0;
+};
+
 struct PolicyRecord {
   Setting banned;     // not 0: Attach is kBanned
   Setting key_floor;  // keys of a lower generation are refused
   Setting quota;      // over the whole pool, plus one; 0 is no limit. The device does not read it
-  Setting share;      // this device's part of the quota, plus one; 0 is no limit. Counts owned and offered
+  Share share;        // what this device enforces of the quota
   Setting fence;      // the last fence ordered for the whole pool, and the incarnation that it means here
 };
 

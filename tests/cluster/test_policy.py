@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from faults import claim_until_refused
+from faults import claim_until_refused, claim_when_free
 from harness import BLOCK, wait_until
 
 import tenure  # isort: skip
@@ -205,6 +205,42 @@ def test_a_quota_holds_over_all_devices_and_takes_nothing_away(configure):
     assert cluster.host(0)["blocks"] == 9
     cluster.tenure("quota", 0, "None")
     assert len(worker.claim(blocks=100).blocks) == 100
+
+
+def test_an_excess_on_one_device_leaves_no_room_on_another_until_it_is_released(configure):
+    cluster = configure(devices=2, managers=2).start()
+    worker = cluster.connect(head=0)
+    excess = worker.claim(blocks=90)
+    cluster.managers[1].pause()
+    cluster.tenure("quota", 0, 100 * BLOCK)
+    cluster.managers[0].kill()
+    claims, reason = claim_until_refused(worker)
+    assert (len(claims), reason) == (10, "quota")
+
+    cluster.managers[1].resume()
+    wipe(cluster.devices[claims[0].blocks[0] // 1024])
+    cluster.wait_attached()
+    claims = [claim_when_free(worker, 10)]
+    assert claim_until_refused(worker) == ([], "quota")
+
+    assert excess.release()
+    claims += [claim_when_free(worker, 50), claim_when_free(worker, 40)]
+    assert claim_until_refused(worker) == ([], "quota")
+    cluster.audit()
+
+
+def test_an_added_device_gives_a_host_at_its_quota_no_more(configure):
+    cluster = configure(size="1GiB").up()
+    worker = cluster.connect(head=0)
+    cluster.tenure("quota", 0, 100 * BLOCK)
+    held = worker.claim(blocks=100)
+    cluster.tenure("device", "add", "--size", "1GiB")
+    wait_until(lambda: len(worker.incarnations) == 2 and all(worker.incarnations))
+    assert claim_until_refused(worker) == ([], "quota")
+    assert held.release()
+    claims = [claim_when_free(worker, 50) for _ in range(2)]
+    assert claim_until_refused(worker) == ([], "quota")
+    assert {claim.blocks[0] // 512 for claim in claims} == {0, 1}
 
 
 def test_a_quota_outlives_the_device(configure):

@@ -98,7 +98,7 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   if (!outcome.complete() || !first || number != decision.commands) co_return;
 
   world_.scheduler.count("commands completed");
-  decision = {.limit = limit, .commands = number, .lost = decision.lost, .devices = world_.servers.size()};
+  decision = {.limit = limit, .commands = number, .lost = decision.lost};
   for (const Server& server : world_.servers) {
     decision.setting = std::max(decision.setting, setting_on(server, head, topic));
     if (server.witness.live(head)) judge_gain(server.index, head, false);
@@ -135,10 +135,19 @@ bool Admin::unrestricted(Head head) const {
   });
 }
 
-// Lowering a quota takes nothing away, so only the devices where the head has grown since then count.
-// Adding a device lowers the others' shares in the same way, so it is counted apart from them.
+std::optional<BlockCount> Admin::sure_quota(Head head) const {
+  std::optional<BlockCount> quota;
+  for (const auto& [subject, decision] : decisions_) {
+    if (subject.first != head || subject.second == Topic::kKey) continue;
+    if (!decision.sure() || (subject.second == Topic::kBan && decision.limit)) return std::nullopt;
+    if (subject.second == Topic::kQuota) quota = decision.limit;
+  }
+  return quota;
+}
+
+// Lowering a quota takes nothing away, so the total is judged only when it grows.
 void Admin::judge_gain(DeviceIndex device, Head head, bool grew) {
-  for (auto& [subject, decision] : decisions_) {
+  for (const auto& [subject, decision] : decisions_) {
     if (subject.first != head || !decision.sure() || !decision.limit) continue;
     if (subject.second == Topic::kBan) {
       return world_.scheduler.fail("head {} is banned, but is live on d{}", raw(head), raw(device));
@@ -150,13 +159,8 @@ void Admin::judge_gain(DeviceIndex device, Head head, bool grew) {
       }
       return world_.scheduler.fail("head {}'s key is revoked, but is live on d{}", raw(head), raw(device));
     }
-    if (grew) decision.grown.insert(device);
-    BlockCount blocks = 0;
-    for (const DeviceIndex each : decision.grown) {
-      const bool together = each == device || std::max(raw(each), raw(device)) < decision.devices;
-      if (together) blocks += world_.servers[raw(each)].witness.blocks_of(head);
-    }
-    if (blocks > *decision.limit) {
+    const BlockCount blocks = world_.blocks_of(head);
+    if (grew && blocks > *decision.limit) {
       world_.scheduler.fail("head {} grew to {} blocks, past its quota of {}", raw(head), blocks,
                             *decision.limit);
     }

@@ -28,6 +28,8 @@ class Admin {
   void count_copies();
   // Whether the head is known to have neither a ban nor a quota.
   bool unrestricted(Head head) const;
+  // Its quota, if it is known to have one and no ban.
+  std::optional<BlockCount> sure_quota(Head head) const;
 
  private:
   enum class Topic : uint8_t { kBan, kQuota, kKey };
@@ -37,9 +39,7 @@ class Admin {
     uint64_t setting = 0;             // as the devices had it when it was acknowledged
     unsigned open = 0;                // commands that may yet take effect
     uint64_t commands = 0;
-    bool lost = false;            // for good: a running process may bring it back over a later decision
-    size_t devices = 0;           // when it was acknowledged
-    std::set<DeviceIndex> grown;  // since it was acknowledged
+    bool lost = false;  // for good: a running process may bring it back over a later decision
 
     bool sure() const { return open == 0 && !lost; }
   };

@@ -17,6 +17,7 @@ class ManagerHost final : private manager::Environment {
   void fail_saves_until(Time end) { saves_fail_until_ = end; }
   // It reads the list of devices again, after `delay`.
   void reconfigure(Duration delay);
+  bool running() const { return manager_.has_value(); }
   const control::Policy& disk() const { return disks_.back(); }
 
  private:

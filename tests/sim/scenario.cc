@@ -29,7 +29,7 @@ class Scenario {
 
   void run() {
     for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
-                           &Scenario::lose_a_worker, &Scenario::lose_a_host}) {
+                           &Scenario::lose_a_worker, &Scenario::lose_a_host, &Scenario::claim_within_quota}) {
       if (!scheduler_.failed()) (this->*act)();
     }
   }
@@ -148,6 +148,28 @@ class Scenario {
     census(4);
   }
 
+  // The largest claim that fits the quota, and the head's part of some device, must be granted.
+  void claim_within_quota() {
+    if (std::ranges::none_of(cast_.managers, &ManagerHost::running)) return;
+    for (User* user : users()) {
+      const std::optional<BlockCount> quota = cast_.admin.sure_quota(user->head);
+      if (!quota) continue;
+      scheduler_.run_until(world_.now() + kSettling);
+      const std::vector<BlockCount> parts = control::split_quota(*quota, world_.sites);
+      const auto left = [](BlockCount limit, BlockCount held) { return limit - std::min(limit, held); };
+      BlockCount most = 0;
+      for (const Server& server : world_.servers) {
+        const BlockCount unused = left(parts[raw(server.index)], server.witness.blocks_of(user->head));
+        most = std::max(most, std::min(unused, room_on(server, false)));
+      }
+      most = std::min(most, left(*quota, world_.blocks_of(user->head)));
+      if (most == 0) continue;
+      user->claim_surely(most, false);
+      scheduler_.count("claims that had to fit a quota");
+      return await_calls();
+    }
+  }
+
   void census(unsigned promise) {
     for (Server& server : world_.servers) {
       if (const std::optional<Block> block = server.witness.first_leak()) {
@@ -183,12 +205,16 @@ class Scenario {
   // The largest claim that one device could grant.
   BlockCount room(bool contiguous) const {
     BlockCount most = 0;
-    for (const Server& server : world_.servers) {
-      BlockCount free = 0;
-      for (uint32_t block = 0; block < server.site.blocks; ++block) {
-        free = server.witness.word(Block{block}).is_free() ? free + 1 : contiguous ? 0 : free;
-        most = std::max(most, free);
-      }
+    for (const Server& server : world_.servers) most = std::max(most, room_on(server, contiguous));
+    return most;
+  }
+
+  static BlockCount room_on(const Server& server, bool contiguous) {
+    BlockCount most = 0;
+    BlockCount free = 0;
+    for (uint32_t block = 0; block < server.site.blocks; ++block) {
+      free = server.witness.word(Block{block}).is_free() ? free + 1 : contiguous ? 0 : free;
+      most = std::max(most, free);
     }
     return most;
   }

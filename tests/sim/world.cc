@@ -48,6 +48,12 @@ Server& World::server_of(PoolBlock block) {
       servers, [&](auto& server) { return block - server.site.first_block < server.site.blocks; });
 }
 
+BlockCount World::blocks_of(Head head) const {
+  BlockCount held = 0;
+  for (const Server& server : servers) held += server.witness.blocks_of(head);
+  return held;
+}
+
 std::string World::post(Parcel parcel) {
   return parcels.emplace(fmt::format("t{}", parcels.size()), std::move(parcel)).first->first;
 }

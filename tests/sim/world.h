@@ -36,6 +36,7 @@ class World {
   Head any_head() { return Head{} + chance.below(heads); }
   Machine new_machine() { return Machine{machines_++}; }
   Server& server_of(PoolBlock block);
+  BlockCount blocks_of(Head head) const;  // on all devices
   // Returns its tag.
   std::string post(Parcel parcel);
   void add_device();

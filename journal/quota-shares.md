@@ -1,0 +1,33 @@
+# A quota over several devices
+
+**Problem.** Each device enforced a fixed part of the quota, and the parts added up to it. That bounds the total only if no device starts
+above its part. A host with 90 blocks on one of two devices, given a quota of 100, could claim 50 more on the other. A worker stays on one
+device while it has room, so this was the usual case. The simulation missed it: its check counted only the devices where the host had grown.
+
+| Option | Why not |
+|---|---|
+| Devices ask each other, or a claim reads every device | Each claim pays, and one dead device stops all |
+| The host's agent keeps the total | The device would trust the host |
+| Close all devices until no part is exceeded | One block of excess, held for a week, refuses everything that fits |
+| Shares that only rise under one quota, merged by the larger word | Room cannot move. It strands on a device that is full, or in pieces too small for a claim that fits. Two managers that give it to different devices merge to twice the room |
+| Close everywhere, count, open | Safe, but each change, even a higher quota, refuses claims that fit for a moment |
+| **Lower everywhere, count, open** | Chosen. The same three steps, and a share that stays is never closed |
+
+**Why it needs no leader.** The share word carries a serial, and opening is a CAS from the value that the same round wrote. A round opens
+only after it has changed the word on every device, so whatever a paused rival still has to send will miss. A round that dies leaves shares
+too low, and the next manager to look finds that they differ from what the holdings call for. The stored layout kept its size, and a claim
+reads the one word that it read before.
+
+**The cost.** Room comes back only through a manager or the command, and only while every device answers. With a device away, a higher quota
+waits; it used to take effect on the others at once.
+
+## Wrong guesses
+
+- **A share equal to the holding is closed.** It is not: the host releases a block and claims it again, while still above its quota. Above the
+  quota, shares must be 0. The exception is a device that sees all that the host holds, which keeps one device free of managers.
+- **The count after the CAS is final.** A claim on another lane may have read the old share and not yet been counted. The device now answers
+  a CAS on the policy only after the requests in flight, as it does a fence.
+- **Each device needs a mark that the quota is in force.** The command knows, since it runs a round itself. Managers need only compare.
+- **A round must read the quota again before it opens.** It read the quota along with the shares that it expects, so if a newer round came
+  first it has already lost. If the newer one comes later, that one has the last word.
+- **Split the room evenly.** With 20 blocks left and two devices open, a claim of 20 fits the quota and either part, and would be refused by both.
