@@ -36,6 +36,9 @@ events is counted as a double hold unless the finder's fence is considered, so a
 had ended. The stale entry also displaces the true one, which would have shown as a leak; a displaced life enters its
 blocks again before leaks are counted.
 
+**Then I excused too much.** With either fence as an excuse, a library that woke and granted blocks from a stock of its own
+would have passed, and the audit cannot see that either. The finder's fence now excuses only claims sent before it.
+
 **I took "some device has the unban" for done.** In another soak a host was still banned at the end. The operator's
 call had said that it was not complete, and the harness had not repeated it. It does now.
 

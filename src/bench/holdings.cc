@@ -174,7 +174,7 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   Entry& entry = entries_[id];
   entry.life = view.life;
   entry.state = State::kHeld;
-  ledger_.enter(entry.life, blocks);
+  ledger_.enter(entry.life, blocks, entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
   if (entry.stamp != 0) {
     at_both_ends(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
@@ -219,7 +219,8 @@ void Holdings::on_access(AccessId id, const Answer& answer) {
 
 void Holdings::judge(const Access& access, Entry& entry) {
   if (access.intent != Intent::kReadFresh && access.intent != Intent::kReadStamp) {
-    ledger_[entry.life].wrote_at = access.sent;
+    std::atomic<Instant>& wrote_at = ledger_[entry.life].wrote_at;
+    wrote_at = std::max(wrote_at.load(), access.sent);  // answers may come out of order
     if (access.intent == Intent::kStream) recorder_.streamed(now(), access.buffer.size());
   } else if (client_.keeps_data() && entry.stamp != 0) {
     const bool fresh = access.intent == Intent::kReadFresh;

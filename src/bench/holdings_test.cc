@@ -185,6 +185,30 @@ TEST_F(Bench, AGrantThatIsReadAfterItsFenceAccusesNobody) {
   EXPECT_EQ(leaks(), 0);
 }
 
+// As from a library that keeps a stock of blocks, which the device's log would not show.
+TEST_F(Bench, FindsAGrantThatWasAskedForAfterItsFence) {
+  a.release(a.claim(1));
+  first_life().fenced_at = now();
+  b.claim(3);
+  for (const Instant later = now() + 1ms; now() < later;) continue;
+  free_all();
+  a.holdings.claim({.due = now(), .blocks = 3});
+  a.settle();
+  EXPECT_THAT(ledger.breaches(), FieldsAre(3, 0, 0));
+}
+
+TEST_F(Bench, AnEarlierWritesLateAnswerHidesNoFencedWrite) {
+  a.claim(1);
+  a.holdings.write_late();
+  first_life().fenced_at = now();
+  for (const Instant later = now() + 1ms; now() < later;) continue;
+  const std::vector<Answer> held_up = std::exchange(a.client.answers(), {});
+  a.claim(1);
+  a.client.answers() = held_up;
+  a.settle();
+  EXPECT_EQ(ledger.breaches().fenced_writes, 1);
+}
+
 TEST_F(Bench, FindsAChangedStampAtEitherEnd) {
   for (const PoolBlock block : {0, 2}) {
     const ClaimId id = a.claim(3);

@@ -21,11 +21,11 @@ LifeId Ledger::begin(const Life::Name& name) {
   return id;
 }
 
-void Ledger::enter(LifeId life, std::span<const PoolBlock> blocks) {
+void Ledger::enter(LifeId life, std::span<const PoolBlock> blocks, Instant asked_at) {
   for (const PoolBlock block : blocks) {
     if (block >= holders_.size()) throw std::out_of_range("a granted block lies outside the pool");
     const LifeId earlier = holders_[block].exchange(life);
-    if (earlier != LifeId::kNone && !(*this)[earlier].ended()) note_clash(life, earlier);
+    if (earlier != LifeId::kNone && !(*this)[earlier].ended()) note_clash(life, earlier, asked_at);
   }
 }
 
@@ -35,7 +35,7 @@ void Ledger::enter_again(LifeId life, std::span<const PoolBlock> blocks) {
   }
 }
 
-void Ledger::note_clash(LifeId finder, LifeId earlier) {
+void Ledger::note_clash(LifeId finder, LifeId earlier, Instant asked_at) {
   Clash*& clash = own_clashes_[{finder, earlier}];
   if (clash == nullptr) {
     if (counts().clashes >= kMostKept - kMaxHeads * kMaxSlots) {
@@ -44,6 +44,7 @@ void Ledger::note_clash(LifeId finder, LifeId earlier) {
     clash = &(clashes_[counts().clashes++] = {finder, earlier, now()});
   }
   ++clash->blocks;
+  clash->last_asked_at = std::max(clash->last_asked_at, asked_at);
   // After a fence all the finders come here at once, and reading keeps the line shared.
   if (std::atomic<bool>& displaced = (*this)[earlier].displaced; !displaced) displaced = true;
 }
@@ -73,9 +74,10 @@ Breaches Ledger::breaches() const {
   };
   Breaches found;
   for (const Clash& clash : clashes()) {
-    if (clash.first_at + kClockError < std::min(end_of(clash.finder), end_of(clash.earlier))) {
-      found.double_holds += clash.blocks;
-    }
+    const auto stood = [&](LifeId id) { return clash.first_at + kClockError < end_of(id); };
+    // The finder's fence excuses a grant that it read late, but not one that it asked for afterwards.
+    const bool asked_too_late = clash.last_asked_at > or_never((*this)[clash.finder].fenced_at) + kClockError;
+    if (stood(clash.earlier) && (stood(clash.finder) || asked_too_late)) found.double_holds += clash.blocks;
   }
   for (const Life& life : lives()) {
     if (life.wrote_at.load() > or_never(life.fenced_at) + kClockError) ++found.fenced_writes;

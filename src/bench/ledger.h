@@ -56,6 +56,7 @@ struct Clash {
   LifeId finder{};
   LifeId earlier{};
   Instant first_at;
+  Instant last_asked_at;  // when the finder sent the latest of those claims
   BlockCount blocks = 0;
 };
 
@@ -77,7 +78,7 @@ class Ledger {
   std::span<Life> lives() const { return lives_.subspan(1, counts().lives); }
   std::span<const Clash> clashes() const { return clashes_.first(counts().clashes); }
 
-  void enter(LifeId life, std::span<const PoolBlock> blocks);
+  void enter(LifeId life, std::span<const PoolBlock> blocks, Instant asked_at = {});
   void enter_again(LifeId life, std::span<const PoolBlock> blocks);  // those that it was displaced from
   void strike(LifeId life, std::span<const PoolBlock> blocks);
 
@@ -98,7 +99,7 @@ class Ledger {
   static constexpr Duration kClockError = 200us;
 
   Used& counts() const { return memory_.array<Used>(0, 1)[0]; }
-  void note_clash(LifeId finder, LifeId earlier);
+  void note_clash(LifeId finder, LifeId earlier, Instant asked_at);
 
   SharedMemory memory_;
   std::span<Life> lives_;  // the counts lie in place of the first
