@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "agent/messages.h"
+#include "cluster/config.h"
 
 namespace tenure::agent {
 namespace {
@@ -40,7 +41,7 @@ State state_of(const Json& file) {
 
 Fd lock_folder(const std::filesystem::path& folder) {
   std::filesystem::create_directories(folder);
-  Fd lock = open_file(folder / "lock", O_RDWR | O_CREAT);
+  Fd lock = open_file(folder / cluster::kAgentLockFile, O_RDWR | O_CREAT);
   if (!lock_within(1s, lock, LOCK_EX, folder)) {
     throw std::runtime_error(fmt::format("another agent is running in {}; stop it first", folder.string()));
   }

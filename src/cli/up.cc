@@ -97,8 +97,9 @@ void announce(const Common& common, const Config& config, std::string_view state
                      config.managers.size(), page.empty() ? "" : "Live page: " + page + "\n", next));
 }
 
-// Runs the cluster until a signal ends it. Calls `ready` once every host is attached.
-void supervise(const Config& config, const std::function<void()>& ready) {
+// Runs the cluster until a signal ends it, and returns what it had grown to. Calls `ready` once every host is
+// attached.
+Config supervise(const Config& config, const std::function<void()>& ready) {
   sigset_t stops;
   sigemptyset(&stops);
   for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&stops, number);
@@ -113,7 +114,7 @@ void supervise(const Config& config, const std::function<void()>& ready) {
     net::Loop loop;
     Task<> attached = until_attached(loop, config, 60s + config.hosts.size() * 200ms);
     while (attached.running()) {
-      if (stop_within(0s)) return;
+      if (stop_within(0s)) return daemons.config();
       daemons.tend(loop.now());
       loop.turn(loop.now() + kTendEvery);
     }
@@ -122,18 +123,20 @@ void supervise(const Config& config, const std::function<void()>& ready) {
   daemons.started();
   ready();
   while (!stop_within(kTendEvery)) daemons.tend(Instant::clock::now());
+  return daemons.config();
 }
 
 void run_cluster(const Config& config, const std::function<void()>& ready) {
   const bool had_memory = std::any_of(config.devices.begin(), config.devices.end(),
                                       [](const auto& device) { return exists(device.memory); });
+  Config last;
   try {
-    supervise(config, ready);
+    last = supervise(config, ready);
   } catch (const std::exception&) {
     if (!had_memory) cluster::release_memory(config);  // otherwise it may hold claims
     throw;
   }
-  cluster::release_memory(config);
+  cluster::release_memory(last);
 }
 
 // Forks. The child tells the parent over a pipe why it failed, or with a newline alone that it is ready.

@@ -76,6 +76,8 @@ struct Config {
 };
 
 inline constexpr std::string_view kConfigFile = "cluster.toml";
+inline constexpr std::string_view kAgentLockFile =
+    "lock";  // in a run folder, held for as long as the agent runs
 
 // Errors name the file and the line.
 Config load_config(const Path& dir);
@@ -98,7 +100,7 @@ void check(const LocalSpec& spec);
 Config create_local(const Path& dir, const LocalSpec& spec);
 
 // Removes what a stopped cluster keeps outside its folder: its memory above all.
-// Throws, having removed nothing, if a device is still running.
+// Throws, having removed nothing, if a device or an agent is still running.
 void release_memory(const Config& config);
 
 // Makes `config.runtime`, which holds the default memory, sockets and run folders. Every daemon calls this

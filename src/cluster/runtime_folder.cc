@@ -30,7 +30,24 @@ bool can_listen(unsigned port) {
   return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-bool is_served(const Path& memory) { return !lock_within(2s, open_file(memory, O_RDONLY), LOCK_SH, memory); }
+// A device locks its memory, and an agent a file in its run folder.
+void refuse_if_locked(const Path& file) {
+  if (!exists(file) || lock_within(2s, open_file(file, O_RDONLY), LOCK_SH, file)) return;
+  const bool by_agent = file.filename() == kAgentLockFile;
+  throw std::runtime_error(
+      fmt::format("a `tenure {}` that was started by itself still serves {}: stop it first",
+                  by_agent ? "agent" : "pool", (by_agent ? file.parent_path() : file).string()));
+}
+
+void refuse_if_running(const Config& config) {
+  for (const DeviceConfig& device : config.devices) refuse_if_locked(device.memory);
+  for (const HostConfig& host : config.hosts) refuse_if_locked(host.run / kAgentLockFile);
+  // cluster.toml may be spoilt, or no longer list what runs.
+  std::error_code missing;
+  for (const Path& entry : fs::directory_iterator(default_runtime_folder(config.dir), missing)) {
+    refuse_if_locked(entry.extension() == ".memory" ? entry : entry / kAgentLockFile);
+  }
+}
 
 }  // namespace
 
@@ -57,18 +74,14 @@ void make_runtime_folder(const Config& config) {
 }
 
 void release_memory(const Config& config) {
-  for (const DeviceConfig& device : config.devices) {
-    if (exists(device.memory) && is_served(device.memory)) {
-      throw std::runtime_error(
-          fmt::format("a `tenure pool` that was started by itself still serves {}: stop it first",
-                      device.memory.string()));
-    }
-  }
+  refuse_if_running(config);
   for (const DeviceConfig& device : config.devices) {
     remove(device.memory);
     if (is_socket(device.ring_socket)) remove(device.ring_socket);
   }
   for (const HostConfig& host : config.hosts) {
+    // Every host of a deployment has the same socket's name, so this one may be another folder's agent's.
+    if (!exists(host.run)) continue;
     // The host's cache service ends when its socket goes.
     for (const Path& socket : {host.socket, Path(host.socket).replace_extension(".cache.sock")}) {
       if (is_socket(socket)) remove(socket);

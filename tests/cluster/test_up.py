@@ -123,6 +123,47 @@ def test_down_leaves_the_memory_of_a_device_that_it_did_not_start(configure):
     assert cluster.devices[0].memory.exists()
 
 
+def test_down_leaves_such_a_devices_memory_when_it_cannot_read_the_configuration(configure):
+    cluster = configure()
+    cluster.devices[0].start()
+    wait_until(lambda: "serves on" in cluster.devices[0].said())
+    (cluster.dir / "cluster.toml").write_text("?")
+    assert "stop it first" in cluster.tenure("down", check=False).stderr
+    assert cluster.devices[0].memory.exists()
+
+
+def test_down_leaves_the_run_folder_and_socket_of_an_agent_that_it_did_not_start(configure):
+    cluster = configure().start()
+    cluster.devices[0].stop()
+    assert "stop it first" in cluster.tenure("down", check=False).stderr
+    assert cluster.agents[0].memory.exists()
+    assert (cluster.runtime / "host-0.sock").exists()
+
+
+def test_down_leaves_a_socket_of_the_same_name_that_another_folders_agent_serves(configure):
+    """As in the admin folder of a deployment, on a machine that is also one of its hosts."""
+    running, idle = configure().up(), configure()
+    idle.set_config("host", 0, socket=str(running.runtime / "host-0.sock"))
+    idle.tenure("down")
+    assert running.connect(0).claim(blocks=1).blocks
+
+
+def test_stopping_gives_back_the_memory_of_a_device_that_was_added_meanwhile(configure):
+    cluster = configure()
+    runtime = cluster.runtime.with_name(cluster.runtime.name + ".apart")
+    file = cluster.dir / "cluster.toml"
+    file.write_text(f'runtime = "{runtime}"\n{file.read_text()}')
+    try:
+        cluster.up().tenure("device", "add", "--size", "1GiB")
+        supervisor = supervisor_of(cluster)
+        os.kill(supervisor, signal.SIGTERM)
+        wait_until(lambda: not is_running(supervisor))
+        assert not list(runtime.glob("*.memory"))
+    finally:
+        cluster.tenure("down", check=False)
+        shutil.rmtree(runtime, ignore_errors=True)
+
+
 def test_in_the_foreground_ctrl_c_stops_it(configure):
     cluster = configure()
     argv = [TENURE, "up", "--json", "--dir", cluster.dir]
