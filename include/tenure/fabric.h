@@ -25,7 +25,7 @@ class Fabric {
   // Asks the host's workers for blocks, and returns how many they still hold of them after up to `wait`.
   uint64_t release(const std::string& host, const ReleaseOrder& order, Timeout wait = {});
 
-  // The blocks that reclaim() would take.
+  // The blocks that reclaim() would take. Throws Unavailable unless every device answers.
   uint64_t held_by(const std::string& host, Timeout timeout = kDefaultTimeout);
   // Fences the host, and returns once its blocks are free.
   void reclaim(const std::string& host, Timeout timeout = kDefaultTimeout);

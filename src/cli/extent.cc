@@ -109,16 +109,26 @@ Action release(CLI::App& app) {
   };
 }
 
+// A device that is down must not keep the host from being fenced on the others.
+std::optional<uint64_t> count_held(Fabric& fabric, const std::string& host) {
+  try {
+    return fabric.held_by(host);
+  } catch (const Unavailable&) {
+    return std::nullopt;
+  }
+}
+
 Action reclaim(CLI::App& app) {
   auto host = std::make_shared<std::string>();
   add_head(app, *host);
   return [host](const Common& common) {
     Fabric fabric(common.dir);
-    const uint64_t blocks = fabric.held_by(*host);
-    fmt::print(common.json ? stderr : stdout, "Host {} will lose {}.\n", *host, amount(blocks));
+    const std::optional<uint64_t> blocks = count_held(fabric, *host);
+    fmt::print(common.json ? stderr : stdout, "Host {} will lose {}.\n", *host,
+               blocks ? amount(*blocks) : "all its blocks");
     std::fflush(stdout);
     fabric.reclaim(*host);
-    report(common, {{"blocks", blocks}}, "It is fenced, and they are free.");
+    report(common, {{"blocks", or_null(blocks)}}, "It is fenced, and they are free.");
     return 0;
   };
 }

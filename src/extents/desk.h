@@ -35,6 +35,8 @@ class Desk {
 
   Task<Listing> list();
 
+  [[noreturn]] static void unreachable(size_t device);
+
  private:
   struct Found {
     DeviceIndex device{};
@@ -43,7 +45,6 @@ class Desk {
   };
 
   control::Port& port(size_t device) { return pool_.port(static_cast<DeviceIndex>(device)); }
-  [[noreturn]] static void unreachable(size_t device);
   template <typename T>
   static T reached(std::optional<T> answer, size_t device) {
     if (!answer) unreachable(device);

@@ -63,6 +63,7 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   const Head head = parts_->config.host(host).head;
   const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
+  if (!status.unreached.empty()) extents::Desk::unreachable(raw(status.unreached.front().device));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
     const HeadRecord record = device.heads.of(head);

@@ -196,6 +196,21 @@ def test_reclaim_says_what_is_lost_and_frees_it_with_no_manager(daemons):
     assert fenced.value.cause == "reclaim"
 
 
+def test_what_a_host_holds_is_not_understated_while_a_device_is_down(configure):
+    cluster = configure(devices=2).start()
+    worker = cluster.connect(1)
+    claims = [worker.claim(1000), worker.claim(1000)]
+    assert [claim.blocks[0] // 1024 for claim in claims] in ([0, 1], [1, 0])
+    cluster.devices[1].kill()
+    with pytest.raises(tenure.Unavailable, match="device 1"):
+        tenure.Fabric(cluster.dir).held_by(1, timeout=1)
+
+    done = cluster.tenure("extent", "reclaim", "--head", 1, check=False)
+    assert (done.returncode, done.stdout) == (1, "Host 1 will lose all its blocks.\n")
+    with pytest.raises(tenure.Fenced):
+        min(claims, key=lambda claim: claim.blocks[0]).read(0, 1)
+
+
 def test_a_hand_over_passes_blocks_and_contents_in_order(cluster):
     giver, receiver = cluster.connect(0), cluster.connect(1)
     claim = giver.claim(600)
