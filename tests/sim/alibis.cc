@@ -24,18 +24,21 @@ void Alibis::seated(const Identity& worker, Pid pid) {
   scheduler_.fail("promise 1: two workers were given {}", describe(worker));
 }
 
-void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat) {
+void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat,
+                         Time revoked) {
   if (cause != FenceCause::kSilence) {
     const Warrant& warrant = warrants_[{agent.head, cause}];
     if (attached < warrant.until || ++used_[{agent.device, agent.head, cause}] <= warrant.count) return;
     return scheduler_.fail("promise 10: {} was fenced ({}) more often than it was booted or ordered to be",
                            describe(agent), name_of(cause));
   }
-  Duration impaired{};
+  const auto since_last_beat = [&](Time begin, Time end) {
+    return std::max<Duration>(0s, std::min(end, scheduler_.now()) - std::max(begin, last_beat));
+  };
+  Duration impaired = since_last_beat(revoked, Time::max());
   for (const Impairment& each : impairments_) {
     if (each.head != agent.head || each.device.value_or(agent.device_index) != agent.device_index) continue;
-    impaired +=
-        std::max<Duration>(0s, std::min(each.end, scheduler_.now()) - std::max(each.begin, last_beat));
+    impaired += since_last_beat(each.begin, each.end);
   }
   if (impaired >= kExcuse) return;
   scheduler_.fail("promise 8: {} was fenced for silence, but was held up for only {} ms since its last beat",

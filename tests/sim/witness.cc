@@ -44,9 +44,7 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
       return;
     case Op::kStore:
       if (read_as<Range>(request).address == layout_.heads.at(raw(who.head)) + offsetof(HeadRecord, beat)) {
-        // A dead agent's beat may arrive late with the value that its successor stored.
-        const auto beat = read_as<uint64_t>(request.subspan(sizeof(Range)));
-        if (std::exchange(heads_[who.head].beat, beat) != beat) heads_[who.head].last_beat = scheduler_.now();
+        beat(caller, read_as<uint64_t>(request.subspan(sizeof(Range))));
       }
       return access(caller, read_as<Range>(request));
     case Op::kCas:
@@ -62,6 +60,15 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
     default:
       return;
   }
+}
+
+// A dead agent's beat may arrive late with the value that its successor stored. One agent has no excuse for
+// storing a value twice.
+void Witness::beat(const Caller& caller, uint64_t value) {
+  Tenancy& tenancy = heads_[caller.identity.head];
+  if (value != tenancy.beat || caller.pid == tenancy.beaten_by) tenancy.last_beat = scheduler_.now();
+  tenancy.beat = value;
+  tenancy.beaten_by = caller.pid;
 }
 
 void Witness::access(const Caller& caller, const Range& range) {
@@ -94,11 +101,18 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
       change(caller, Block{} + layout_.table.index_of(cas.address), Word(cas.expect), Word(cas.desired));
     } else {
       values_[cas.address] = cas.desired;
+      if (layout_.policy.contains(cas.address))
+        note_revocation(Head{} + layout_.policy.index_of(cas.address));
       if (layout_.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kTaken) {
         heads_[caller.identity.head].last_take = scheduler_.now();
       }
     }
   }
+}
+
+void Witness::note_revocation(Head head) {
+  const std::optional<Identity> agent = live(head);
+  if (agent && is_shut_out(*agent)) heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
 }
 
 void Witness::change(const Caller& caller, Block block, Word before, Word after) {
@@ -152,8 +166,7 @@ void Witness::attach(const Identity& agent, Incarnation incarnation) {
 void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   const std::optional<Identity> agent = live(head);
   if (!agent || agent->incarnation != incarnation) return;
-  const bool cannot_beat = cause == FenceCause::kSilence && is_shut_out(*agent);
-  if (!cannot_beat) alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat);
+  alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat, heads_[head].revoked);
   scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
   heads_[head].live = false;
   heads_[head].blocks = 0;

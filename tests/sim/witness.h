@@ -70,11 +70,15 @@ class Witness {
     Time attached{};
     Time last_beat{};
     uint64_t beat = 0;
-    Time last_take{};  // of any offer
+    Pid beaten_by{};
+    Time revoked = Time::max();  // when its key was
+    Time last_take{};            // of any offer
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };
 
+  void beat(const Caller& caller, uint64_t value);
+  void note_revocation(Head head);
   void access(const Caller& caller, const Range& range);
   void cases(const Caller& caller, ByteView request, ByteView misses);
   void change(const Caller& caller, Block block, Word before, Word after);
