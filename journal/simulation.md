@@ -20,12 +20,13 @@ Seeds are those of the first failure. A seed names another run once the code cha
 | 34808 | Library | After 11 quiet seconds a claim was refused as full while a device had room. A link to that device had failed once, long before, so it seemed down as soon as a probe waited on it | A channel forgets its failures after 1 s of idleness |
 | 60295 | Library | The same refusal, because one idle link had been replaced and its redial was 1 ms away | A device seems down only after two links fail |
 | 106328 | Revoking a key | Reported complete with the old key's incarnation live. The order to fence was tied to one that had ended, and the old key attached again before its floor arrived | The floor is settled before the fence is ordered |
+| 37283 | Agent | A dead host was not fenced. A stopped agent's request for grace arrived after its successor had given the grace up | An agent looks for such a request for its first 60 s |
 
 It also showed two limits, which stay. Adding a device splits a quota anew and takes nothing away, so a host at its quota can
 then exceed it: seed 2369 reached 11 blocks on a quota of 10. And with a 3-bit generation, withdrawing a failed offer can
 free a later offer's identical word (seed 451 of the narrow build); that hand-over fails as a whole.
 
-The first 1,000 seeds of each version found the rival agents, the fence and the racing adds, and the next few thousand the beat. The last three each
+The first 1,000 seeds of each version found the rival agents, the fence and the racing adds, and the next few thousand the beat. Seeds 34808, 60295 and 106328 each
 showed once in about 170,000 seeds, run in four stretches as the fixes went in.
 
 The simulation found no block with two owners, no leak and no stale data. Those rules had been through the model first.
@@ -59,7 +60,7 @@ workers tell it each acknowledgement. A broken promise then fails at the request
 
 **Every fence needs an alibi.** "No healthy host is fenced" could be tested only in runs with gentle faults. Instead each
 fault records whom it held up and for how long, and every fence in every run is judged against that. This check found two of
-the seven bugs that seeds found, and neither lost a block's owner, so no other check would have.
+the first seven bugs that seeds found, and neither lost a block's owner, so no other check would have.
 
 **A process for each seed.** A crash or a hang then names its seed, and the others go on. Devices live in `memfd` files,
 so a crash leaves nothing behind. The aim was 30 ms a seed, and it is missed: a seed takes 41 to 49 ms
@@ -95,5 +96,6 @@ Each of these failed a seed, and the trace showed the simulator to be wrong and 
   That did show a weak spot, which stays: an agent that has just started waits 2 s on a lost handshake, and beats only after it.
 - A command leaves one order to fence. It orders again when the first has missed, and managers finish both (seed 69488).
 - Every store of the counter is a beat. A dead agent's can arrive late with the value that its successor stored (seed 87848).
+  Ignoring every repeat went too far: an agent that repeated its own value passed 1,000 seeds, and now fails 14.
 - A host that no fault holds up can beat. Not once its key is revoked (seeds 85364, 156526).
 - `Fenced` is true only after a fence. A revoked key ends a claim as surely, a moment before its fence.

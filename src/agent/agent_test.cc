@@ -77,6 +77,25 @@ TEST_F(AgentTest, ACrashAtAnyStepCostsNoIncarnation) {
   }
 }
 
+TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
+  host.join(1);
+  host.start();
+  pool.pass(5s);
+  const device::Client stopped = rig.connect(
+      {.device = host.worker(1).identity().device, .incarnation = Incarnation{1}, .role = Role::kAgent});
+  const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
+  ASSERT_EQ(stopped.send_store(grace, bytes_of(device::kStart + Agent::kGrace)).status(), Status::kOk);
+  pool.pass(1200ms);
+  EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
+}
+
+TEST_F(AgentTest, KeepsTheGraceThatItAskedFor) {
+  host.join(1);
+  pool.run(host.agent->stop());
+  pool.pass(3s);
+  EXPECT_NE(rig.record(0).grace_until, DeviceTime());
+}
+
 TEST_F(AgentTest, UsesNothingThatItCouldNotSave) {
   host.full = true;
   EXPECT_EQ(host.join(1), Agent::Admission::kUnsaved);

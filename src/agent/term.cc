@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kBeatPatience = 200ms;
 constexpr Duration kPatience = 2s;
+constexpr Duration kGraceLook = 1s;
 
 bool ends_term(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
@@ -32,6 +33,7 @@ Term::Term(Shared& shared, const control::Site& site, const Credential& credenti
   });
   duties_.push_back(sweep_up(shared, layout_, bulk_, control::needs_sweep(record)).in_background());
   duties_.push_back(offers_.run(shared.options.head).in_background());
+  duties_.push_back(look_for_late_grace().in_background());
 }
 
 Task<Reply> Term::beat() {
@@ -60,8 +62,15 @@ void Term::beat_patiently() {
   });
 }
 
-Future<Reply> Term::store_grace(DeviceTime until) {
-  return beats_.store(record_ + offsetof(HeadRecord, grace_until), bytes_of(until));
+Future<Reply> Term::store_grace(DeviceTime until) { return beats_.store(grace_address(), bytes_of(until)); }
+
+// The last run's request may arrive after this one has begun, and would put off a fence if the host died.
+Task<> Term::look_for_late_grace() {
+  for (int64_t looks = Agent::kGrace / kGraceLook; looks > 0; --looks) {
+    co_await sleep(shared_.runtime, kGraceLook);
+    const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
+    if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && !grace_) owes_grace_ = true;
+  }
 }
 
 bool Term::seek_grace() {

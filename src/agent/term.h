@@ -24,7 +24,9 @@ class Term {
 
  private:
   Range beat_range() const { return {record_ + offsetof(HeadRecord, beat), sizeof beat_}; }
+  Address grace_address() const { return record_ + offsetof(HeadRecord, grace_until); }
   void beat_patiently();
+  Task<> look_for_late_grace();
   Task<> ask_for_grace();
   Future<Reply> store_grace(DeviceTime until);
 
@@ -42,7 +44,7 @@ class Term {
   Slots slots_;
   offers::Janitor offers_;
   std::optional<Task<>> grace_;
-  std::vector<Task<>> duties_;  // each runs for the whole term; last, so that they end first
+  std::vector<Task<>> duties_;  // last, so that they end first
 };
 
 }  // namespace tenure::agent
