@@ -20,20 +20,9 @@ Place place_of(const Record& record, const Layout& layout) {
   const Address address{record.address};
   if (address < layout.header.start) return {"data", record.address % kBlockBytes};
   Place place{"nowhere", record.address};
-  const auto in = [&](std::string_view area, const auto& region) {
-    if (region.contains(address)) place = {area, record.address - raw(region.start)};
-  };
-  in("header", layout.header);
-  in("heads", layout.heads);
-  in("policy", layout.policy);
-  in("slots", layout.slots);
-  in("labels", layout.labels);
-  in("requests", layout.requests);
-  in("offers", layout.offers);
-  in("homes", layout.homes);
-  in("occupancy", layout.occupancy);
-  in("table", layout.table);
-  in("offer-bodies", layout.offer_bodies);
+  layout.with_region_at(address, [&](std::string_view area, const auto& region) {
+    place = {area, record.address - raw(region.start)};
+  });
   return place;
 }
 

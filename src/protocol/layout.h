@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <string_view>
 
 #include "protocol/records.h"
 #include "protocol/word.h"
@@ -55,6 +56,24 @@ struct Layout {
   }
   static constexpr uint64_t offer_index(Head head, uint32_t entry) {
     return uint64_t{raw(head)} * kOffersPerHead + entry;
+  }
+
+  // Calls `visit` with the name and the region that has `address`, if any does. Data lies in none.
+  constexpr void with_region_at(Address address, auto visit) const {
+    const auto in = [&](std::string_view name, const auto& region) {
+      if (region.contains(address)) visit(name, region);
+    };
+    in("header", header);
+    in("heads", heads);
+    in("policy", policy);
+    in("slots", slots);
+    in("labels", labels);
+    in("requests", requests);
+    in("offers", offers);
+    in("homes", homes);
+    in("occupancy", occupancy);
+    in("table", table);
+    in("offer-bodies", offer_bodies);
   }
 
   BlockCount blocks = 0;

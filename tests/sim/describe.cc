@@ -9,23 +9,11 @@ constexpr size_t kMostListed = 8;
 
 std::string place_of(const Layout& layout, Address address) {
   std::string place = fmt::format("block {}+{}", raw(block_at(address)), raw(address) % kBlockBytes);
-  const auto name = [&](std::string_view label, const auto& region) {
-    if (!region.contains(address)) return;
+  layout.with_region_at(address, [&](std::string_view name, const auto& region) {
     const uint64_t index = region.index_of(address);
     const uint64_t rest = raw(address) - raw(region.at(index));
-    place = fmt::format("{}[{}]{}", label, index, rest == 0 ? "" : fmt::format("+{}", rest));
-  };
-  name("header", layout.header);
-  name("heads", layout.heads);
-  name("policy", layout.policy);
-  name("slots", layout.slots);
-  name("labels", layout.labels);
-  name("requests", layout.requests);
-  name("offers", layout.offers);
-  name("homes", layout.homes);
-  name("occupancy", layout.occupancy);
-  name("table", layout.table);
-  name("bodies", layout.offer_bodies);
+    place = fmt::format("{}[{}]{}", name, index, rest == 0 ? "" : fmt::format("+{}", rest));
+  });
   return place;
 }
 
