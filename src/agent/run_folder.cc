@@ -122,12 +122,7 @@ State RunFolder::load() {
 // No fsync: the state need only outlive this process, and a wait for the disk would hold up the beats.
 void RunFolder::save(const State& state) {
   const std::filesystem::path draft = folder_ / "state.new";
-  const std::string text = format_state(state, head_, boot_);
-  const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
-  for (std::string_view rest = text; !rest.empty();) {
-    rest.remove_prefix(
-        checked(write(file.get(), rest.data(), rest.size()), "cannot write " + draft.string()));
-  }
+  write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), format_state(state, head_, boot_), draft);
   std::filesystem::rename(draft, folder_ / kStateFile);
 }
 

@@ -67,14 +67,19 @@ std::string read_file(const std::filesystem::path& path) {
   return contents;
 }
 
+void write_all(const Fd& file, std::string_view contents, const std::filesystem::path& path) {
+  const std::string what = "cannot write " + path.string();
+  while (!contents.empty()) {
+    contents.remove_prefix(checked(write(file.get(), contents.data(), contents.size()), what));
+  }
+}
+
 void replace_file(const std::filesystem::path& path, std::string_view contents) {
   const std::string what = "cannot write " + path.string();
   const std::filesystem::path draft = fmt::format("{}.{}.new", path.string(), gettid());
   const Fd file = open_file(draft, O_WRONLY | O_CREAT | O_TRUNC);
   try {
-    while (!contents.empty()) {
-      contents.remove_prefix(checked(write(file.get(), contents.data(), contents.size()), what));
-    }
+    write_all(file, contents, path);
     checked(fsync(file.get()), what);
   } catch (const std::system_error&) {
     unlink(draft.c_str());
@@ -87,6 +92,17 @@ void replace_file(const std::filesystem::path& path, std::string_view contents) 
 const std::string& boot_id() {
   static const std::string kId = read_file("/proc/sys/kernel/random/boot_id");
   return kId;
+}
+
+BlockedSignals::BlockedSignals(std::initializer_list<int> numbers) {
+  sigemptyset(&set_);
+  for (const int number : numbers) sigaddset(&set_, number);
+  pthread_sigmask(SIG_BLOCK, &set_, nullptr);
+}
+
+bool BlockedSignals::wait(Duration limit) const {
+  const timespec patience{limit / 1s, (limit % 1s).count()};
+  return sigtimedwait(&set_, nullptr, &patience) > 0;
 }
 
 void allow_many_files() {

@@ -1,6 +1,7 @@
 // Ownership of what the kernel hands out, and its errors as exceptions.
 #pragma once
 
+#include <csignal>
 #include <cstddef>
 #include <filesystem>
 #include <span>
@@ -74,11 +75,26 @@ class Mapping {
 
 std::string read_file(const std::filesystem::path& path);
 
+// Carries on after a short write. `path` is for the error.
+void write_all(const Fd& file, std::string_view contents, const std::filesystem::path& path);
+
 // After a crash or a power loss the file holds either its old contents or these.
 void replace_file(const std::filesystem::path& path, std::string_view contents);
 
 // The kernel's name for this boot: 36 characters and a newline.
 const std::string& boot_id();
+
+// Blocks these signals for good, in this thread and those that it starts, so that it can wait for them.
+class BlockedSignals {
+ public:
+  BlockedSignals(std::initializer_list<int> numbers);
+
+  // Whether one came, or had come.
+  bool wait(Duration limit) const;
+
+ private:
+  sigset_t set_{};
+};
 
 // Raises this process's limit on open files as far as it may.
 void allow_many_files();

@@ -2,12 +2,11 @@
 #include "audit/audit.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
-#include <csignal>
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "base/system.h"
 #include "cli/log_search.h"
 #include "cli/options.h"
 #include "log/text.h"
@@ -54,10 +53,8 @@ Result audit_device(const Common& common, const Options& options, DeviceIndex de
 
 std::vector<Result> audit_pool(const Common& common, const Options& options) {
   const cluster::Config config = cluster::load_config(common.dir);
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
-  if (options.follow) pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  std::optional<BlockedSignals> stops;
+  if (options.follow) stops = BlockedSignals{SIGINT, SIGTERM};
 
   std::stop_source stop;
   std::vector<std::future<Result>> audits;
@@ -65,12 +62,11 @@ std::vector<Result> audit_pool(const Common& common, const Options& options) {
     audits.push_back(std::async(std::launch::async, audit_device, common, options, device,
                                 config.devices[raw(device)].log, stop.get_token()));
   }
-  if (options.follow) {
+  if (stops) {
     fmt::print(stderr, "Following the log. Ctrl-C ends the audit and prints its result.\n");
     // One that ends by itself has failed, and should not wait hours to say so.
     const auto has_ended = [](const auto& audit) { return audit.wait_for(0s) == std::future_status::ready; };
-    const timespec pause{.tv_nsec = Duration(50ms).count()};
-    while (std::ranges::none_of(audits, has_ended) && sigtimedwait(&signals, nullptr, &pause) < 0) continue;
+    while (std::ranges::none_of(audits, has_ended) && !stops->wait(50ms)) continue;
     stop.request_stop();
   }
   std::vector<Result> results;

@@ -1,6 +1,5 @@
 // `tenure log` and `tenure events`: the devices' access logs, a record a line.
-#include <absl/strings/numbers.h>
-
+#include "base/text.h"
 #include "cli/log_search.h"
 #include "cli/options.h"
 
@@ -26,8 +25,8 @@ std::shared_ptr<Options> add_filters(CLI::App& app) {
 
 // A host that has been removed from cluster.toml is still in the log, under its head.
 Head head_of(const cluster::Config& config, const std::string& host) {
-  unsigned head = 0;
-  return absl::SimpleAtoi(host, &head) && head < kMaxHeads ? static_cast<Head>(head) : config.host(host).head;
+  const std::optional<unsigned> head = parse_number<unsigned>(trimmed(host));
+  return head && *head < kMaxHeads ? static_cast<Head>(*head) : config.host(host).head;
 }
 
 int print(const Common& common, const Options& options, log::Ring ring, bool (*keep)(const log::Record&)) {

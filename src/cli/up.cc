@@ -4,7 +4,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "cli/attached.h"
@@ -100,21 +99,13 @@ void announce(const Common& common, const Config& config, std::string_view state
 // Runs the cluster until a signal ends it, and returns what it had grown to. Calls `ready` once every host is
 // attached.
 Config supervise(const Config& config, const std::function<void()>& ready) {
-  sigset_t stops;
-  sigemptyset(&stops);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP}) sigaddset(&stops, number);
-  pthread_sigmask(SIG_BLOCK, &stops, nullptr);
-  const auto stop_within = [&stops](Duration wait) {
-    const timespec limit{0, wait.count()};
-    return sigtimedwait(&stops, nullptr, &limit) > 0;
-  };
-
+  const BlockedSignals stops{SIGTERM, SIGINT, SIGHUP};
   supervisor::Supervisor daemons(config);
   {
     net::Loop loop;
     Task<> attached = until_attached(loop, config, 60s + config.hosts.size() * 200ms);
     while (attached.running()) {
-      if (stop_within(0s)) return daemons.config();
+      if (stops.wait(0s)) return daemons.config();
       daemons.tend(loop.now());
       loop.turn(loop.now() + kTendEvery);
     }
@@ -122,7 +113,7 @@ Config supervise(const Config& config, const std::function<void()>& ready) {
   }
   daemons.started();
   ready();
-  while (!stop_within(kTendEvery)) daemons.tend(Instant::clock::now());
+  while (!stops.wait(kTendEvery)) daemons.tend(Instant::clock::now());
   return daemons.config();
 }
 
