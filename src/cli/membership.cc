@@ -54,7 +54,8 @@ class Member {
     change(pool_.revoke_keys(head_, next));
     return next;
   }
-  void set_quota(std::optional<BlockCount> blocks) { change(pool_.set_quota(head_, blocks)); }
+  void lift_quota() { change(pool_.set_quota(head_, std::nullopt)); }
+  void set_drained(bool drained) { change(pool_.set_drained(head_, drained)); }
   void unban() { change(pool_.unban(head_)); }
 
   // The command's exit code.
@@ -118,8 +119,8 @@ int replace_host(const Common& common, const Flags& flags) {
 
   Member member(config, old.head);
   editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
-  const bool drained = member.policy().quota.value() == 1;
-  if (drained) member.set_quota(std::nullopt);
+  const bool drained = member.policy().drained();
+  if (drained) member.set_drained(false);
   // The supervisor starts it again, with the new key.
   if (const auto agent = cluster::read_pids(config.dir).agent(old.head)) kill(*agent, SIGKILL);
 
@@ -135,7 +136,7 @@ int drain_host(const Common& common, const Flags& flags) {
   const Config config = cluster::load_config(common.dir);
   const HostConfig& host = config.host(flags.host);
   Member member(config, host.head);
-  member.set_quota(0);
+  member.set_drained(true);
   const Instant deadline = Instant::clock::now() + flags.wait.value_or(60) * 1s;
   for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
     std::this_thread::sleep_for(100ms);
@@ -165,7 +166,7 @@ int remove_host(const Common& common, const Flags& flags) {
   }
   editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
   // The next host on this head starts afresh.
-  if (member.policy().quota.value() != 0) member.set_quota(std::nullopt);
+  if (member.policy().quota.value() != 0) member.lift_quota();
   if (member.policy().banned.value() != 0) member.unban();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.", host.name, raw(host.head)));

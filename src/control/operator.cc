@@ -129,6 +129,16 @@ Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, D
   return change(assign(head, &HeadPolicy::quota, blocks ? *blocks + 1 : 0), true, timeout, head);
 }
 
+Task<Outcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
+  check(head);
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    Setting& quota = policy.heads[head].quota;
+    const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
+    assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own);
+  };
+  return change(edit, true, timeout, head);
+}
+
 Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
   auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
                                                                                const Copies& copies) mutable {

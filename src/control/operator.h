@@ -70,6 +70,8 @@ class Operator {
   Task<Outcome> ban(Head head, Duration timeout = kTimeout);
   Task<Outcome> unban(Head head, Duration timeout = kTimeout);
   Task<Outcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  // A drained head has a quota of 0, and gets its own back afterwards. set_quota also ends a drain.
+  Task<Outcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
   // Refuses the head's keys below `generation` for good, and fences it.
   Task<Outcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   Task<Outcome> set_silence(Duration silence, Duration timeout = kTimeout);

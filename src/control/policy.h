@@ -20,12 +20,16 @@ inline constexpr Duration kLongestSilence = 24h;
 constexpr uint8_t author_of(Setting setting) { return static_cast<uint8_t>(setting.bits() >> 32); }
 
 struct HeadPolicy {
+  static constexpr uint32_t kDrained = 1U << 31;  // in `quota`: the limit is 0 until this is cleared
+
   Setting banned;
   Setting key_floor;  // has no counter, so that it only rises
   Setting quota;      // plus one; 0 is no limit
   Setting fence;      // the latest ordered: its author is the FenceCause, and it has no value
 
+  bool drained() const { return (quota.value() & kDrained) != 0; }
   std::optional<BlockCount> limit() const {
+    if (drained()) return 0;
     return quota.value() == 0 ? std::nullopt : std::optional<BlockCount>(quota.value() - 1);
   }
   bool operator==(const HeadPolicy&) const = default;

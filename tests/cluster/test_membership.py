@@ -7,6 +7,7 @@ import tomllib
 import pytest
 
 import tenure
+from faults import claim_until_refused
 from harness import TENURE, Daemon, is_running, run, wait_until
 
 RACK = [
@@ -169,6 +170,17 @@ def test_under_up_a_replaced_host_comes_back_empty_and_undrained(configure):
         claim.read(0, 1)
     assert len(cluster.connect(1).claim(blocks=1).blocks) == 1
     cluster.tenure("fence", "spare")
+
+
+@pytest.mark.parametrize(("blocks", "drains"), [(3, 2), (0, 0)])
+def test_a_replaced_host_keeps_the_quota_that_it_had_before_any_drain(configure, blocks, drains):
+    cluster = configure().up()
+    cluster.tenure("quota", 1, f"{2 * blocks}MiB")
+    for _ in range(drains):
+        cluster.tenure("host", "drain", "1")
+    cluster.tenure("host", "replace", "1")
+    assert cluster.json("quota", 1)["quota"] == blocks
+    assert len(claim_until_refused(cluster.connect(1))[0]) == blocks
 
 
 def test_a_device_is_added_while_claims_stand_and_bans_hold_on_it(configure, transport):
