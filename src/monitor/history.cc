@@ -43,10 +43,11 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
 void History::observe_head(DeviceIndex device, Head head, const HeadRecord& record, bool is_news) {
   if (record.tenancy.standing() == Standing::kFencing) return;  // the record is half written
   SeenHead& seen = seen_[raw(device)].heads[raw(head)];
+  const auto cause = static_cast<FenceCause>(record.cause);
+  const uint64_t counted = std::exchange(seen.fences, record.fences);
+  if (record.fences > counted) devices[raw(device)].fences[cause] += is_news ? record.fences - counted : 0;
   if (record.fenced_at > seen.fenced_at) {
-    const auto cause = static_cast<FenceCause>(record.cause);
     keep(fences, {device, head, cause, record.lost, record.fenced_at});
-    devices[raw(device)].fences[cause] += is_news ? 1 : 0;
     seen.fenced_at = record.fenced_at;
     seen.unswept_since = seen.unswept_since.value_or(record.fenced_at);
   }

@@ -46,6 +46,7 @@ class History {
 
  private:
   struct SeenHead {
+    uint64_t fences = 0;
     DeviceTime fenced_at;
     std::optional<DeviceTime> unswept_since;
   };

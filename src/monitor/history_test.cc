@@ -17,6 +17,7 @@ class HistoryTest : public testing::Test {
     record.fenced_at = DeviceTime(at);
     record.lost = lost;
     record.stale += lost;
+    ++record.fences;
   }
   void sweep(Duration at) {
     poll_.records[0].stale = 0;
@@ -42,6 +43,14 @@ TEST_F(HistoryTest, EachOfTwoFencesWaitsUntilAllIsFree) {
   EXPECT_EQ(history_.devices[0].longest_wait, 0s);
   EXPECT_EQ(history_.fence_to_free.sum, 14 + 2);
   EXPECT_EQ(history_.fence_to_free.buckets[30], 1);
+}
+
+TEST_F(HistoryTest, TwoFencesBetweenPollsCountAsTwo) {
+  poll_at(1s);
+  fence(2s, 5);
+  fence(3s, 0);
+  poll_at(4s);
+  EXPECT_EQ(fences_counted(), 2);
 }
 
 TEST_F(HistoryTest, WhatCameBeforeTheFirstPollIsShownButNotCounted) {
