@@ -157,6 +157,9 @@ Fault read_fault(const Toml& table, const Workload& workload) {
               .seconds = table["seconds"].number(0, kLongest),
               .every = table["every"].number(0, kLongest, 0)};
   fault.count = table["count"].integer(1, workload.count_of(fault.target), 1);
+  if (fault.at > workload.seconds()) {
+    table["at"].fail(fmt::format("the phases end after {} s, so it would never strike", workload.seconds()));
+  }
   if (fault.action == Action::kFence && fault.target != Party::kHost) {
     table["target"].fail(R"("fence" applies to a "host")");
   }

@@ -51,6 +51,11 @@ TEST_F(WorkloadFile, Defaults) {
   EXPECT_EQ(workload.phases[0].burst, 1);
 }
 
+TEST_F(WorkloadFile, AFaultAfterTheEndIsRefused) {
+  EXPECT_THAT(complaint(kLeast + "[[fault]]\nat = 3\naction = 'kill'\ntarget = 'host'\nseconds = 1"),
+              HasSubstr(":14: fault.at: the phases end after 2 s"));
+}
+
 TEST_F(WorkloadFile, EveryKey) {
   const Workload workload = load(R"(name = "all"
     seed = 7

@@ -70,8 +70,8 @@ class Reader {
     device.log = path(entry["log"], stem);
     const Path ring_socket = path(entry["ring_socket"], config_.runtime / (stem + ".sock"));
     if (config_.transport == Transport::kShm) device.ring_socket = ring_socket;
-    device.log_bytes = entry["log_size"].size(0);
-    device.memory_budget = entry["memory_budget"].size(0);
+    device.log_bytes = space(entry["log_size"]);
+    device.memory_budget = space(entry["memory_budget"]);
     device.threads = entry["threads"].integer(0, kMaxThreads, 0);
     config_.devices.push_back(device);
   }
@@ -102,6 +102,16 @@ class Reader {
     std::vector<Toml> items = list.items();
     if (items.size() > limit) items[limit].fail(fmt::format("a cluster has at most {} of these", limit));
     return items;
+  }
+
+  // 0 if it is absent. A tiny one has most likely lost its unit.
+  static uint64_t space(const Toml& value) {
+    const uint64_t bytes = value.size(0);
+    if (value && bytes < kBlockBytes) {
+      value.fail(fmt::format("{} is less than a block; give a unit, or leave the key out for the default",
+                             format_size(bytes)));
+    }
+    return bytes;
   }
 
   static std::string address(const Toml& value, std::optional<std::string> fallback) {

@@ -68,6 +68,9 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
       {with("size = \"1TiB\"", ""), ":2: device.size: missing"},
       {with("1TiB", "1XiB"), ":4: device.size: \"1XiB\" is not a size"},
       {with("1TiB", "129TiB"), ":4: device.size: 135266304 MiB is more than the 128 TiB"},
+      {with("[[manager]]", "memory_budget = 256\n[[manager]]"),
+       ":5: device.memory_budget: 256 B is less than"},
+      {with("[[manager]]", "memory_budget = 0\n[[manager]]"), ":5: device.memory_budget: 0 B is less than"},
       {with(":7400", ""), ":3: device.address: \"10.0.0.5\" is not an address"},
       {with("7400", "74000"), ":3: device.address: \"10.0.0.5:74000\" is not an address"},
       {with("head = 0", "head = 1024"), ":7: host.head: 1024 is not from 0 to 1023"},
@@ -91,6 +94,8 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
 TEST(Config, SlipsOfSyntaxAreExplained) {
   EXPECT_THAT([] { parse(with("\"1TiB\"", "1TiB")); }, complains("need quotes"));
   EXPECT_THAT([] { parse(with("\"1TiB\"", "“1TiB”")); }, complains("straight quotes"));
+  EXPECT_THAT([] { parse("version = 1\r[[device]]\r"); }, complains("not CR alone"));
+  EXPECT_THAT([] { parse("```toml\n" + kLeast + "```"); }, complains("Markdown fence"));
   EXPECT_THAT([] { parse(std::string("\xFF\xFEv\0e\0", 6)); }, complains("save the file as UTF-8"));
 }
 

@@ -39,6 +39,9 @@ std::string_view advice(std::string_view text, unsigned line_number) {
   std::string line;
   for (unsigned i = 0; i < line_number; ++i) std::getline(lines, line);
   const auto has = [&line](std::string_view part) { return line.find(part) != std::string::npos; };
+  if (has("\r") && text.find('\n') == std::string_view::npos)
+    return " (end lines with LF or CRLF, not CR alone)";
+  if (has("```")) return " (remove the Markdown fence)";
   if (has("“") || has("”") || has("‘")) return " (use straight quotes)";
   if (has("\u00A0")) return " (the line has a no-break space)";
   if (has("=") && !has("\"") && !has("'")) return " (text and sizes need quotes, as in size = \"8TiB\")";
