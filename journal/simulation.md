@@ -22,8 +22,8 @@ Seeds are those of the first failure. A seed names another run once the code cha
 | 106328 | Revoking a key | Reported complete with the old key's incarnation live. The order to fence was tied to one that had ended, and the old key attached again before its floor arrived | The floor is settled before the fence is ordered |
 | 37283 | Agent | A dead host was not fenced. A stopped agent's request for grace arrived after its successor had given the grace up | An agent looks for such a request for its first 60 s |
 
-It also showed two limits, which stay. Adding a device splits a quota anew and takes nothing away, so a host at its quota can
-then exceed it: seed 2369 reached 11 blocks on a quota of 10. And with a 3-bit generation, withdrawing a failed offer can
+After a device was added, seed 2369 reached 11 blocks on a quota of 10. That was taken for a limit at first, and is
+[a bug, now fixed](quota-shares.md). One limit stays: with a 3-bit generation, withdrawing a failed offer can
 free a later offer's identical word (seed 451 of the narrow build); that hand-over fails as a whole.
 
 The first 1,000 seeds of each version found the rival agents, the fence and the racing adds, and the next few thousand the beat. Seeds 34808, 60295 and 106328 each

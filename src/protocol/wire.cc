@@ -27,7 +27,7 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"fenced", "this host or worker was fenced and has lost its blocks; claim again"},
     {"denied", "the device does not allow this party to do that"},
     {"bad-request", "the request is malformed, misaligned or off the end of the device"},
-    {"quota", "the host is at its quota; release blocks, or raise it with `tenure quota`"},
+    {"quota", "it does not fit the host's quota, or one device's share of it; see `tenure quota`"},
     {"no-memory", "the device's backing memory is used up; release blocks or give it more"},
     {"unswept", "an earlier holder's blocks are still being freed; try again"},
     {"banned", "the host is banned; let it back with `tenure unban`"},
