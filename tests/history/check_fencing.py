@@ -180,14 +180,14 @@ def fenced_for_good(case):
     for claim in case.history.claims:
         first = next((call for call in claim.calls if call.error == "Fenced"), None)
         for call in claim.calls if first else ():
-            if call.start > first.end and call.op in ACCESSES:
+            if call.start > first.end and call.op in ACCESSES and not call.cancelled:
                 right = call.error in ("Fenced", "no return") or (call.error == "NotOwner" and claim.endings)
                 yield verdict(right, "a fenced claim came back", claim.grant, first, call)
 
 
 @promise
 def silent_hosts_fenced(case):
-    """A host that stops beating is fenced after about 3 s."""
+    """A host that stops beating is fenced soon after the timeout, which at first is 3 s."""
     history, excuses = case.history, case.excuses
     hindered = (excuses.managers_out(False) | excuses.device_out() | excuses.link_out("agent")).extended(0.5)
     for fault in history.select("agent host", "pause"):
@@ -202,7 +202,9 @@ def silent_hosts_fenced(case):
         host = host_in(unfenced[-1], fault.head)
         silent = {each.head for each in history.select("agent host") if each.start < end and start < each.end}
         patient = host["in_grace"] or 2 * len(silent) > len(history.heads) or hindered.touches(start, end)
-        if unfenced[-1].earliest > excuses.stalls().after(start, SILENCE + 2) and not patient:
+        patient |= excuses.maybe_suspended().touches(start, end)
+        timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(start, end))
+        if unfenced[-1].earliest > excuses.stalls().after(start, timeout + min(timeout, 2)) and not patient:
             yield verdict(False, "a silent host was not fenced", fault, unfenced[-1])
         elif fenced := during[len(unfenced) :]:
             yield from [None] * (host_in(fenced[0], fault.head)["last_fence"] == "silence")

@@ -5,17 +5,17 @@ import gc
 import sys
 
 import history
-from promises import judge, report
+from promises import TOPICS, judge, report
 
 
-def check(folders, fault_files=(), skew=0.0):
+def check(folders, fault_files=(), skew=0.0, topics=TOPICS):
     """Returns each promise's outcome, and the report."""
     gc.disable()  # millions of calls, and no garbage
     try:
         recorded = history.load(folders, fault_files, skew)
         if not skew and len({process.machine for process in recorded.processes}) > 1:
             raise history.BadInput("the tapes come from several machines: give --skew")
-        outcomes = judge(recorded)
+        outcomes = judge(recorded, topics)
         return outcomes, report(recorded, outcomes)
     finally:
         gc.enable()

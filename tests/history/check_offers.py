@@ -163,13 +163,10 @@ def offers_lapse(case):
                 yield verdict(name not in later.open, "the offer still stands", adds[-1], later)
 
 
-@promise
-def offered_is_nobodys(case):
-    """No host can reach an extent's blocks while they are on offer."""
+def standing_offers(case):
+    """Each add whose offer surely stood from the add's return, and until when."""
     history = case.history
-    raws, accepting = defaultdict(list), defaultdict(list)
-    for call in history.calls("load", "store"):
-        raws[call.block].append(call)
+    found, accepting = [], defaultdict(list)
     for accept in history.calls("accept"):
         accepting[accept.head, accept.tag].append((accept.earliest, accept.latest + 0.5))
     for ask in history.calls("ask_by_tag"):  # it withdraws open offers
@@ -180,6 +177,17 @@ def offered_is_nobodys(case):
         endings = accepting[add.to, add.tag], case.excuses.may_fence(add.to)
         end = min([end, *(first for each in endings for first, _ in each.between(start, end))])
         if add.ok and add.latest < end and not history.may_lack_records(add):
-            for call in (call for block in add.blocks for call in raws[block]):
-                if add.latest < call.earliest and call.latest < end and call.error != "Unavailable":
-                    yield verdict(not call.ok, "an offered block was reached", add, call)
+            found.append((add, end))
+    return found
+
+
+@promise
+def offered_is_nobodys(case):
+    """No host can reach an extent's blocks while they are on offer."""
+    raws = defaultdict(list)
+    for call in case.history.calls("load", "store"):
+        raws[call.block].append(call)
+    for add, end in case.derive(standing_offers):
+        for call in (call for block in add.blocks for call in raws[block]):
+            if add.latest < call.earliest and call.latest < end and call.error != "Unavailable":
+                yield verdict(not call.ok, "an offered block was reached", add, call)

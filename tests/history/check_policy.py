@@ -59,7 +59,9 @@ def judge_quotas(case, wiped):
                 ):
                     continue
                 size = history.edges[claim.device + 1] - history.edges[claim.device]
-                share = math.ceil(quota.fault.blocks * size / history.edges[-1])
+                # Managers split it anew some time after a device is added. `quota-bounds-total` judges that.
+                devices = max(history.devices_at(quota.start), claim.device + 1)
+                share = math.ceil(quota.fault.blocks * size / history.edges[devices])
                 beside = [c for c in claims if c.device == claim.device and c.grant.latest < grant.earliest]
                 held = [c.grant for c in beside for block in c.blocks if c.held_until(block) > grant.latest]
                 what = f"it then held {len(held) + grant.count} blocks of a share of {share}"

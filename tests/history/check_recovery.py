@@ -16,7 +16,8 @@ def totals_add_up(case):
     """5. Free, owned and offered blocks add up to the pool, in every status."""
     for status in case.history.statuses_from(-NEVER):
         pool = status.value
-        right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"] == case.history.edges[-1]
+        devices = max(len(pool["devices"]), case.history.devices_at(status.earliest))
+        right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"] == case.history.edges[devices]
         yield verdict(right, "the counts do not add up", status)
 
 

@@ -11,6 +11,8 @@ SILENCE = 3.0
 BEAT = 0.1
 RETRY = 0.25  # an agent retries a lost connection at least this often
 GRACE = 60.0
+BLACKOUT = 30.0  # what hosts get when most of at least CROWD fall silent together
+CROWD = 8
 
 # Claims of `head` on `device` that were granted before `before` are lost by `by`. None stands for all.
 Barrier = namedtuple("Barrier", "head device before by evidence")
@@ -47,7 +49,9 @@ class Excuses:
         return self.select("host", "pause", head=heads.pop()) if len(heads) == 1 else []
 
     def device_out(self, device=None):
-        return spans(self.select("device", device=device))
+        """A device that is named is also out until it has been added."""
+        adds = self.select("device", "add", device=device) if device is not None else ()
+        return spans(self.select("device", device=device)) | Spans((-NEVER, add.end) for add in adds)
 
     def link_out(self, role, head=None, device=None):
         links = self.select("link", role=role, head=head, device=device)
@@ -95,17 +99,68 @@ class Excuses:
     def quotas(self, head):
         return [setting for setting in self.settings(head, "quota") if setting.fault.blocks is not None]
 
+    def known_to_managers(self, moment):
+        """When every manager has had a second to read a change that was complete at that moment."""
+        hindered = (self.managers_out(False) | self.device_out()).extended(RETRY + BEAT) | self.stalls()
+        return hindered.after(moment, 1.0)
+
+    def timeouts(self):
+        """Each silence timeout, and when a manager may have gone by it."""
+        changes = self.settings(None, "silence")
+        first = (SILENCE, -NEVER, min((change.since for change in changes), default=NEVER))
+        each = [first, *((change.fault.seconds, change.start, change.gone) for change in changes)]
+        return [(seconds, Spans([(start, self.known_to_managers(end))])) for seconds, start, end in each]
+
+    def suspensions(self):
+        return [each for each in self.settings(None, "suspend resume") if each.fault.kind == "suspend"]
+
+    def surely_suspended(self):
+        # The end is kept in whole seconds.
+        pairs = (
+            (self.known_to_managers(each.since), min(each.end, each.start + each.fault.seconds - 1))
+            for each in self.suspensions()
+        )
+        return Spans((start, end) for start, end in pairs if start < end)
+
+    def maybe_suspended(self):
+        return Spans(
+            (each.start, self.known_to_managers(min(each.gone, each.fault.end + each.fault.seconds + 1)))
+            for each in self.suspensions()
+        )
+
+    def blackouts(self):
+        """Short cuts of every agent, in a pool that had a crowd of live hosts and nothing else wrong."""
+        found = []
+        for cut in self.select("link", "cut hold-requests", role="agent"):
+            before = [status for status in self.history.statuses if 0 < cut.start - status.latest < 2]
+            others = spans(fault for fault in self.history.faults if fault is not cut)
+            if (
+                (cut.head, cut.device) == (None, None)
+                and cut.end - cut.start < BLACKOUT - 1
+                and not others.touches(cut.start - SILENCE, cut.end + 1)
+                and before
+                and sum(host["state"] == "live" for host in before[-1].value["hosts"]) >= CROWD
+            ):
+                found.append(cut)
+        return found
+
     def silent(self, head, device):
         """When the managers may have counted a whole timeout without a beat."""
-        own = self.link_out("agent", head, device) | spans(self.select("host", head=head))
+        counted = (self.silent_for(head, device, seconds) & when for seconds, when in self.timeouts())
+        return functools.reduce(Spans.__or__, counted) & ~self.surely_suspended()
+
+    def silent_for(self, head, device, timeout):
+        links = self.select("link", role="agent", head=head, device=device)
+        own = spans(link for link in links if link not in self.blackouts())
+        own |= spans(self.select("host", head=head))
         for fault in self.select("agent", head=head):
             if fault.kind != "stop" or not self.has_grace(fault):
                 own |= spans([fault])
         own = own.extended(RETRY + BEAT) | self.stalls().extended(BEAT)
         # A stalled device does not add to the count, but no beat can end it meanwhile.
-        stretches = own | self.device_out(device).extended(RETRY + BEAT)
-        counted = ((start, end) for start, end in stretches if own.measure(start, end) >= SILENCE)
-        return Spans((start + SILENCE - BEAT - self.history.skew, end) for start, end in counted)
+        stretches = own | spans(self.select("device", device=device)).extended(RETRY + BEAT)
+        counted = ((start, end) for start, end in stretches if own.measure(start, end) >= timeout)
+        return Spans((start + timeout - BEAT - self.history.skew, end) for start, end in counted)
 
     def has_grace(self, stop):
         """The agent could record its grace: it had a worker, and was attached and in reach as it stopped."""
@@ -132,11 +187,11 @@ class Excuses:
         unfinished = (self.device_out() | self.managers_out(False)).extended(RETRY + BEAT) | self.stalls()
         orders = [
             (order.start, order.end if order.complete else unfinished.after(order.end, 1.0))
-            for order in self.select("policy", "fence reclaim", head=head)
+            for order in self.select("policy", "fence reclaim revoke", head=head)
         ]
         boots = [
             (boot.start, self.agent_hindered(head).after(boot.end, 1.0))
-            for boot in self.select("host", "reboot power-loss", head=head)
+            for boot in self.select("host", "reboot power-loss twin", head=head)
         ]
         bans = [(ban.start, ban.gone) for ban in self.bans(head)]
         wipes = spans(self.select("device", WIPES, device=device))
@@ -147,7 +202,7 @@ class Excuses:
         found = []
         for head, device in itertools.product(self.history.heads, self.history.devices):
             last = None
-            for status in self.history.statuses:
+            for status in (each for each in self.history.statuses if device < len(each.value["devices"])):
                 host, identity = host_in(status, head), status.value["devices"][device].get("id")
                 if identity is None or (last and status.earliest < last[0].latest):
                     continue
@@ -158,7 +213,7 @@ class Excuses:
         return found
 
     def barriers(self):
-        orders = [fault for fault in self.select("policy", "fence reclaim ban") if fault.complete]
+        orders = [fault for fault in self.select("policy", "fence reclaim ban revoke") if fault.complete]
         faults = orders + self.select("device", WIPES)
         ordered = [Barrier(fault.head, fault.device, fault.start, fault.end, fault) for fault in faults]
         return sorted(

@@ -19,11 +19,11 @@ FAULT_KINDS = {
     "worker": {"kill", "stop", "pause"},
     "keeper": {"kill", "pause"},
     "agent": {"kill", "stop", "pause"},
-    "host": {"reboot", "pause", "power-loss"},
+    "host": {"reboot", "pause", "power-loss", "twin", "add"},
     "manager": {"kill", "stop", "pause", "wipe-disk"},
-    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss"},
+    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss", "add"},
     "link": {"reset", "lose-replies", "hold-requests", "hold-replies", "cut", "slow", "stray"},
-    "policy": {"fence", "reclaim", "ban", "unban", "quota"},
+    "policy": {"fence", "reclaim", "ban", "unban", "quota", "revoke", "silence", "suspend", "resume"},
 }
 FAULT_FIELDS = {
     "worker": {"head", "name"},
@@ -32,6 +32,13 @@ FAULT_FIELDS = {
     "link": set(),
     "policy": {"head", "complete"},
 }
+KIND_FIELDS = {
+    "twin": {"names", "leaves"},
+    "revoke": {"names"},
+    "silence": {"seconds"},
+    "suspend": {"seconds"},
+}
+ABSENT = {"state": "absent", "awaiting_sweep": 0, "workers": [], "in_grace": False, "incarnations": [0] * 16}
 
 
 class BadInput(Exception):
@@ -41,7 +48,7 @@ class BadInput(Exception):
 class Call:
     """Its fields are those of its records. `start` and `end` are by its own machine's clock."""
 
-    error = detail = value = claim = timeout = None
+    error = detail = message = value = claim = timeout = None
 
     def __init__(self, process, fields):
         self.__dict__ = fields
@@ -52,6 +59,11 @@ class Call:
     @property
     def ok(self):
         return self.error is None
+
+    @property
+    def cancelled(self):
+        """An asyncio call that gave no answer of its own. It is recorded as `Unavailable`."""
+        return self.message == "cancelled"
 
     @property
     def head(self):
@@ -80,7 +92,8 @@ class Fault:
         target, kind = fields.get("target"), fields.get("kind")
         if kind not in FAULT_KINDS.get(target, ()):
             raise BadInput(f"no fault has that target and kind: {fields}")
-        if missing := (FAULT_FIELDS.get(target, {"head"}) | {"start", "end"}) - set(fields):
+        needed = FAULT_FIELDS.get(target, {"head"}) | KIND_FIELDS.get(kind, set()) | {"start", "end"}
+        if missing := needed - set(fields):
             raise BadInput(f"this fault lacks {', '.join(sorted(missing))}: {fields}")
         self.__dict__ = dict(fields)
         self.start -= margin
@@ -178,11 +191,11 @@ class History:
         self.status_starts = [call.earliest for call in self.statuses]
         if not self.statuses:
             raise BadInput("no tape has a status of the pool: run the operator's recorder as well")
-        pool = self.statuses[0].value
+        pool = max((status.value for status in self.statuses), key=lambda value: len(value["devices"]))
         self.edges = [0, *itertools.accumulate(device["total"] for device in pool["devices"])]
         self.devices = range(len(pool["devices"]))
         self.managers = range(len(pool["managers"]))
-        self.heads = [host["head"] for host in pool["hosts"]]
+        self.heads = sorted({host["head"] for status in self.statuses for host in status.value["hosts"]})
         self.claims = [claim for process in self.processes for claim in self.claims_of(process)]
 
     def claims_of(self, process):
@@ -195,6 +208,11 @@ class History:
 
     def device_of(self, block):
         return bisect.bisect_right(self.edges, block) - 1
+
+    def devices_at(self, moment):
+        """How many there surely were by then."""
+        adds = self.select("device", "add")
+        return min([len(self.devices), *(add.device for add in adds if add.end > moment)])
 
     def calls(self, *ops):
         return itertools.chain.from_iterable(self.by_op[op] for op in ops)
@@ -223,7 +241,7 @@ class History:
 
 
 def host_in(status, head):
-    return next(host for host in status.value["hosts"] if host["head"] == head)
+    return next((host for host in status.value["hosts"] if host["head"] == head), ABSENT)
 
 
 def read_lines(path):

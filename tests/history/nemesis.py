@@ -18,11 +18,11 @@ PAST_SILENCE = 5.5
 DECK = []
 
 
-def card(*needs, copies=1):
+def card(*needs, copies=1, deck=DECK):
     """`needs` are what no other fault may use meanwhile."""
 
     def add(function):
-        DECK.extend([(function, needs)] * copies)
+        deck.extend([(function, needs)] * copies)
         return function
 
     return add
@@ -300,15 +300,15 @@ for link_kind in ("reset", "lose-replies", "hold-requests", "hold-replies", "cut
     link_card(link_kind)
 
 
-def deal(seed):
+def deal(seed, deck):
     chance = random.Random(seed)
     while True:
-        yield from chance.sample(DECK, len(DECK))
+        yield from chance.sample(deck, len(deck))
 
 
-def play(stage, seconds):
+def play(stage, seconds, deck=DECK):
     """Returns once every fault has been undone."""
-    cards = zip(itertools.count(), deal(stage.seed))
+    cards = zip(itertools.count(), deal(stage.seed, deck))
     end = now() + seconds
     busy = set()
     changed = threading.Condition()

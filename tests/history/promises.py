@@ -11,6 +11,9 @@ Violation = namedtuple("Violation", "what evidence")
 Outcome = namedtuple("Outcome", "exercised violations")
 
 PROMISES = {}
+# The quick form judges the first list. The rest need the long scenarios' faults and calls.
+BASIC_TOPICS = ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls")
+TOPICS = (*BASIC_TOPICS, "membership", "silence", "quotas", "placed_offers", "cancelling", "budget")
 
 
 def promise(check):
@@ -41,16 +44,17 @@ class Case:
         return self.derived[function]
 
 
-def all_promises():
-    for topic in ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls"):
-        importlib.import_module(f"check_{topic}")
-    return PROMISES
+def all_promises(topics=TOPICS):
+    modules = [importlib.import_module(f"check_{topic}").__name__ for topic in topics]
+    return {
+        name: each for module in modules for name, each in PROMISES.items() if each.check.__module__ == module
+    }
 
 
-def judge(history):
+def judge(history, topics=TOPICS):
     case = Case(history)
     outcomes = {}
-    for name, each in all_promises().items():
+    for name, each in all_promises(topics).items():
         verdicts = list(each.check(case))
         outcomes[name] = Outcome(len(verdicts), [violation for violation in verdicts if violation])
     return outcomes
@@ -72,9 +76,9 @@ def leniency(history):
 
 
 def report(history, outcomes, most=3):
-    lines = [f"{'promise':28}{'exercised':>10}{'violated':>10}"]
+    lines = [f"{'promise':30}{'exercised':>10}{'violated':>10}"]
     for name, (exercised, violations) in outcomes.items():
-        lines.append(f"{name:28}{exercised:10}{len(violations):10}  {PROMISES[name].text}")
+        lines.append(f"{name:30}{exercised:10}{len(violations):10}  {PROMISES[name].text}")
     calls = sum(len(process.calls) for process in history.processes)
     lines.append(f"{calls} calls by {len(history.processes)} processes, and {len(history.faults)} faults.")
     lines.append(leniency(history))

@@ -17,6 +17,7 @@ import traceback
 import zlib
 from concurrent.futures import Future
 
+import wide_load
 from tape import Tape
 from worker_load import Load, User
 
@@ -67,7 +68,8 @@ def join(tape, options, phases):
     def connect():
         return tenure.connect(options.dir, options.head, name=tape.name, timeout=1.0)
 
-    return Load(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
+    kind = wide_load.WideLoad if options.wide else Load
+    return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
 
 
 def leave(load, held, waiting=()):
@@ -173,6 +175,8 @@ def operator(tape, options, phases):
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
+        if options.wide:
+            wide_load.add_more(tape, fabric, chance, heads, pool["total"], f"{tape.name}.{number}")
         if number % 4 == 0:
             ask(chance.choice(heads))
         if number % 8 == 1:
@@ -187,7 +191,9 @@ def operator(tape, options, phases):
     watching[0].result()
 
 
-ROLES = {role.__name__: role for role in (worker, census, cache, operator)}
+ROLES = {
+    role.__name__: role for role in (worker, census, cache, operator, wide_load.outcast, wide_load.filler)
+}
 
 
 def end_with_parent():
@@ -197,7 +203,7 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    options = argparse.Namespace(**json.loads(sys.argv[1]))
+    options = argparse.Namespace(**({"wide": False, "tight": False} | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()
     tape.measure_starvation()

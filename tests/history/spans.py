@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 
 
 class Spans:
@@ -22,6 +23,10 @@ class Spans:
 
     def __and__(self, other):
         return Spans(piece for start, end in self for piece in other.between(start, end))
+
+    def __invert__(self):
+        edges = [-math.inf, *itertools.chain.from_iterable(self.pairs), math.inf]
+        return Spans(zip(edges[::2], edges[1::2], strict=True))
 
     def onward(self, moment):
         return (self.pairs[index] for index in range(bisect.bisect_left(self.ends, moment), len(self.pairs)))

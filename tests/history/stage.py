@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import MappingProxyType
 
 from actors import HERE, PACE, Actor, save_log
 from tape import Lines, Tape
@@ -21,7 +22,16 @@ WORKERS = 2
 CACHE_HEAD = 0
 
 
+def replace_text(file, text):
+    """In one step, since daemons and commands may be reading it."""
+    file.with_suffix(".next").write_text(text)
+    file.with_suffix(".next").replace(file)
+
+
 class Stage:
+    workers = WORKERS
+    more_options = MappingProxyType({})  # for every actor
+
     def __init__(self, cluster, out, seed):
         self.cluster = cluster
         self.out = out
@@ -40,7 +50,7 @@ class Stage:
 
     def start(self):
         self.tape.measure_stalls()
-        routes = [self.reroute(index) for index in range(len(self.cluster.devices))]
+        routes = self.lay_routes()
         self.write_direct_folder()
         argv = [sys.executable, HERE / "link_proxy.py", self.out, *routes]
         self.proxy = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env())
@@ -51,6 +61,9 @@ class Stage:
             self.populate(head)
         self.spawn("operator", None)
         wait_until(lambda: all(actor.tape.exists() for actor in self.actors), 120)
+
+    def lay_routes(self):
+        return [self.reroute(index) for index in range(len(self.cluster.devices))]
 
     def reserve_port(self):
         """Bound but not listening: nothing else is given the port, even while its device is down."""
@@ -70,10 +83,10 @@ class Stage:
 
     def write_direct_folder(self):
         file = self.cluster.dir / "cluster.toml"
-        file.write_text(re.sub(r"(?m)^http = .*\n", "", file.read_text()))
+        replace_text(file, re.sub(r"(?m)^http = .*\n", "", file.read_text()))
         text = re.sub(r"(?m)^address = .*\n", "", file.read_text()).replace("listen =", "address =")
-        self.direct.mkdir()
-        (self.direct / "cluster.toml").write_text(f'keys = "{self.cluster.dir}/keys"\n{text}')
+        self.direct.mkdir(exist_ok=True)
+        replace_text(self.direct / "cluster.toml", f'keys = "{self.cluster.dir}/keys"\n{text}')
 
     def start_keeper(self):
         argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "tenure.cache"]
@@ -101,14 +114,13 @@ class Stage:
             if stats := cache.stats():
                 os.kill(stats.keeper_pid, signal.SIGKILL)
 
-    def spawn(self, role, head):
-        options = {"seed": self.seed, "pace": PACE, "workers": WORKERS, "heads": self.heads, "tenure": TENURE}
-        options["has_cache"] = head == CACHE_HEAD
-        directory = self.direct if role == "operator" else self.cluster.dir
-        self.actors.append(
-            Actor(self.out, f"{role}-{next(self.serials)}", role, head, dir=directory, **options)
-        )
-        return self.actors[-1]
+    def spawn(self, role, head, directory=None):
+        options = {"seed": self.seed, "pace": PACE, "workers": self.workers, "heads": self.heads}
+        options |= {"tenure": TENURE, "has_cache": head == CACHE_HEAD, **self.more_options}
+        directory = directory or (self.direct if role == "operator" else self.cluster.dir)
+        actor = Actor(self.out, f"{role}-{next(self.serials)}", role, head, dir=directory, **options)
+        self.actors.append(actor)
+        return actor
 
     def living(self, head=None, *roles):
         return [
@@ -120,7 +132,7 @@ class Stage:
         ]
 
     def populate(self, head):
-        for role, count in (("worker", WORKERS), ("cache", 2 * (head == CACHE_HEAD))):
+        for role, count in (("worker", self.workers), ("cache", 2 * (head == CACHE_HEAD))):
             for _ in range(count - len(self.living(head, role))):
                 self.spawn(role, head)
 
@@ -159,12 +171,16 @@ class Stage:
                 actor.stop()
             for actor in actors:
                 actor.wait()
+        self.use_empty_pool()
         for device in range(len(self.cluster.devices)):
             self.save_log(device)
         self.check_daemons()
         assert not [
             actor.name for actor in self.actors if actor.process.returncode not in (0, -signal.SIGKILL)
         ]
+
+    def use_empty_pool(self):
+        """For a scenario that has a last step of its own."""
 
     def check_daemons(self):
         assert not [daemon.argv for daemon in self.cluster.others if not daemon.running]

@@ -93,10 +93,15 @@ class Story:
         self.faults.append({"kind": kind, "target": target, "start": start, "end": start + lasts} | fields)
         self.wait(0 if meanwhile else lasts)
 
+    def twin(self, lasts):
+        """A second machine for head 0, which stays for that long. Returns its worker."""
+        self.fault("twin", "host", lasts + 4, True, head=0, names=["twin"], leaves=self.now + lasts)
+        return self.process("twin", "worker", 0)
+
     def order(self, kind, **fields):
         self.fault(kind, "policy", **({"head": 0, "complete": True} | fields))
 
-    def status(self, workers=None, pool=None, **of_head_0):
+    def status(self, workers=None, pool=None, hosts=2, **of_head_0):
         listed = [{"name": name, "blocks": blocks} for name, blocks in (workers or {}).items()]
         host = {
             "incarnations": [1, 1],
@@ -114,13 +119,14 @@ class Story:
             "devices": [{"id": "x", "total": DEVICE_BLOCKS}] * 2,
             "managers": [{}],
             "unreachable": [],
-            "hosts": [host | {"head": 0, "workers": listed} | of_head_0, host | {"head": 1}],
+            "hosts": [host | {"head": head} for head in range(hosts)],
         }
+        value["hosts"][0] |= {"workers": listed} | of_head_0
         self.operator.call("status", value=value | (pool or {}))
 
-    def add(self, *blocks, name="first"):
+    def add(self, *blocks, name="first", **more):
         fields = {"to": 0, "tag": "extent", "count": len(blocks), "contiguous": False, "lifetime": 3.0}
-        self.operator.call("add", id=name, blocks=list(blocks), **fields)
+        self.operator.call("add", id=name, blocks=list(blocks), **(fields | more))
 
     def history(self, skew=0.0):
         for teller in self.tellers:

@@ -555,6 +555,251 @@ def stays_out(s, bad):
     s.a.fail_claim("Fenced") if bad else s.a.claim(2)
 
 
+@story("one-machine-a-head")
+def both_machines_hold(s, bad):
+    old = s.a.claim(1)
+    twin = s.twin(5)
+    new = twin.claim(2)
+    s.a.read(old, **failing("Fenced", not bad))
+    twin.read(new)
+
+
+@story("one-machine-a-head")
+def first_machine_reaches_the_seconds_block(s, bad):
+    twin = s.twin(5)
+    claim = twin.claim(2)
+    s.a.load(2, **failing("Fenced", not bad))
+    twin.read(claim)
+
+
+@story("later-machine-stays")
+def unseated(s, bad):
+    twin = s.twin(5)
+    twin.read(twin.claim(2), **failing("Fenced", bad))
+
+
+@story("revoked-stays-out")
+def old_machine_rejoins(s, bad):
+    twin = s.twin(1)
+    s.order("revoke", names=["twin"])
+    twin.claim(1) if bad else twin.fail_claim("Fenced")
+
+
+@story("revocation-outlives-wipe")
+def old_machine_meets_new_memory(s, bad):
+    s.order("revoke", names=[])
+    s.fault("wipe", "device", device=0)
+    s.process("old", "outcast", 0).call("knock", **failing("Unavailable", not bad))
+
+
+@story("growth-costs-nothing")
+def added_device_fences(s, bad):
+    claim = s.a.claim(1)
+    s.fault("add", "device", device=1)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("growth-costs-nothing")
+def replacement_fences_a_neighbor(s, bad):
+    claim = s.b.claim(1)
+    s.order("revoke", names=[])
+    s.b.read(claim, **failing("Fenced", bad))
+
+
+@story("added-members-serve")
+def added_device_is_ignored(s, bad):
+    s.a.claim(1)
+    s.fault("add", "device", device=1)
+    s.wait(11)
+    s.a.fail_claim("Refused", "full") if bad else s.a.claim(9)
+
+
+@story("added-members-serve")
+def added_host_gets_nothing(s, bad):
+    s.fault("add", "host", head=1)
+    s.wait(11)
+    s.b.fail_claim("Refused", "full") if bad else s.b.claim(1)
+
+
+@story("totals-add-up")
+def added_device_is_not_counted(s, bad):
+    smaller = {"devices": [{"id": "x", "total": 8}], "total": 8, "free": 8}
+    s.status(pool=smaller)
+    s.fault("add", "device", device=1)
+    s.status(pool=smaller if bad else None)
+
+
+@story("longer-timeout-holds")
+def fenced_by_the_old_timeout(s, bad):
+    s.order("silence", head=None, seconds=6)
+    claim = s.a.claim(1)
+    s.wait(2)
+    s.fault("pause", "agent", 4.5, head=0)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("holder-keeps")
+def fenced_by_a_shorter_timeout(s, bad):
+    s.order("silence", head=None, seconds=3 if bad else 1)
+    claim = s.a.claim(1)
+    s.a.read(claim)
+    s.fault("pause", "agent", 2, head=0)
+    s.a.read(claim, error="Fenced")
+
+
+@story("silent-hosts-fenced")
+def shorter_timeout_is_ignored(s, bad):
+    s.order("silence", head=None, seconds=1)
+    s.wait(2)
+    s.fault("pause", "agent", 2.8, meanwhile=True, head=0)
+    s.status()
+    s.wait(2.5)
+    s.status(state="live" if bad else "fenced", last_fence="silence")
+
+
+@story("suspension-holds")
+def fenced_while_suspended(s, bad):
+    s.order("suspend", head=None, seconds=600)
+    claim = s.a.claim(1)
+    s.wait(2)
+    s.fault("pause", "agent", 5, head=0)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("blackouts-fence-nobody")
+def everyone_is_cut_off(s, bad):
+    claim = s.a.claim(1)
+    s.status(hosts=8)
+    s.fault("cut", "link", 10, role="agent")
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+def silent_for_too_long(s, bad, seconds):
+    s.wait(seconds)
+    s.status(state="live" if bad else "fenced")
+
+
+@story("patience-ends")
+def endless_grace(s, bad):
+    s.fault("stop", "agent", 80, meanwhile=True, head=0)
+    silent_for_too_long(s, bad, 75)
+
+
+@story("patience-ends")
+def endless_blackout(s, bad):
+    s.fault("cut", "link", 45, meanwhile=True, role="agent", head=0)
+    silent_for_too_long(s, bad, 40)
+
+
+@story("patience-ends")
+def endless_suspension(s, bad):
+    s.order("suspend", head=None, seconds=8)
+    s.fault("pause", "agent", 20, meanwhile=True, head=0)
+    silent_for_too_long(s, bad, 16)
+
+
+@story("quota-bounds-total")
+def claims_elsewhere_after_the_quota_is_lowered(s, bad):
+    held = s.a.claim(*range(3 + bad))
+    s.order("quota", blocks=4)
+    s.a.claim(9)
+    s.a.read(held)
+
+
+@story("quota-bounds-total")
+def claims_race_for_the_last_block(s, bad):
+    held = s.a.claim(0, 1, 2)
+    s.order("quota", blocks=5 - bad)
+    other = s.process("other", "worker", 0)
+    first = s.a.claim(8, takes=0.01)
+    s.wait(-0.01)
+    second = other.claim(9, takes=0.02)
+    for worker, claim in ((s.a, held), (s.a, first), (other, second)):
+        worker.read(claim)
+
+
+@story("offers-count-to-quota")
+def claim_beside_an_offer(s, bad):
+    s.order("quota", blocks=4)
+    s.add(*range(3 + bad))
+    s.a.claim(9)
+
+
+@story("offers-count-to-quota")
+def gift_past_the_quota(s, bad):
+    held = s.a.claim(*range(3 + bad))
+    s.order("quota", blocks=4)
+    s.b.give(s.b.claim(9), 0)
+    s.a.read(held)
+
+
+@story("listed-ranges-offered")
+def unlisted_blocks(s, bad):
+    s.add(1, 2 + bad, listed=[1, 2])
+
+
+@story("offers-take-free-blocks")
+def held_block_is_offered(s, bad):
+    claim = s.b.claim(1)
+    s.add(2 - bad)
+    s.b.read(claim)
+
+
+@story("offers-take-free-blocks")
+def offered_block_is_claimed(s, bad):
+    s.add(1)
+    s.b.read(s.b.claim(2 - bad))
+
+
+@story("oldest-offer-first")
+def newest_first(s, bad):
+    for block in (1, 2):
+        claim = s.a.claim(block)
+        s.a.write(claim, block)
+        s.a.give(claim, 1)
+    for block in (2, 1) if bad else (1, 2):
+        s.b.read(s.b.accept("gift", block), block)
+
+
+@story("cancelling-is-prompt")
+def cancelled_claim_waits(s, bad):
+    since = s.now
+    s.wait(bad)
+    s.a.call("cancelled", what="claim", since=since)
+
+
+@story("cancelling-leaks-nothing")
+def cancelled_claim_is_kept(s, bad):
+    s.a.call("cancelled", what="claim", since=s.now)
+    s.wait(11)
+    census = s.process("census", "census", 1)
+    census.claim(*range(8))
+    census.claim(*range(8, 16 - bad))
+    s.status({"census": 16 - bad, "a": int(bad)})
+
+
+def fill(s, blocks):
+    s.machine.call("budget", device=0, blocks=2)
+    for block in range(4):
+        s.a.call("fill", block=block, **failing("Unavailable", block >= blocks))
+
+
+@story("budget-holds")
+def more_than_the_budget(s, bad):
+    fill(s, 2 + bad)
+
+
+@story("memory-comes-back")
+def less_than_the_budget(s, bad):
+    fill(s, 2 - bad)
+
+
+@story("full-device-still-reads")
+def acknowledged_but_not_stored(s, bad):
+    fill(s, 2)
+    s.a.call("recall", block=1, value=not bad)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)

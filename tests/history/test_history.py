@@ -1,16 +1,20 @@
 """Records a cluster under load and faults, and checks the history. See docs/history-check.md."""
 
+import functools
 import json
 import os
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import nemesis
 import pytest
+import scenarios
 from actors import HERE
 from check_history import check
+from promises import BASIC_TOPICS, TOPICS, all_promises
 from stage import Stage
 
 from harness import TENURE, run
@@ -25,22 +29,35 @@ LONG = [
     ("shm", 3, "384MiB", 24),
     ("tcp", 2, "6GiB", 25),
 ]
+# The same, and then how many devices are added.
+CHANGING = [
+    ("tcp", 1, "384MiB", 31, 0),
+    ("shm", 1, "384MiB", 32, 0),
+    ("tcp", 1, "256MiB", 33, 2),
+    ("shm", 2, "256MiB", 34, 2),
+]
+TIGHT = [("tcp", 2, "384MiB", 41), ("shm", 1, "384MiB", 42)]
+CROWDED = [("tcp", 2, "768MiB", 51), ("shm", 1, "768MiB", 52)]
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
-def exercise(configure, folder, shape, seconds):
+def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play):
     """Returns the promises that were never exercised. A run that fails leaves its history in `folder`."""
-    transport, devices, size, seed = shape
+    transport, devices, size, seed = shape[:4]
     folder.mkdir()
-    cluster = configure(hosts=3, size=size, devices=devices, managers=2, transport=transport)
-    stage = Stage(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
+    cluster = configure(hosts=hosts, size=size, devices=devices, managers=2, transport=transport)
+    stage = make(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
     try:
         stage.start()
-        nemesis.play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
+        play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
         stage.settle()
+    except BaseException:
+        shutil.copytree(cluster.dir / "logs", folder / "logs")
+        print(*map(describe, cluster.others), sep="\n")
+        raise
     finally:
         stage.close()
-    outcomes, report = check([folder])
+    outcomes, report = check([folder], topics=topics)
     print(report)
     if broken := [name for name, outcome in outcomes.items() if outcome.violations]:
         shutil.copytree(cluster.dir / "logs", folder / "logs")
@@ -49,22 +66,60 @@ def exercise(configure, folder, shape, seconds):
     return {name for name, outcome in outcomes.items() if not outcome.exercised}
 
 
+def describe(daemon):
+    """Tells a daemon that hangs from one that has ended or is still paused."""
+    if not daemon.running:
+        return f"{daemon.output.stem}: ended with {daemon.process and daemon.process.returncode}"
+    threads = Path(f"/proc/{daemon.pid}/task").iterdir()
+    states = [(each / "stat").read_text().rpartition(")")[2].split()[0] for each in threads]
+    return f"{daemon.output.stem}: threads in states {' '.join(states)}"
+
+
 def name(shape):
     return "-".join(map(str, shape[:3]))
 
 
 @pytest.mark.parametrize("shape", QUICK, ids=name)
 def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
-    assert exercise(configure, tmp_path / "history", shape, 20).isdisjoint(ALWAYS_EXERCISED)
+    assert exercise(configure, tmp_path / "history", shape, 20, BASIC_TOPICS).isdisjoint(ALWAYS_EXERCISED)
 
 
 @pytest.mark.long
 @pytest.mark.parametrize("shape", LONG, ids=name)
 def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, shape):
     needless = {"devices-fail-alone", "claims-move", "refusals-are-prompt"} if shape[1] == 1 else set()
-    missed = exercise(configure, tmp_path / "history", shape, 300)
+    missed = exercise(configure, tmp_path / "history", shape, 300) & set(all_promises(BASIC_TOPICS))
     # Requests to defragment are seen only in the pool that has several segments on each device.
     assert missed - ({"defragmenting-takes-nothing"} if shape[2] == "384MiB" else set()) == needless
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", CHANGING, ids=name)
+def test_a_pool_that_changes_keeps_every_promise(configure, tmp_path, shape):
+    make = functools.partial(scenarios.WideStage, grows_by=shape[4])
+    missed = exercise(configure, tmp_path / "history", shape, 240, make=make, play=scenarios.play_changes)
+    wanted = all_promises(["membership", "quotas", "placed_offers", "cancelling"])
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted, "longer-timeout-holds", "suspension-holds"])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", TIGHT, ids=name)
+def test_a_pool_short_of_memory_keeps_every_promise(configure, tmp_path, shape):
+    make = functools.partial(scenarios.WideStage, budget=16 // shape[1])
+    missed = exercise(configure, tmp_path / "history", shape, 90, make=make)
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["budget"])])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", CROWDED, ids=name)
+def test_long_silences_keep_every_promise(configure, tmp_path, shape):
+    make = functools.partial(scenarios.WideStage, workers=1, pace=0.04)
+    missed = exercise(
+        configure, tmp_path / "history", shape, 0, hosts=8, make=make, play=scenarios.play_silences
+    )
+    assert missed.isdisjoint(
+        [*ALWAYS_EXERCISED, "blackouts-fence-nobody", "patience-ends", "grace-after-sigterm"]
+    )
 
 
 @pytest.mark.long

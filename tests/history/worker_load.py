@@ -25,9 +25,12 @@ class Load:
         self.scale = max(1, worker.pool_blocks // (32 * worker.pool_hosts * options.workers))
         self.ending = collections.deque(maxlen=16)  # claims that any thread may release, or use too late
 
+    def user(self, number):
+        return User(self, number)
+
     def jobs(self):
         """Those that end when the load does, and those that go on so that no offer is left standing."""
-        users = (User(self, number) for number in range(MIXERS + 7))
+        users = map(self.user, range(MIXERS + 7))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
         gift, extent, hasty, late, kept, listener = users
         return busy, [

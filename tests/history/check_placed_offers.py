@@ -1,0 +1,65 @@
+"""Which blocks an offer has, and which offer is taken first."""
+
+import bisect
+from collections import defaultdict
+
+import cells
+from check_offers import GIFT_TAGS, adds_by_id, sources, standing_offers
+from check_ownership import holds
+from promises import promise, verdict
+
+
+@promise
+def listed_ranges_offered(case):
+    """An add of listed ranges offers just those blocks, or fails."""
+    for add in case.history.calls("add"):
+        if add.ok and hasattr(add, "listed"):
+            yield verdict(add.blocks == add.listed, "other blocks were offered", add)
+
+
+@promise
+def offers_take_free_blocks(case):
+    """1, 2. No block is in a claim and on offer at once, even if an add lists one that is held."""
+    standing = dict(case.derive(standing_offers))
+    for add, *_ in case.derive(adds_by_id).values():
+        if add.ok:
+            # If it is not known to have stood, it did so at some moment of the call.
+            start, end = add.latest, standing.get(add, add.earliest)
+            rivals = []
+            for block in add.blocks:
+                each = case.derive(holds).get(block, [])
+                begun = bisect.bisect_left(each, end, key=lambda hold: hold.since)
+                rivals += [hold.claim for hold in each[max(0, begun - 8) : begun] if hold.until > start]
+            yield verdict(
+                not rivals, "a held block was on offer", add, *(c for r in rivals for c in r.story())
+            )
+
+
+def named_gifts(case):
+    """By receiving head and tag: each give, and the accept whose first read shows that it took that one."""
+    found, paired = defaultdict(list), case.derive(sources)
+    for claim, give in paired.offers.items():
+        if give.op == "give" and give.ok and give.tag in GIFT_TAGS:
+            read = next((call for call in claim.calls if call.op == "read" and call.ok), None)
+            stamps = {call.stamp for call in paired.givers[claim].calls if call.op == "write"}
+            if read and cells.stamp_of(read.words[0][0]) in stamps:
+                found[claim.head, give.tag].append((give, claim.grant))
+    return found
+
+
+@promise
+def oldest_offer_first(case):
+    """Of the hand-overs that wait under one tag, an accept takes the oldest."""
+    for (head, _), gifts in named_gifts(case).items():
+        gifts.sort(key=lambda pair: pair[0].end)
+        for index, (give, accept) in enumerate(gifts):
+            for older, its_accept in gifts[max(0, index - 16) : index]:
+                first, second = sorted([accept, its_accept], key=lambda call: call.start)
+                # Both offers stood before either accept began, and the accepts did not overlap.
+                if (
+                    older.latest < give.earliest
+                    and give.latest < first.earliest
+                    and first.latest < second.earliest
+                    and not case.excuses.host_disturbed(head).touches(older.earliest, first.latest)
+                ):
+                    yield verdict(first is its_accept, "the newer went first", older, give, first, second)

@@ -1,0 +1,61 @@
+"""How long a host may be silent. excuses.py allows a fence only after the timeout that was in force."""
+
+from check_fencing import is_hit, outlived
+from excuses import BLACKOUT, GRACE, SILENCE
+from history import host_in
+from promises import promise, verdict
+
+
+def long_pauses(case):
+    return [
+        fault for fault in case.history.select("agent host", "pause") if fault.end - fault.start > SILENCE
+    ]
+
+
+@promise
+def longer_timeout_holds(case):
+    """After `tenure silence` has raised the timeout, a shorter silence costs no claim."""
+    raised = [each for each in case.excuses.settings(None, "silence") if each.fault.seconds > SILENCE]
+    pauses = [
+        f for f in long_pauses(case) if any(each.since < f.start and f.end < each.end for each in raised)
+    ]
+    return outlived(case, pauses, is_hit)
+
+
+@promise
+def suspension_holds(case):
+    """After `tenure silence --suspend`, no host is fenced for silence."""
+    suspended = case.excuses.surely_suspended()
+    pauses = [fault for fault in long_pauses(case) if suspended.touches(fault.start, fault.end)]
+    return outlived(case, pauses, is_hit)
+
+
+@promise
+def blackouts_fence_nobody(case):
+    """When all of eight or more hosts are cut off together for under 30 s, none is fenced."""
+    return outlived(case, [cut for cut in case.excuses.blackouts() if cut.end - cut.start > SILENCE])
+
+
+@promise
+def patience_ends(case):
+    """A silent host is fenced once the 30 s of a blackout, its 60 s grace or a suspension is over."""
+    history, excuses = case.history, case.excuses
+    limits = [(fault, GRACE) for fault in history.select("agent", "stop")]
+    limits += [(f, BLACKOUT) for f in history.select("link", "cut") if f.role == "agent" and f.device is None]
+    limits += [
+        (fault, 0)
+        for fault in long_pauses(case)
+        if excuses.maybe_suspended().touches(fault.start, fault.start)
+    ]
+    hindered = (excuses.managers_out(False) | excuses.device_out()).extended(0.5)
+    for fault, limit in limits:
+        if hindered.touches(fault.start, fault.end):
+            continue
+        timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(fault.start, fault.end))
+        # Polls are at least their interval apart, so a count of them runs slow.
+        due = (excuses.stalls() | excuses.maybe_suspended()).after(fault.start, 1.1 * limit + timeout + 2)
+        status = next(history.statuses_from(due), None)
+        if status and status.latest < fault.end - 1:
+            for head in history.heads if fault.head is None else [fault.head]:
+                live = host_in(status, head)["state"] in ("live", "partial")
+                yield verdict(not live, f"head {head} was still in the pool", fault, status)

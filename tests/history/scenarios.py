@@ -1,0 +1,310 @@
+"""The long scenarios: a pool whose members and settings change, one short of memory, and long silences."""
+
+import contextlib
+import itertools
+import json
+import re
+import shutil
+import time
+import tomllib
+
+import nemesis
+from nemesis import PAST_SILENCE, Turn, outlive_wipe
+from stage import Stage, replace_text
+from tape import now
+
+from harness import BLOCK, CRASHES, wait_until
+
+ADDED_SIZE = "128MiB"
+MOST_HOSTS = 4
+CHANGES = []
+POLICY = "copies of the policy"
+
+
+class WideStage(Stage):
+    def __init__(self, cluster, out, seed, grows_by=0, budget=None, workers=2, pace=0.008):
+        """`budget` is each device's, in blocks."""
+        super().__init__(cluster, out, seed)
+        self.workers = workers
+        self.more_options = {"wide": True, "tight": bool(budget), "pace": pace}
+        self.budget = budget
+        self.spare_routes = [(self.reserve_port(), self.reserve_port()) for _ in range(grows_by)]
+
+    def lay_routes(self):
+        for index in range(len(self.cluster.devices) if self.budget else 0):
+            self.cluster.set_config("device", index, memory_budget=self.budget * BLOCK)
+            self.tape.note("budget", device=index, blocks=self.budget)
+        return super().lay_routes() + [f"{front}:{back}" for front, back in self.spare_routes]
+
+    def status(self):
+        done = self.command("status", "--json")
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def incarnations(self, head):
+        """The identity of each device that answers, and the head's incarnation there if it is live on all."""
+        status = self.status() or {"hosts": []}
+        for host in status["hosts"]:
+            if host["head"] == head and host["state"] == "live" and all(host["incarnations"]):
+                return set(zip((each["id"] for each in status["devices"]), host["incarnations"], strict=True))
+        return set()
+
+    def is_listed(self, head, folder):
+        return any(
+            host["head"] == head for host in tomllib.loads((folder / "cluster.toml").read_text())["host"]
+        )
+
+    def renew_operator(self):
+        """Its `Fabric` knows the pool as it was when it started."""
+        (old,) = self.living(None, "operator")
+        new = self.spawn("operator", None)
+        wait_until(lambda: new.has_noted("status"), 120, "the operator starts")
+        old.stop()
+        old.wait()
+
+    def use_empty_pool(self):
+        if self.budget:
+            sizes = (device["total"] for device in self.status()["devices"])
+            self.more_options["edges"] = list(itertools.accumulate(sizes))
+            filler = self.spawn("filler", self.heads[-1])
+            wait_until(lambda: filler.has_noted("rest") or filler.process.poll(), 300, "the pool is filled")
+            filler.stop()
+            filler.wait()
+
+
+class Twin:
+    """A second machine with a copy of a host's key."""
+
+    def __init__(self, turn):
+        self.turn, self.stage, cluster = turn, turn.stage, turn.stage.cluster
+        name = f"twin-{next(self.stage.serials)}"
+        self.dir = cluster.dir / name
+        (self.dir / "keys").mkdir(parents=True, mode=0o700)
+        shutil.copy(cluster.dir / "keys" / f"head-{turn.head}.key", self.dir / "keys")
+        own = f'run = "{cluster.runtime / name}"\nsocket = "{cluster.runtime / name}.sock"\n'
+        text = re.sub(
+            rf"(?m)^head = {turn.head}\n", rf"\g<0>{own}", (cluster.dir / "cluster.toml").read_text()
+        )
+        (self.dir / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{text}')
+        self.agent = cluster.agent_daemon(turn.head, self.dir)
+        self.agent.memory = cluster.runtime / name
+        self.agent.output = self.agent.output.with_name(f"agent-{turn.head}-{name}.log")
+        self.actors = []
+
+    def boot(self, role):
+        self.agent.kill()
+        self.agent.wipe_memory()
+        self.stage.starter.submit(self.agent.start).result()
+        self.actors.append(self.stage.spawn(role, self.turn.head, self.dir))
+        return self.actors[-1]
+
+    def take_over(self):
+        worker = self.boot("worker")
+        wait_until(lambda: worker.has_noted("claim"), 120, "the twin's worker joins")
+        return worker
+
+    def end(self):
+        assert self.agent.running, "an agent that is kept out must wait, not exit"
+        self.agent.kill()
+        assert not CRASHES & set(self.agent.statuses)
+        self.stage.cluster.others.remove(self.agent)
+
+
+def change(*needs, copies=1):
+    return nemesis.card(*needs, copies=copies, deck=CHANGES)
+
+
+def order(turn, kind, *words, direct=None, **fields):
+    direct = turn.random.random() < 0.5 if direct is None else direct
+    with turn.fault(kind, "policy", **({"head": turn.head} | fields)) as listed:
+        listed["complete"] = turn.stage.command(*words, direct=direct).returncode == 0
+    return listed["complete"]
+
+
+def insist(turn, kind, *words, **fields):
+    wait_until(lambda: order(turn, kind, *words, **fields), 120, f"{kind} completes")
+
+
+@change("host", "cluster.toml", copies=3)
+def two_machines_one_head(turn):
+    twin = Twin(turn)
+    with turn.fault("twin", "host", head=turn.head) as fields:
+        worker = twin.take_over()
+        turn.linger(2, 5)
+        twins = turn.stage.incarnations(turn.head)
+        fields |= {"names": [worker.name], "leaves": now()}
+        twin.end()
+        turn.kill(worker)
+
+        def is_back():
+            current = turn.stage.incarnations(turn.head)
+            return twins and current and current.isdisjoint(twins)
+
+        # Other faults may hold up the fence for silence, or have given the first machine a device back.
+        wait_until(lambda: is_back() or now() > fields["leaves"] + 6)
+        if not is_back():
+            turn.insist("fence")
+
+
+def revoke(turn, names):
+    """By `host replace`, or by `host remove` and `host add`. The key files are those of both folders."""
+    stage = turn.stage
+    removed = turn.random.random() < 0.4
+    removed = removed and order(
+        turn, "revoke", "host", "remove", turn.head, "--force", direct=True, names=names
+    )
+    while not stage.is_listed(turn.head, stage.direct):
+        turn.linger(0.2, 0.5)
+        stage.command("host", "add", f"host-{turn.head}", "--head", turn.head)
+    if not removed:
+        insist(turn, "revoke", "host", "replace", turn.head, names=names)
+
+
+@change("host", "device", "cluster.toml", POLICY, copies=3)
+def replace_host(turn):
+    """The old machine runs on. Then it boots, and is still there when a device comes back with new memory."""
+    old = Twin(turn)
+    with turn.fault("twin", "host", head=turn.head) as fields:
+        worker = old.take_over()
+        turn.linger(0.5, 1.5)
+        fields |= {"names": [worker.name], "leaves": now()}
+        revoke(turn, [worker.name])
+        turn.linger(0.5, 1)
+        with turn.down("reboot", "host", turn.agent, head=turn.head):
+            turn.agent.wipe_memory()
+        turn.linger(0.5, 1)
+        turn.kill(worker)
+        wait_until(lambda: turn.stage.incarnations(turn.head), 120, "the new machine attaches")
+    outcast = old.boot("outcast")
+    wait_until(lambda: outcast.has_noted("knock"), 120, "the old machine tries again")
+    outlive_wipe(turn)
+    turn.linger(0.5, 1)
+    outcast.stop()
+    outcast.wait()
+    old.end()
+
+
+@change("cluster.toml")
+def add_host(turn):
+    stage, head = turn.stage, len(turn.stage.heads)
+    if head == MOST_HOSTS:
+        return
+    with turn.fault("add", "host", head=head):
+        while not stage.is_listed(head, stage.cluster.dir):
+            stage.command("host", "add", f"host-{head}", direct=False)
+        stage.write_direct_folder()
+        stage.cluster.agents.append(stage.cluster.agent_daemon(head))
+        stage.starter.submit(stage.cluster.agents[head].start).result()
+        wait_until(lambda: stage.incarnations(head), 120, "the new host attaches")
+    stage.populate(head)
+    stage.heads.append(head)
+    stage.renew_operator()
+
+
+def grow(turn):
+    stage, cluster, index = turn.stage, turn.stage.cluster, len(turn.stage.cluster.devices)
+    front, back = stage.spare_routes.pop(0)
+    address = f'address = "127.0.0.1:{front}"\n'
+    with turn.fault("add", "device", device=index):
+        while len(cluster.config["device"]) == index:
+            stage.command(
+                "device", "add", "--size", ADDED_SIZE, "--address", f"127.0.0.1:{front}", direct=False
+            )
+        more = f'listen = "127.0.0.1:{back}"\nthreads = 2\nlog_size = "128MiB"\n'
+        file = cluster.dir / "cluster.toml"
+        replace_text(file, file.read_text().replace(address, address + more))
+        stage.write_direct_folder()
+        device = cluster.device_daemon(index)
+        stage.starter.submit(device.start).result()
+        wait_until(lambda: stage.device_state(index) == "serving", 120, "the new device serves")
+    cluster.devices.append(device)
+    stage.renew_operator()
+
+
+@change("host", "cluster.toml", POLICY)
+def add_device(turn):
+    """While a host is at its quota, or for the last device, banned."""
+    if turn.stage.spare_routes:
+        banned = len(turn.stage.spare_routes) == 1
+        turn.insist("ban") if banned else turn.insist("quota", 24)
+        turn.linger(1, 1.5)
+        grow(turn)
+        turn.linger(2, 3)
+        turn.insist("unban" if banned else "quota")
+
+
+@change("host", copies=4)
+def lower_quota(turn):
+    for blocks in sorted(turn.random.sample([6, 12, 24, 36, 48], 2), reverse=True):
+        turn.insist("quota", blocks)
+        turn.linger(1, 2)
+    turn.insist("quota")
+
+
+@change("host")
+def drain(turn):
+    """The command exits with 1 while the host holds blocks, so the quota is set again to be sure of it."""
+    with turn.fault("quota", "policy", head=turn.head, blocks=0) as fields:
+        turn.stage.command("host", "drain", turn.head)
+        fields["complete"] = turn.stage.command("quota", turn.head, "0").returncode == 0
+    turn.linger(1, 2)
+    turn.insist("quota")
+
+
+def set_silence(turn, seconds):
+    insist(turn, "silence", "silence", f"{seconds}s", head=None, seconds=seconds)
+
+
+def stay_silent(turn, seconds):
+    """Now and then a device has lost its memory first, and must have learned the setting again."""
+    if turn.random.random() < 0.3:
+        nemesis.wipe_device(turn)
+    turn.linger(1.2, 1.5)
+    with turn.paused("agent", [turn.agent.process], head=turn.head):
+        time.sleep(seconds)
+    turn.linger(0.4, 0.6)
+
+
+@change("host", "device", "managers", POLICY, copies=3)
+def other_timeout(turn):
+    timeout, pause = turn.random.choice([(1, 2.8), (6, 4.5), (6, 4.5), (5, 7.8)])
+    set_silence(turn, timeout)
+    stay_silent(turn, pause)
+    set_silence(turn, 3)
+
+
+@change("host", "device", "managers", POLICY, copies=2)
+def suspend(turn):
+    insist(turn, "suspend", "silence", "--suspend", "10m", head=None, seconds=600)
+    stay_silent(turn, PAST_SILENCE)
+    insist(turn, "resume", "silence", "--resume", head=None)
+
+
+def play_changes(stage, seconds):
+    nemesis.play(stage, seconds, nemesis.DECK + CHANGES)
+
+
+def play_silences(stage, _seconds):
+    """One at a time: the silences that a crowd of hosts, or a stopped agent, may keep; and longer ones."""
+    turn = Turn(stage, stage.seed)
+
+    @contextlib.contextmanager
+    def alone():
+        for head in stage.heads:
+            wait_until(lambda head=head: stage.incarnations(head), 120, "the hosts attach")
+        time.sleep(5)
+        yield
+
+    for kind, role, seconds in (("cut", "agent", 10), ("cut", None, 10), ("hold-requests", "agent", 25)):
+        with alone(), turn.link(kind, role=role):
+            time.sleep(seconds)
+    with alone(), turn.link("cut", role="agent"):
+        time.sleep(41)
+    for seconds in (50, 74):
+        with alone(), turn.down("stop", "agent", turn.agent, head=turn.head):
+            time.sleep(seconds)
+    with alone():
+        insist(turn, "suspend", "silence", "--suspend", "8s", head=None, seconds=8)
+        time.sleep(1.2)
+        with turn.paused("agent", [turn.agent.process], head=turn.head):
+            time.sleep(16)
+    time.sleep(2)
