@@ -47,19 +47,31 @@ def named_gifts(case):
     return found
 
 
-@promise
-def oldest_offer_first(case):
-    """Of the hand-overs that wait under one tag, an accept takes the oldest."""
-    for (head, _), gifts in named_gifts(case).items():
+def judge_order(case, same_device):
+    device_of = case.history.device_of
+    for (head, _), gifts in case.derive(named_gifts).items():
         gifts.sort(key=lambda pair: pair[0].end)
         for index, (give, accept) in enumerate(gifts):
             for older, its_accept in gifts[max(0, index - 16) : index]:
                 first, second = sorted([accept, its_accept], key=lambda call: call.start)
                 # Both offers stood before either accept began, and the accepts did not overlap.
                 if (
-                    older.latest < give.earliest
+                    (device_of(accept.blocks[0]) == device_of(its_accept.blocks[0])) == same_device
+                    and older.latest < give.earliest
                     and give.latest < first.earliest
                     and first.latest < second.earliest
                     and not case.excuses.host_disturbed(head).touches(older.earliest, first.latest)
                 ):
                     yield verdict(first is its_accept, "the newer went first", older, give, first, second)
+
+
+@promise
+def oldest_offer_first(case):
+    """Of the hand-overs that wait under one tag on a device, an accept takes the oldest."""
+    return judge_order(case, same_device=True)
+
+
+@promise
+def oldest_across_devices(case):
+    """That also holds for hand-overs on different devices."""
+    return judge_order(case, same_device=False)

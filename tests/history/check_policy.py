@@ -1,7 +1,5 @@
 """Bans and quotas."""
 
-import math
-
 from check_fencing import is_hit, outlived
 from history import WIPES, host_in
 from promises import promise, verdict
@@ -61,7 +59,8 @@ def judge_quotas(case, wiped):
                 size = history.edges[claim.device + 1] - history.edges[claim.device]
                 # Managers split it anew some time after a device is added. `quota-bounds-total` judges that.
                 devices = max(history.devices_at(quota.start), claim.device + 1)
-                share = math.ceil(quota.fault.blocks * size / history.edges[devices])
+                # The most that D'Hondt's method can give. Among equal devices, the even share rounded up.
+                share = (quota.fault.blocks + devices - 1) * size // history.edges[devices]
                 beside = [c for c in claims if c.device == claim.device and c.grant.latest < grant.earliest]
                 held = [c.grant for c in beside for block in c.blocks if c.held_until(block) > grant.latest]
                 what = f"it then held {len(held) + grant.count} blocks of a share of {share}"

@@ -23,8 +23,10 @@ from tape import TICK, Tape, now
 HELLO_SIZE = 88
 HEAD_AND_ROLE = struct.Struct("<76xHB")  # docs/formats/wire.md
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
+LONG_HOLD = 5.0
 
 rules = []
+rules_changed = asyncio.Event()
 
 
 def reset(writer):
@@ -53,8 +55,10 @@ class Link:
         )
 
     async def wait_out(self, *kinds):
+        start = now()
         while self.under(*kinds):
-            await asyncio.sleep(TICK)
+            # In a long cut, abandoned connections pile up. Polling for them all would slow every other link.
+            await (asyncio.sleep(TICK) if now() - start < LONG_HOLD else rules_changed.wait())
 
     async def pass_request(self, data):
         if self.under("stray"):
@@ -129,6 +133,8 @@ async def main(folder, *routes):
     print(flush=True)
     while line := await asyncio.to_thread(sys.stdin.readline):
         rules[:] = json.loads(line)
+        rules_changed.set()
+        rules_changed.clear()
         print(flush=True)
     meter.cancel()
 

@@ -299,7 +299,7 @@ def play_silences(stage, _seconds):
             time.sleep(seconds)
     with alone(), turn.link("cut", role="agent"):
         time.sleep(41)
-    for seconds in (50, 74):
+    for seconds in (8, 50, 74):
         with alone(), turn.down("stop", "agent", turn.agent, head=turn.head):
             time.sleep(seconds)
     with alone():

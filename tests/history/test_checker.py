@@ -751,14 +751,23 @@ def offered_block_is_claimed(s, bad):
     s.b.read(s.b.claim(2 - bad))
 
 
-@story("oldest-offer-first")
-def newest_first(s, bad):
-    for block in (1, 2):
+def take_two_gifts(s, bad, blocks):
+    for block in blocks:
         claim = s.a.claim(block)
         s.a.write(claim, block)
         s.a.give(claim, 1)
-    for block in (2, 1) if bad else (1, 2):
+    for block in reversed(blocks) if bad else blocks:
         s.b.read(s.b.accept("gift", block), block)
+
+
+@story("oldest-offer-first")
+def newest_first(s, bad):
+    take_two_gifts(s, bad, [1, 2])
+
+
+@story("oldest-across-devices")
+def first_device_first(s, bad):
+    take_two_gifts(s, bad, [9, 2])
 
 
 @story("cancelling-is-prompt")

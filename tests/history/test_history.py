@@ -98,7 +98,8 @@ def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, s
 def test_a_pool_that_changes_keeps_every_promise(configure, tmp_path, shape):
     make = functools.partial(scenarios.WideStage, grows_by=shape[4])
     missed = exercise(configure, tmp_path / "history", shape, 240, make=make, play=scenarios.play_changes)
-    wanted = all_promises(["membership", "quotas", "placed_offers", "cancelling"])
+    wanted = set(all_promises(["membership", "quotas", "placed_offers", "cancelling"]))
+    wanted -= {"oldest-across-devices"} if shape[1] + shape[4] == 1 else set()
     assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted, "longer-timeout-holds", "suspension-holds"])
 
 

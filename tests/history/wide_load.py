@@ -52,7 +52,10 @@ class AsyncUser(User):
         return super().read(claim, first, count, min(timeout, LONGEST))
 
     def mix(self):
-        return [claim.claim.blocking for claim in super().mix()]
+        held = super().mix()
+        # What a cancelled call has won is given back only while its loop runs.
+        self.worker.canceller.loop.run_until_complete(asyncio.sleep(LONGEST + 0.5))
+        return [claim.claim.blocking for claim in held]
 
 
 class Canceller:
