@@ -244,7 +244,7 @@ def lower_quota(turn):
 def drain(turn):
     """The command exits with 1 while the host holds blocks, so the quota is set again to be sure of it."""
     with turn.fault("quota", "policy", head=turn.head, blocks=0) as fields:
-        turn.stage.command("host", "drain", turn.head)
+        turn.stage.command("host", "drain", turn.head, "--wait", 1)
         fields["complete"] = turn.stage.command("quota", turn.head, "0").returncode == 0
     turn.linger(1, 2)
     turn.insist("quota")

@@ -54,7 +54,9 @@ class AsyncUser(User):
     def mix(self):
         held = super().mix()
         # What a cancelled call has won is given back only while its loop runs.
-        self.worker.canceller.loop.run_until_complete(asyncio.sleep(LONGEST + 0.5))
+        end = time.monotonic() + LONGEST + 0.5
+        while time.monotonic() < end and not self.phases.closing.is_set():
+            self.worker.canceller.loop.run_until_complete(asyncio.sleep(0.05))
         return [claim.claim.blocking for claim in held]
 
 
