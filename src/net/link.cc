@@ -37,13 +37,15 @@ void PipeLink::send(Op op, ByteView first, ByteView second) {
   if (!entry_) return;
   const RequestHeader header{.size = static_cast<uint32_t>(first.size() + second.size()), .op = op};
   Buffer& output = pipe_->output();
-  output.prepare(sizeof header + header.size);
-  for (const ByteView part : {bytes_of(header), first, second}) output.append(part);
+  for (const ByteView part : {bytes_of(header), first}) output.append(part);
+  const bool large = second.size() >= kWorthAPacket;
+  large ? pipe_->send_through(second) : output.append(second);
   hub_.moved |= urgent_ && awaited_ == 0;
   if (urgent_) {
     set_awaited(awaited_ + 1);
     ++unwritten_;
   }
+  if (large) write();
   queue();
 }
 

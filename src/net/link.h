@@ -28,6 +28,7 @@ class PipeLink : public Link {
 
   void send(Op op, ByteView first, ByteView second) override;
   uint64_t progress() const override { return pipe_ ? pipe_->progress() : 0; }
+  size_t backlog() const override { return pipe_ ? pipe_->output().size() : 0; }
 
   // The rest is for the loop, and for links in the hub's lists.
   Pipe& pipe() const { return *pipe_; }

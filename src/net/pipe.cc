@@ -61,18 +61,25 @@ size_t Pipe::read(std::span<std::byte> room) {
 }
 
 size_t Pipe::send(size_t limit) {
-  size_t taken = 0;
-  if (cipher_) {
-    do {
-      const size_t size = sealed_output_.empty() ? std::min(limit - taken, kSealedBytes) : 0;
-      cipher_->seal(output_.view().subspan(taken, size), sealed_output_);
-      taken += size;
-      sealed_output_.consume(write(sealed_output_.view()));
-    } while (!stuck_ && taken < limit);
-  } else {
-    taken = write(output_.view().first(limit));
-  }
+  const size_t taken = seal_and_write(output_.view().first(limit));
   output_.consume(taken);
+  return taken;
+}
+
+void Pipe::send_through(ByteView bytes) {
+  send(output_.size());
+  output_.append(stuck_ ? bytes : bytes.subspan(seal_and_write(bytes)));
+}
+
+size_t Pipe::seal_and_write(ByteView bytes) {
+  if (!cipher_) return write(bytes);
+  size_t taken = 0;
+  do {
+    const size_t size = sealed_output_.empty() ? std::min(bytes.size() - taken, kSealedBytes) : 0;
+    cipher_->seal(bytes.subspan(taken, size), sealed_output_);
+    taken += size;
+    sealed_output_.consume(write(sealed_output_.view()));
+  } while (!stuck_ && taken < bytes.size());
   return taken;
 }
 

@@ -30,6 +30,8 @@ class Pipe {
   void receive(size_t missing);
   // Sends what it can of the first `limit` bytes of output(), and returns how many left it.
   size_t send(size_t limit);
+  // Sends output() and then `bytes`, of which it copies into output() only what has to wait.
+  void send_through(ByteView bytes);
 
   bool stuck() const { return stuck_; }    // the last send() has more to do once the peer has read
   bool ended() const { return ended_; }    // input() will get no more
@@ -45,6 +47,7 @@ class Pipe {
 
  private:
   size_t read(std::span<std::byte> room);
+  size_t seal_and_write(ByteView bytes);
   size_t write(ByteView bytes);
   void fail();
 

@@ -51,6 +51,8 @@ class Channel : private Link::Observer {
   uint64_t links_opened() const { return links_opened_; }
   uint64_t requests_sent() const { return requests_sent_; }
   DeviceTime device_time() const { return device_time_; }  // in the latest reply
+  // Whether the link is open, and has passed on all but fewer than `bytes`.
+  bool keeps_up(size_t bytes) const { return state_ == State::kOpen && link_->backlog() < bytes; }
   // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
   // link says little: the next may open at once.
   bool seems_down(Duration limit) const { return !waiting_.empty() && (failures_ > 1 || quiet_ >= limit); }

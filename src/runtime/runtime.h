@@ -42,6 +42,8 @@ class Link {
   virtual void send(Op op, ByteView first, ByteView second) = 0;
   // Rises whenever bytes move, so that a slow link can be told from a dead one.
   virtual uint64_t progress() const = 0;
+  // Bytes of requests that it still keeps a copy of.
+  virtual size_t backlog() const { return 0; }
 };
 
 class Runtime {

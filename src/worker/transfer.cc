@@ -41,8 +41,14 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
             std::min(rest, kPieceBytes - offset % kPieceBytes), entry.word};
   }
 
+  // A store that the link cannot pass on is copied into fresh memory, while every other call waits.
+  bool has_room() const {
+    return unanswered_ == 0 ||
+           (unanswered_ < kPiecesAtOnce && (!writes() || port().bulk().keeps_up(kPieceBytes)));
+  }
+
   void advance() {
-    while (!call_.answered() && sent_ < size_of(buffer_) && unanswered_ < kPiecesAtOnce) {
+    while (!call_.answered() && sent_ < size_of(buffer_) && has_room()) {
       ++unanswered_;
       sent_ += send(sent_);
     }
