@@ -9,6 +9,7 @@ from history import WIPES
 from promises import promise, verdict
 
 USES = ("claim", "accept", "read", "write", "load", "store", "give")
+JOINS_WITHIN = 3.0
 
 
 def machines(case):
@@ -61,7 +62,15 @@ def without_twins(case):
 
 @promise
 def later_machine_stays(case):
-    """The machine that booted later keeps the head, until it is fenced for some other reason."""
+    """The machine that booted later gets the head, and keeps it until it is fenced for some other reason."""
+    for process in case.history.processes:
+        twin, connects = machine_of(case, process), [call for call in process.calls if call.op == "connect"]
+        if twin and connects:
+            due = case.excuses.stalls(process).after(connects[0].start, JOINS_WITHIN)
+            if due < twin.leaves and not case.derive(without_twins).host_disturbed(twin.head).touches(
+                twin.start, due
+            ):
+                yield verdict(any(call.ok for call in connects), "it never got the head", twin, connects[-1])
     for claim in case.history.claims:
         if twin := machine_of(case, claim.process):
             signs = first_sign_of_loss(claim) or []

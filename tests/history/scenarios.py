@@ -9,6 +9,7 @@ import time
 import tomllib
 
 import nemesis
+from check_membership import JOINS_WITHIN
 from nemesis import PAST_SILENCE, Turn, outlive_wipe
 from stage import Stage, replace_text
 from tape import now
@@ -98,8 +99,11 @@ class Twin:
         return self.actors[-1]
 
     def take_over(self):
+        """Another fault may give the head back to the first machine. If not, the check expects a join."""
         worker = self.boot("worker")
-        wait_until(lambda: worker.has_noted("claim"), 120, "the twin's worker joins")
+        wait_until(lambda: worker.has_noted("connect") or worker.has_noted("claim"), 120, "the worker starts")
+        end = now() + JOINS_WITHIN + 1
+        wait_until(lambda: worker.has_noted("claim") or now() > end)
         return worker
 
     def end(self):

@@ -578,6 +578,11 @@ def unseated(s, bad):
     twin.read(twin.claim(2), **failing("Fenced", bad))
 
 
+@story("later-machine-stays")
+def never_seated(s, bad):
+    s.twin(5).call("connect", **failing("Unavailable", bad))
+
+
 @story("revoked-stays-out")
 def old_machine_rejoins(s, bad):
     twin = s.twin(1)
