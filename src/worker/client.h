@@ -78,8 +78,9 @@ class Client {
   };
 
   struct Accepting {
-    Accepting(std::string_view under, BlockCount at_most, Done<Handle> done)
-        : tag(under), most(at_most), call(std::move(done)) {}
+    Accepting(uint64_t nth, std::string_view under, BlockCount at_most, Done<Handle> done)
+        : serial(nth), tag(under), most(at_most), call(std::move(done)) {}
+    const uint64_t serial;
     const std::string tag;
     const BlockCount most;
     Call<Handle> call;
@@ -87,10 +88,24 @@ class Client {
     bool taking = false;
   };
 
+  // One device's ready offers, as last read. A read that failed shows none.
+  struct Shelf {
+    std::weak_ptr<Tenant> reader;
+    uint64_t link = 0;     // Channel::links_opened(), or 0 if it failed
+    uint64_t accepts = 0;  // how many had begun before the read did
+    Instant read_at;
+    DeviceTime device_time{};           // at `read_at`
+    std::vector<offers::Offer> offers;  // by deadline
+
+    Instant due(const offers::Offer& offer) const { return read_at + (offer.terms.deadline - device_time); }
+  };
+
   // The reading of one device's offers and release requests.
   struct Mailbox {
     bool rung = false;
     bool reading = false;
+    bool taking = false;  // one offer at a time, or two accepts could go for the same
+    Shelf shelf;
     std::set<DeviceTime> heard;
     Runtime::Timer poll;
   };
@@ -104,7 +119,10 @@ class Client {
 
   Job hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done);
   Job read_mail(size_t device);
-  Task<> read_offers(std::shared_ptr<Tenant> tenant);
+  Task<> read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf);
+  void match_offers();
+  bool match(const std::shared_ptr<Accepting>& accepting);
+  Job take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer);
   Task<> read_requests(Tenant& tenant, Mailbox& mailbox);
 
   Runtime& runtime_;
@@ -117,6 +135,8 @@ class Client {
   std::optional<Runtime::Timer> next_look_;
   Status obstacle_ = Status::kBroken;
   std::list<std::shared_ptr<Accepting>> accepting_;
+  uint64_t accepts_ = 0;
+  Runtime::Timer next_match_;
   std::function<void(ReleaseRequest)> listener_;
   std::array<Mailbox, kMaxDevices> mailboxes_;
   bool closed_ = false;

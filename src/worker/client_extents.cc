@@ -12,6 +12,10 @@ namespace {
 // A ring usually comes first. These are for when it is lost.
 constexpr Duration kAcceptPoll = 250ms;
 constexpr Duration kRequestPoll = 1s;
+// Nothing announces that a device has fallen silent, so an accept that waits for one looks again.
+constexpr Duration kMatchAgain = 25ms;
+// Two clocks' rates differ by less than one part in this many.
+constexpr int kClockDrift = 2000;
 
 Task<bool> still_wanted(const Call<>& call) { co_return !call.answered(); }
 
@@ -69,7 +73,7 @@ Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeou
 Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
   offers::Tag::of(tag, "a tag");
   if (closed_) return fail(done, worker_closed());
-  const auto accepting = std::make_shared<Accepting>(tag, most, std::move(done));
+  const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
   accepting->deadline = runtime_.after(timeout, [self = accepting.get()] {
     self->call.answer(
         unavailable(fmt::format("timed out: nothing was offered under the tag \"{}\"", self->tag)));
@@ -97,7 +101,7 @@ Job Client::read_mail(size_t device) {
   mailbox.reading = true;
   while (std::exchange(mailbox.rung, false) && router_.is_live(device)) {
     const std::shared_ptr<Tenant> tenant = router_.tenant(device);
-    if (!accepting_.empty()) co_await read_offers(tenant);
+    if (!accepting_.empty()) co_await read_offers(tenant, mailbox.shelf);
     // A device that it never used holds nothing to ask for, and needs no connection.
     if (listener_ && tenant->port.cas_counts().sent > 0) co_await read_requests(*tenant, mailbox);
   }
@@ -106,32 +110,81 @@ Job Client::read_mail(size_t device) {
       runtime_.after(accepting_.empty() ? kRequestPoll : kAcceptPoll, [this, device] { ring(device); });
 }
 
-Task<> Client::read_offers(std::shared_ptr<Tenant> tenant) {
+Task<> Client::read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf) {
   Port& port = tenant->port;
+  Channel& channel = port.claims();
+  const uint64_t accepts = accepts_;
   std::optional<offers::Inbox> inbox =
-      co_await offers::read_inbox(port.claims(), port.layout(), port.identity().head);
-  if (!inbox) co_return;
-  std::ranges::stable_sort(inbox->offers, {},
-                           [](const offers::Offer& offer) { return offer.terms.deadline; });
-  for (const offers::Offer& offer : inbox->offers) {
-    if (offer.state.stage() != OfferStage::kReady || offer.terms.deadline <= inbox->now) continue;
-    const auto match = std::ranges::find_if(accepting_, [&](const auto& accepting) {
-      return !accepting->taking && !accepting->call.answered() && accepting->tag == offer.terms.tag.view();
-    });
-    if (match == accepting_.end()) continue;
-    const std::shared_ptr<Accepting> accepting = *match;
-    accepting->taking = true;
-    std::optional<Entries> taken = co_await take_offer(*tenant, offer, accepting->most);
-    accepting->taking = false;
-    if (!taken) continue;
-    if (accepting->call.answered()) {
-      co_await give_back(*tenant, std::move(*taken));
+      co_await offers::read_inbox(channel, port.layout(), port.identity().head);
+  Shelf fresh{tenant, inbox ? channel.links_opened() : 0, accepts, runtime_.now(), channel.device_time()};
+  if (shelf.reader.lock() == tenant && shelf.link == fresh.link) {
+    // A reply that was held up makes its device's offers seem newer. An earlier one may tell the time better.
+    const Duration since = fresh.read_at - shelf.read_at;
+    fresh.device_time = std::max(fresh.device_time, shelf.device_time + since - since / kClockDrift);
+  }
+  if (inbox) fresh.offers = std::move(inbox->offers);
+  std::erase_if(fresh.offers,
+                [](const offers::Offer& offer) { return offer.state.stage() != OfferStage::kReady; });
+  std::ranges::stable_sort(fresh.offers, {}, [](const offers::Offer& offer) { return offer.terms.deadline; });
+  shelf = std::move(fresh);
+  match_offers();
+}
+
+void Client::match_offers() {
+  bool held_back = false;
+  for (const std::shared_ptr<Accepting>& accepting : accepting_) {
+    if (!accepting->taking && !accepting->call.answered()) held_back |= match(accepting);
+  }
+  if (held_back) next_match_ = runtime_.after(kMatchAgain, [this] { match_offers(); });
+}
+
+// Starts on the offer that is due first, once every device that answers has been read since the accept began.
+// True if there is an offer, but the accept must wait.
+bool Client::match(const std::shared_ptr<Accepting>& accepting) {
+  const Instant now = runtime_.now();
+  const offers::Offer* first = nullptr;
+  size_t place = 0;
+  bool all_read = true;
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (!router_.answers(device)) continue;
+    const Shelf& shelf = mailboxes_[device].shelf;
+    if (shelf.accepts < accepting->serial || shelf.reader.lock() != router_.tenant(device)) {
+      all_read = false;
       continue;
     }
+    const auto found = std::ranges::find_if(shelf.offers, [&](const offers::Offer& offer) {
+      return offer.terms.tag.view() == accepting->tag && shelf.due(offer) > now;
+    });
+    if (found == shelf.offers.end()) continue;
+    if (first == nullptr || shelf.due(*found) < mailboxes_[place].shelf.due(*first)) {
+      first = &*found;
+      place = device;
+    }
+  }
+  if (first == nullptr) return false;
+  if (!all_read || mailboxes_[place].taking) return true;
+  take(accepting, place, *first);
+  return false;
+}
+
+Job Client::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
+  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+  Mailbox& mailbox = mailboxes_[device];
+  accepting->taking = mailbox.taking = true;
+  std::optional<Entries> taken = co_await take_offer(*tenant, offer, accepting->most);
+  if (taken && accepting->call.answered()) {
+    co_await give_back(*tenant, std::move(*taken));
+  } else if (taken) {
     const Handle handle = ledger_.add(tenant, std::move(*taken));
     handle->need_extras().tag = accepting->tag;
     accepting->call.answer(handle);
   }
+  accepting->taking = mailbox.taking = false;
+  // Even if it failed, so that it is tried again only after another read.
+  std::erase_if(mailbox.shelf.offers, [&](const offers::Offer& listed) {
+    return listed.index == offer.index && listed.state == offer.state;
+  });
+  match_offers();
 }
 
 Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {

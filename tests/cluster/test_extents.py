@@ -242,6 +242,42 @@ def test_each_hand_over_goes_to_exactly_one_of_many_acceptors(cluster):
         assert sorted(future.result().blocks for future in accepting) == sorted(given)
 
 
+@pytest.mark.parametrize("devices", [(0, 1, 0, 1), (1, 0, 0, 1)])
+def test_hand_overs_on_several_devices_are_accepted_oldest_first(configure, devices):
+    cluster = configure(hosts=2, devices=2, size="16MiB").start()
+    giver, taker = cluster.connect(0), cluster.connect(1)
+    claims = sorted((giver.claim(2) for _ in devices), key=lambda claim: claim.blocks)
+    on_device = [claims[:2], claims[2:]]
+    given = []
+    for device in devices:
+        claim = on_device[device].pop()
+        given.append(claim.blocks)
+        claim.give(1, "kv")
+        time.sleep(0.2)
+    assert [taker.accept("kv").blocks for _ in devices] == given
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_silent_device_hardly_delays_an_accept_even_with_the_oldest_offer(configure, fault):
+    cluster = configure(hosts=2, devices=2, size="16MiB").start()
+    giver, taker = cluster.connect(0), cluster.connect(1)
+    claims = sorted((giver.claim() for _ in range(8)), key=lambda claim: claim.blocks)
+    given = [claim.blocks for claim in claims]
+    for claim in claims:
+        claim.give(1, "kv")
+        time.sleep(0.05)
+    taker.accept("kv")
+    getattr(cluster.devices[0], fault)()
+    waits = []
+    for blocks in given[4:]:
+        began = time.monotonic()
+        assert taker.accept("kv").blocks == blocks
+        waits.append(time.monotonic() - began)
+    if fault == "pause":
+        cluster.devices[0].resume()
+    assert max(waits) < 0.2
+
+
 def test_a_failed_hand_over_frees_the_blocks_and_a_bad_argument_keeps_them(cluster):
     claim = cluster.connect(0).claim(4)
     with pytest.raises(ValueError, match="tag"):
