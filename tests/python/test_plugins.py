@@ -148,3 +148,29 @@ def test_sglang_shares_pages_only_where_their_bytes_agree(make_storage):
     assert not make_storage(HostPool(np.uint16)).exists("a")
     assert make_storage(is_mla_model=True).set("latent", page)
     assert make_storage(is_mla_model=True, tp_rank=1).exists("latent")
+
+
+@pytest.mark.parametrize(
+    "difference",
+    [
+        {"layer_num": 6},
+        {"head_num": 2, "head_dim": 25},
+        {"start_layer": 3},
+        {"device_pool": SimpleNamespace(dtype="float8_e5m2")},
+    ],
+)
+def test_sglang_keeps_apart_models_of_one_name_whose_pools_differ(make_storage, difference):
+    def storage(**changes):
+        pool = HostPool(np.uint8)
+        vars(pool).update(layer_num=3, head_num=1, head_dim=50, start_layer=0)
+        vars(pool).update({"device_pool": SimpleNamespace(dtype="float8_e4m3fn")} | changes)
+        return make_storage(pool)
+
+    assert storage().set("a", Tensor(np.ones(8)))
+    assert storage().exists("a")
+    assert not storage(**difference).exists("a")
+
+
+def test_sglang_needs_a_namespace_for_a_model_with_no_name(make_storage):
+    with pytest.raises(ValueError, match="namespace"):
+        make_storage(model_name=None)

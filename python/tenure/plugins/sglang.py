@@ -14,7 +14,12 @@ from tenure.cache import Cache
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
 _CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout")
-_SHARDING = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
+# Which of these exist depends on SGLang's version, and on the kind of attention.
+_CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size", "kv_cache_dtype")
+_POOL_FIELDS = (
+    *("layout", "dtype", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer"),
+    *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
+)
 
 
 class Storage(HiCacheStorage):  # type: ignore[misc]
@@ -22,12 +27,16 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
 
     def __init__(self, storage_config: Any, kwargs: dict[str, Any] | None = None) -> None:
         extra = storage_config.extra_config or {}
+        if not storage_config.model_name and "namespace" not in extra:
+            raise ValueError(
+                "SGLang gave no model name: put a `namespace` for this model in the extra config"
+            )
         # A key is a hash of tokens alone, so whatever else decides a page's bytes must go in the namespace.
         self._identity = [
             extra.get("namespace", "sglang"),
             storage_config.model_name,
             None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
-            [getattr(storage_config, name, None) for name in _SHARDING],
+            _describe(storage_config, *_CONFIG_FIELDS),
             bool(extra.get("interface_v1")),
         ]
         self._options = {name: extra[name] for name in _CACHE_OPTIONS if name in extra}
@@ -35,7 +44,12 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         super().register_mem_pool_host(mem_pool_host)
-        self._open(mem_pool_host.layout, str(mem_pool_host.dtype), mem_pool_host.page_size)
+        self._open(
+            type(mem_pool_host).__name__,
+            _describe(mem_pool_host, *_POOL_FIELDS),
+            # The host pool's own type is uint8 for every kind of fp8.
+            _describe(getattr(mem_pool_host, "device_pool", None), "dtype"),
+        )
 
     def batch_get_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
         sizes = self._cache.get_many_into(keys, self._pages(host_indices, len(keys)), exact=True)
@@ -91,6 +105,10 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
         if odd or not each:
             raise ValueError(f"{len(parts)} parts of the host pool do not make {count} pages")
         return [parts[start : start + each] for start in range(0, len(parts), each)]
+
+
+def _describe(thing: object, *fields: str) -> list[str]:
+    return [str(getattr(thing, name, None)) for name in fields]
 
 
 def _memory_at(address: int, size: int) -> Buffer:
