@@ -121,6 +121,39 @@ def test_a_dead_device_among_two_costs_only_its_own_values(configure, open_cache
     assert all(cache.exists_many(kept[1:]))
 
 
+@pytest.mark.parametrize("held", [1, 4])
+def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allows(
+    configure, open_cache, held
+):
+    cluster = configure(hosts=1, devices=2, size="32MiB").start()
+    cache = open_cache(cluster, capacity=4 * BLOCK, timeout=1)
+    assert cache.set("cold", bytes((held - 1) * BLOCK))
+    assert cache.set("old", b"value")
+    silent = cluster.devices[[device["free"] < 8 for device in cluster.status()["devices"]].index(True)]
+    silent.pause()
+    try:
+        wait_until(lambda: "old" not in cache)
+        for key in "abc":
+            assert cache.set(key, value_of(key, BLOCK))
+    finally:
+        silent.resume()
+    wait_until(lambda: cache.get("old") == b"value")
+    assert cache.get_many(list("abc")) == [value_of(key, BLOCK) for key in "abc"]
+    wait_until(lambda: cluster.status()["owned"] == 4)
+
+
+def test_sets_evict_nothing_while_the_only_device_is_silent(daemons, open_cache):
+    cache = open_cache(daemons, capacity=BLOCK, timeout=1)
+    assert cache.set("key", bytes(BLOCK))
+    daemons.devices[0].pause()
+    try:
+        wait_until(lambda: "key" not in cache)
+        assert not cache.set("other", b"value")
+    finally:
+        daemons.devices[0].resume()
+    wait_until(lambda: cache.get("key") == bytes(BLOCK))
+
+
 @pytest.mark.parametrize("fault", [fence, kill_keeper, lose_device])
 def test_a_woken_user_cannot_touch_blocks_that_its_own_host_has_claimed_again(configure, open_cache, fault):
     cluster = configure(hosts=1, size="4MiB").start()

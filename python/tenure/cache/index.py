@@ -12,6 +12,7 @@ from collections import OrderedDict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
+from tenure._native import BLOCK_SIZE
 from tenure.cache.space import Block, Piece, Space
 
 Name = tuple[str, str]  # namespace and key
@@ -60,7 +61,7 @@ class Index:
             if piece := self.space.take(missing, min(missing, least)):
                 value.pieces.append(piece)
                 missing -= piece.length
-            elif not self._make_room(missing):
+            elif not self._make_room(size, missing):
                 self.unpin(value)
                 return None
         return value
@@ -107,13 +108,14 @@ class Index:
         unlisted = [block for era in self.space.blocks.values() for block in era if block not in hottest]
         return sorted(unlisted, key=lambda block: block.used) + list(reversed(hottest))
 
-    def _make_room(self, missing: int) -> bool:
+    def _make_room(self, size: int, missing: int) -> bool:
         if drained := [block for block in self.space.empty if block.draining]:
             self.drop(drained)
         if self._grow():
             return True
         # Evicting everything in vain would turn one value that cannot fit into an empty cache.
-        if not self.values or missing > self.bytes + self.space.free_bytes:
+        too_large = size > self.space.usable_blocks * BLOCK_SIZE
+        if too_large or not self.values or missing > self.bytes + self.space.free_bytes:
             return False
         self._evict()
         return True

@@ -37,10 +37,26 @@ class Space:
     def __init__(self) -> None:
         self.blocks: dict[int, dict[Block, Claim]] = {}  # by era, oldest first
         self.block_count = 0
-        self.free_bytes = 0
+        self.free_bytes = 0  # that can be taken
+        self.silent: set[int] = set()  # eras of which nothing is taken for now
         self.empty: set[Block] = set()
         # Free runs, by the bit length of their size.
         self._bins: list[dict[tuple[Block, int], int]] = [{} for _ in range(BLOCK_SIZE.bit_length() + 1)]
+
+    @property
+    def usable_blocks(self) -> int:
+        return self.block_count - sum(len(self.blocks.get(era, ())) for era in self.silent)
+
+    def set_silent(self, era: int, silent: bool) -> None:
+        if silent == (era in self.silent):
+            return
+        blocks = self.blocks.get(era, ())
+        runs = [(block, start, end) for block in blocks for start, end in block.end_of.items()]
+        for block, start, _ in runs:
+            self._unlist(block, start)
+        self.silent ^= {era}
+        for run in runs:
+            self._list(*run)
 
     def add(self, block: Block, claim: Claim) -> None:
         self.blocks.setdefault(block.era, {})[block] = claim
@@ -109,12 +125,14 @@ class Space:
     def _list(self, block: Block, start: int, end: int) -> None:
         block.end_of[start] = end
         block.start_of[end] = start
-        self._bins[(end - start).bit_length()][block, start] = end - start
-        self.free_bytes += end - start
+        if block.era not in self.silent:
+            self._bins[(end - start).bit_length()][block, start] = end - start
+            self.free_bytes += end - start
 
     def _unlist(self, block: Block, start: int) -> int:
         end = block.end_of.pop(start)
         del block.start_of[end]
-        del self._bins[(end - start).bit_length()][block, start]
-        self.free_bytes -= end - start
+        if block.era not in self.silent:
+            del self._bins[(end - start).bit_length()][block, start]
+            self.free_bytes -= end - start
         return end

@@ -54,8 +54,10 @@ class Store:
         return [era for era, since in self._unanswered_since.items() if since < horizon]
 
     def reserve(self, name: Name, size: int, patience: float) -> Value | None:
-        if size > self.capacity * BLOCK_SIZE or self.silent_eras(patience):
+        if size > self.capacity * BLOCK_SIZE:
             return None
+        for era in self.silent_eras(patience):
+            self.space.set_silent(era, True)
         self._claim_timeout = patience
         return self.index.reserve(name, size)
 
@@ -65,7 +67,7 @@ class Store:
         self._evictions_counted = self.index.evictions
         self.index.drop(self.space.empty)
         for era in self._unanswered_since.keys() - self.space.blocks.keys():
-            del self._unanswered_since[era]
+            self._end_silence(era)
         for era in self.space.blocks.keys() - self._tasks.keys():
             self._start(era, self._probe(era))
         if "claim" not in self._tasks and (self._wants_to_grow or self.silent_eras(ABANDON_DEVICE_AFTER)):
@@ -89,21 +91,27 @@ class Store:
         if blocks > 0:
             self.index.drop(self.index.coldest_blocks()[:blocks])
 
-    def _grow(self) -> bool:
+    def _most_blocks(self) -> int:
         ceiling, until = self._ceiling
-        count = self.space.block_count
-        if count >= self.capacity or (count >= ceiling and time.monotonic() < until):
+        return min(self.capacity, ceiling) if time.monotonic() < until else self.capacity
+
+    def _grow(self) -> bool:
+        count = self.space.usable_blocks
+        if count >= self._most_blocks():
             return False
         if self._claims_fail:
             self._wants_to_grow = True
             return False
         try:
             claim = self.worker.claim(timeout=self._claim_timeout)
+            block = Block(*claim._permit(0))
+            if block.era in self.space.silent:
+                raise Unavailable("the device that grants claims has yet to answer a read")
         except Error as error:
             log.warning("cannot grow past %d blocks: %s", count, error)
             self._claims_fail = self._wants_to_grow = True
             return False
-        self.space.add(Block(*claim._permit(0)), claim)
+        self.space.add(block, claim)
         return True
 
     async def _try_claim(self) -> None:
@@ -130,7 +138,13 @@ class Store:
             return
         except (Fenced, NotOwner) as error:
             self._lose(era, str(error))
+        self._end_silence(era)
+
+    def _end_silence(self, era: int) -> None:
         self._unanswered_since.pop(era, None)
+        if era in self.space.silent:
+            self.space.set_silent(era, False)
+            self._shrink(self.space.usable_blocks - self._most_blocks())  # others have taken their place
 
     def _lose(self, era: int, why: str) -> None:
         blocks = self.space.blocks.get(era, {})
