@@ -57,7 +57,7 @@ class Stalled : public ReplyBuffer {
 
 class BarrierTest : public testing::Test, public Rig {
  protected:
-  BarrierTest() : Rig({.lanes = 3}) {}
+  BarrierTest() : Rig({.lanes = 3, .clock = [] { return let_go ? kStart + 1s : kStart; }}) {}
 
   // A miss in the last segment, and then the real work.
   std::vector<Cas> after_a_miss(Owner next, uint32_t first, uint32_t count) const {
@@ -118,6 +118,15 @@ TEST_F(BarrierTest, FenceRejectsNewRequestsAndWaitsForTheOneInFlight) {
   EXPECT_EQ(fenced.get(), kOk);
   EXPECT_EQ(record(0).lost, 4);
   EXPECT_EQ(disagreement(), "");
+}
+
+TEST_F(BarrierTest, FenceIsDatedAfterTheRequestsThatItWaitedFor) {
+  Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
+  auto fenced = start_and_expect_to_wait([&] { return fence_head(); });
+  await_head_fencing();
+  batch.finish();
+  EXPECT_EQ(fenced.get(), kOk);
+  EXPECT_EQ(record(0).fenced_at, kStart + 1s);
 }
 
 TEST_F(BarrierTest, FenceWaitsForAnotherPartysBatchWhichMayNameTheHead) {

@@ -17,7 +17,8 @@ struct Device::Parts {
         table(memory, staging, census, data),
         control(memory, staging, census),
         gate(memory, lanes),
-        mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring)) {}
+        mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
+                std::move(options.clock)) {}
 
   void recover(DeviceTime now);
   Verdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);

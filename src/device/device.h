@@ -1,5 +1,5 @@
 // The stand-in for the hardware: memory, its guard and its log. It knows nothing of sockets or threads,
-// and reads no clock: callers pass the time in.
+// and has no clock of its own: callers pass the time in.
 #pragma once
 
 #include <filesystem>
@@ -26,6 +26,8 @@ struct Options {
   DeviceId id_if_new{};  // random, from the caller
   // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
   std::function<void(std::optional<Head>)> ring;
+  // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.
+  std::function<DeviceTime()> clock;
 };
 
 // An admitted connection.

@@ -20,14 +20,15 @@ log::Record slot_record(const Call& call, Op op, const SlotCommand& command) {
 }  // namespace
 
 Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-                 const Gate& gate, Bell bell)
+                 const Gate& gate, Bell bell, Clock clock)
     : memory_(memory),
       lanes_(lanes),
       staging_(staging),
       census_(census),
       control_(control),
       gate_(gate),
-      bell_(bell ? std::move(bell) : [](std::optional<Head>) {}) {}
+      bell_(bell ? std::move(bell) : [](std::optional<Head>) {}),
+      clock_(std::move(clock)) {}
 
 Verdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload, Answer& answer) {
   const Head head = op == Op::kFence ? read_as<Fence>(payload).head : call.caller.head;
@@ -150,9 +151,11 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   return Status::kOk;
 }
 
-void Mailbox::fence_head(const Call& call, Head head, FenceCause cause) {
+void Mailbox::fence_head(Call call, Head head, FenceCause cause) {
   put(memory_.head(head).cause, raw(cause));
   shut_out(call, head, memory_.head(head).tenancy);
+  // The head's requests may have succeeded since this one arrived.
+  if (clock_) call.now = clock_();
   finish_head_fence(call, head);
 }
 

@@ -12,9 +12,10 @@ namespace tenure::device {
 class Mailbox {
  public:
   using Bell = decltype(Options::ring);
+  using Clock = decltype(Options::clock);
 
   Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
-          const Gate& gate, Bell bell);
+          const Gate& gate, Bell bell, Clock clock);
 
   // REQUIRES: not in a section, and room for two records.
   Verdict run(Call call, const Session& session, Op op, ByteView payload, Answer& answer);
@@ -28,7 +29,7 @@ class Mailbox {
   Status obstacle_to_attach(const Identity& agent) const;
   bool reuses_unswept_bits(Head head);
   Status fence(const Call& call, const Fence& command);
-  void fence_head(const Call& call, Head head, FenceCause cause);
+  void fence_head(Call call, Head head, FenceCause cause);
   void finish_head_fence(const Call& call, Head head);
   Status open_slot(const Call& call, const SlotCommand& command);
   Status fence_slot(const Call& call, const SlotCommand& command, Answer& answer);
@@ -48,6 +49,7 @@ class Mailbox {
   const ControlArea& control_;
   const Gate& gate_;
   Bell bell_;
+  Clock clock_;
   SparseArray<SpinLock> heads_{kMaxHeads};
 };
 

@@ -82,7 +82,7 @@ struct HeadRecord {
   BlockCount stale;        // device: words that name fenced incarnations, and so await a sweep
   uint64_t cause;          // device: the FenceCause of the last fence
   BlockCount lost;         // device: the blocks that the last fence took
-  DeviceTime fenced_at;    // device: when the last fence completed
+  DeviceTime fenced_at;    // device: when the last fence's barrier stood, before any sweep
   DeviceTime cleared_at;   // device: when `stale` last came to 0
   uint64_t fences;         // device: how many there have been
   std::array<uint64_t, 3> spare;

@@ -57,6 +57,7 @@ device::Options Pool::complete(const PoolOptions& options) {
   device.lanes = options.server.lanes.total();
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.clock = device_now;
   return device;
 }
 
