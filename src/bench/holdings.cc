@@ -157,7 +157,7 @@ void Holdings::on_claim(ClaimId id, const Answer& answer) {
     // A claim that was under way across a fence may belong to either side of it, so it cannot be kept.
     if (call.sent >= view->changed_at) return hold(id, *device, blocks);
   } else {
-    if (answer.outcome == Outcome::kLost) recorder_.note_fence(answer.at);
+    if (answer.outcome == Outcome::kLost && recorder_.was_hit()) recorder_.note_fence(answer.at);
     recorder_.claim(call, answer, std::nullopt);
   }
   holding_[call.kind] -= call.blocks;

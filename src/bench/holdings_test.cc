@@ -318,6 +318,19 @@ TEST_F(Bench, CallsAreApartFromAFaultUntilTheWorkerHasRejoined) {
   EXPECT_EQ(totals()[Total::kOps], 1);
 }
 
+TEST_F(Bench, AClaimAnsweredFencedIsApartOnlyOnAWorkerThatWasHit) {
+  pool.fails_claims = Outcome::kLost;
+  a.claim(1);
+  EXPECT_EQ(totals()[Total::kUnanswered], 1);
+  pool.fails_claims.reset();
+  board.seat(0).clear_at = now();
+  a.claim(1);
+  pool.fails_claims = Outcome::kLost;
+  a.claim(1);
+  EXPECT_EQ(totals()[Total::kUnanswered], 1);
+  EXPECT_EQ(totals()[Total::kApart], 2);
+}
+
 TEST_F(Bench, CallsToADeviceThatIsDownAreApart) {
   board.cues().outages[0].until = Instant::max();
   a.claim(1);

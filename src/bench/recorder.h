@@ -27,6 +27,8 @@ class Recorder {
 
   // The worker's host was fenced, so its calls are apart until it has rejoined.
   void note_fence(Instant time) { fenced_at_ = time; }
+  // Whether any fault has yet been aimed at the worker, its agent or its host.
+  bool was_hit() const { return seat_.clear_at.load() != Instant(); }
 
  private:
   // Counts the call as an operation, and gives its second if it belongs in the latencies.

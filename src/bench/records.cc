@@ -44,10 +44,13 @@ namespace {
 
 constexpr int kVersion = 1;
 
+// The other life's index in the file; the blocks; and whether this life, and the other, wrote afterwards.
+using ClashRecord = std::tuple<size_t, BlockCount, bool, bool>;
+
 struct LifeRecord {
   Life::Name name;
   bool given_up = false;
-  std::vector<std::pair<size_t, BlockCount>> clashes;  // with other lives of the file
+  std::vector<ClashRecord> clashes;
   std::vector<std::pair<PoolBlock, BlockCount>> runs;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LifeRecord, name, given_up, clashes, runs)
@@ -114,7 +117,6 @@ void add_figures(Results& sum, Results part, bool apart) {
   sum.worst_host_p99_us = std::max(sum.worst_host_p99_us, part.worst_host_p99_us);
 }
 
-// Machines share no clock, so a life that was fenced at all is excused, whenever it clashed.
 bool was_fenced(const LifeRecord& record, const PoolView& pool, const Harm& harm) {
   const std::vector<HeadRecord>& heads = pool.heads.at(raw(record.name.device));
   const size_t head = raw(record.name.head);
@@ -156,7 +158,10 @@ void save_records(const std::filesystem::path& file, const Workload& workload, T
                   part.heads, results};
   for (const Life& life : ledger.lives()) records.lives.push_back({life.name, life.given_up});
   for (const Clash& clash : ledger.clashes()) {
-    records.lives.at(raw(clash.finder) - 1).clashes.emplace_back(raw(clash.earlier) - 1, clash.blocks);
+    const auto wrote_after = [&](LifeId life) { return ledger[life].wrote_at.load() > clash.first_at; };
+    records.lives.at(raw(clash.finder) - 1)
+        .clashes.emplace_back(raw(clash.earlier) - 1, clash.blocks, wrote_after(clash.finder),
+                              wrote_after(clash.earlier));
   }
   for (PoolBlock block = 0; block < workload.blocks; ++block) {
     const LifeId life = ledger.holder(block);
@@ -209,10 +214,12 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
                 std::ranges::any_of(records.heads, [&](Head head) { return contains(harm.hosts, head); }));
     if (records.target != Target::kTenure) continue;
     for (const LifeRecord& life : records.lives) {
-      if (was_fenced(life, view(), harm)) continue;
-      add_life(ledger, life, view());
-      for (const auto& [other, blocks] : life.clashes) {
-        clashed += was_fenced(records.lives.at(other), view(), harm) ? 0 : blocks;
+      const bool fenced = was_fenced(life, view(), harm);
+      if (!fenced) add_life(ledger, life, view());
+      // Machines share no clock, so only a write that succeeded shows that a fence came after a clash.
+      for (const auto& [other, blocks, wrote, other_wrote] : life.clashes) {
+        const bool other_stood = other_wrote || !was_fenced(records.lives.at(other), view(), harm);
+        if (other_stood && (wrote || !fenced)) clashed += blocks;
       }
     }
   }

@@ -22,9 +22,10 @@ class Merge : public testing::Test {
     pool.table[9] = Owner::holder(Head{1}, Incarnation{1}, Slot{0});
   }
 
-  void save_host_1(const std::vector<PoolBlock>& blocks) const {
+  void save_host_1(const std::vector<PoolBlock>& blocks, Instant wrote_at = {}) const {
     Ledger ledger(workload.blocks);
     ledger.enter(ledger.begin({.worker = 1, .incarnation = Incarnation{1}, .head = Head{1}}), blocks);
+    ledger.lives()[0].wrote_at = wrote_at;
     Results results{.phases = {{.kinds = {{}}}}, .seconds = {{}}};
     results.phases[0].tally.counts[Total::kOps] = 10;
     results.phases[0].kinds[0].claim.add(5ms);
@@ -71,6 +72,14 @@ TEST_F(Merge, FindsABlockHeldOnTwoMachines) {
 
 TEST_F(Merge, KeepsAClashWithinOneMachine) {
   save_host_1({9, 9});
+  EXPECT_EQ(merge().violations(), 1);
+}
+
+TEST_F(Merge, AFenceExcusesAClashUnlessALaterWriteSucceeded) {
+  fence_host_1();
+  save_host_1({9, 9}, now());
+  EXPECT_EQ(merge().violations(), 0);
+  save_host_1({9, 9}, now() + 1h);
   EXPECT_EQ(merge().violations(), 1);
 }
 
