@@ -64,7 +64,13 @@ class Mix : public Load {
     if (time >= demand_.end()) return;
     const size_t index = demand_.second_at(time).phase;
     const Phase& phase = workload_.phases[index];
-    look_again_ = demand_.start_of(index + 1);
+    // If all workers woke as each phase began, the calls due then would measure that crowd.
+    const auto acts_unasked = [&](const Phase& each) {
+      return each.rate == kClosedLoop || workload_.streams(each, head_);
+    };
+    size_t next = index + 1;
+    while (next < workload_.phases.size() && !acts_unasked(workload_.phases[next])) ++next;
+    look_again_ = demand_.start_of(next);
     if (workload_.streams(phase, head_)) holdings_.stream();
     if (phase.rate == kClosedLoop) keep_depth(start, time, phase.depth);
   }
