@@ -17,6 +17,7 @@ struct Tenant {
 // Frees blocks that are mine. A miss can only mean that an earlier sending of the same CAS won.
 inline Task<> give_back(Tenant& tenant, Entries entries) {
   Port::Pass freeing = tenant.port.pass(entries, Owner());
+  tenant.placement.count_release(entries.size());
   co_await freeing;
   for (const Entry& entry : entries) tenant.placement.relinquish(entry);
 }

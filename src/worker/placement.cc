@@ -15,8 +15,15 @@ constexpr std::chrono::duration<double> kHelpingTime = 64ms;
 constexpr BlockCount kMostAhead = 1024;
 constexpr uint32_t kWidestSpread = 256;
 constexpr Duration kLookAheadBackoff = 10ms;
-// With less than this free, workers stop taking over each other's homes while the others are claiming too.
-constexpr double kScarceShare = 0.006;
+// With less than this free, a worker gives way for so long after it has seen others at work. It then keeps
+// out of their homes, and reads no more than a few tables for a claim.
+constexpr double kScarceShare = 0.005;
+constexpr Duration kContestedFor = 10ms;
+constexpr size_t kFewTables = 8;
+// With a free block in fewer than one of so many segments, a window is unlikely to cover a claim.
+constexpr uint32_t kSparse = 16;
+// Where to look when the first window has nothing. The whole device is dear, and each look may show rivals.
+constexpr std::array kFurther{Scope::kWindow, Scope::kWindow, Scope::kWhole};
 
 }  // namespace
 
@@ -69,19 +76,20 @@ void Placement::start_restocking() {
 // Each pass looks further, and only for claims that are still waiting.
 Task<> Placement::restock() {
   update_appetite();
+  first_survey_ = surveys_ + 1;
   do {
     const bool was_scarce = scarce();
-    if (was_scarce) {
+    // The count alone is the cheapest ground for a refusal, and the first of two looks for rivals.
+    if (was_scarce && (!gives_way() || scout_.free() < shortfall() + port_.layout().segments() / kSparse)) {
       co_await restock_from(Scope::kTotal);
       if (waiters_.empty()) break;
     }
     bool found = co_await restock_from(Scope::kWindow);
-    // Only two surveys in a row can tell whether others are claiming now.
     if (scarce() && !was_scarce) continue;
-    if (!found && !waiters_.empty() && !gives_way()) {
-      found = co_await restock_from(Scope::kWhole);
+    for (const Scope further : kFurther) {
+      if (!found && !waiters_.empty() && !gives_way()) found = co_await restock_from(further);
     }
-    if (found) continue;
+    if (found && !gives_way()) continue;
     next_look_ahead_ = port_.runtime().now() + kLookAheadBackoff;
     refuse_waiters(0, port_.lost() ? Failure::kFenced : Failure::kFull);
   } while (!waiters_.empty());
@@ -93,13 +101,18 @@ Task<bool> Placement::restock_from(Scope scope) {
   if (port_.lost()) co_await sleep(port_.runtime(), 0s);  // a waiter must not resume inside its own await
   const std::optional<Survey> survey = co_await scout_.survey(scope);
   if (!survey) co_return false;
+  // A change since some earlier claim says nothing of now: it may be a release that made room for this one.
+  if (scout_.rivals_active() && (surveys_ > first_survey_ || gives_way())) {
+    contested_until_ = port_.runtime().now() + kContestedFor;
+  }
+  const bool modest = scope == Scope::kWindow && gives_way();
   serve_waiters();
-  refuse_waiters(scout_.free(), Failure::kFull);
+  refuse_waiters(modest ? stock_.size() + within_reach(*survey, kFewTables) : scout_.free(), Failure::kFull);
 
-  const Manners manners = scope != Scope::kWhole && gives_way() ? Manners::kKeepOut : Manners::kTakeOver;
+  const Manners manners = modest ? Manners::kKeepOut : Manners::kTakeOver;
   const BlockCount ahead = scarce() ? 0 : helping_;
   std::vector<Segment> homes =
-      choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random(), scarce() ? 1 : spread_);
+      choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random(), spread_);
   if (homes.empty()) co_return false;
   const Scout::Aim urgent = scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
   const Segment best = homes.front();

@@ -40,6 +40,9 @@ class Placement {
   // segment.
   void relinquish(const Entry& entry);
 
+  // Call it as a release is sent.
+  void count_release(BlockCount blocks) { scout_.count_own_release(blocks); }
+
   void forget(Segment segment) { stock_.forget(segment); }
 
   // Reads ahead, if the stock is low. Call it after sending a claim, so that the claim goes first.
@@ -60,7 +63,8 @@ class Placement {
   void update_appetite();
   BlockCount shortfall() const;
   bool scarce() const;
-  bool gives_way() const { return scarce() && scout_.rivals_active(); }
+  // Whether others are after the last few blocks too. A claim is then tried briefly, and refused.
+  bool gives_way() const { return scarce() && port_.runtime().now() < contested_until_; }
   void serve_waiters();
   void refuse_waiters(BlockCount room, Failure failure);
   Task<> move_into(const Survey& survey, Span span);
@@ -72,7 +76,8 @@ class Placement {
   Scout scout_;
   std::vector<Gather*> waiters_;
   uint64_t surveys_ = 0;
-  uint32_t spread_ = 1;  // among how many of the best segments it chooses
+  uint64_t first_survey_ = 0;  // of the restock that is under way
+  uint32_t spread_ = 1;        // among how many of the best segments it chooses
 
   // How much to keep in stock follows how fast the worker claims.
   BlockCount low_water_ = 0;
@@ -82,6 +87,7 @@ class Placement {
   BlockCount largest_ = 0;
   Instant measured_at_;
   Instant next_look_ahead_;
+  Instant contested_until_;
 
   // The last search of the whole table that found no run.
   struct {

@@ -28,13 +28,13 @@ Task<std::optional<Survey>> Scout::survey(Scope scope) {
     ranges.push_back({layout.homes.at(raw(survey.first)), count * sizeof(Home)});
     ranges.push_back({layout.occupancy.at(raw(survey.first)), count * sizeof(Occupancy)});
   }
-  const BlockCount own_claims = own_claims_;
+  const Flow own = std::exchange(own_, {});
   const std::optional<Reply> reply = co_await port_.read(ranges);
   if (!reply) co_return std::nullopt;
 
   const ByteView payload = reply->payload;
-  free_ = read_as<BlockCount>(payload);
-  rivals_active_ = free_ + own_claims < std::exchange(free_but_for_own_, free_ + own_claims);
+  const BlockCount before = std::exchange(free_, read_as<BlockCount>(payload));
+  rivals_active_ = free_ + own.claimed < before || free_ > before + own.released;
   surveyed_on_device_ = reply->now;
   surveyed_at_ = port_.runtime().now();
 

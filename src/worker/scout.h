@@ -37,11 +37,18 @@ class Scout {
 
   // As of the last survey.
   BlockCount free() const { return free_; }
-  // Whether others claimed between the last two surveys.
+  // Whether others claimed or released between the last two surveys.
   bool rivals_active() const { return rivals_active_; }
-  void count_own_claim(BlockCount blocks) { own_claims_ += blocks; }
+  // To be told as the CASes are sent.
+  void count_own_claim(BlockCount blocks) { own_.claimed += blocks; }
+  void count_own_release(BlockCount blocks) { own_.released += blocks; }
 
  private:
+  struct Flow {
+    BlockCount claimed = 0;
+    BlockCount released = 0;
+  };
+
   Range table_range(Segment first, uint32_t count) const;
   Entries free_entries(Segment first, ByteView words) const;
   Home new_home() const;
@@ -49,8 +56,7 @@ class Scout {
   Port& port_;
   Stock& stock_;
   BlockCount free_;
-  BlockCount own_claims_ = 0;
-  BlockCount free_but_for_own_ = 0;
+  Flow own_;  // since the last survey was sent
   bool rivals_active_ = false;
   Instant next_renewal_;
   DeviceTime surveyed_on_device_{};

@@ -1,6 +1,8 @@
 #include "worker/survey.h"
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 namespace tenure::worker {
 namespace {
@@ -106,6 +108,15 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
     choices.pop_back();
   }
   return chosen;
+}
+
+BlockCount within_reach(const Survey& survey, size_t homes) {
+  std::vector<int> most(homes);
+  const auto more = [](const Survey::Site& site) {
+    return site.taken ? 0 : std::max(site.free - site.stocked, 0);
+  };
+  std::ranges::partial_sort_copy(survey.sites | std::views::transform(more), most, std::greater());
+  return std::accumulate(most.begin(), most.end(), BlockCount{0});
 }
 
 std::optional<Span> spare_span(const Survey& survey) {

@@ -33,6 +33,9 @@ enum class Manners : uint8_t {
 std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
                                   uint64_t chance, uint32_t spread = 1);
 
+// How many more blocks the `homes` roomiest segments have, of those that are nobody's home.
+BlockCount within_reach(const Survey& survey, size_t homes);
+
 // Adjacent segments that may hold a run.
 struct Span {
   Segment first{};

@@ -47,6 +47,14 @@ TEST(ChooseHomes, OthersHomesAreTheLastResort) {
   EXPECT_THAT(choose({-100, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
 }
 
+TEST(WithinReach, CountsTheRoomiestSegmentsThatAreNobodysHome) {
+  Survey survey = survey_of({1, -100, 7, 0, 5, 2});
+  EXPECT_EQ(within_reach(survey, 2), 12);
+  survey.sites[2].stocked = 7;
+  EXPECT_EQ(within_reach(survey, 2), 7);
+  EXPECT_EQ(within_reach(survey, 100), 8);
+}
+
 TEST(ChooseHomes, ScatteredClaimsAndRunsKeepToTheirOwnSegments) {
   Survey survey = survey_of({300, 20, 400});
   survey.sites[0].home = Home::of_runs();
