@@ -110,7 +110,7 @@ Task<bool> Placement::restock_from(Scope scope) {
   refuse_waiters(modest ? stock_.size() + within_reach(*survey, kFewTables) : scout_.free(), Failure::kFull);
 
   const Manners manners = modest ? Manners::kKeepOut : Manners::kTakeOver;
-  const BlockCount ahead = scarce() ? 0 : helping_;
+  const BlockCount ahead = scarce() ? 0 : fair_helping(*survey, helping_);
   std::vector<Segment> homes =
       choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random(), spread_);
   if (homes.empty()) co_return false;

@@ -110,6 +110,11 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
   return chosen;
 }
 
+BlockCount fair_helping(const Survey& survey, BlockCount wanted) {
+  const size_t open = std::ranges::count(survey.sites, false, &Survey::Site::taken);
+  return std::min(wanted, 1 + wanted * open / std::max<size_t>(survey.sites.size(), 1));
+}
+
 BlockCount within_reach(const Survey& survey, size_t homes) {
   std::vector<int> most(homes);
   const auto more = [](const Survey::Site& site) {

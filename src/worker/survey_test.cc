@@ -47,6 +47,13 @@ TEST(ChooseHomes, OthersHomesAreTheLastResort) {
   EXPECT_THAT(choose({-100, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
 }
 
+TEST(FairHelping, ShrinksAsSegmentsBecomeHomes) {
+  EXPECT_EQ(fair_helping(survey_of({9, 9, 9, 9}), 100), 100);
+  EXPECT_EQ(fair_helping(survey_of({-9, 9, -9, -9}), 100), 26);
+  EXPECT_EQ(fair_helping(survey_of({-9, -9}), 100), 1);
+  EXPECT_EQ(fair_helping(survey_of({}), 0), 0);
+}
+
 TEST(WithinReach, CountsTheRoomiestSegmentsThatAreNobodysHome) {
   Survey survey = survey_of({1, -100, 7, 0, 5, 2});
   EXPECT_EQ(within_reach(survey, 2), 12);
