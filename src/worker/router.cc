@@ -7,7 +7,12 @@ constexpr Duration kQuietMeansDown = 50ms;
 constexpr Duration kProbeInterval = 100ms;
 // A worker stays on one device, and so needs one connection, until that device is this full.
 constexpr double kCrampedShare = 0.12;
-constexpr double kWorthMovingShare = 0.03;
+constexpr Duration kCrampedProbeInterval = 25ms;
+// Room is compared by ratio, since a lead of one point is nothing at half full and everything at 99%.
+constexpr double kWorthMoving = 1.5;
+constexpr double kWorthReturning = 0.85;
+constexpr double kAmpleShare = 0.15;
+constexpr double kNoiseShare = 0.002;
 
 void add(Traffic& sum, Port& port) {
   sum.requests += port.claims().requests_sent();
@@ -70,16 +75,18 @@ std::optional<size_t> Router::choose(bool contiguous, DeviceSet tried, bool desp
 void Router::seek_room() {
   const Instant now = runtime_.now();
   if (now < next_probe_) return;
-  next_probe_ = now + kProbeInterval;
   const auto room = [this](size_t device) {
     return answers(device) ? tenants_[device]->placement.free_share() : 0;
   };
-  const size_t current = preferred_[0];
-  const double enough = probed_ == usual_ ? std::min(room(current), kCrampedShare) : room(current);
-  if ((probed_ == usual_ || room(current) < kCrampedShare) && room(probed_) > enough + kWorthMovingShare) {
+  const double here = room(preferred_[0]);
+  const double enough =
+      probed_ == usual_ ? std::min(here * kWorthReturning, kAmpleShare) : here * kWorthMoving;
+  if ((probed_ == usual_ || here < kCrampedShare) && room(probed_) > enough + kNoiseShare) {
     preferred_.fill(probed_);
   }
-  probed_ = room(preferred_[0]) < kCrampedShare ? runtime_.random() % devices() : usual_;
+  const bool cramped = room(preferred_[0]) < kCrampedShare;
+  probed_ = cramped ? runtime_.random() % devices() : usual_;
+  next_probe_ = now + (cramped ? kCrampedProbeInterval : kProbeInterval);
   if (probed_ != preferred_[0] && is_live(probed_)) tenants_[probed_]->placement.probe();
 }
 
