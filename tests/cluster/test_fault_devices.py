@@ -24,6 +24,7 @@ from faults import (
     small_disk,
 )
 from harness import BLOCK, TENURE, native_env, run, wait_until
+from hints import GARBAGE, homes_offset
 from wiretap import *  # noqa: F403
 
 # Each write is acknowledged before the next begins, so whatever is read back must be the last, whole.
@@ -243,25 +244,6 @@ def test_a_host_that_dies_while_a_device_is_down_is_swept_on_each(configure, tra
     wait_until(lambda: is_swept(cluster, 0))
     settles_at(cluster, 0)
     assert cluster.host(1)["incarnations"] == [1, 1]
-
-
-def pages(size):
-    return -(-size // 4096) * 4096
-
-
-def homes_offset(blocks):
-    """Of Layout::homes in a device's memory file: see docs/formats/memory.md and src/protocol/layout.h."""
-    before = [136, 1024 * 40, blocks]
-    before += [1024, *(1024 * size for size in (128, 40, 32 * 16, 32 * 128, 8192, 256 * 8))]
-    return sum(map(pages, before))
-
-
-GARBAGE = {
-    "random": lambda chance: chance.getrandbits(64),
-    "ones": lambda _: 2**64 - 1,
-    "strangers": lambda chance: int(time.time() * 1000 + 4900) << 16 | chance.getrandbits(15),
-    "evacuating": lambda _: int(time.time() * 1000 + 4900) << 16 | 1 << 15,
-}
 
 
 @pytest.mark.parametrize("garbage", GARBAGE)

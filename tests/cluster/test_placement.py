@@ -1,12 +1,15 @@
 """Whatever fits is granted, however the pool got into its state."""
 
+import os
 import random
+import struct
 
 import pytest
 
 import tenure
 from faults import claim_until_refused
 from harness import BLOCK, wait_until
+from hints import GARBAGE, homes_offset
 
 SEGMENT = 512
 
@@ -42,18 +45,23 @@ def test_a_release_makes_room_at_once_for_a_worker_that_was_refused(cluster):
 
 
 @pytest.mark.parametrize("segments", [16, pytest.param(8192, marks=pytest.mark.long)])
-@pytest.mark.parametrize("ending", ["release", "fence"])
+@pytest.mark.parametrize("ending", ["release", "fence", *GARBAGE])
 def test_every_extent_can_be_claimed_after_single_blocks_filled_the_pool(configure, ending, segments):
     cluster = configure(hosts=3, size=f"{segments}GiB").up()
     workers = [cluster.connect(head) for head in (0, 1)]
     claims = [workers[index % 2].claim() for index in range(segments * SEGMENT)]
-    if ending == "release":
-        random.Random(1).shuffle(claims)
+    chance = random.Random(1)
+    if ending != "fence":
+        chance.shuffle(claims)
         assert all(claim.release() for claim in claims)
     else:
         for head in (0, 1):
             cluster.tenure("fence", head)
         wait_until(lambda: cluster.status()["owned"] == 0)
+    if ending in GARBAGE:
+        words = struct.pack(f"{segments}Q", *(GARBAGE[ending](chance) for _ in range(segments)))
+        with cluster.devices[0].memory.open("r+b") as memory:
+            os.pwrite(memory.fileno(), words, homes_offset(segments * SEGMENT))
 
     extents, reason = claim_until_refused(cluster.connect(2), SEGMENT, True)
 
