@@ -117,11 +117,11 @@ def storm(bench: Bench, targets: list[str]) -> None:
         )
 
 
-def crowded(bench: Bench, targets: list[str]) -> None:
+def by_phase(workload: str, bench: Bench, targets: list[str]) -> None:
     for target in targets:
-        for name, phase in bench.run(load("crowded"), target)["phases"].items():
+        for name, phase in bench.run(load(workload), target)["phases"].items():
             show(
-                f"{name}/{target}",
+                f"{workload}-{name}/{target}",
                 **claims(phase),
                 refusal_p99=phase["refusal_us"]["p99"],
                 cas_failed_ppm=phase["cas_failed_share"] * 1e6,
@@ -189,7 +189,7 @@ def large(bench: Bench, targets: list[str]) -> None:
 
 def untuned(bench: Bench, targets: list[str]) -> None:
     for target in targets:
-        for name in ["wide", "hot"]:
+        for name in ["wide", "hot", "full"]:
             phases = bench.run(load(f"untuned/{name}"), target)["phases"]
             show(f"{name}/{target}", **claims(phases["open"]), kops=phases["closed"]["ops_per_s"] / 1e3)
 
@@ -199,7 +199,8 @@ JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "rack": (lambda *args: rack_over("tcp", *args), ["tenure", "echo"]),
     "shm": (lambda *args: rack_over("shm", *args), ["tenure", "echo", "noop"]),
     "storm": (storm, ["tenure"]),
-    "crowded": (crowded, ["tenure"]),
+    "crowded": (lambda *args: by_phase("crowded", *args), ["tenure"]),
+    "brim": (lambda *args: by_phase("brim", *args), ["tenure"]),
     "stream": (stream, ["tenure", "echo"]),
     "reclaim": (reclaim, ["tenure"]),
     "search": (search, ["tenure", "valkey"]),
