@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections import namedtuple
 
-from excuses import SILENCE, spans
+from excuses import CROWD, SILENCE, spans
 from history import ACCESSES, WIPES, host_in, proves_holding
 from promises import promise, verdict
 
@@ -199,10 +199,11 @@ def silent_hosts_fenced(case):
         unfenced = list(
             itertools.takewhile(lambda s, h=fault.head: host_in(s, h)["state"] != "fenced", during)
         )
-        host = host_in(unfenced[-1], fault.head)
+        in_grace = host_in(unfenced[-1], fault.head)["in_grace"]
         silent = {each.head for each in history.select("agent host") if each.start < end and start < each.end}
-        patient = host["in_grace"] or 2 * len(silent) > len(history.heads) or hindered.touches(start, end)
-        patient |= excuses.maybe_suspended().touches(start, end)
+        patient = hindered.touches(start, end) or excuses.maybe_suspended().touches(start, end)
+        patient |= in_grace and excuses.may_be_in_grace(fault.head).touches(start, end)
+        patient |= CROWD <= len(history.heads) < 2 * len(silent)
         timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(start, end))
         if unfenced[-1].earliest > excuses.stalls().after(start, timeout + min(timeout, 2)) and not patient:
             yield verdict(False, "a silent host was not fenced", fault, unfenced[-1])

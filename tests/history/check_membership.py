@@ -70,7 +70,9 @@ def later_machine_stays(case):
             if due < twin.leaves and not case.derive(without_twins).host_disturbed(twin.head).touches(
                 twin.start, due
             ):
-                yield verdict(any(call.ok for call in connects), "it never got the head", twin, connects[-1])
+                answered = (c.ok or c.error == "Refused" for c in process.calls if c.op == "claim")
+                seated = any(call.ok for call in connects) and any(answered)
+                yield verdict(seated, "it never got the head", twin, connects[-1])
     for claim in case.history.claims:
         if twin := machine_of(case, claim.process):
             signs = first_sign_of_loss(claim) or []

@@ -38,9 +38,9 @@ class Excuses:
         return Spans(
             (start - each.margin, end + each.margin)
             for each in meters
-            for start, end in each.stalls
-            if each is process
-            or not any(f.start <= start and end <= f.end for f in self.pauses(each.machine))
+            for start, end in (
+                each.stalls if each is process else Spans(each.stalls) & ~spans(self.pauses(each.machine))
+            )
         )
 
     def pauses(self, machine):
@@ -177,6 +177,12 @@ class Excuses:
                 for call in self.history.calls("connect")
             )
         )
+
+    def may_be_in_grace(self, head):
+        """From each SIGTERM until the next agent has had a second to say that it is back."""
+        hindered = self.agent_hindered(head) | self.may_fence(head)
+        stops = self.select("agent", "stop", head=head)
+        return Spans((stop.start, hindered.after(stop.end, 1.0)) for stop in stops)
 
     def may_fence(self, head, device=None):
         """When an incarnation of that head may rightly have ended."""

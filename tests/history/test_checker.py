@@ -183,6 +183,16 @@ def another_hosts_machine_is_paused(s, bad):
     s.a.read(claim, **failing("Fenced", bad))
 
 
+@story("holder-keeps")
+def another_hosts_stall_ends_just_after_its_pause(s, bad):
+    claim = s.a.claim(1)
+    s.machine.records[0]["machine"] = "b"
+    s.fault("pause", "host", 5, head=1)
+    s.machine.stall(s.now - 4.9, s.wait(0.005 if bad else 3.1))
+    s.a.read(claim, error="Fenced")
+    s.b.read(s.b.claim(2))
+
+
 def survives(promise, kind, target, lasts=0.1, **fields):
     @story(promise)
     def claim_outlives_fault(s, bad):
@@ -265,6 +275,42 @@ def back_before_the_listed_end(s, bad):
         s.status(state=state, last_fence="silence")
     s.status(state="fenced", last_fence="silence")
     s.status(incarnations=[2, 2])
+
+
+def fenced_in_time(s):
+    """A pause that is excused is not judged, so each story with one also has this."""
+    long_pause(s, bad=False)
+    s.wait(4)
+
+
+def live_through_a_pause(s, **shown):
+    s.fault("pause", "host", 20, meanwhile=True, head=0)
+    for seconds in (0, 15):
+        s.wait(seconds)
+        s.status(incarnations=[2, 2], **shown)
+
+
+@story("silent-hosts-fenced")
+def grace_with_no_stop(s, bad):
+    fenced_in_time(s)
+    s.fault("kill" if bad else "stop", "agent", head=0)
+    live_through_a_pause(s, in_grace=True)
+
+
+@story("silent-hosts-fenced")
+def grace_outlives_the_restart(s, bad):
+    fenced_in_time(s)
+    s.fault("stop", "agent", head=0)
+    s.wait(2 if bad else 0.1)
+    live_through_a_pause(s, in_grace=True)
+
+
+@story("silent-hosts-fenced")
+def most_of_too_few_hosts_are_silent(s, bad):
+    fenced_in_time(s)
+    for head in range(1, 5):
+        s.fault("kill", "agent", 20, meanwhile=True, head=head)
+    live_through_a_pause(s, hosts=7 if bad else 8)
 
 
 @story("totals-add-up")
@@ -580,7 +626,16 @@ def unseated(s, bad):
 
 @story("later-machine-stays")
 def never_seated(s, bad):
-    s.twin(5).call("connect", **failing("Unavailable", bad))
+    twin = s.twin(5)
+    twin.call("connect", **failing("Unavailable", bad))
+    twin.fail_claim("Refused", "full")
+
+
+@story("later-machine-stays")
+def joins_and_gets_no_answer(s, bad):
+    twin = s.twin(5)
+    twin.call("connect")
+    twin.fail_claim("Fenced") if bad else twin.claim(2)
 
 
 @story("revoked-stays-out")
