@@ -19,7 +19,7 @@ meets a miss each for the word, the blank mark, the segment and the latency mode
 | 1 to 8 device threads over shared memory | p99 233, 218, 220, 218 µs | One nearly carries the rack |
 | Pinning the device's threads, with workers free to run there | 382 against 325 µs | No |
 | Raising their priority | Depth 64: 6.8 to 7.8 million/s; p99 381 against 358 µs | No: it needs privilege |
-| Link-time optimization | About 5% on each figure | No: every test and planted bug would relink that way |
+| Link-time optimization | About 5% on each figure; 3% when tried again | No: every test and planted bug would relink that way |
 | Ten cores for the device alone | Depth 64: 6.8 to 9.7 million/s; `rack.toml` p99 358 to 334 µs; crowded, over-asked, 5.0 to 1.7 ms | Yes, in the benchmark |
 
 The last is a change of method, not of the product. Devices and hosts are separate machines in a rack, and on one machine the scheduler gave
