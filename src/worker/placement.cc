@@ -15,10 +15,11 @@ constexpr std::chrono::duration<double> kHelpingTime = 64ms;
 constexpr BlockCount kMostAhead = 1024;
 constexpr uint32_t kWidestSpread = 256;
 constexpr Duration kLookAheadBackoff = 10ms;
-// With less than this free, a worker gives way for so long after it has seen others at work. It then keeps
-// out of their homes, and reads no more than a few tables for a claim.
+// With less than this free, a worker that has seen others at work gives way, for so long or until so many
+// surveys show no change. It keeps out of their homes, and reads only a few tables for a claim.
 constexpr double kScarceShare = 0.005;
 constexpr Duration kContestedFor = 10ms;
+constexpr uint64_t kCalmSurveys = 4;
 constexpr size_t kFewTables = 8;
 // With a free block in fewer than one of so many segments, a window is unlikely to cover a claim.
 constexpr uint32_t kSparse = 16;
@@ -86,12 +87,15 @@ Task<> Placement::restock() {
     }
     bool found = co_await restock_from(Scope::kWindow);
     if (scarce() && !was_scarce) continue;
+    bool yielding = gives_way();
     for (const Scope further : kFurther) {
-      if (!found && !waiters_.empty() && !gives_way()) found = co_await restock_from(further);
+      if (found || yielding || waiters_.empty()) break;
+      found = co_await restock_from(further);
+      yielding = gives_way();
     }
-    if (found && !gives_way()) continue;
+    if (found && !yielding) continue;
     next_look_ahead_ = port_.runtime().now() + kLookAheadBackoff;
-    refuse_waiters(0, port_.lost() ? Failure::kFenced : Failure::kFull);
+    refuse_waiters(0, yielding ? last_rivalry_ : surveys_);
   } while (!waiters_.empty());
 }
 
@@ -103,16 +107,19 @@ Task<bool> Placement::restock_from(Scope scope) {
   if (!survey) co_return false;
   // A change since some earlier claim says nothing of now: it may be a release that made room for this one.
   if (scout_.rivals_active() && (surveys_ > first_survey_ || gives_way())) {
+    last_rivalry_ = surveys_ - 1;
     contested_until_ = port_.runtime().now() + kContestedFor;
   }
   const bool modest = scope == Scope::kWindow && gives_way();
+  const BlockCount reach = modest ? within_reach(*survey, kFewTables) : scout_.free();
   serve_waiters();
-  refuse_waiters(modest ? stock_.size() + within_reach(*survey, kFewTables) : scout_.free(), Failure::kFull);
+  refuse_waiters(scout_.free(), surveys_);
+  if (modest) refuse_waiters(stock_.size() + reach, last_rivalry_);
 
   const Manners manners = modest ? Manners::kKeepOut : Manners::kTakeOver;
   const BlockCount ahead = scarce() ? 0 : fair_helping(*survey, helping_);
   std::vector<Segment> homes =
-      choose_homes(*survey, shortfall(), ahead, manners, port_.runtime().random(), spread_);
+      choose_homes(*survey, std::min(shortfall(), reach), ahead, manners, port_.runtime().random(), spread_);
   if (homes.empty()) co_return false;
   const Scout::Aim urgent = scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
   const Segment best = homes.front();
@@ -147,6 +154,10 @@ BlockCount Placement::shortfall() const {
 
 bool Placement::scarce() const { return free_share() < kScarceShare; }
 
+bool Placement::gives_way() const {
+  return scarce() && surveys_ <= last_rivalry_ + kCalmSurveys && port_.runtime().now() < contested_until_;
+}
+
 void Placement::serve_waiters() {
   for (Gather* waiter : std::exchange(waiters_, {})) {
     if (try_take(waiter->count_, waiter->out_)) {
@@ -157,11 +168,12 @@ void Placement::serve_waiters() {
   }
 }
 
-// Those that `room` cannot cover, in turn. Else a long queue would wait on a trickle of releases.
-void Placement::refuse_waiters(BlockCount room, Failure failure) {
+// Those that came before survey `as_of` was sent and that `room` cannot cover, in turn. Else a long queue
+// would wait on a trickle of releases.
+void Placement::refuse_waiters(BlockCount room, uint64_t as_of) {
   for (Gather* waiter : std::exchange(waiters_, {})) {
-    if (waiter->count_ > room && waiter->since_survey_ <= surveys_) {
-      waiter->failure_ = failure;
+    if (waiter->count_ > room && waiter->since_survey_ <= as_of) {
+      waiter->failure_ = port_.lost() ? Failure::kFenced : Failure::kFull;
       waiter->waiter_.resume();
     } else {
       room -= std::min(room, waiter->count_);

@@ -63,10 +63,11 @@ class Placement {
   void update_appetite();
   BlockCount shortfall() const;
   bool scarce() const;
-  // Whether others are after the last few blocks too. A claim is then tried briefly, and refused.
-  bool gives_way() const { return scarce() && port_.runtime().now() < contested_until_; }
+  // Whether others are after the last few blocks too. A claim is then tried briefly, and refused if they were
+  // still at work after it began.
+  bool gives_way() const;
   void serve_waiters();
-  void refuse_waiters(BlockCount room, Failure failure);
+  void refuse_waiters(BlockCount room, uint64_t as_of);
   Task<> move_into(const Survey& survey, Span span);
   Task<> ready_next_run(BlockCount count);
   Task<std::optional<Span>> find_span(const Survey& survey, BlockCount count, Manners manners);
@@ -77,6 +78,7 @@ class Placement {
   std::vector<Gather*> waiters_;
   uint64_t surveys_ = 0;
   uint64_t first_survey_ = 0;  // of the restock that is under way
+  uint64_t last_rivalry_ = 0;  // others were at work after this survey
   uint32_t spread_ = 1;        // among how many of the best segments it chooses
 
   // How much to keep in stock follows how fast the worker claims.

@@ -1,5 +1,7 @@
 """Whatever fits is granted, however the pool got into its state."""
 
+import concurrent.futures
+import contextlib
 import os
 import random
 import struct
@@ -30,6 +32,22 @@ def test_one_hungry_worker_gets_every_block_among_idle_and_paused_hosts(configur
 
     assert reason == "full"
     assert sorted(held + [claim.blocks[0] for claim in claims]) == list(range(9 * SEGMENT))
+
+
+def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(cluster):
+    workers = [cluster.connect(index % 2) for index in range(6)]
+    held = workers[0].claim(workers[0].pool_blocks - 9)
+
+    def compete(worker):
+        for _ in range(20):
+            with contextlib.suppress(tenure.Refused):
+                worker.claim(2).release()
+
+    with concurrent.futures.ThreadPoolExecutor(len(workers)) as threads:
+        for worker in workers * 10:
+            list(threads.map(compete, workers))
+            assert worker.claim(9).release()
+    assert held.release()
 
 
 def test_a_release_makes_room_at_once_for_a_worker_that_was_refused(cluster):
