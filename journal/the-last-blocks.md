@@ -23,12 +23,16 @@ for the first rows, so differences under a third mean little.
 | That without the reuse, refusing at once what 8 tables cannot cover | 483 µs | 8.6 ms | Yes |
 | Remember for 10 ms that others were at work | 369 to 425 µs | 6.5 to 8.0 ms | Yes |
 | Refuse after one or two lost CASes | 394 µs | 7.2 ms | No: no gain |
-| Skip the read of the count when a window is likely to do | 329 µs | 5.6 ms | Yes |
+| Skip the read of the count when a window is likely to do | 329 µs | 5.6 ms | At first |
 | Refuse for 1 ms after a refusal, with no request | 294 µs | 4.6 ms | No |
+| Refuse only if others were at work *during the claim* | 557 to 767 µs | 12 to 19 ms | Yes |
+| **That, and always read the count first** | 505 to 563 µs | 16 to 22 ms | Yes |
 
-The last gains a tenth, but answers from an old count, and in a small pool one large release changes that in an instant.
+The faster rows answer from memory, and were wrong. The test of promise 2 caught it under ThreadSanitizer: a worker that had just competed was refused the
+last blocks of a quiet pool. Memory now only chooses how a worker searches. A refusal needs two surveys, both sent after the claim began, that differ;
+and the count is the cheapest first of the two.
 
-What is left of `four` is its devices' single threads, each at about 110,000 requests a second. With two threads each the same code gave 688 µs.
+What is left of `four` is its devices' single threads, each at over 100,000 requests a second. With two threads each the final code gave 1.5 ms.
 The price of all this is that workers hold 99.7% of the pool, and not nearly all of it, while they compete. One that is alone still gets every block.
 
 ## Reusing one's own releases

@@ -21,8 +21,6 @@ constexpr double kScarceShare = 0.005;
 constexpr Duration kContestedFor = 10ms;
 constexpr uint64_t kCalmSurveys = 4;
 constexpr size_t kFewTables = 8;
-// With a free block in fewer than one of so many segments, a window is unlikely to cover a claim.
-constexpr uint32_t kSparse = 16;
 // Where to look when the first window has nothing. The whole device is dear, and each look may show rivals.
 constexpr std::array kFurther{Scope::kWindow, Scope::kWindow, Scope::kWhole};
 
@@ -81,7 +79,7 @@ Task<> Placement::restock() {
   do {
     const bool was_scarce = scarce();
     // The count alone is the cheapest ground for a refusal, and the first of two looks for rivals.
-    if (was_scarce && (!gives_way() || scout_.free() < shortfall() + port_.layout().segments() / kSparse)) {
+    if (was_scarce) {
       co_await restock_from(Scope::kTotal);
       if (waiters_.empty()) break;
     }
