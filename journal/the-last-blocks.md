@@ -76,6 +76,21 @@ About 200 refusals fall in the last phase of `crowded.toml`, all as it begins, a
 changed. A trace showed a first read of the count taking a millisecond. The generator woke all 512 workers at each phase's start, in case it was a
 closed loop. Waking them only then gave 350 to 700 µs. The calls offered are the same.
 
+That was with phases cut to 2 s, and I took it for the whole story. At full length four runs gave 0.38, 0.43, 2.9 and 9.4 ms, and a trace of a slow one is
+still wanted. On the older processor they gave 6 to 9 ms, against 0.5 to 0.9 before this work. The old code's slow claims at that moment were grants, of
+12 to 28 ms, too few to show in their phase's p99; some of them are probably these refusals now.
+
+## Old against new
+
+Three alternating runs each of `c49bd25` and `0d2cbda`, on the older processor, with its cores kept waiting 0.4% to 5% of the time. Claim p99, in ms:
+
+| Phase | Before | After |
+|---|---|---|
+| `brim.toml`, 97% | 4.1, 1.7, 2.3 | 1.8, 2.4, 2.1 |
+| `brim.toml`, 100% | 30, 32, 32 | 6.5, 10.8, 7.6 |
+| `crowded.toml`, over-asked | 2.8, 3.8, 3.0 | 4.2, 3.4, 2.6 |
+| `rack.toml` | 0.37, 0.55, 0.57 | 1.17, 1.17, 0.40 |
+
 ## Not cured: 1 GiB claims in a small pool
 
 On 256 GiB over 4 devices with 24 workers, most 1 GiB claims are refused with room while demand swings. A map showed about eight segments on each device
