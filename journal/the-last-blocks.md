@@ -91,6 +91,14 @@ Three alternating runs each of `c49bd25` and `0d2cbda`, on the older processor, 
 | `crowded.toml`, over-asked | 2.8, 3.8, 3.0 | 4.2, 3.4, 2.6 |
 | `rack.toml` | 0.37, 0.55, 0.57 | 1.17, 1.17, 0.40 |
 
+The last row looked like a loss, so it was repeated on a quiet machine: 183, 179 and 178 µs before, and 186, 183 and 181 after.
+
+## Still open
+
+- `workloads/untuned/full.toml` has a claim p99 of 13 ms, and was not looked into, so that it stays untuned.
+- On separate machines claim p50 is near the floor's, but p99 is 4.7 times it. A guess, not tested: a restock begins with 4 ms of claims left, and takes two
+  round trips, which there is about as long. The margin should follow the time that restocks take.
+
 ## Not cured: 1 GiB claims in a small pool
 
 On 256 GiB over 4 devices with 24 workers, most 1 GiB claims are refused with room while demand swings. A map showed about eight segments on each device
