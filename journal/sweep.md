@@ -42,3 +42,11 @@ any size, and the thread that serves 5,120 beats a second takes 10. That is 3% o
 traffic that it saves.
 
 On separate machines that rule made a herd at 1,024 hosts: see [scaling out](scale-out.md#every-agent-came-to-help).
+
+## A device that keeps restarting
+
+The long test that kills a device 200 times amid fences failed now and then: a claim was refused as `full`. I suspected placement, which had just
+changed. A trace of six such refusals showed that each was true, because two fenced incarnations were still unswept.
+
+A manager learnt that its link had broken only at its next poll, up to 100 ms later, and until then no device could ring it. A device that lived for about
+that long could go through two fences unheard. A broken link now ends the wait. With twelve copies of the test at once, 9 runs of 48 failed before, and 0 of 72 after.

@@ -1,4 +1,4 @@
-// For unit tests: real devices behind a Runtime whose clock jumps, with no sockets and no faults but `down`.
+// For unit tests: real devices behind a Runtime whose clock jumps, with no sockets and few faults.
 #pragma once
 
 #include <deque>
@@ -36,6 +36,9 @@ class TestPool : public Runtime {
     return task.result();
   }
   void pass(Duration time) { run(idle(time)); }
+  void reset_links() {
+    while (!links_.empty()) links_.front()->reset();
+  }
 
   std::deque<device::Rig> rigs;
   std::vector<Site> sites;
@@ -46,6 +49,7 @@ class TestPool : public Runtime {
    public:
     TestLink(TestPool& pool, size_t device, const Identity& identity, Observer& observer)
         : pool_(pool), device_(device), observer_(observer) {
+      pool_.links_.push_back(this);
       later([this, identity](device::Rig& rig) {
         const device::Admission admission = rig.admit(identity);
         if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
@@ -54,6 +58,9 @@ class TestPool : public Runtime {
       });
     }
 
+    ~TestLink() override { std::erase(pool_.links_, this); }
+
+    void reset() { observer_.on_close(Status::kBroken, FenceCause::kNone); }
     void send(Op op, ByteView first, ByteView second) override {
       Bytes payload(first.begin(), first.end());
       payload.insert(payload.end(), second.begin(), second.end());
@@ -87,6 +94,7 @@ class TestPool : public Runtime {
 
   Task<> idle(Duration time) { co_await sleep(*this, time); }
 
+  std::vector<TestLink*> links_;
   Instant now_{};
   uint64_t random_ = 1;
 };

@@ -6,6 +6,7 @@
 #include "control/operator.h"
 #include "control/shares.h"
 #include "control/testing.h"
+#include "manager/silence.h"
 
 namespace tenure::manager {
 namespace {
@@ -77,6 +78,18 @@ TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) 
   pool.pass(3s);
   EXPECT_TRUE(is_live_on(1));
   pool.pass(100ms);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+TEST_F(ManagerTest, SweepsWhatItMissedAsSoonAsABrokenLinkIsBack) {
+  device::Rig& rig = pool.rigs[0];
+  const device::Client worker = rig.worker(raw(kHead));
+  ASSERT_EQ(rig.claim(worker, 0, 100), Status::kOk);
+  const auto manager = start(disk);
+  pool.pass(kPollInterval * 3 / 2);
+  pool.reset_links();
+  rig.fence(worker);
+  pool.pass(kPollInterval / 4);
   EXPECT_EQ(rig.header().free, 1024);
 }
 

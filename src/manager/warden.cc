@@ -26,8 +26,10 @@ Warden::Warden(control::Port& port, Environment& environment, Signal& policy_due
       polls_(port.pinned(control::Port::kAnyMemory, Purpose::kWatch)),
       chores_(port.pinned(control::Port::kAnyMemory, Purpose::kBulk)),
       offers_(chores_, port.layout),
-      sweep_due_(runtime_) {
+      sweep_due_(runtime_),
+      link_broke_(runtime_) {
   polls_.on_ring([this] { sweep_due_.notify(); });
+  polls_.on_break([this] { link_broke_.notify(); });
   duties_.push_back(watch().in_background());
   duties_.push_back(sweep().in_background());
   duties_.push_back(offers_.run(std::nullopt).in_background());
@@ -59,7 +61,9 @@ Task<> Warden::watch() {
       co_await port_.fence(latest_.id, fences);
       sweep_due_.notify();
     }
-    co_await sleep(runtime_, kPollInterval);
+    // A device that restarts may have cut a sweep short, and cannot ring until the link is back.
+    const bool broke = co_await link_broke_.wait(kPollInterval);
+    if (broke) co_await sleep(runtime_, kRedial);
   }
 }
 

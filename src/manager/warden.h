@@ -37,6 +37,7 @@ class Warden {
   BlockCount sought_ = 0;  // by the pass under way
   bool called_meanwhile_ = false;
   Signal sweep_due_;
+  Signal link_broke_;
   std::vector<Task<>> duties_;  // each runs for ever; last, so that they end first
 };
 

@@ -107,7 +107,7 @@ void Channel::on_reply(const ReplyView& reply) {
 void Channel::on_close(Status status, FenceCause cause) {
   link_.reset();
   dial_timer_ = {};
-  state_ = State::kIdle;
+  if (std::exchange(state_, State::kIdle) == State::kOpen && on_break_) on_break_();
   quiet_ = {};
   if (!waiting_.empty()) ++failures_;
   failed_at_ = runtime_.now();

@@ -44,6 +44,8 @@ class Channel : private Link::Observer {
   void shut(Status status, FenceCause cause);
 
   void on_ring(Runtime::Callback callback) { on_ring_ = std::move(callback); }
+  // An open link has closed. No ring is heard until a request opens another.
+  void on_break(Runtime::Callback callback) { on_break_ = std::move(callback); }
 
   Runtime& runtime() const { return runtime_; }
   const Identity& identity() const { return credential_.identity; }
@@ -84,6 +86,7 @@ class Channel : private Link::Observer {
   std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens
   std::optional<std::pair<Status, FenceCause>> shut_;
   Runtime::Callback on_ring_;
+  Runtime::Callback on_break_;
   Runtime::Timer dial_timer_;
   unsigned failures_ = 0;
   Instant failed_at_;
