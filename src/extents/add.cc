@@ -143,8 +143,9 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
 
 Task<std::optional<Failure>> Desk::pick(worker::Tenant& tenant, const AddOrder& order,
                                         worker::Entries& entries) {
-  if (order.contiguous) co_return co_await tenant.placement.gather_run(order.blocks, entries);
-  if (order.ranges.empty()) co_return co_await tenant.placement.gather(order.blocks, entries);
+  const worker::Need need{order.blocks, tenant.port.runtime().now()};
+  if (order.contiguous) co_return co_await tenant.placement.gather_run(need, entries);
+  if (order.ranges.empty()) co_return co_await tenant.placement.gather(need, entries);
 
   worker::Port& on = tenant.port;
   for (const BlockRange& range : order.ranges) {

@@ -107,6 +107,10 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
   const std::shared_ptr<Tenant> tenant = router_.tenant(device);
   Port& port = tenant->port;
   Placement& placement = tenant->placement;
+  Need need{claiming->blocks, claiming->began, claiming->gave_way};
+  if (claiming->tried.none() && placement.gauge().scarce() && !placement.has_in_stock(need.blocks)) {
+    router_.look_around(device, need);
+  }
   claiming->tried[device] = claiming->under_way[device] = true;
 
   Entries won;
@@ -116,9 +120,9 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
   while (won.size() < claiming->blocks && wanted()) {
     const size_t first = won.size();
     if (claiming->contiguous) {
-      failure = co_await placement.gather_run(claiming->blocks, won);
+      failure = co_await placement.gather_run(need, won);
     } else {
-      failure = co_await placement.gather(claiming->blocks - first, won);
+      failure = co_await placement.gather(need, won);
     }
     if (!wanted()) {
       for (const Entry& unsent : std::span(won).subspan(first)) placement.relinquish(unsent);
@@ -134,6 +138,7 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
     if (claiming->contiguous) {
       co_await give_back(*tenant, std::exchange(won, {}));
     }
+    need = {claiming->blocks - won.size(), runtime_.now()};
   }
 
   if (wanted()) {
@@ -147,6 +152,7 @@ Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
   if (port.lost()) {
     claiming->tried[device] = false;  // the next tenancy may grant it
   } else if (failure) {
+    claiming->gave_way |= placement.gauge().gives_way(need);
     claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
   }
   route(claiming);

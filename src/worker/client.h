@@ -74,6 +74,7 @@ class Client {
     DeviceSet tried;
     DeviceSet under_way;
     std::optional<Failure> refusal;
+    bool gave_way = false;
     bool watched = false;
   };
 

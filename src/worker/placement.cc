@@ -15,20 +15,13 @@ constexpr std::chrono::duration<double> kHelpingTime = 64ms;
 constexpr BlockCount kMostAhead = 1024;
 constexpr uint32_t kWidestSpread = 256;
 constexpr Duration kLookAheadBackoff = 10ms;
-// With less than this free, a worker that has seen others at work gives way, for so long or until so many
-// surveys show no change. It keeps out of their homes, and reads only a few tables for a claim.
-constexpr double kScarceShare = 0.005;
-constexpr Duration kContestedFor = 10ms;
-constexpr uint64_t kCalmSurveys = 4;
-constexpr size_t kFewTables = 8;
-// Where to look when the first window has nothing. The whole device is dear, and each look may show rivals.
-constexpr std::array kFurther{Scope::kWindow, Scope::kWindow, Scope::kWhole};
+// Where to look, in turn. The whole device is dear, and each look may show rivals.
+constexpr std::array kScopes{Scope::kWindow, Scope::kWindow, Scope::kWindow, Scope::kWhole};
 
 }  // namespace
 
 void Placement::Gather::await_suspend(std::coroutine_handle<> waiter) {
   waiter_ = waiter;
-  since_survey_ = placement_.surveys_ + 1;
   placement_.waiters_.push_back(this);
   placement_.start_restocking();
 }
@@ -44,7 +37,7 @@ bool Placement::try_take(BlockCount count, Entries& out) {
 
 void Placement::mark_taken(std::span<const Entry> entries) {
   for (const Entry& entry : entries) port_.set_mine(entry.block, true);
-  scout_.count_own_claim(entries.size());
+  gauge_.count_own_claim(entries.size());
 }
 
 void Placement::relinquish(const Entry& entry) {
@@ -58,14 +51,15 @@ void Placement::relinquish(const Entry& entry) {
 
 void Placement::look_ahead(Instant now) {
   scout_.renew_homes(now);
+  if (gauge_.lean()) scout_.move_out();  // or used-up homes would soon cover the device
   if (last_run_ > 0 && !readying_.running()) {
     readying_ = ready_next_run(std::exchange(last_run_, 0)).in_background();
   }
-  if (stock_.size() < low_water_ && now >= next_look_ahead_ && !scarce()) start_restocking();
+  if (stock_.size() < low_water_ && now >= next_look_ahead_ && !gauge_.scarce()) start_restocking();
 }
 
 void Placement::probe() {
-  if (!probing_.running()) probing_ = scout_.survey(Scope::kTotal).in_background();
+  if (!probing_.running()) probing_ = restock_from(Scope::kTotal).in_background();
 }
 
 void Placement::start_restocking() {
@@ -75,57 +69,44 @@ void Placement::start_restocking() {
 // Each pass looks further, and only for claims that are still waiting.
 Task<> Placement::restock() {
   update_appetite();
-  first_survey_ = surveys_ + 1;
   do {
-    const bool was_scarce = scarce();
-    // The count alone is the cheapest ground for a refusal, and the first of two looks for rivals.
-    if (was_scarce) {
+    // The count alone is the cheapest ground for a refusal.
+    if (gauge_.scarce()) {
       co_await restock_from(Scope::kTotal);
-      if (waiters_.empty()) break;
+      if (waiters_.empty() || gauge_.wary()) continue;
     }
-    bool found = co_await restock_from(Scope::kWindow);
-    if (scarce() && !was_scarce) continue;
-    bool yielding = gives_way();
-    for (const Scope further : kFurther) {
-      if (found || yielding || waiters_.empty()) break;
-      found = co_await restock_from(further);
-      yielding = gives_way();
+    bool found = false;
+    Instant looked;
+    for (const Scope scope : kScopes) {
+      looked = port_.runtime().now();
+      found = co_await restock_from(scope);
+      if (found || gauge_.wary() || waiters_.empty()) break;
     }
-    if (found && !yielding) continue;
+    if (found || gauge_.wary()) continue;
     next_look_ahead_ = port_.runtime().now() + kLookAheadBackoff;
-    refuse_waiters(0, yielding ? last_rivalry_ : surveys_);
+    refuse_waiters(looked);
   } while (!waiters_.empty());
 }
 
 // Whether it found a segment to try.
 Task<bool> Placement::restock_from(Scope scope) {
-  ++surveys_;
   if (port_.lost()) co_await sleep(port_.runtime(), 0s);  // a waiter must not resume inside its own await
   const std::optional<Survey> survey = co_await scout_.survey(scope);
-  if (!survey) co_return false;
-  // A change since some earlier claim says nothing of now: it may be a release that made room for this one.
-  if (scout_.rivals_active() && (surveys_ > first_survey_ || gives_way())) {
-    last_rivalry_ = surveys_ - 1;
-    contested_until_ = port_.runtime().now() + kContestedFor;
-  }
-  const bool modest = scope == Scope::kWindow && gives_way();
-  const BlockCount reach = modest ? within_reach(*survey, kFewTables) : scout_.free();
-  serve_waiters();
-  refuse_waiters(scout_.free(), surveys_);
-  if (modest) refuse_waiters(stock_.size() + reach, last_rivalry_);
+  settle_waiters();
+  if (!survey || scope == Scope::kTotal || gauge_.wary()) co_return false;
 
-  const Manners manners = modest ? Manners::kKeepOut : Manners::kTakeOver;
-  const BlockCount ahead = scarce() ? 0 : fair_helping(*survey, helping_);
-  std::vector<Segment> homes =
-      choose_homes(*survey, std::min(shortfall(), reach), ahead, manners, port_.runtime().random(), spread_);
+  // Where homes are raced for, half as much again, so that losing a few does not cost another survey.
+  const BlockCount needed = std::min(gauge_.lean() ? shortfall() * 3 / 2 : shortfall(), gauge_.free());
+  const BlockCount ahead = gauge_.scarce() ? 0 : fair_helping(*survey, helping_);
+  std::vector<Segment> homes = choose_homes(*survey, needed, ahead, port_.runtime().random(), spread_);
   if (homes.empty()) co_return false;
-  const Scout::Aim urgent = scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
+  const Scout::Aim urgent = gauge_.scarce() ? Scout::Aim::kScarce : Scout::Aim::kNeeded;
   const Segment best = homes.front();
   co_await scout_.move_into(*survey, std::move(homes), waiters_.empty() ? Scout::Aim::kAhead : urgent);
   // All who survey within one round trip see the same best segments, so each lost race widens the choice.
   const bool won = std::ranges::count(stock_.shelves(), best, &Stock::Shelf::segment) > 0;
   spread_ = won ? std::max(spread_ * 3 / 4, 1U) : std::min(spread_ * 4, kWidestSpread);
-  serve_waiters();
+  settle_waiters();
   co_return true;
 }
 
@@ -146,38 +127,36 @@ void Placement::update_appetite() {
 
 BlockCount Placement::shortfall() const {
   BlockCount needed = 0;
-  for (const Gather* waiter : waiters_) needed += waiter->count_;
+  for (const Gather* waiter : waiters_) needed += waiter->need_.blocks;
   return needed - std::min(needed, stock_.size());
 }
 
-bool Placement::scarce() const { return free_share() < kScarceShare; }
-
-bool Placement::gives_way() const {
-  return scarce() && surveys_ <= last_rivalry_ + kCalmSurveys && port_.runtime().now() < contested_until_;
+bool Placement::settle(Gather& claim, BlockCount ahead) {
+  if (try_take(claim.need_.blocks, claim.out_)) return true;
+  if (gauge_.lacks(claim.need_, ahead) || gauge_.gives_way(claim.need_)) claim.failure_ = Failure::kFull;
+  return claim.failure_.has_value();
 }
 
-void Placement::serve_waiters() {
+// In turn, or a long queue would wait on a trickle of releases.
+void Placement::settle_waiters() {
+  BlockCount ahead = 0;
   for (Gather* waiter : std::exchange(waiters_, {})) {
-    if (try_take(waiter->count_, waiter->out_)) {
+    if (port_.lost()) waiter->failure_ = Failure::kFenced;
+    if (waiter->failure_ || settle(*waiter, ahead)) {
       waiter->waiter_.resume();
     } else {
+      ahead += waiter->need_.blocks;
       waiters_.push_back(waiter);
     }
   }
 }
 
-// Those that came before survey `as_of` was sent and that `room` cannot cover, in turn. Else a long queue
-// would wait on a trickle of releases.
-void Placement::refuse_waiters(BlockCount room, uint64_t as_of) {
-  for (Gather* waiter : std::exchange(waiters_, {})) {
-    if (waiter->count_ > room && waiter->since_survey_ <= as_of) {
-      waiter->failure_ = port_.lost() ? Failure::kFenced : Failure::kFull;
-      waiter->waiter_.resume();
-    } else {
-      room -= std::min(room, waiter->count_);
-      waiters_.push_back(waiter);
-    }
+// For want of a place to look. Later ones may have come after a release.
+void Placement::refuse_waiters(Instant came_by) {
+  for (Gather* waiter : waiters_) {
+    if (waiter->need_.since <= came_by) waiter->failure_ = Failure::kFull;
   }
+  settle_waiters();
 }
 
 }  // namespace tenure::worker

@@ -11,37 +11,36 @@ namespace tenure::worker {
 
 class Placement {
  public:
-  explicit Placement(Port& port) : port_(port), scout_(port, stock_) {}
+  explicit Placement(Port& port) : port_(port), gauge_(port.layout().blocks), scout_(port, stock_, gauge_) {}
 
-  // Awaitable. Appends `count` scattered blocks to `out` and makes them mine, or says why not.
+  // Awaitable. Appends scattered blocks to `out` and makes them mine, or says why not.
   class Gather {
    public:
-    Gather(Placement& placement, BlockCount count, Entries& out)
-        : placement_(placement), count_(count), out_(out) {}
-    bool await_ready() { return placement_.try_take(count_, out_); }
+    Gather(Placement& placement, const Need& need, Entries& out)
+        : placement_(placement), need_(need), out_(out) {}
+    bool await_ready() { return placement_.settle(*this, 0); }
     void await_suspend(std::coroutine_handle<> waiter);
     std::optional<Failure> await_resume() const { return failure_; }
 
    private:
     friend class Placement;
     Placement& placement_;
-    BlockCount count_;
+    Need need_;
     Entries& out_;
-    uint64_t since_survey_ = 0;  // an earlier survey's count is no ground for refusing it
     std::optional<Failure> failure_;
     std::coroutine_handle<> waiter_;
   };
-  Gather gather(BlockCount count, Entries& out) { return {*this, count, out}; }
+  Gather gather(const Need& need, Entries& out) { return {*this, need, out}; }
 
   // The same for one run of adjacent blocks.
-  Task<std::optional<Failure>> gather_run(BlockCount count, Entries& out);
+  Task<std::optional<Failure>> gather_run(Need need, Entries& out);
 
   // The block is no longer mine. If its word is free, it may be used again; if not, a rival is in that
   // segment.
   void relinquish(const Entry& entry);
 
   // Call it as a release is sent.
-  void count_release(BlockCount blocks) { scout_.count_own_release(blocks); }
+  void count_release(BlockCount blocks) { gauge_.count_own_release(blocks); }
 
   void forget(Segment segment) { stock_.forget(segment); }
 
@@ -50,9 +49,8 @@ class Placement {
 
   // Asks the device how much is free.
   void probe();
-  double free_share() const {
-    return static_cast<double>(scout_.free()) / static_cast<double>(port_.layout().blocks);
-  }
+  const Gauge& gauge() const { return gauge_; }
+  bool has_in_stock(BlockCount blocks) const { return stock_.size() >= blocks; }
 
  private:
   bool try_take(BlockCount count, Entries& out);
@@ -62,24 +60,20 @@ class Placement {
   Task<bool> restock_from(Scout::Scope scope);
   void update_appetite();
   BlockCount shortfall() const;
-  bool scarce() const;
-  // Whether others are after the last few blocks too. A claim is then tried briefly, and refused if they were
-  // still at work after it began.
-  bool gives_way() const;
-  void serve_waiters();
-  void refuse_waiters(BlockCount room, uint64_t as_of);
+  // Whether the claim has its answer. Those before it in the queue need `ahead` blocks.
+  bool settle(Gather& claim, BlockCount ahead);
+  void settle_waiters();
+  void refuse_waiters(Instant came_by);
   Task<> move_into(const Survey& survey, Span span);
   Task<> ready_next_run(BlockCount count);
   Task<std::optional<Span>> find_span(const Survey& survey, BlockCount count, Manners manners);
 
   Port& port_;
   Stock stock_;
+  Gauge gauge_;
   Scout scout_;
   std::vector<Gather*> waiters_;
-  uint64_t surveys_ = 0;
-  uint64_t first_survey_ = 0;  // of the restock that is under way
-  uint64_t last_rivalry_ = 0;  // others were at work after this survey
-  uint32_t spread_ = 1;        // among how many of the best segments it chooses
+  uint32_t spread_ = 1;  // among how many of the best segments it chooses
 
   // How much to keep in stock follows how fast the worker claims.
   BlockCount low_water_ = 0;
@@ -89,7 +83,6 @@ class Placement {
   BlockCount largest_ = 0;
   Instant measured_at_;
   Instant next_look_ahead_;
-  Instant contested_until_;
 
   // The last search of the whole table that found no run.
   struct {
@@ -102,7 +95,7 @@ class Placement {
 
   Task<> restocking_;
   Task<> readying_;
-  Task<std::optional<Survey>> probing_;
+  Task<bool> probing_;
 };
 
 }  // namespace tenure::worker

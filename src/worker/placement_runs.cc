@@ -18,10 +18,12 @@ constexpr Duration kFruitlessFor = 5s;
 
 }  // namespace
 
-Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& out) {
+Task<std::optional<Failure>> Placement::gather_run(Need need, Entries& out) {
+  const BlockCount count = need.blocks;
   last_run_ = count;
   scout_.renew_homes(port_.runtime().now());
   for (unsigned windows = 0, races = 0; !stock_.take_run(count, out); ++races) {
+    if (gauge_.lacks(need) || gauge_.gives_way(need)) co_return Failure::kFull;
     // Rivals that saw the same span would go on colliding in step.
     if (races > kWindowsToTry) {
       co_await sleep(port_.runtime(), Duration(port_.runtime().random() % (kRaceBackoff * races).count()));
@@ -29,7 +31,7 @@ Task<std::optional<Failure>> Placement::gather_run(BlockCount count, Entries& ou
     const bool whole = windows >= kWindowsToTry;
     const std::optional<Survey> survey = co_await scout_.survey(whole ? Scope::kWhole : Scope::kWindow);
     if (!survey) co_return Failure::kFenced;
-    if (scout_.free() < count) co_return Failure::kFull;
+    if (gauge_.lacks(need)) co_return Failure::kFull;
 
     const std::optional<Span> span =
         co_await find_span(*survey, count, whole ? Manners::kTakeOver : Manners::kKeepOut);
@@ -73,8 +75,8 @@ Task<std::optional<Span>> Placement::find_span(const Survey& survey, BlockCount 
   // A short run fills a gap if one is at hand. The search goes on past that only for the promise that a claim
   // which fits a quiet pool is granted, and is not repeated while nothing has changed.
   const Instant now = port_.runtime().now();
-  const bool tried = count >= fruitless_.count && scout_.free() == fruitless_.free && now < fruitless_.until;
-  const bool thorough = !empty && manners == Manners::kTakeOver && !scout_.rivals_active() && !tried;
+  const bool tried = count >= fruitless_.count && gauge_.free() == fruitless_.free && now < fruitless_.until;
+  const bool thorough = !empty && manners == Manners::kTakeOver && !gauge_.rivals_active() && !tried;
   std::vector<Span> likely = likely_spans(survey, count, manners);
   // Everyone who is looking sees the same roomiest ones, so begin anywhere in the roomier half.
   if (manners == Manners::kKeepOut) {
@@ -86,7 +88,7 @@ Task<std::optional<Span>> Placement::find_span(const Survey& survey, BlockCount 
     const std::optional<Span> gap = co_await scout_.find_run(some, count);
     if (gap) co_return gap;
   }
-  if (thorough) fruitless_ = {count, scout_.free(), now + kFruitlessFor};
+  if (thorough) fruitless_ = {count, gauge_.free(), now + kFruitlessFor};
   co_return empty;
 }
 

@@ -71,12 +71,21 @@ std::optional<size_t> Router::choose(bool contiguous, DeviceSet tried, bool desp
   return std::nullopt;
 }
 
+void Router::look_around(size_t from, Need need) {
+  need.gave_way = tenants_[from]->placement.gauge().wary();
+  for (size_t device = 0; device < devices(); ++device) {
+    if (device == from || !answers(device)) continue;
+    Placement& placement = tenants_[device]->placement;
+    if (placement.gauge().scarce() && !placement.gauge().gives_way(need)) placement.probe();
+  }
+}
+
 // Goes back to the usual device when that has room, which evens the load, or else on to a roomier one.
 void Router::seek_room() {
   const Instant now = runtime_.now();
   if (now < next_probe_) return;
   const auto room = [this](size_t device) {
-    return answers(device) ? tenants_[device]->placement.free_share() : 0;
+    return answers(device) ? tenants_[device]->placement.gauge().free_share() : 0;
   };
   const double here = room(preferred_[0]);
   const double enough =

@@ -32,6 +32,8 @@ class Router {
 
   // The next device to try that is live and not in `tried`. One that seems down only if `desperate`.
   std::optional<size_t> choose(bool contiguous, DeviceSet tried, bool desperate);
+  // For a claim that device `from` may well refuse: asks the others that were as full, all at once.
+  void look_around(size_t from, Need need);
   // Later claims of that kind start here.
   void prefer(bool contiguous, size_t device) { preferred_[contiguous ? 1 : 0] = device; }
 

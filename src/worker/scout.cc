@@ -28,13 +28,12 @@ Task<std::optional<Survey>> Scout::survey(Scope scope) {
     ranges.push_back({layout.homes.at(raw(survey.first)), count * sizeof(Home)});
     ranges.push_back({layout.occupancy.at(raw(survey.first)), count * sizeof(Occupancy)});
   }
-  const Flow own = std::exchange(own_, {});
+  const Gauge::Look look = gauge_.begin_look(port_.runtime().now());
   const std::optional<Reply> reply = co_await port_.read(ranges);
   if (!reply) co_return std::nullopt;
 
   const ByteView payload = reply->payload;
-  const BlockCount before = std::exchange(free_, read_as<BlockCount>(payload));
-  rivals_active_ = free_ + own.claimed < before || free_ > before + own.released;
+  gauge_.end_look(look, read_as<BlockCount>(payload));
   surveyed_on_device_ = reply->now;
   surveyed_at_ = port_.runtime().now();
 
@@ -63,11 +62,7 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim
     hints.push_back({layout.homes.at(raw(segment)), survey.at(segment).home.bits(), home.bits()});
     tables.push_back(table_range(segment, 1));
   }
-  for (const Stock::Shelf& left : stock_.take_left()) {
-    const Home vacant = left.for_runs ? Home::of_runs() : Home();
-    if (hints.size() < kMaxBatch)
-      hints.push_back({layout.homes.at(raw(left.segment)), left.home.bits(), vacant.bits()});
-  }
+  vacate_left(hints);
   Future<Reply> hinting = port_.claims().cas(hints);
   const std::optional<Reply> words = co_await port_.read(tables);
   const Reply hinted = co_await hinting;
@@ -96,6 +91,20 @@ Task<> Scout::move_into(const Survey& survey, std::vector<Segment> segments, Aim
     }
     stock_.put({segments[index], home, renew_at, std::move(free), aim == Aim::kRun});
   }
+}
+
+void Scout::vacate_left(std::vector<Cas>& hints) {
+  for (const Stock::Shelf& left : stock_.take_left()) {
+    const Home vacant = left.for_runs ? Home::of_runs() : Home();
+    if (hints.size() < kMaxBatch)
+      hints.push_back({port_.layout().homes.at(raw(left.segment)), left.home.bits(), vacant.bits()});
+  }
+}
+
+void Scout::move_out() {
+  std::vector<Cas> hints;
+  vacate_left(hints);
+  if (!hints.empty()) port_.claims().send(Op::kCas, bytes_of_all(hints), {}, [](const ReplyView&) {});
 }
 
 Task<std::optional<Span>> Scout::find_run(std::span<const Span> spans, BlockCount blocks) {

@@ -2,6 +2,7 @@
 // Every task ends with nothing if the port is lost.
 #pragma once
 
+#include "worker/gauge.h"
 #include "worker/stock.h"
 #include "worker/survey.h"
 
@@ -15,7 +16,7 @@ class Scout {
     kWhole,   // and every segment
   };
 
-  Scout(Port& port, Stock& stock) : port_(port), stock_(stock), free_(port.layout().blocks) {}
+  Scout(Port& port, Stock& stock, Gauge& gauge) : port_(port), stock_(stock), gauge_(gauge) {}
 
   Task<std::optional<Survey>> survey(Scope scope);
 
@@ -29,35 +30,24 @@ class Scout {
   // it.
   Task<> move_into(const Survey& survey, std::vector<Segment> segments, Aim aim);
 
+  // Clears the hints of homes that are used up, which otherwise waits for the next move.
+  void move_out();
+
   // The first of the spans that has a run of `blocks`, by their tables.
   Task<std::optional<Span>> find_run(std::span<const Span> spans, BlockCount blocks);
 
   // Keeps the homes' hints from lapsing while the worker is claiming. Those for runs are left to lapse.
   void renew_homes(Instant now);
 
-  // As of the last survey.
-  BlockCount free() const { return free_; }
-  // Whether others claimed or released between the last two surveys.
-  bool rivals_active() const { return rivals_active_; }
-  // To be told as the CASes are sent.
-  void count_own_claim(BlockCount blocks) { own_.claimed += blocks; }
-  void count_own_release(BlockCount blocks) { own_.released += blocks; }
-
  private:
-  struct Flow {
-    BlockCount claimed = 0;
-    BlockCount released = 0;
-  };
-
   Range table_range(Segment first, uint32_t count) const;
   Entries free_entries(Segment first, ByteView words) const;
   Home new_home() const;
+  void vacate_left(std::vector<Cas>& hints);
 
   Port& port_;
   Stock& stock_;
-  BlockCount free_;
-  Flow own_;  // since the last survey was sent
-  bool rivals_active_ = false;
+  Gauge& gauge_;
   Instant next_renewal_;
   DeviceTime surveyed_on_device_{};
   Instant surveyed_at_;

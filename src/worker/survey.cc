@@ -1,8 +1,6 @@
 #include "worker/survey.h"
 
 #include <algorithm>
-#include <numeric>
-#include <ranges>
 
 namespace tenure::worker {
 namespace {
@@ -15,10 +13,6 @@ constexpr unsigned kMeagre = 8;
 constexpr int kRoomy = 200;
 // Below this share of empty segments, the rest are kept for contiguous claims.
 constexpr unsigned kReservePercent = 10;
-
-bool open_to(const Survey::Site& site, Manners manners) {
-  return !site.taken || manners == Manners::kTakeOver;
-}
 
 // From the best to the worst.
 enum class Tier : uint8_t {
@@ -61,7 +55,7 @@ bool has_empties_to_spare(const Survey& survey, unsigned percent) {
 template <typename Visit>
 void for_each_stretch(const Survey& survey, Manners manners, Visit visit) {
   const auto usable = [manners](const Survey::Site& site) {
-    return site.empty && (open_to(site, manners) || site.home.is_evacuating());
+    return site.empty && (!site.taken || manners == Manners::kTakeOver || site.home.is_evacuating());
   };
   const auto size = static_cast<uint32_t>(survey.sites.size());
   for (uint32_t begin = 0, end = 0; begin <= size; begin = ++end) {
@@ -72,8 +66,8 @@ void for_each_stretch(const Survey& survey, Manners manners, Visit visit) {
 
 }  // namespace
 
-std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
-                                  uint64_t chance, uint32_t spread) {
+std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, uint64_t chance,
+                                  uint32_t spread) {
   struct Choice {
     uint64_t rank;
     uint32_t index;
@@ -84,7 +78,7 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
   choices.reserve(survey.sites.size());
   for (uint32_t index = 0; index < survey.sites.size(); ++index) {
     const Survey::Site& site = survey.sites[index];
-    if (site.free <= site.stocked || !open_to(site, manners)) continue;
+    if (site.free <= site.stocked) continue;
     const Tier tier = tier_of(site, empties_to_spare);
     choices.push_back({uint64_t{raw(tier)} << 48 | place_in(tier, site, index, chance), index, tier});
   }
@@ -113,15 +107,6 @@ std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, Block
 BlockCount fair_helping(const Survey& survey, BlockCount wanted) {
   const size_t open = std::ranges::count(survey.sites, false, &Survey::Site::taken);
   return std::min(wanted, 1 + wanted * open / std::max<size_t>(survey.sites.size(), 1));
-}
-
-BlockCount within_reach(const Survey& survey, size_t homes) {
-  std::vector<int> most(homes);
-  const auto more = [](const Survey::Site& site) {
-    return site.taken ? 0 : std::max(site.free - site.stocked, 0);
-  };
-  std::ranges::partial_sort_copy(survey.sites | std::views::transform(more), most, std::greater());
-  return std::accumulate(most.begin(), most.end(), BlockCount{0});
 }
 
 std::optional<Span> spare_span(const Survey& survey) {

@@ -30,14 +30,11 @@ enum class Manners : uint8_t {
 
 // Segments from which to take scattered blocks, best first: `needed` now, and `ahead` more if they come
 // cheaply. It passes over fewer than `spread` of the best, by chance.
-std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, Manners manners,
-                                  uint64_t chance, uint32_t spread = 1);
+std::vector<Segment> choose_homes(const Survey& survey, BlockCount needed, BlockCount ahead, uint64_t chance,
+                                  uint32_t spread = 1);
 
 // Less, the more of the segments are homes already: if all were, every restock would take one over.
 BlockCount fair_helping(const Survey& survey, BlockCount wanted);
-
-// How many more blocks the `homes` roomiest segments have, of those that are nobody's home.
-BlockCount within_reach(const Survey& survey, size_t homes);
 
 // Adjacent segments that may hold a run.
 struct Span {

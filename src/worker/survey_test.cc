@@ -21,9 +21,8 @@ Survey survey_of(const std::vector<int>& free_counts) {
   return survey;
 }
 
-std::vector<Segment> choose(const std::vector<int>& free_counts, BlockCount wanted,
-                            Manners manners = Manners::kKeepOut) {
-  return choose_homes(survey_of(free_counts), wanted, 0, manners, 0);
+std::vector<Segment> choose(const std::vector<int>& free_counts, BlockCount wanted) {
+  return choose_homes(survey_of(free_counts), wanted, 0, 0);
 }
 
 TEST(ChooseHomes, TheFullestWorthwhileSegmentComesFirst) {
@@ -43,8 +42,8 @@ TEST(ChooseHomes, TheLastEmptySegmentsAreKept) {
 }
 
 TEST(ChooseHomes, OthersHomesAreTheLastResort) {
-  EXPECT_THAT(choose({-100, 0}, 1), IsEmpty());
-  EXPECT_THAT(choose({-100, 1}, 2, Manners::kTakeOver), ElementsAre(Segment{1}, Segment{0}));
+  EXPECT_THAT(choose({-100, 1}, 1), ElementsAre(Segment{1}));
+  EXPECT_THAT(choose({-100, 1}, 2), ElementsAre(Segment{1}, Segment{0}));
 }
 
 TEST(FairHelping, ShrinksAsSegmentsBecomeHomes) {
@@ -54,25 +53,16 @@ TEST(FairHelping, ShrinksAsSegmentsBecomeHomes) {
   EXPECT_EQ(fair_helping(survey_of({}), 0), 0);
 }
 
-TEST(WithinReach, CountsTheRoomiestSegmentsThatAreNobodysHome) {
-  Survey survey = survey_of({1, -100, 7, 0, 5, 2});
-  EXPECT_EQ(within_reach(survey, 2), 12);
-  survey.sites[2].stocked = 7;
-  EXPECT_EQ(within_reach(survey, 2), 7);
-  EXPECT_EQ(within_reach(survey, 100), 8);
-}
-
 TEST(ChooseHomes, ScatteredClaimsAndRunsKeepToTheirOwnSegments) {
   Survey survey = survey_of({300, 20, 400});
   survey.sites[0].home = Home::of_runs();
-  EXPECT_THAT(choose_homes(survey, 1, 999, Manners::kKeepOut, 0), ElementsAre(Segment{2}, Segment{1}));
+  EXPECT_THAT(choose_homes(survey, 1, 999, 0), ElementsAre(Segment{2}, Segment{1}));
   EXPECT_THAT(likely_spans(survey, 17, Manners::kKeepOut), ElementsAre(Span{Segment{0}, 1}));
 }
 
 TEST(ChooseHomes, ReadingAheadTakesOverOnlyARoomyHome) {
-  EXPECT_THAT(choose_homes(survey_of({-100, 3, -300, -400}), 0, 999, Manners::kTakeOver, 0),
-              ElementsAre(Segment{2}));
-  EXPECT_THAT(choose_homes(survey_of({-100, 3}), 0, 999, Manners::kTakeOver, 0), IsEmpty());
+  EXPECT_THAT(choose_homes(survey_of({-100, 3, -300, -400}), 0, 999, 0), ElementsAre(Segment{2}));
+  EXPECT_THAT(choose_homes(survey_of({-100, 3}), 0, 999, 0), IsEmpty());
 }
 
 TEST(EmptySpan, TheShortestStretchThatFitsIsUsed) {
