@@ -19,7 +19,7 @@ inline Task<> give_back(Tenant& tenant, Entries entries) {
   Port::Pass freeing = tenant.port.pass(entries, Owner());
   tenant.placement.count_release(entries.size());
   co_await freeing;
-  for (const Entry& entry : entries) tenant.placement.relinquish(entry);
+  tenant.placement.pass_on(entries);
 }
 
 // A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead

@@ -26,10 +26,11 @@ void Placement::Gather::await_suspend(std::coroutine_handle<> waiter) {
   placement_.start_restocking();
 }
 
-bool Placement::try_take(BlockCount count, Entries& out) {
-  if (stock_.size() < count) return false;
-  stock_.take(count, out);
-  mark_taken(std::span(out).last(count));
+bool Placement::try_take(Gather& claim) {
+  if (stock_.size() < claim.missing_) return false;
+  const BlockCount count = claim.need_.blocks;
+  stock_.take(claim.missing_, claim.out_);
+  mark_taken(std::span(claim.out_).last(count));
   taken_ += count;
   largest_ = std::max(largest_, count);
   return true;
@@ -47,6 +48,22 @@ void Placement::relinquish(const Entry& entry) {
   } else {
     stock_.forget(segment_of(entry.block));
   }
+}
+
+// Searches alone cannot keep up with a busy worker there. Kept for later, the blocks would be others' by
+// then.
+void Placement::pass_on(std::span<const Entry> freed) {
+  const bool wanted = gauge_.lean() && !waiters_.empty() && !freed.empty();
+  auto waiter = wanted ? waiters_.begin() : waiters_.end();
+  for (const Entry& entry : freed) {
+    if (waiter == waiters_.end() || !entry.word.is_free()) {
+      relinquish(entry);
+      continue;
+    }
+    (*waiter)->out_.push_back(entry);
+    if (--(*waiter)->missing_ == 0) ++waiter;
+  }
+  if (wanted) settle_waiters();
 }
 
 void Placement::look_ahead(Instant now) {
@@ -127,12 +144,12 @@ void Placement::update_appetite() {
 
 BlockCount Placement::shortfall() const {
   BlockCount needed = 0;
-  for (const Gather* waiter : waiters_) needed += waiter->need_.blocks;
+  for (const Gather* waiter : waiters_) needed += waiter->missing_;
   return needed - std::min(needed, stock_.size());
 }
 
 bool Placement::settle(Gather& claim, BlockCount ahead) {
-  if (try_take(claim.need_.blocks, claim.out_)) return true;
+  if (try_take(claim)) return true;
   if (gauge_.lacks(claim.need_, ahead) || gauge_.gives_way(claim.need_)) claim.failure_ = Failure::kFull;
   return claim.failure_.has_value();
 }

@@ -13,11 +13,12 @@ class Placement {
  public:
   explicit Placement(Port& port) : port_(port), gauge_(port.layout().blocks), scout_(port, stock_, gauge_) {}
 
-  // Awaitable. Appends scattered blocks to `out` and makes them mine, or says why not.
+  // Awaitable. Appends scattered blocks to `out` and makes them mine, or says why not. Even then, it may
+  // have appended some.
   class Gather {
    public:
     Gather(Placement& placement, const Need& need, Entries& out)
-        : placement_(placement), need_(need), out_(out) {}
+        : placement_(placement), need_(need), missing_(need.blocks), out_(out) {}
     bool await_ready() { return placement_.settle(*this, 0); }
     void await_suspend(std::coroutine_handle<> waiter);
     std::optional<Failure> await_resume() const { return failure_; }
@@ -25,7 +26,8 @@ class Placement {
    private:
     friend class Placement;
     Placement& placement_;
-    Need need_;
+    const Need need_;
+    BlockCount missing_;  // the rest were passed on to it
     Entries& out_;
     std::optional<Failure> failure_;
     std::coroutine_handle<> waiter_;
@@ -38,6 +40,9 @@ class Placement {
   // The block is no longer mine. If its word is free, it may be used again; if not, a rival is in that
   // segment.
   void relinquish(const Entry& entry);
+
+  // The same for blocks whose release has been answered. In a lean pool they go to claims that are waiting.
+  void pass_on(std::span<const Entry> freed);
 
   // Call it as a release is sent.
   void count_release(BlockCount blocks) { gauge_.count_own_release(blocks); }
@@ -53,7 +58,7 @@ class Placement {
   bool has_in_stock(BlockCount blocks) const { return stock_.size() >= blocks; }
 
  private:
-  bool try_take(BlockCount count, Entries& out);
+  bool try_take(Gather& claim);
   void mark_taken(std::span<const Entry> entries);
   void start_restocking();
   Task<> restock();
