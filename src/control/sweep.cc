@@ -30,7 +30,8 @@ std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView o
     (home != Home() && quarry.heads[raw(head_of(home))] ? route : rest).push_back(Segment{index});
   }
   for (std::vector<Segment>* part : {&route, &rest}) {
-    const auto skipped = static_cast<ptrdiff_t>(start * static_cast<double>(part->size()));
+    if (start.downward) std::ranges::reverse(*part);
+    const auto skipped = static_cast<ptrdiff_t>(start.skipped * static_cast<double>(part->size()));
     std::rotate(part->begin(), part->begin() + skipped, part->end());
   }
   route.insert(route.end(), rest.begin(), rest.end());
@@ -102,13 +103,16 @@ class Pass {
 
   // Scans in the link's own buffer: a copy would cost as much as the scan.
   Future<Loaded<Cas>> scan_next_chunk() {
+    const auto chunk = std::span(route_).subspan(taken_, std::min(kChunkSegments, route_.size() - taken_));
+    taken_ += chunk.size();
+    std::ranges::sort(chunk);  // so that neighbours make one range
     std::vector<Range> ranges;
-    for (const size_t last = std::min(taken_ + kChunkSegments, route_.size()); taken_ < last; ++taken_) {
-      const Address address = layout_.table.at(raw(first_block_of(route_[taken_])));
+    for (const Segment segment : chunk) {
+      const Address address = layout_.table.at(raw(first_block_of(segment)));
       if (ranges.empty() || ranges.back().address + ranges.back().length != address) {
         ranges.push_back({address});
       }
-      ranges.back().length += layout_.blocks_in(route_[taken_]) * sizeof(Word);
+      ranges.back().length += layout_.blocks_in(segment) * sizeof(Word);
       ++swept_.segments_read;
     }
     Future<Loaded<Cas>> victims(channel_.runtime());

@@ -14,9 +14,17 @@ struct Swept {
   uint64_t segments_read = 0;
 };
 
-// Sweepers that run at once should begin at different parts of the table. `start` is in [0, 1).
-using Start = double;
-inline Start random_start(Runtime& runtime) { return static_cast<Start>(runtime.random() % 1024) / 1024; }
+// Sweepers that run at once should begin at different parts of the table.
+struct Start {
+  double skipped = 0;  // in [0, 1), of the table in the order that it is read
+  bool downward = false;
+};
+inline Start random_start(Runtime& runtime) { return {static_cast<double>(runtime.random() % 1024) / 1024}; }
+// Each two set out towards each other, so that the faster does more and nothing is read twice.
+inline Start start_of(unsigned sweeper, unsigned sweepers) {
+  const bool downward = sweeper % 2 == 1;
+  return {static_cast<double>(downward ? sweepers - 1 - sweeper : sweeper) / sweepers, downward};
+}
 
 // Whether there are blocks to free or a sweep mark to raise.
 inline bool needs_sweep(const HeadRecord& record) {

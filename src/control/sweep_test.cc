@@ -40,7 +40,7 @@ TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   ASSERT_EQ(rig.pass(rig.manager, other.offeree(), 5000, 2), Status::kOk);
   rig.fence(other);
 
-  const Swept swept = pool.run(sweep(manager, 0.9));
+  const Swept swept = pool.run(sweep(manager, {0.9}));
   EXPECT_EQ(swept.status, Status::kOk);
   EXPECT_EQ(swept.freed, 609);
   EXPECT_EQ(swept.segments_read, 4);
@@ -55,11 +55,26 @@ TEST_F(SweepTest, TwoSweepersShareTheTable) {
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
   Channel second = channel_of(rig.manager);
-  Task<Swept> under_way = sweep(second, 0.5);
-  const Swept one = pool.run(sweep(manager, 0));
+  Task<Swept> under_way = sweep(second, start_of(1, 2));
+  const Swept one = pool.run(sweep(manager, {}));
   const Swept two = pool.run(std::move(under_way));
   EXPECT_EQ(one.freed + two.freed, kSegments);
   EXPECT_LT(one.segments_read + two.segments_read, kSegments * 3 / 2);
+}
+
+TEST_F(SweepTest, ASweeperThatComesLateReadsOnlyWhatIsLeft) {
+  claim_in_every_segment(rig.worker(1), 1);
+  const device::Client worker = rig.worker(3);
+  claim_in_every_segment(worker, 0);
+  rig.fence(worker);
+  Channel second = channel_of(rig.manager);
+  const Task<Swept> early = sweep(second, start_of(1, 2));
+  while (taken() > kSegments * 7 / 4) pool.pass(TestPool::kRoundTrip);
+  second.shut(Status::kBroken, FenceCause::kNone);
+  const BlockCount left = taken() - kSegments;
+  const Swept late = pool.run(sweep(manager, start_of(0, 2)));
+  EXPECT_EQ(late.freed, left);
+  EXPECT_LT(late.segments_read, kSegments);
 }
 
 TEST_F(SweepTest, LooksFirstWhereTheHostWasAtHome) {
@@ -68,7 +83,7 @@ TEST_F(SweepTest, LooksFirstWhereTheHostWasAtHome) {
   ASSERT_EQ(rig.claim(worker, 1500 * kSegmentBlocks + 1, 100), Status::kOk);
   worker.store(rig.layout.homes.at(1500), Home(Head{2}, Slot{}, device::kStart).bits());
   rig.fence(worker);
-  const Swept swept = pool.run(sweep(manager, 0));
+  const Swept swept = pool.run(sweep(manager, {}));
   EXPECT_EQ(swept.freed, 100);
   EXPECT_LT(swept.segments_read, kSegments / 2);
 }
@@ -76,20 +91,20 @@ TEST_F(SweepTest, LooksFirstWhereTheHostWasAtHome) {
 TEST_F(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
-  EXPECT_EQ(pool.run(sweep(manager, 0)).freed, 5);
+  EXPECT_EQ(pool.run(sweep(manager, {})).freed, 5);
 }
 
 TEST_F(SweepTest, ABrokenPassRaisesNoMark) {
   const device::Client worker = rig.worker(0);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
-  Task<Swept> under_way = sweep(manager, 0);
+  Task<Swept> under_way = sweep(manager, {});
   while (taken() == kSegments) pool.pass(TestPool::kRoundTrip);
   pool.down[0] = true;
   const Runtime::Timer heal = pool.after(10ms, [this] { pool.down[0] = false; });
   EXPECT_EQ(pool.run(std::move(under_way)).status, Status::kBroken);
   EXPECT_EQ(rig.record(0).swept, Incarnation{0});
-  EXPECT_EQ(pool.run(sweep(manager, 0)).status, Status::kOk);
+  EXPECT_EQ(pool.run(sweep(manager, {})).status, Status::kOk);
   EXPECT_EQ(taken(), 0);
 }
 
@@ -100,9 +115,9 @@ TEST_F(SweepTest, SweepsOnlyTheNamedSlots) {
   ASSERT_EQ(rig.claim(dead, 2, 4), Status::kOk);
   device::Rig::fence_slot(agent, dead);
   Channel channel = channel_of(agent);
-  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, 0)).freed, 4);
+  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, {})).freed, 4);
   EXPECT_EQ(taken(), 2);
-  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, 0)).segments_read, 0);
+  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, {})).segments_read, 0);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ constexpr Duration kSettleInterval = 1s;
 Manager::Manager(Runtime& runtime, const Options& options, Environment& environment, control::Policy saved)
     : runtime_(runtime),
       environment_(environment),
-      sweep_start_(static_cast<double>(options.index) / options.managers),
+      sweep_start_(control::start_of(options.index, options.managers)),
       policy_(saved),
       on_disk_(std::move(saved)),
       replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/replicas.h"
+#include "control/sweep.h"
 
 namespace tenure::manager {
 
@@ -42,7 +43,7 @@ class Manager {
 
   Runtime& runtime_;
   Environment& environment_;
-  const double sweep_start_;
+  const control::Start sweep_start_;
   control::Policy policy_;
   control::Policy on_disk_;
   control::Replicas replicas_;
