@@ -23,7 +23,7 @@ Table = dict[str, Any]
 ROOT = Path(__file__).parents[1]
 TARGETS = ["tenure", "echo", "valkey"]
 SECONDS = 5  # of a steady phase
-VALKEY_RATES = [25, 50, 100, 150, 200, 250]  # thousands a second
+VALKEY_RATES = [25, 50, 100, 150, 200, 250, 300, 350]  # thousands a second
 RATES = [50, 100, 200, 400, 800, 1600, 2400, 3200, 4800]
 
 

@@ -70,9 +70,10 @@ std::string fences(const Json& all) {
                           fence["head"].dump());
     }
   }
-  return fmt::format(
-      "fences: {}, of {:.0f} blocks; at worst {} from fault to fence, and {} from fence to free\n{}",
-      all.size(), blocks, duration(to_fence * 1e3), duration(to_free * 1e3), text);
+  // A merged report does not know when the faults were.
+  const std::string detection = to_fence > 0 ? duration(to_fence * 1e3) + " from fault to fence, and " : "";
+  return fmt::format("fences: {}, of {:.0f} blocks; at worst {}{} from fence to free\n{}", all.size(), blocks,
+                     detection, duration(to_free * 1e3), text);
 }
 
 std::string checks(const Json& report) {
