@@ -74,8 +74,36 @@ next: 518 agents' passes freed something, each with a MiB of reads in flight on 
 | After: 208 hosts, managers of 8 cores | 0.9 to 3.2 s | 0 | 0 |
 
 The managers' machines and the workers' choice of segments changed too, so the gain in time is not all due to these. The lots were not exercised at this size.
-The aim of 2 s is still missed. On the slowest device one pass took 2.4 s, and the last few fences needed a second pass of 1.2 s. A pass that took in new
-fences as it went would shorten that second one.
+The aim of 2 s was still missed. On the slowest device one pass took 2.4 s, and the last few fences needed a second pass of 1.2 s.
+
+## Managers that read the same half
+
+One device with 80 hosts, a sixteenth of that cluster, freed 16 hosts' 700,000 blocks in 0.2 to 0.4 s. So the time goes with the managers' traffic, sixteen
+devices' worth. Their logs showed waste: the faster read 7,500 of 8,192 segments, and the slower 2,000 to 5,000. They began at 0 and at the middle and went
+the same way, so the faster had to cross what the slower had swept before it reached the rest.
+
+| Tried | Result | Kept |
+|---|---|---|
+| 16 chunks in flight, in place of 4 | 0.19 and 0.21 s against 0.29 and 0.36, on the one device | No |
+| 8 | 0.26 s. But in the unit test two sweepers read 3,472 segments of 2,000, since more is under way when the count reaches 0 | No |
+| Each two set out towards each other | They meet wherever the work ends | Yes |
+
+At full size the slowest fence then took 0.8 to 1.2 s by device, over two reboots. Those were other machines, with half the claim p50, and the old code was not run on
+them. So I cannot say how much of the gain is the change's.
+
+## The tail on 64 machines is not placement's
+
+Claim p99 there was 17 ms, 4.7 times `echo`'s. I guessed that a restock, begun with 4 ms of claims left, came too late. A delay of 3 ms added to each reply on one machine
+seemed to agree: 20 ms of margin took p99 from 9.4 to 6.1 ms. On 16 real hosts with round trips of 1.3 ms it did nothing.
+
+| Margin | Claim p99, 15 hosts | The busiest host: claim; release |
+|---|---|---|
+| 4 ms | 2.8, 2.9 ms | 6.7, 5.1 ms; 5.6, 5.0 ms |
+| 20 ms | 2.9, 2.8 ms | 5.8, 5.1 ms; 5.8, 5.2 ms |
+| 40 ms | 2.9 ms | 7.7 ms; 7.2 ms |
+
+Releases, which need no placement, have the same tail. It is the busiest host's one core, spent on packets. With 4 writes in flight in place of 2, that host's p99 was
+923 ms; with 1, no better than with 2. The margin stays at 4 ms, which a path slower than about 2 ms would want raised.
 
 ## Clocks
 

@@ -76,8 +76,8 @@ About 200 refusals fall in the last phase of `crowded.toml`, all as it begins, a
 changed. A trace showed a first read of the count taking a millisecond. The generator woke all 512 workers at each phase's start, in case it was a
 closed loop. Waking them only then gave 350 to 700 µs. The calls offered are the same.
 
-That was with phases cut to 2 s, and I took it for the whole story. At full length four runs gave 0.38, 0.43, 2.9 and 9.4 ms, and a trace of a slow one is
-still wanted. On the older processor they gave 6 to 9 ms, against 0.5 to 0.9 before this work. The old code's slow claims at that moment were grants, of
+That was with phases cut to 2 s, and I took it for the whole story. At full length four runs gave 0.38, 0.43, 2.9 and 9.4 ms.
+On the older processor they gave 6 to 9 ms, against 0.5 to 0.9 before this work. The old code's slow claims at that moment were grants, of
 12 to 28 ms, too few to show in their phase's p99; some of them are probably these refusals now.
 
 ## Old against new
@@ -93,11 +93,62 @@ Three alternating runs each of `c49bd25` and `0d2cbda`, on the older processor, 
 
 The last row looked like a loss, so it was repeated on a quiet machine: 183, 179 and 178 µs before, and 186, 183 and 181 after.
 
-## Still open
+## A floor, and all devices at once
 
-- `workloads/untuned/full.toml` has a claim p99 of 13 ms, and was not looked into, so that it stays untuned.
-- On separate machines claim p50 is near the floor's, but p99 is 4.7 times it. A guess, not tested: a restock begins with 4 ms of claims left, and takes two
-  round trips, which there is about as long. The margin should follow the time that restocks take.
+Several devices were still slow. A trace showed a refusal walking them in turn, with a count, a window and often a few tables on each. And those that
+were granted had drained the pool to one free block in several segments, where each block costs a 4 KiB read.
+
+Now a worker that sees rivals with under 0.3% free reads nothing but the count, so the pool rests at a level where searches are cheap. It asks the other
+devices at the same time, and not at all if it did within 5 ms. [placement/brim-options.patch](placement/brim-options.patch) has every option below, against `ba45979`.
+The workloads are [mixed](placement/mixed.toml), [over](placement/over.toml) and brim. Medians of three alternating runs: p99 of grants; of refusals, in µs.
+
+| Tried | mixed | over | brim | CASes failed, worst | Kept |
+|---|---|---|---|---|---|
+| As it was | 733; 13,631 | 3,241; 3,864 | 411; 470 | 5% | |
+| A floor of 0.3% | 371; 2,627 | 483; 784 | 455; 431 | 5% | Yes |
+| That, and clear a used-up home's hint at once | 466; 2,687 | 462; 641 | 450; 417 | 5%; a quarter or less of before on the other two | Yes |
+| **Those, and read half as much again as is needed** | 338; 2,359 | 483; 852 | 429; 396 | 8% | Yes |
+| Those, and rank segments with noise | 324; 2,509 | 499; 604 | 409; 382 | 6% | No: too little |
+| Those without noise, at 0.4% | 314; 1,306 | 974; 1,292 | 380; 339 | 6% | No: twice the refusals |
+| The floor and hints, keeping the last 128 blocks released | 408; 3,195 | 314; 370 | 380; 384 | 14% | No |
+
+In single runs a floor of 0.1% gave 0.7 to 2.8 ms, and 0.03% up to 183 ms.
+
+**The price is refusals.** These workers ask again whenever they are short, so a pool that stops 0.2 points sooner refuses far more often. Grants fell by 3% on mixed and
+36% on over, and rose by 2% on brim. On mixed, refusals went from 2,900 to 29,000.
+
+## A busy worker on a network
+
+On 16 real hosts that wanted 105%, the busiest still had a p99 of 100 ms and more. It restocks one batch at a time: 64 tables of three free blocks each, every 8 ms,
+is half of what it asks for. Meanwhile it released as many blocks as it wanted, and left them to others.
+
+Keeping them had failed twice, because others take them first. So they go only to claims that are waiting at that moment, when they are microseconds old.
+
+| Claim p99, ms | All hosts | Grants |
+|---|---|---|
+| Before the floor | 772, 168, 29 | 220,000 to 223,000 |
+| The floor | 134, 97, 105, 231 | 162,000 to 176,000 |
+| **The floor, and passing on** | 27, 32, 27 | 235,000 to 254,000 |
+
+On one machine it changes little. My first version counted the blocks passed on as no longer needed. A claim of 5 in a pool with 3 free would then have searched for
+ever for the 2, finding only its own; a unit test now holds that case.
+
+With a device gone from the 64-machine cluster, p99 without the busiest host went from 143 to 36 ms, on other machines. With it, 467 ms became 500: that host's core is full.
+
+## Old against new, again
+
+Three alternating runs each of `ba45979` and `606e181`, on the older processor. The new code's first run had its cores kept waiting 4% of the time. Claim p99, in ms:
+
+| Phase | Before | After |
+|---|---|---|
+| `untuned/full.toml` | 10.4, 11.6, 10.4 | 4.3, 4.4, 2.1 |
+| `untuned/tide.toml` | 6.8, 6.9, 6.2 | 3.3, 2.9, 3.2 |
+| `crowded.toml`, over-asked | 2.5, 2.7, 2.2 | 2.6, 1.7, 1.4 |
+| The same, eased: refusals | 4.5, 4.1, 2.9 | 2.1, 2.2, 3.3 |
+| `brim.toml`, 100% | 6.6, 7.3, 5.9 | 9.0, 5.9, 7.3 |
+| `rack.toml` | 0.60, 0.53, 0.31 | 0.82, 0.29, 0.32 |
+
+On the newer processor the eased refusals took 0.22 to 0.26 ms. The old code gave 0.39 and 0.40 on that machine, so the runs of 2.9 and 9.4 ms were never reproduced.
 
 ## Not cured: 1 GiB claims in a small pool
 
