@@ -50,12 +50,15 @@ TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   EXPECT_EQ(rig.header().rejections, 0);
 }
 
-TEST_F(SweepTest, TwoSweepersShareTheTable) {
+class TwoSweepers : public SweepTest, public testing::WithParamInterface<Start> {};
+INSTANTIATE_TEST_SUITE_P(FromTheMiddleOrTheEnd, TwoSweepers, testing::Values(Start{0.5}, start_of(1, 2)));
+
+TEST_P(TwoSweepers, ShareTheTable) {
   const device::Client worker = rig.worker(3);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
   Channel second = channel_of(rig.manager);
-  Task<Swept> under_way = sweep(second, start_of(1, 2));
+  Task<Swept> under_way = sweep(second, GetParam());
   const Swept one = pool.run(sweep(manager, {}));
   const Swept two = pool.run(std::move(under_way));
   EXPECT_EQ(one.freed + two.freed, kSegments);

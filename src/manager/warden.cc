@@ -40,6 +40,7 @@ Task<> Warden::watch() {
   uint64_t link = 0;
   for (;;) {
     control::Heads poll = co_await control::read_heads(polls_, port_.layout, latest_.records.size());
+    link_broke_.clear();  // or an old break would cut short the interval between two polls that count
     const bool reconnected = std::exchange(link, polls_.links_opened()) != polls_.links_opened();
     if (reconnected || !poll.ok()) silence_.start_over();
     take_in(std::move(poll), reconnected);

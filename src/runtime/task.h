@@ -159,6 +159,8 @@ class Signal {
     if (wake_) wake_(true);
   }
 
+  void clear() { noticed_ = false; }
+
   // True if notified, false after `limit`.
   Task<bool> wait(Duration limit) {
     if (!noticed_) {

@@ -195,9 +195,9 @@ Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {
   for (const offers::Request& request : *requests) {
     mailbox.heard.insert(request.until);
     if (heard.contains(request.until) || !request.concerns(port.identity().incarnation)) continue;
-    // Or its next claims would take the very blocks that it gives back.
+    const Duration period = request.until - port.claims().device_time();
     for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks) {
-      tenant.placement.forget(segment_of(request.first + offset));
+      tenant.placement.spare(segment_of(request.first + offset), period);
     }
     ReleaseRequest asked = interpret(request, tenant, ledger_);
     if (asked.amount > 0 && listener_) listener_(std::move(asked));

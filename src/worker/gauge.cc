@@ -20,7 +20,7 @@ Gauge::Look Gauge::begin_look(Instant now) {
 }
 
 void Gauge::end_look(const Look& look, BlockCount free) {
-  const bool unexplained = free + look.claimed < free_ || free > free_ + look.released;
+  const bool unexplained = !look.resent && (free + look.claimed < free_ || free > free_ + look.released);
   if (unexplained) rivalry_ = looked_;
   calm_looks_ = unexplained ? 0 : calm_looks_ + 1;
   looked_ = look.sent;

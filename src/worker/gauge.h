@@ -23,6 +23,7 @@ class Gauge {
     Instant sent;
     BlockCount claimed = 0;
     BlockCount released = 0;
+    bool resent = false;  // so that its own later CASes may have overtaken it
   };
   Look begin_look(Instant now);
   // REQUIRES: looks end in the order in which they began.

@@ -50,6 +50,17 @@ TEST_F(GaugeTest, AWorkerIsNotItsOwnRival) {
   EXPECT_FALSE(gauge.gives_way(one));
 }
 
+TEST_F(GaugeTest, ALookThatWasSentAgainShowsNoRival) {
+  const Need one = need(1);
+  look(100);
+  Gauge::Look overtaken = gauge.begin_look(now += 100us);
+  gauge.count_own_release(5);
+  overtaken.resent = true;
+  gauge.end_look(overtaken, 105);
+  look(105);
+  EXPECT_FALSE(gauge.gives_way(one));
+}
+
 TEST_F(GaugeTest, SearchesOnceTheCountHasStoodStill) {
   look(100);
   look(100);

@@ -26,11 +26,10 @@ void Placement::Gather::await_suspend(std::coroutine_handle<> waiter) {
   placement_.start_restocking();
 }
 
-bool Placement::try_take(Gather& claim) {
-  if (stock_.size() < claim.missing_) return false;
-  const BlockCount count = claim.need_.blocks;
-  stock_.take(claim.missing_, claim.out_);
-  mark_taken(std::span(claim.out_).last(count));
+bool Placement::try_take(BlockCount count, Entries& out) {
+  if (stock_.size() < count) return false;
+  stock_.take(count, out);
+  mark_taken(std::span(out).last(count));
   taken_ += count;
   largest_ = std::max(largest_, count);
   return true;
@@ -51,19 +50,35 @@ void Placement::relinquish(const Entry& entry) {
 }
 
 // Searches alone cannot keep up with a busy worker there. Kept for later, the blocks would be others' by
-// then.
+// then. A claim gets all that it needs or none: a search for the rest would keep finding what it already has.
 void Placement::pass_on(std::span<const Entry> freed) {
-  const bool wanted = gauge_.lean() && !waiters_.empty() && !freed.empty();
-  auto waiter = wanted ? waiters_.begin() : waiters_.end();
-  for (const Entry& entry : freed) {
-    if (waiter == waiters_.end() || !entry.word.is_free()) {
-      relinquish(entry);
-      continue;
+  const size_t count = freed.size();
+  const auto usable = [this](const Entry& entry) {
+    return entry.word.is_free() && !is_spared(segment_of(entry.block));
+  };
+  if (gauge_.lean() && !waiters_.empty() && std::ranges::all_of(freed, usable)) {
+    for (Gather* waiter : waiters_) {
+      if (waiter->need_.blocks > freed.size()) continue;
+      const std::span<const Entry> part = freed.first(waiter->need_.blocks);
+      freed = freed.subspan(part.size());
+      waiter->out_.insert(waiter->out_.end(), part.begin(), part.end());
+      waiter->filled_ = true;
+      mark_taken(part);
     }
-    (*waiter)->out_.push_back(entry);
-    if (--(*waiter)->missing_ == 0) ++waiter;
   }
-  if (wanted) settle_waiters();
+  for (const Entry& entry : freed) relinquish(entry);
+  if (freed.size() < count) settle_waiters();
+}
+
+void Placement::spare(Segment segment, Duration period) {
+  stock_.forget(segment);
+  Instant& until = spared_[segment];
+  until = std::max(until, port_.runtime().now() + period);
+}
+
+bool Placement::is_spared(Segment segment) const {
+  const auto found = spared_.find(segment);
+  return found != spared_.end() && port_.runtime().now() < found->second;
 }
 
 void Placement::look_ahead(Instant now) {
@@ -144,12 +159,12 @@ void Placement::update_appetite() {
 
 BlockCount Placement::shortfall() const {
   BlockCount needed = 0;
-  for (const Gather* waiter : waiters_) needed += waiter->missing_;
+  for (const Gather* waiter : waiters_) needed += waiter->need_.blocks;
   return needed - std::min(needed, stock_.size());
 }
 
 bool Placement::settle(Gather& claim, BlockCount ahead) {
-  if (try_take(claim)) return true;
+  if (claim.filled_ || try_take(claim.need_.blocks, claim.out_)) return true;
   if (gauge_.lacks(claim.need_, ahead) || gauge_.gives_way(claim.need_)) claim.failure_ = Failure::kFull;
   return claim.failure_.has_value();
 }

@@ -4,6 +4,8 @@
 // try for the same blocks; empty segments stay empty; and a refusal is as quick as a grant.
 #pragma once
 
+#include <map>
+
 #include "tenure/error.h"
 #include "worker/scout.h"
 
@@ -13,12 +15,11 @@ class Placement {
  public:
   explicit Placement(Port& port) : port_(port), gauge_(port.layout().blocks), scout_(port, stock_, gauge_) {}
 
-  // Awaitable. Appends scattered blocks to `out` and makes them mine, or says why not. Even then, it may
-  // have appended some.
+  // Awaitable. Appends scattered blocks to `out` and makes them mine, or says why not.
   class Gather {
    public:
     Gather(Placement& placement, const Need& need, Entries& out)
-        : placement_(placement), need_(need), missing_(need.blocks), out_(out) {}
+        : placement_(placement), need_(need), out_(out) {}
     bool await_ready() { return placement_.settle(*this, 0); }
     void await_suspend(std::coroutine_handle<> waiter);
     std::optional<Failure> await_resume() const { return failure_; }
@@ -27,8 +28,8 @@ class Placement {
     friend class Placement;
     Placement& placement_;
     const Need need_;
-    BlockCount missing_;  // the rest were passed on to it
     Entries& out_;
+    bool filled_ = false;  // by pass_on
     std::optional<Failure> failure_;
     std::coroutine_handle<> waiter_;
   };
@@ -48,6 +49,8 @@ class Placement {
   void count_release(BlockCount blocks) { gauge_.count_own_release(blocks); }
 
   void forget(Segment segment) { stock_.forget(segment); }
+  // The worker is asked to give back blocks there, so its next claims should not take those.
+  void spare(Segment segment, Duration period);
 
   // Reads ahead, if the stock is low. Call it after sending a claim, so that the claim goes first.
   void look_ahead(Instant now);
@@ -58,7 +61,8 @@ class Placement {
   bool has_in_stock(BlockCount blocks) const { return stock_.size() >= blocks; }
 
  private:
-  bool try_take(Gather& claim);
+  bool try_take(BlockCount count, Entries& out);
+  bool is_spared(Segment segment) const;
   void mark_taken(std::span<const Entry> entries);
   void start_restocking();
   Task<> restock();
@@ -78,7 +82,8 @@ class Placement {
   Gauge gauge_;
   Scout scout_;
   std::vector<Gather*> waiters_;
-  uint32_t spread_ = 1;  // among how many of the best segments it chooses
+  std::map<Segment, Instant> spared_;  // until when
+  uint32_t spread_ = 1;                // among how many of the best segments it chooses
 
   // How much to keep in stock follows how fast the worker claims.
   BlockCount low_water_ = 0;

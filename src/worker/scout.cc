@@ -28,11 +28,13 @@ Task<std::optional<Survey>> Scout::survey(Scope scope) {
     ranges.push_back({layout.homes.at(raw(survey.first)), count * sizeof(Home)});
     ranges.push_back({layout.occupancy.at(raw(survey.first)), count * sizeof(Occupancy)});
   }
-  const Gauge::Look look = gauge_.begin_look(port_.runtime().now());
+  Gauge::Look look = gauge_.begin_look(port_.runtime().now());
+  const uint64_t link = port_.claims().links_opened();
   const std::optional<Reply> reply = co_await port_.read(ranges);
   if (!reply) co_return std::nullopt;
 
   const ByteView payload = reply->payload;
+  look.resent = link != port_.claims().links_opened();
   gauge_.end_look(look, read_as<BlockCount>(payload));
   surveyed_on_device_ = reply->now;
   surveyed_at_ = port_.runtime().now();
