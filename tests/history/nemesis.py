@@ -306,9 +306,10 @@ def deal(seed, deck):
         yield from chance.sample(deck, len(deck))
 
 
-def play(stage, seconds, deck=DECK):
+def play(stage, seconds, deck=DECK, seed=None):
     """Returns once every fault has been undone."""
-    cards = zip(itertools.count(), deal(stage.seed, deck))
+    seed = seed or stage.seed
+    cards = zip(itertools.count(), deal(seed, deck))
     end = now() + seconds
     busy = set()
     changed = threading.Condition()
@@ -317,7 +318,7 @@ def play(stage, seconds, deck=DECK):
         while now() < end:
             with changed:
                 number, (function, needs) = next(cards)
-                turn = Turn(stage, f"{stage.seed} {number}")
+                turn = Turn(stage, f"{seed} {number}")
                 resources = turn.resources(needs)
                 changed.wait_for(lambda resources=resources: not busy & resources)
                 busy.update(resources)

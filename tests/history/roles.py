@@ -17,6 +17,7 @@ import traceback
 import zlib
 from concurrent.futures import Future
 
+import brim_load
 import wide_load
 from tape import Tape
 from worker_load import Load, User
@@ -68,7 +69,7 @@ def join(tape, options, phases):
     def connect():
         return tenure.connect(options.dir, options.head, name=tape.name, timeout=1.0)
 
-    kind = wide_load.WideLoad if options.wide else Load
+    kind = wide_load.WideLoad if options.wide else brim_load.BrimLoad if options.brim else Load
     return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
 
 
@@ -91,7 +92,7 @@ def worker(tape, options, phases):
 
 def census(tape, options, phases):
     load = join(tape, options, phases)
-    leave(load, User(load, 0).take_all())
+    leave(load, User(load, 0).take_all(512 if options.brim else 65536))
 
 
 def cache(tape, options, phases):
@@ -171,7 +172,7 @@ def operator(tape, options, phases):
     heads = options.heads or [host["head"] for host in pool["hosts"]]
     watching = start_all([watch])
     for number in itertools.count():
-        if phases.resting.wait(0.08):
+        if phases.resting.wait(None if options.brim else 0.08):  # offers would disturb the lulls
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
@@ -203,7 +204,7 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    options = argparse.Namespace(**({"wide": False, "tight": False} | json.loads(sys.argv[1])))
+    options = argparse.Namespace(**({"wide": False, "tight": False, "brim": False} | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()
     tape.measure_starvation()

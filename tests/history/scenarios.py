@@ -1,4 +1,4 @@
-"""The long scenarios: a pool whose members and settings change, one short of memory, and long silences."""
+"""The long scenarios: a pool that changes, one short of memory, one at the brim, and long silences."""
 
 import contextlib
 import itertools
@@ -7,6 +7,8 @@ import re
 import shutil
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from types import MappingProxyType
 
 import nemesis
 from check_membership import JOINS_WITHIN
@@ -19,6 +21,7 @@ from harness import BLOCK, CRASHES, wait_until
 ADDED_SIZE = "128MiB"
 MOST_HOSTS = 4
 CHANGES = []
+AT_THE_BRIM = []
 POLICY = "copies of the policy"
 
 
@@ -70,6 +73,16 @@ class WideStage(Stage):
             wait_until(lambda: filler.has_noted("rest") or filler.process.poll(), 300, "the pool is filled")
             filler.stop()
             filler.wait()
+
+
+class BrimStage(Stage):
+    """With no cache and no extents, so that the tapes list every grant."""
+
+    more_options = MappingProxyType({"brim": True, "pace": 0.006})
+
+    def populate(self, head):
+        for _ in range(self.workers - len(self.living(head, "worker"))):
+            self.spawn("worker", head)
 
 
 class Twin:
@@ -285,6 +298,41 @@ def suspend(turn):
 
 def play_changes(stage, seconds):
     nemesis.play(stage, seconds, nemesis.DECK + CHANGES)
+
+
+@nemesis.card(copies=6, deck=AT_THE_BRIM)
+def hold_up_releases(turn):
+    """Claims are then waiting for releases whose outcome their worker does not know."""
+    kind = turn.random.choice(["lose-replies", "hold-replies", "hold-requests", "stray", "slow", "reset"])
+    with turn.link(kind, role="worker", device=turn.random.choice([None, turn.index])):
+        turn.linger(0.1, 0.6)
+
+
+@nemesis.card("managers", "host", copies=2, deck=AT_THE_BRIM)
+def lose_a_sweeper(turn):
+    """One manager stops before a sweep or about when it begins, and leaves its part to the other."""
+    with ThreadPoolExecutor(1) as operator:
+        fence = operator.submit(turn.order, "fence")
+        turn.linger(0, 0.03)
+        with turn.paused("manager", [turn.managers[turn.number].process], index=turn.number):
+            fence.result()
+            turn.linger(0.5, 1.5)
+
+
+@nemesis.card("managers", "host", copies=2, deck=AT_THE_BRIM)
+def hurry_the_polls(turn):
+    """Polls that follow broken links must not add up to a timeout."""
+    breaking = turn.link(turn.random.choice(["reset", "lose-replies"]), role="manager")
+    with turn.paused("agent", [turn.agent.process], head=turn.head), breaking:
+        turn.linger(1.8, 2.2)
+
+
+def play_at_the_brim(stage, seconds):
+    """Rounds of faults, each after a calm in which refusals can be judged."""
+    end = now() + seconds
+    for number in itertools.takewhile(lambda _: now() < end, itertools.count()):
+        time.sleep(8)
+        nemesis.play(stage, 18, nemesis.DECK + AT_THE_BRIM, f"{stage.seed} round {number}")
 
 
 def play_silences(stage, _seconds):

@@ -1,5 +1,6 @@
 """Writes one process's part of a history. docs/history-check.md has the format."""
 
+import asyncio
 import contextlib
 import itertools
 import json
@@ -48,6 +49,22 @@ class Tape(Lines):
             value = function()
         except Exception as error:
             failure = error.with_traceback(None)  # a traceback would keep a dropped claim alive
+        return self.finish(number, start, value, failure, describe)
+
+    async def call_async(self, op, call, describe=lambda value: {"value": value}, **arguments):
+        """The same for a coroutine. Calls that are gathered are all recorded before any is made."""
+        number = next(self.numbers)
+        self.write(call=number, op=op, start=now(), **arguments)
+        await asyncio.sleep(0)
+        value = failure = None
+        start = now()
+        try:
+            value = await call
+        except Exception as error:
+            failure = error.with_traceback(None)
+        return self.finish(number, start, value, failure, describe)
+
+    def finish(self, number, start, value, failure, describe):
         end = now()
         if failure is None:
             outcome = describe(value)

@@ -869,6 +869,60 @@ def acknowledged_but_not_stored(s, bad):
     s.a.call("recall", block=1, value=not bad)
 
 
+def fill_but_for(s, *blocks):
+    """Worker `a` holds both devices, and has released those blocks."""
+    s.a.call("brim")
+    for device in (range(8), range(8, 16)):
+        s.a.claim(*(block for block in device if block not in blocks))
+    s.a.release(s.a.claim(*blocks))
+    s.wait(1)
+
+
+@story("full-means-full")
+def gave_way_with_room(s, bad):
+    fill_but_for(s, 9, 11, 13)
+    s.a.claim(13)
+    s.b.fail_claim("Refused", "full", count=3 - bad)
+
+
+@story("last-blocks-granted")
+def last_block_withheld(s, bad):
+    fill_but_for(s, 9)
+    s.b.fail_claim("Refused", "full", count=2 - bad)
+
+
+@story("last-blocks-granted")
+def last_run_withheld(s, bad):
+    fill_but_for(s, 9, 11 - bad)
+    s.b.fail_claim("Refused", "fragmented", count=2, contiguous=True)
+
+
+@story("last-blocks-granted")
+def block_released_ahead_of_its_claim(s, bad):
+    fill_but_for(s, 9, 10)
+    claim = s.a.claim(9, 10)
+    s.a.call("release_blocks", claim=claim, blocks=[9], value=1)
+    s.b.claim(9)
+    s.a.release(claim)
+    s.wait(1)
+    s.b.fail_claim("Refused", "full", count=2 - bad)
+
+
+@story("passed-on-blocks-are-blank")
+def passed_on_with_its_contents(s, bad):
+    first = s.a.claim(1)
+    s.a.write(first, 7)
+    s.a.release(first, takes=0.01)
+    s.wait(-0.005)
+    s.a.read(s.a.claim(1, takes=0.01), 7 * bad)
+
+
+@story("claims-never-hang")
+def waits_on_after_the_fault(s, bad):
+    s.fault("hold-replies", "link", 1, True, head=0, role="worker")
+    s.a.claim(1, takes=2.5 + bad, timeout=10.0)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)

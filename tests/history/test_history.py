@@ -38,6 +38,8 @@ CHANGING = [
 ]
 TIGHT = [("tcp", 2, "384MiB", 41), ("shm", 1, "384MiB", 42)]
 CROWDED = [("tcp", 2, "768MiB", 51), ("shm", 1, "768MiB", 52)]
+# 0.3% of a device is 12 blocks here, and 196 in the last.
+BRIMFUL = [("tcp", 1, "8GiB", 61), ("tcp", 3, "24GiB", 62), ("shm", 2, "16GiB", 63), ("shm", 1, "128GiB", 64)]
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
@@ -109,6 +111,14 @@ def test_a_pool_short_of_memory_keeps_every_promise(configure, tmp_path, shape):
     make = functools.partial(scenarios.WideStage, budget=16 // shape[1])
     missed = exercise(configure, tmp_path / "history", shape, 90, make=make)
     assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["budget"])])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", BRIMFUL, ids=name)
+def test_a_pool_at_the_brim_keeps_every_promise(configure, tmp_path, shape):
+    how = {"make": scenarios.BrimStage, "play": scenarios.play_at_the_brim}
+    missed = exercise(configure, tmp_path / "history", shape, 130, **how)
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["brim"])])
 
 
 @pytest.mark.long

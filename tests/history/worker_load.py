@@ -280,9 +280,9 @@ class User:
             if not isinstance(self.read(claim, index * cells.PER_BLOCK, 1, 10.0), tenure.NotOwner):
                 break
 
-    def take_all(self):
-        """Asks for every size from the whole pool down: first for one run, and then for any blocks."""
-        sizes = range(min(self.worker.pool_blocks, 65536), 0, -1)
+    def take_all(self, most):
+        """Asks for every size from `most` down: first for one run, and then for any blocks."""
+        sizes = range(min(self.worker.pool_blocks, most), 0, -1)
         runs = (self.claim(count, True, 10.0) for count in sizes)
         self.held += [claim] if (claim := next(filter(None, runs), None)) else []
         for count in sizes:

@@ -1,0 +1,171 @@
+"""A pool that is all but full."""
+
+import bisect
+import itertools
+from collections import defaultdict, namedtuple
+
+from check_calls import recorded_until
+from check_contents import readings
+from check_recovery import longest_run
+from excuses import spans
+from history import ENDINGS, NEVER, UNSYNCED, proves_holding
+from promises import promise, verdict
+from spans import Spans
+
+BRIM = 0.003  # of a device: with less free, a claim may give way to rivals
+RECALL = 0.005  # for how long a worker may go by what it saw of a device
+AFTERMATH = 0.05  # a call's work in the background is over by then
+SETTLED = 2.0  # and a fault's
+HANG = 1.0
+
+# For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them.
+Refusal = namedtuple("Refusal", "call free contested alone")
+
+
+def free_times(history):
+    """(since, until, block), from each acknowledged release to the start of the block's next grant."""
+    by_block = defaultdict(list)
+    for claim in sorted(history.claims, key=lambda claim: claim.grant.latest):
+        for block in claim.blocks:
+            by_block[block].append(claim)
+    for block in range(history.edges[-1]):
+        claims = by_block[block]
+        ends = [claim.grant.latest for claim in claims]
+        starts = [NEVER, *(claim.grant.earliest for claim in reversed(claims))]
+        soonest = list(itertools.accumulate(starts, min))[::-1]
+        yield -NEVER, soonest[0], block
+        for claim in claims:
+            first = next(iter(claim.endings_of([block])), None)
+            if first and first.op.startswith("release") and proves_holding(first):
+                yield first.latest, soonest[bisect.bisect_left(ends, first.earliest)], block
+
+
+def unrest(case):
+    history, excuses = case.history, case.excuses
+    losses = history.select("host", "power-loss")
+    found = spans(history.faults) | Spans((loss.start - UNSYNCED, loss.end) for loss in losses)
+    for head in history.heads:
+        limits = excuses.quotas(head) + excuses.bans(head)
+        found |= excuses.may_fence(head) | Spans((each.start, each.gone) for each in limits)
+    return Spans((start, excuses.stalls().after(end, SETTLED)) for start, end in found)
+
+
+def busy(case, call, aftermath):
+    end = call.process.last_seen if call.end == NEVER else call.end
+    return call.earliest, case.excuses.stalls(call.process).after(end, aftermath) + call.process.margin
+
+
+class Contest:
+    """Claims that may have had blocks which no grant lists: won in part, or too late, and given back."""
+
+    def __init__(self, case):
+        self.calls = defaultdict(list)
+        for call in case.history.calls("claim"):
+            answered = call.error in (None, "Refused")
+            if call.count > 1 or not answered:
+                start, end = busy(case, call, RECALL if answered else AFTERMATH)
+                for tick in range(int(start / AFTERMATH), int(end / AFTERMATH) + 1):
+                    self.calls[tick].append((start, end, call, answered))
+
+    def blocks(self, refusal, start, end):
+        ticks = range(int(start / AFTERMATH), int(end / AFTERMATH) + 1)
+        rivals = {
+            call
+            for tick in ticks
+            for first, last, call, answered in self.calls[tick]
+            if first < end and start < last
+            if not (call.process is refusal.process and answered and call.end <= refusal.start)
+        }
+        return sum(call.count for call in rivals - {refusal})
+
+
+def refusals(case):
+    """Those with no fault near. Only under the brim's workload do the tapes list every block's fate."""
+    history = case.history
+    if not history.by_op["brim"] or any(history.calls("set", "add", "give")):
+        return []
+    changes = defaultdict(list)
+    for call in history.calls("claim", "close", *ENDINGS):
+        if call.value is not False:
+            changes[call.process].append(busy(case, call, AFTERMATH))
+    changes = {process: Spans(pairs) for process, pairs in changes.items()}
+    disturbed, contest = unrest(case), Contest(case)
+    coming = sorted((each for each in free_times(history) if each[0] < each[1]), reverse=True)
+    found, free = [], {}
+    for call in history.calls("claim"):
+        start, end = call.earliest, call.latest
+        if call.error != "Refused" or disturbed.touches(start, end):
+            continue
+        alone = not any(each.touches(start, end) for who, each in changes.items() if who is not call.process)
+        while coming and coming[-1][0] <= start:
+            since, until, block = coming.pop()
+            free[block] = since, until
+        free = {block: times for block, times in free.items() if times[1] > start}
+        start -= 0 if alone else RECALL
+        by_device = [[] for _ in history.devices]
+        for block, (since, until) in free.items():
+            if since <= start and until > end:
+                by_device[history.device_of(block)].append(block)
+        found.append(Refusal(call, by_device, contest.blocks(call, start, end), alone))
+    return found
+
+
+@promise
+def full_means_full(case):
+    """Amid rivals, a claim is refused as `full` only if each device has too few free, or under 0.3%."""
+    sizes = [end - start for start, end in itertools.pairwise(case.history.edges)]
+    for call, free, contested, alone in case.derive(refusals):
+        if call.detail == "full" and not alone:
+            room = [len(blocks) - contested for blocks in free]
+            right = all(left < max(call.count, BRIM * size) for left, size in zip(room, sizes, strict=True))
+            yield verdict(right, f"the devices had at least {room} blocks free", call)
+
+
+@promise
+def last_blocks_granted(case):
+    """As soon as rivals have stopped, a worker is refused nothing that fits, on any device."""
+    for call, free, contested, alone in case.derive(refusals):
+        if alone:
+            if call.detail == "fragmented":
+                room = 0 if contested else max(map(longest_run, free))
+            else:
+                room = max(map(len, free)) - contested
+            yield verdict(room < call.count, f"these blocks were free: {[each[:20] for each in free]}", call)
+
+
+def passed_on(case):
+    """The claims that got a block whose release, by the same worker, was under way while they waited."""
+    last, found = {}, set()
+    for claim in sorted(case.history.claims, key=lambda claim: claim.grant.end):
+        grant = claim.grant
+        for block in claim.blocks:
+            before, last[block] = last.get(block), claim
+            if before and before.process is claim.process and grant.op == "claim":
+                ends = before.endings_of([block])
+                if any(end.start < grant.end and grant.start < end.end for end in ends):
+                    found.add(claim)
+    return found
+
+
+@promise
+def passed_on_blocks_are_blank(case):
+    """6. A block that goes from a worker's release straight to its own waiting claim reads as zeros."""
+    claims = case.derive(passed_on)
+    for kind, right, claim, read, _ in case.derive(readings):
+        if kind == "fresh" and claim in claims:
+            yield verdict(right, "a new claim showed something other than zeros", claim.grant, read)
+
+
+@promise
+def claims_never_hang(case):
+    """A claim that met a fault is answered within 2 s of the fault's end, and any other within 1 s."""
+    excuses = case.excuses
+    for process in case.history.processes:
+        claims = [call for call in process.calls if call.op == "claim" and call.timeout > HANG]
+        if claims:
+            excused = excuses.host_disturbed(process.head) | excuses.stalls(process)
+            until = recorded_until(process)
+            for call in claims:
+                end = max(call.start, min(call.end, until))
+                took = end - call.start - excused.measure(call.start, end)
+                yield verdict(took <= HANG, f"it waited for {took:.3f} s with nothing wrong", call)
