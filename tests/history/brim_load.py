@@ -94,6 +94,8 @@ class VolleyUser(BrimUser):
             elif not self.load.in_lull():
                 releases = max(self.random.randint(0, 3), len(self.held) - MOST_HELD)
                 self.volley([self.some_ask() for _ in range(self.random.randint(1, 4))], releases)
+        time.sleep(LULL)  # the other threads stop, so these blocks are left for the census
+        self.volley([], 1)
         return [claim.blocking for claim in self.held]
 
     def solo(self):
