@@ -50,24 +50,15 @@ void Placement::relinquish(const Entry& entry) {
 }
 
 // Searches alone cannot keep up with a busy worker there. Kept for later, the blocks would be others' by
-// then. A claim gets all that it needs or none: a search for the rest would keep finding what it already has.
+// then.
 void Placement::pass_on(std::span<const Entry> freed) {
-  const size_t count = freed.size();
-  const auto usable = [this](const Entry& entry) {
-    return entry.word.is_free() && !is_spared(segment_of(entry.block));
-  };
-  if (gauge_.lean() && !waiters_.empty() && std::ranges::all_of(freed, usable)) {
-    for (Gather* waiter : waiters_) {
-      if (waiter->need_.blocks > freed.size()) continue;
-      const std::span<const Entry> part = freed.first(waiter->need_.blocks);
-      freed = freed.subspan(part.size());
-      waiter->out_.insert(waiter->out_.end(), part.begin(), part.end());
-      waiter->filled_ = true;
-      mark_taken(part);
-    }
+  const size_t wanted = gauge_.lean() ? std::min<size_t>(shortfall(), freed.size()) : 0;
+  for (const Entry& entry : freed.first(wanted)) {
+    if (!is_spared(segment_of(entry.block))) stock_.make_room(segment_of(entry.block));
+    relinquish(entry);
   }
-  for (const Entry& entry : freed) relinquish(entry);
-  if (freed.size() < count) settle_waiters();
+  for (const Entry& entry : freed.subspan(wanted)) relinquish(entry);
+  if (wanted > 0) settle_waiters();
 }
 
 void Placement::spare(Segment segment, Duration period) {
@@ -164,7 +155,7 @@ BlockCount Placement::shortfall() const {
 }
 
 bool Placement::settle(Gather& claim, BlockCount ahead) {
-  if (claim.filled_ || try_take(claim.need_.blocks, claim.out_)) return true;
+  if (try_take(claim.need_.blocks, claim.out_)) return true;
   if (gauge_.lacks(claim.need_, ahead) || gauge_.gives_way(claim.need_)) claim.failure_ = Failure::kFull;
   return claim.failure_.has_value();
 }

@@ -29,7 +29,6 @@ class Placement {
     Placement& placement_;
     const Need need_;
     Entries& out_;
-    bool filled_ = false;  // by pass_on
     std::optional<Failure> failure_;
     std::coroutine_handle<> waiter_;
   };

@@ -31,6 +31,10 @@ void Stock::put_back(const Entry& entry) {
   ++size_;
 }
 
+void Stock::make_room(Segment segment) {
+  if (find(segment) == shelves_.end()) shelves_.push_back({.segment = segment, .renew_at = Instant::max()});
+}
+
 void Stock::take(BlockCount count, Entries& out) {
   size_ -= count;
   bool bared = false;
@@ -96,7 +100,7 @@ bool Stock::take_run(BlockCount count, Entries& out) {
 
 void Stock::leave_bare_shelves() {
   std::erase_if(shelves_, [this](const Shelf& shelf) {
-    if (shelf.free.empty()) left_.push_back(shelf);
+    if (shelf.free.empty() && shelf.home != Home()) left_.push_back(shelf);
     return shelf.free.empty();
   });
 }

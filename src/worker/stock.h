@@ -13,7 +13,7 @@ class Stock {
  public:
   struct Shelf {
     Segment segment{};
-    Home home;  // the hint that this worker wrote
+    Home home;  // the hint that this worker wrote, if any
     Instant renew_at;
     Entries free;           // taken from the back
     bool for_runs = false;  // kept from scattered claims, and in falling order
@@ -27,6 +27,9 @@ class Stock {
   void forget(Segment segment);
   // A block that this worker has just freed. Outside its homes it is left for others to find.
   void put_back(const Entry& entry);
+
+  // Lets the next block be put back in that segment, without making it a home.
+  void make_room(Segment segment);
 
   // Appends to `out`, from the oldest shelf first. REQUIRES: count <= size().
   void take(BlockCount count, Entries& out);

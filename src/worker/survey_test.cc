@@ -89,7 +89,9 @@ RC_GTEST_PROP(Spans, EveryRunThatExistsIsCovered, ()) {
 }
 
 Stock::Shelf shelf_of(const std::vector<uint32_t>& blocks, bool for_runs = false) {
-  Stock::Shelf shelf{.segment = segment_of(Block{blocks.front()}), .for_runs = for_runs};
+  Stock::Shelf shelf{.segment = segment_of(Block{blocks.front()}),
+                     .home = Home(Head{1}, Slot{}, DeviceTime(1h)),
+                     .for_runs = for_runs};
   for (const uint32_t block : blocks) shelf.free.insert(shelf.free.begin(), {Block{block}});
   return shelf;
 }
