@@ -130,8 +130,20 @@ Keeping them had failed twice, because others take them first. So they go only t
 | The floor | 134, 97, 105, 231 | 162,000 to 176,000 |
 | **The floor, and passing on** | 27, 32, 27 | 235,000 to 254,000 |
 
-On one machine it changes little. My first version counted the blocks passed on as no longer needed. A claim of 5 in a pool with 3 free would then have searched for
-ever for the 2, finding only its own; a unit test now holds that case.
+On one machine it changes little.
+
+That first version handed blocks to the waiting claim itself, and could hang. The blocks were the worker's but still free, so the search for the rest kept
+choosing their segments, finding nothing, and trying again. A review found it by reading; every test, the simulation and the long history check had passed.
+A property test now claims all that is free while some is still being released. Two cures, on one machine with 4 ms added to each reply:
+
+| Claim p99, ms | Runs |
+|---|---|
+| Before the floor | 48, 49, 52 |
+| The version that could hang | 29 to 135; median of nine, 47 |
+| Only to a claim that they fill whole | 42 to 122; median of six, 74 |
+| **Into the stock, as many as waiting claims lack** | 33, 36, 72 |
+
+The stock was the right place all along: the search already knows what is in it. Blocks that the worker was asked to give back are not passed on.
 
 With a device gone from the 64-machine cluster, p99 without the busiest host went from 143 to 36 ms, on other machines. With it, 467 ms became 500: that host's core is full.
 
