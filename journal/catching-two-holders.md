@@ -49,3 +49,10 @@ API does not say which. It is counted, and released at once, rather than entered
 
 Times are compared with 200 µs of slack for the two clocks. A block reissued less than that before its fence is left to
 the audit, which has the device's own order.
+
+## An offer that lost its turn
+
+Once in 744 judgements, the history check saw an accept take the newer of two hand-overs. The tape showed that worker sending claims during its accept.
+A claim from stale stock marks its blocks as the worker's until its CAS misses, and an accept gave up on an offer with such a block, and went on to the next.
+A unit test reproduced that. The accept now waits one round trip for the miss. The first guess, an earlier accept that had timed out, was wrong: that would have
+freed the blocks, and they arrived.

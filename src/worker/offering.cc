@@ -139,12 +139,19 @@ Task<std::optional<Entries>> take_offer(Tenant& tenant, Offer offer, BlockCount 
                      offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
   if (!sound) co_return std::nullopt;
 
+  // A claim from stale stock may be trying for one. It will miss, and must not cost the offer its turn.
+  bool contested = false;
+  for (const offers::Item& item : *items) {
+    tenant.placement.forget(segment_of(item.block));
+    contested |= port.is_mine(item.block);
+  }
+  if (contested) co_await port.reachable();
+
   // Making them mine first keeps out this slot's other calls, and a block that is listed twice.
   Entries entries;
   for (const offers::Item& item : *items) {
     if (port.is_mine(item.block)) break;
     port.set_mine(item.block, true);
-    tenant.placement.forget(segment_of(item.block));
     entries.push_back({item.block, offer.word_of(item)});
   }
   bool taken = entries.size() == items->size();
