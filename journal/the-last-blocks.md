@@ -145,6 +145,10 @@ A property test now claims all that is free while some is still being released. 
 
 The stock was the right place all along: the search already knows what is in it. Blocks that the worker was asked to give back are not passed on.
 
+It was also quadratic: each release walked the whole queue of waiting claims. The soak showed it, as a slow recovery after both devices had been away for 4 s.
+Replaying that on an overloaded machine, claims that were due 3 s after the outage waited 1.1 s before this work, 6.7 s with it, and 1.2 s once a release served only
+the front of the queue. Those are single runs.
+
 With a device gone from the 64-machine cluster, p99 without the busiest host went from 143 to 36 ms, on other machines. With it, 467 ms became 500: that host's core is full.
 
 ## Old against new, again

@@ -52,13 +52,18 @@ void Placement::relinquish(const Entry& entry) {
 // Searches alone cannot keep up with a busy worker there. Kept for later, the blocks would be others' by
 // then.
 void Placement::pass_on(std::span<const Entry> freed) {
-  const size_t wanted = gauge_.lean() ? std::min<size_t>(shortfall(), freed.size()) : 0;
+  const size_t wanted = gauge_.lean() ? std::min<size_t>(shortfall(freed.size()), freed.size()) : 0;
   for (const Entry& entry : freed.first(wanted)) {
     if (!is_spared(segment_of(entry.block))) stock_.make_room(segment_of(entry.block));
     relinquish(entry);
   }
   for (const Entry& entry : freed.subspan(wanted)) relinquish(entry);
-  if (wanted > 0) settle_waiters();
+  // Only from the front: after an outage, each release would otherwise walk a queue of many thousands.
+  while (wanted > 0 && !waiters_.empty() && settle(*waiters_.front(), 0)) {
+    const std::coroutine_handle<> first = waiters_.front()->waiter_;
+    waiters_.pop_front();
+    first.resume();
+  }
 }
 
 void Placement::spare(Segment segment, Duration period) {
@@ -119,7 +124,8 @@ Task<bool> Placement::restock_from(Scope scope) {
   if (!survey || scope == Scope::kTotal || gauge_.wary()) co_return false;
 
   // Where homes are raced for, half as much again, so that losing a few does not cost another survey.
-  const BlockCount needed = std::min(gauge_.lean() ? shortfall() * 3 / 2 : shortfall(), gauge_.free());
+  const BlockCount lacking = shortfall(gauge_.free());
+  const BlockCount needed = std::min(gauge_.lean() ? lacking * 3 / 2 : lacking, gauge_.free());
   const BlockCount ahead = gauge_.scarce() ? 0 : fair_helping(*survey, helping_);
   std::vector<Segment> homes = choose_homes(*survey, needed, ahead, port_.runtime().random(), spread_);
   if (homes.empty()) co_return false;
@@ -148,9 +154,12 @@ void Placement::update_appetite() {
   helping_ = std::min(burst + blocks_in(kHelpingTime), kMostAhead);
 }
 
-BlockCount Placement::shortfall() const {
+BlockCount Placement::shortfall(BlockCount enough) const {
   BlockCount needed = 0;
-  for (const Gather* waiter : waiters_) needed += waiter->need_.blocks;
+  for (const Gather* waiter : waiters_) {
+    needed += waiter->need_.blocks;
+    if (needed >= stock_.size() + enough) break;
+  }
   return needed - std::min(needed, stock_.size());
 }
 

@@ -4,6 +4,7 @@
 // try for the same blocks; empty segments stay empty; and a refusal is as quick as a grant.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "tenure/error.h"
@@ -67,7 +68,8 @@ class Placement {
   Task<> restock();
   Task<bool> restock_from(Scout::Scope scope);
   void update_appetite();
-  BlockCount shortfall() const;
+  // What waiting claims need beyond the stock. It stops counting at `enough`.
+  BlockCount shortfall(BlockCount enough) const;
   // Whether the claim has its answer. Those before it in the queue need `ahead` blocks.
   bool settle(Gather& claim, BlockCount ahead);
   void settle_waiters();
@@ -80,7 +82,7 @@ class Placement {
   Stock stock_;
   Gauge gauge_;
   Scout scout_;
-  std::vector<Gather*> waiters_;
+  std::deque<Gather*, Recycling<Gather*>> waiters_;
   std::map<Segment, Instant> spared_;  // until when
   uint32_t spread_ = 1;                // among how many of the best segments it chooses
 
