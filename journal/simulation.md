@@ -99,3 +99,9 @@ Each of these failed a seed, and the trace showed the simulator to be wrong and 
   Ignoring every repeat went too far: an agent that repeated its own value passed 1,000 seeds, and now fails 14.
 - A host that no fault holds up can beat. Not once its key is revoked (seeds 85364, 156526).
 - `Fenced` is true only after a fence. A revoked key ends a claim as surely, a moment before its fence.
+
+## A ring is not an answer
+
+One seed in 100,000 fenced a host that had had time to beat. Its request was stuck on one connection, which it should have given up after 2 s. I blamed
+the simulator's overlapping pauses, which did strand the request. But printing the channel's clock showed why it never hung up: the device kept ringing it about
+offers, and any byte counted as progress. Rings no longer count. Seed 31573 passes.

@@ -90,6 +90,7 @@ void Channel::on_open(const DeviceInfo& device) {
 
 void Channel::on_reply(const ReplyView& reply) {
   if (reply.status == Status::kRung) {
+    at_last_tick_.link = progress().link;  // a ring does not show that requests get through
     if (on_ring_) on_ring_();
     return;
   }
