@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kHostsAtOnce = 16;
 constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 1s;
+// A generation that wraps can make a busy word look unchanged in one round.
+constexpr unsigned kFewestRounds = 3;
 
 struct Suspect {
   PoolBlock block = 0;
@@ -34,6 +36,7 @@ class Inquiry {
       co_await sleep(runtime, pause);
       pause = std::min(2 * pause, kLongestPause);
       const bool out_of_patience = runtime.now() >= deadline;
+      ++rounds_;
       ask(suspected());
       co_await read_heads();
       for (size_t device = 0; device < ports_.size(); ++device) {
@@ -176,7 +179,8 @@ class Inquiry {
     }
     if (!answers_[raw(owner.head())]) return out_of_patience;  // it seemed fenced when the others were asked
     const WorkerHoldings* worker = worker_of(owner);
-    if (!out_of_patience && (worker == nullptr || !is_sure(*worker, device, owner))) return false;
+    const bool sure = rounds_ >= kFewestRounds && worker != nullptr && is_sure(*worker, device, owner);
+    if (!out_of_patience && !sure) return false;
     add_leak(suspect, worker == nullptr ? LeakKind::kNoWorker : LeakKind::kForgotten,
              worker == nullptr ? "" : worker->name);
     return true;
@@ -212,6 +216,7 @@ class Inquiry {
   std::vector<std::optional<HostHoldings>> answers_{kMaxHeads};
   std::map<std::tuple<Head, Slot, LeakKind>, Leak> leaks_;
   std::map<std::pair<Head, std::optional<Slot>>, Unasked> unasked_;
+  unsigned rounds_ = 0;
   Findings findings_;
 };
 
