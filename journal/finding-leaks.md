@@ -17,6 +17,18 @@ Every change raises a word's generation. So a word that is the same before and a
 it. If that worker had no call in progress and did not list the block, the block has leaked, and no clock is involved. Only a
 worker that is busy at every answer needs a time limit. It gets 10 s, so a release that is stuck for longer is called a leak.
 
+That proof needs a generation that cannot come round within one question, which 32 bits cannot. The narrow build's 3 bits do, and CI once
+saw a false leak there. `test_under_load_it_finds_the_leaks_and_nothing_else`, of ten checks a run, was then repeated:
+
+| Build | Rounds that a word must stand | Runs with a false leak |
+|---|---|---|
+| Release | 1 | 0 of 120 |
+| Narrow | 1 | 15 of 120 |
+| Narrow | 2 | 0 of 360 |
+| Narrow | 3, chosen | 0 of 360 |
+
+Every build waits for three, which costs 0.3 s, and only when something has leaked.
+
 ## Measured
 
 On 32 cores with a load average of 150 to 200 from other work, so the wall times are high.

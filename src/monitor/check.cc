@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kHostsAtOnce = 16;
 constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 1s;
-// A generation that wraps can make a busy word look unchanged in one round.
+// A generation that wraps, as the narrow build's does, can make a busy word look unchanged in one round.
 constexpr unsigned kFewestRounds = 3;
 
 struct Suspect {
