@@ -40,10 +40,10 @@ void Placement::mark_taken(std::span<const Entry> entries) {
   gauge_.count_own_claim(entries.size());
 }
 
-void Placement::relinquish(const Entry& entry) {
+void Placement::relinquish(const Entry& entry, Stock::Keep keep) {
   port_.set_mine(entry.block, false);
   if (entry.word.is_free()) {
-    stock_.put_back(entry);
+    stock_.put_back(entry, keep);
   } else {
     stock_.forget(segment_of(entry.block));
   }
@@ -52,12 +52,11 @@ void Placement::relinquish(const Entry& entry) {
 // Searches alone cannot keep up with a busy worker there. Kept for later, the blocks would be others' by
 // then.
 void Placement::pass_on(std::span<const Entry> freed) {
-  const size_t wanted = gauge_.lean() ? std::min<size_t>(shortfall(freed.size()), freed.size()) : 0;
-  for (const Entry& entry : freed.first(wanted)) {
-    if (!is_spared(segment_of(entry.block))) stock_.make_room(segment_of(entry.block));
-    relinquish(entry);
+  const BlockCount wanted = gauge_.lean() && !freed.empty() ? shortfall(freed.size()) : 0;
+  for (size_t index = 0; index < freed.size(); ++index) {
+    const bool passed = index < wanted && !is_spared(segment_of(freed[index].block));
+    relinquish(freed[index], passed ? Stock::Keep::kAnywhere : Stock::Keep::kInHomes);
   }
-  for (const Entry& entry : freed.subspan(wanted)) relinquish(entry);
   // Only from the front: after an outage, each release would otherwise walk a queue of many thousands.
   while (wanted > 0 && !waiters_.empty() && settle(*waiters_.front(), 0)) {
     const std::coroutine_handle<> first = waiters_.front()->waiter_;

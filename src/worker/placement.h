@@ -40,7 +40,7 @@ class Placement {
 
   // The block is no longer mine. If its word is free, it may be used again; if not, a rival is in that
   // segment.
-  void relinquish(const Entry& entry);
+  void relinquish(const Entry& entry, Stock::Keep keep = Stock::Keep::kInHomes);
 
   // The same for blocks whose release has been answered. In a lean pool they go to claims that are waiting.
   void pass_on(std::span<const Entry> freed);

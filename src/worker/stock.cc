@@ -24,15 +24,15 @@ void Stock::forget(Segment segment) {
   leave_bare_shelves();
 }
 
-void Stock::put_back(const Entry& entry) {
-  const auto shelf = find(segment_of(entry.block));
+void Stock::put_back(const Entry& entry, Keep keep) {
+  const Segment segment = segment_of(entry.block);
+  auto shelf = find(segment);
+  if (shelf == shelves_.end() && keep == Keep::kAnywhere) {
+    shelf = shelves_.insert(shelf, {.segment = segment, .renew_at = Instant::max()});  // with no hint
+  }
   if (shelf == shelves_.end() || shelf->for_runs) return;
   shelf->free.push_back(entry);
   ++size_;
-}
-
-void Stock::make_room(Segment segment) {
-  if (find(segment) == shelves_.end()) shelves_.push_back({.segment = segment, .renew_at = Instant::max()});
 }
 
 void Stock::take(BlockCount count, Entries& out) {

@@ -25,11 +25,9 @@ class Stock {
   // Replaces whatever was known of that segment.
   void put(Shelf shelf);
   void forget(Segment segment);
-  // A block that this worker has just freed. Outside its homes it is left for others to find.
-  void put_back(const Entry& entry);
-
-  // Lets the next block be put back in that segment, without making it a home.
-  void make_room(Segment segment);
+  // Takes back a block that this worker has just freed. Where it is not kept, it is left for others to find.
+  enum class Keep : uint8_t { kInHomes, kAnywhere };
+  void put_back(const Entry& entry, Keep keep);
 
   // Appends to `out`, from the oldest shelf first. REQUIRES: count <= size().
   void take(BlockCount count, Entries& out);

@@ -110,8 +110,8 @@ TEST(Stock, ABareShelfIsLeft) {
   stock.take(3, taken);
   EXPECT_THAT(numbers(taken), ElementsAre(1, 5, 512));
   EXPECT_THAT(stock.take_left(), ElementsAre(testing::Field(&Stock::Shelf::segment, Segment{0})));
-  stock.put_back(taken[0]);
-  stock.put_back(taken[2]);
+  stock.put_back(taken[0], Stock::Keep::kInHomes);
+  stock.put_back(taken[2], Stock::Keep::kInHomes);
   EXPECT_EQ(stock.size(), 2);
 }
 
