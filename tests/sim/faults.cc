@@ -123,7 +123,7 @@ std::vector<Faults::Blow> Faults::pool_blows() {
       {"fault: device paused",
        [this] {
          Server& server = any_server();
-         if (server.running()) server.paused_until = outage_end();
+         if (server.running()) server.pause_until(outage_end());
        }},
       {"fault: manager's disk old or empty",
        [this] {
@@ -168,7 +168,7 @@ void Faults::rolling_restart() {
         [&] { any_host().stop_agent(outage); },
         [&] { chance_.pick(cast_.managers).kill(end); },
         [&] { world_.kill(any_server(), end, false); },
-        [&] { any_server().paused_until = end; },
+        [&] { any_server().pause_until(end); },
         [&] {
           Process& process = *chance_.pick(world_.network.processes());
           if (!process.beats_for) process.pause_until(end);

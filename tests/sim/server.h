@@ -16,6 +16,7 @@ class Server final : private log::Sink {
 
   bool running() const { return device_.has_value(); }
   void start();
+  void pause_until(Time end) { paused_until = std::max(paused_until, end); }
   void kill();
   // Kills it, and loses its memory.
   void wipe();
