@@ -14,7 +14,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from remote import RemoteWorker, pause
+from remote import PAUSABLE, RemoteWorker, pause
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build")).resolve()
@@ -91,7 +91,7 @@ class Daemon:
         self.output.parent.mkdir(exist_ok=True)
         with self.output.open("ab") as output:
             argv = ["setpriv", "--pdeathsig", "KILL", *map(str, [*self.argv, *more_arguments])]
-            self.process = subprocess.Popen(argv, stdout=output, stderr=output, env=native_env())
+            self.process = subprocess.Popen(argv, stdout=output, stderr=output, env=native_env(), **PAUSABLE)
 
     def kill(self):
         self._end(signal.SIGKILL)

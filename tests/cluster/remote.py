@@ -9,6 +9,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+# For Popen. In the tests' own group, a paused process would be woken when the shell that began them exits.
+PAUSABLE = {"process_group": 0}
+
 
 def pause(pid):
     """Returns once every thread of any process has stopped, which takes a while after the signal."""
@@ -40,7 +43,7 @@ class RemoteWorker(Proxy):
         super().__init__(self, 0)
         self.on_head = head
         argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, __file__, str(directory), str(head)]
-        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, **PAUSABLE)
         self.pid = self.process.pid
 
     def connect(self, **options):
