@@ -1,6 +1,4 @@
 // A device's metrics and probes. It reads itself as any client would, so the probes test its lanes.
-#include <fmt/core.h>
-
 #include "control/operator.h"
 #include "log/reader.h"
 #include "monitor/metrics.h"
