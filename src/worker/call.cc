@@ -24,6 +24,7 @@ Error unavailable(std::string_view why) { return {Failure::kUnavailable, std::st
 
 Error not_held() { return {Failure::kNotOwner, "those blocks were released or given away"}; }
 Error worker_closed() { return unavailable("the worker is closed"); }
+Error interrupted() { return unavailable("interrupted"); }
 
 Error error_for(Status status, FenceCause cause) {
   switch (status) {
@@ -42,8 +43,8 @@ Error error_for(Status status, FenceCause cause) {
 
 Duration checked_timeout(Duration timeout) {
   if (timeout < 0s) throw std::invalid_argument("a timeout cannot be negative");
-  return std::min<Duration>(timeout,
-                            std::chrono::years(10));  // so that adding it to the clock cannot overflow
+  // So that adding it to the clock cannot overflow.
+  return std::min<Duration>(timeout, std::chrono::years(10));
 }
 
 }  // namespace tenure::worker

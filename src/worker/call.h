@@ -17,6 +17,7 @@ Error fenced(FenceCause cause);
 Error unavailable(std::string_view why);
 Error not_held();
 Error worker_closed();
+Error interrupted();
 Error error_for(Status status, FenceCause cause);
 
 // Throws std::invalid_argument if it is negative.
@@ -51,7 +52,7 @@ class Call final : public Cancellable {
     });
   }
 
-  void cancel() override { answer(unavailable("interrupted")); }
+  void cancel() override { answer(interrupted()); }
 
   bool answered() const { return !done_; }
   void answer(Result<T> result) {

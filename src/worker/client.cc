@@ -171,9 +171,9 @@ Job Client::free_entries(Handle handle, Entries entries, Duration timeout, Done<
   const Port& port = handle->tenant->port;
   const BlockCount count = entries.size();
   call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
-  co_await handle->idle();
+  co_await handle->drained();
   co_await give_back(*handle->tenant, std::move(entries));
-  ++tally_.releases;
+  tally_.releases += count > 0 ? 1 : 0;
   call.answer(static_cast<Freed>(port.lost() ? 0 : count));
 }
 

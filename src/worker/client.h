@@ -78,15 +78,20 @@ class Client {
     bool watched = false;
   };
 
-  struct Accepting {
+  struct Accepting final : Cancellable {
     Accepting(uint64_t nth, std::string_view under, BlockCount at_most, Done<Handle> done)
         : serial(nth), tag(under), most(at_most), call(std::move(done)) {}
+    // Blocks that are won need not wait for their offer's record to be closed.
+    void end(const Error& otherwise) { won ? call.answer(std::move(won)) : call.answer(otherwise); }
+    void cancel() override { end(interrupted()); }
+
     const uint64_t serial;
     const std::string tag;
     const BlockCount most;
     Call<Handle> call;
     Runtime::Timer deadline;
     bool taking = false;
+    Handle won;
   };
 
   // One device's ready offers, as last read. A read that failed shows none.
@@ -105,7 +110,7 @@ class Client {
   struct Mailbox {
     bool rung = false;
     bool reading = false;
-    bool taking = false;  // one offer at a time, or two accepts could go for the same
+    const Accepting* taker = nullptr;  // one offer at a time, or two accepts could go for the same
     Shelf shelf;
     std::set<DeviceTime> heard;
     Runtime::Timer poll;

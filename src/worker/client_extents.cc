@@ -60,14 +60,14 @@ Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeou
     co_return;
   }
   call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
-  co_await handle->idle();
+  co_await handle->drained();
   Proposal proposal{.to = head, .tag = tag, .confirm = [&call] { return still_wanted(call); }};
   const Published outcome = co_await publish(*handle->tenant, handle->held(), std::move(proposal));
   if (outcome == Published::kReady) call.answer(std::monostate());
   if (port.lost()) call.answer(fenced(port.cause()));
-  if (outcome == Published::kQuota) call.answer(refused(Failure::kQuota, handle->entries.size()));
-  call.answer(unavailable(fmt::format("hand-over to head {} failed, and the blocks are given up: {}",
-                                      raw(head), explain(outcome))));
+  const std::string why = fmt::format("hand-over to head {} failed, and the blocks are given up: {}",
+                                      raw(head), explain(outcome));
+  call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
 }
 
 Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
@@ -75,12 +75,11 @@ Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, D
   if (closed_) return fail(done, worker_closed());
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
   accepting->deadline = runtime_.after(timeout, [self = accepting.get()] {
-    self->call.answer(
-        unavailable(fmt::format("timed out: nothing was offered under the tag \"{}\"", self->tag)));
+    self->end(unavailable(fmt::format("timed out: no offer was taken under the tag \"{}\"", self->tag)));
   });
   accepting_.push_back(accepting);
   for (size_t device = 0; device < router_.devices(); ++device) ring(device);
-  return std::shared_ptr<Cancellable>(accepting, &accepting->call);
+  return accepting;
 }
 
 void Client::on_release_request(std::function<void(ReleaseRequest)> listener) {
@@ -148,7 +147,9 @@ bool Client::match(const std::shared_ptr<Accepting>& accepting) {
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.answers(device)) continue;
     const Shelf& shelf = mailboxes_[device].shelf;
-    if (shelf.accepts < accepting->serial || shelf.reader.lock() != router_.tenant(device)) {
+    const Accepting* taker = mailboxes_[device].taker;
+    const bool putting_back = taker != nullptr && taker->call.answered();
+    if (putting_back || shelf.accepts < accepting->serial || shelf.reader.lock() != router_.tenant(device)) {
       all_read = false;
       continue;
     }
@@ -162,7 +163,7 @@ bool Client::match(const std::shared_ptr<Accepting>& accepting) {
     }
   }
   if (first == nullptr) return false;
-  if (!all_read || mailboxes_[place].taking) return true;
+  if (!all_read || mailboxes_[place].taker != nullptr) return true;
   take(accepting, place, *first);
   return false;
 }
@@ -170,16 +171,22 @@ bool Client::match(const std::shared_ptr<Accepting>& accepting) {
 Job Client::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
   const std::shared_ptr<Tenant> tenant = router_.tenant(device);
   Mailbox& mailbox = mailboxes_[device];
-  accepting->taking = mailbox.taking = true;
-  std::optional<Entries> taken = co_await take_offer(*tenant, offer, accepting->most);
-  if (taken && accepting->call.answered()) {
-    co_await give_back(*tenant, std::move(*taken));
-  } else if (taken) {
-    const Handle handle = ledger_.add(tenant, std::move(*taken));
-    handle->need_extras().tag = accepting->tag;
-    accepting->call.answer(handle);
+  accepting->taking = true;
+  mailbox.taker = accepting.get();
+  Taker taker{accepting->most, [&] { return !accepting->call.answered(); },
+              [&](Entries entries) {
+                accepting->won = ledger_.add(tenant, std::move(entries));
+                accepting->won->need_extras().tag = accepting->tag;
+              }};
+  co_await take_offer(*tenant, offer, std::move(taker));
+  const bool may_stand_again = accepting->call.answered();
+  if (accepting->won) accepting->call.answer(std::move(accepting->won));
+  accepting->taking = false;
+  mailbox.taker = nullptr;
+  if (may_stand_again) {
+    mailbox.shelf.accepts = 0;
+    ring(device);
   }
-  accepting->taking = mailbox.taking = false;
   // Even if it failed, so that it is tried again only after another read.
   std::erase_if(mailbox.shelf.offers, [&](const offers::Offer& listed) {
     return listed.index == offer.index && listed.state == offer.state;

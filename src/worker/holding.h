@@ -25,11 +25,18 @@ inline Task<> give_back(Tenant& tenant, Entries entries) {
 // A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
 // one.
 struct Holding {
+  struct Waiter {
+    uint64_t turn = 0;
+    uint32_t accesses = 0;  // that began before it, and have not ended
+    std::coroutine_handle<> coroutine;
+  };
+
   // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
   struct Extras {
     std::string tag;         // of the offer that it came from
     std::vector<bool> gaps;  // by entry: released on its own. Empty if none was
-    std::vector<std::coroutine_handle<>> idle_waiters;
+    std::vector<Waiter> waiters;
+    uint64_t turns = 0;  // how many have ever waited
   };
 
   Entries entries;  // in the order that offsets run through them; never changed
@@ -55,16 +62,34 @@ struct Holding {
     return all;
   }
 
-  // Awaitable: until none of its accesses can still reach the device.
-  struct Idle {
+  // Returns what end_access needs.
+  uint64_t begin_access() {
+    ++accesses;
+    return extras ? extras->turns : 0;
+  }
+  void end_access(uint64_t turns_before) {
+    --accesses;
+    if (!extras) return;
+    std::vector<Waiter>& waiters = extras->waiters;
+    for (Waiter& waiter : waiters) waiter.accesses -= waiter.turn > turns_before ? 1 : 0;
+    while (!waiters.empty() && waiters.front().accesses == 0) {
+      const std::coroutine_handle<> first = waiters.front().coroutine;
+      waiters.erase(waiters.begin());
+      first.resume();
+    }
+  }
+
+  // Awaitable: until no access that has begun can still reach the device. Later ones do not hold it up.
+  struct Drained {
     Holding& holding;
     bool await_ready() const { return holding.accesses == 0; }
     void await_suspend(std::coroutine_handle<> waiter) {
-      holding.need_extras().idle_waiters.push_back(waiter);
+      Extras& extras = holding.need_extras();
+      extras.waiters.push_back({++extras.turns, holding.accesses, waiter});
     }
     void await_resume() const {}
   };
-  Idle idle() { return {*this}; }
+  Drained drained() { return {*this}; }
 };
 using Handle = std::shared_ptr<Holding>;
 

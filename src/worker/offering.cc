@@ -38,7 +38,7 @@ Task<Published> write_record(Port& port, const Entries& entries, const Proposal&
     // Among the first few, so that few bodies are ever backed by memory.
     offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
     offer.terms = {offer.state.serial() + 1,
-                   inbox->now + proposal.lifetime,
+                   proposal.deadline.value_or(inbox->now + proposal.lifetime),
                    Owner::offeree(proposal.to, inbox->head.tenancy.number()),
                    static_cast<uint32_t>(entries.size()),
                    proposal.id,
@@ -61,6 +61,44 @@ Task<Published> write_record(Port& port, const Entries& entries, const Proposal&
   if (!stored) co_return Published::kLost;
   if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
   co_return stored->ok() ? Published::kReady : Published::kBeaten;
+}
+
+// Moves a ready offer's record to `taken`, and makes its blocks mine. Returns them, with their offered words.
+Task<std::optional<Entries>> win_record(Tenant& tenant, Offer& offer, const Taker& taker) {
+  Port& port = tenant.port;
+  const std::optional<std::vector<offers::Item>> items =
+      co_await offers::read_items(port.claims(), port.layout(), offer);
+  const bool sound = items && items->size() == offer.terms.count &&
+                     offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
+  if (!sound) co_return std::nullopt;
+
+  // A claim from stale stock may be trying for one. It will miss, and must not cost the offer its turn.
+  bool contested = false;
+  for (const offers::Item& item : *items) {
+    tenant.placement.forget(segment_of(item.block));
+    contested |= port.is_mine(item.block);
+  }
+  if (contested) co_await port.reachable();
+
+  // Making them mine first keeps out this slot's other calls, and a block that is listed twice.
+  Entries entries;
+  for (const offers::Item& item : *items) {
+    if (port.is_mine(item.block)) break;
+    port.set_mine(item.block, true);
+    entries.push_back({item.block, offer.word_of(item)});
+  }
+  bool taken = entries.size() == items->size() && taker.waits();
+  if (taken) taken = co_await advance(port, offer, OfferStage::kTaken, port.owner().bits());
+  if (taken) co_return entries;
+  for (const Entry& entry : entries) port.set_mine(entry.block, false);
+  co_return std::nullopt;
+}
+
+// Whether it won them all.
+Task<bool> own(Port& port, std::span<Entry> entries) {
+  Port::Pass owning = port.pass(entries, port.owner());
+  const std::vector<Miss> misses = co_await owning;
+  co_return misses.empty() && !port.lost();
 }
 
 }  // namespace
@@ -131,57 +169,43 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
   co_return port.lost() ? Published::kLost : outcome;
 }
 
-Task<std::optional<Entries>> take_offer(Tenant& tenant, Offer offer, BlockCount most) {
+Task<> take_offer(Tenant& tenant, Offer offer, Taker taker) {
   Port& port = tenant.port;
-  const std::optional<std::vector<offers::Item>> items =
-      co_await offers::read_items(port.claims(), port.layout(), offer);
-  const bool sound = items && items->size() == offer.terms.count &&
-                     offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
-  if (!sound) co_return std::nullopt;
+  const std::optional<Entries> offered = co_await win_record(tenant, offer, taker);
+  if (!offered) co_return;
 
-  // A claim from stale stock may be trying for one. It will miss, and must not cost the offer its turn.
-  bool contested = false;
-  for (const offers::Item& item : *items) {
-    tenant.placement.forget(segment_of(item.block));
-    contested |= port.is_mine(item.block);
-  }
-  if (contested) co_await port.reachable();
-
-  // Making them mine first keeps out this slot's other calls, and a block that is listed twice.
-  Entries entries;
-  for (const offers::Item& item : *items) {
-    if (port.is_mine(item.block)) break;
-    port.set_mine(item.block, true);
-    entries.push_back({item.block, offer.word_of(item)});
-  }
-  bool taken = entries.size() == items->size();
-  if (taken) taken = co_await advance(port, offer, OfferStage::kTaken, port.owner().bits());
-  if (!taken) {
-    for (const Entry& entry : entries) port.set_mine(entry.block, false);
-    co_return std::nullopt;
+  Entries entries = *offered;
+  const auto kept = static_cast<ptrdiff_t>(std::min<BlockCount>(taker.most, entries.size()));
+  bool whole = co_await own(port, std::span(entries).first(kept));
+  const bool received = whole && taker.waits();
+  if (received) {
+    taker.receive({entries.begin(), entries.begin() + kept});
+  } else if (whole) {
+    whole = co_await own(port, std::span(entries).subspan(kept));
   }
 
-  const auto kept = static_cast<ptrdiff_t>(std::min<BlockCount>(most, entries.size()));
-  Port::Pass owning = port.pass(std::span(entries).first(kept), port.owner());
-  const std::vector<Miss> misses = co_await owning;
-  const bool whole = misses.empty() && !port.lost();
-
-  Entries unwanted;
-  for (auto entry = entries.begin() + (whole ? kept : 0); entry != entries.end(); ++entry) {
-    const Word offered = offer.word_of((*items)[entry - entries.begin()]);
-    if (entry->word == offered || entry->word == offered.passed_to(port.owner())) {
-      unwanted.push_back(*entry);
-    } else {
-      port.set_mine(entry->block, false);
+  if (whole && !received) {
+    // Words that have been owned cannot return to the old record, so the worker gives them to its own host.
+    Proposal again{.to = port.identity().head,
+                   .id = offer.terms.id,
+                   .tag = offer.terms.tag,
+                   .deadline = offer.terms.deadline};
+    co_await publish(tenant, std::move(entries), std::move(again));
+  } else {
+    Entries unwanted;
+    for (size_t index = received ? kept : 0; index < entries.size(); ++index) {
+      const Word word = (*offered)[index].word;
+      if (entries[index].word == word || entries[index].word == word.passed_to(port.owner())) {
+        unwanted.push_back(entries[index]);
+      } else {
+        port.set_mine(entries[index].block, false);
+      }
     }
+    co_await give_back(tenant, std::move(unwanted));
   }
-  co_await give_back(tenant, std::move(unwanted));
-  const bool listed = whole && offer.terms.is_extent();
+  const bool listed = received && offer.terms.is_extent();
   co_await advance(port, offer, listed ? OfferStage::kAccepted : OfferStage::kUnused,
                    listed ? port.owner().bits() : 0);
-  if (!whole || port.lost()) co_return std::nullopt;
-  entries.resize(kept);
-  co_return entries;
 }
 
 }  // namespace tenure::worker

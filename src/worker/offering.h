@@ -13,6 +13,7 @@ struct Proposal {
   Duration lifetime = offers::kDefaultLifetime;
   // Asked once the record is written and before any block is offered. False calls the offer off.
   std::function<Task<bool>()> confirm;
+  std::optional<DeviceTime> deadline;  // in place of `lifetime`
 };
 
 enum class Published : uint8_t {
@@ -30,7 +31,14 @@ std::string_view explain(Published outcome);
 // Offers the blocks, which are mine to begin with and not afterwards. Unless it is kReady they become free.
 Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal);
 
-// Takes the first `most` blocks of a ready offer, or none if anything goes wrong. The rest become free.
-Task<std::optional<Entries>> take_offer(Tenant& tenant, offers::Offer offer, BlockCount most);
+struct Taker {
+  BlockCount most = 0;
+  std::function<bool()> waits;
+  std::function<void(Entries)> receive;
+};
+
+// The taker receives the first `most` blocks of a ready offer, or none if anything goes wrong. The rest
+// become free. If it stops waiting first, the whole offer stands again.
+Task<> take_offer(Tenant& tenant, offers::Offer offer, Taker taker);
 
 }  // namespace tenure::worker

@@ -23,7 +23,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   Cancel begin(Duration timeout) {
     call_.limit(port().runtime(), port().runtime().now() + timeout, port().obstacle());
-    if (handle_) ++handle_->accesses;
+    if (handle_) turns_before_ = handle_->begin_access();
     advance();
     return std::shared_ptr<Cancellable>(shared_from_this(), &call_);
   }
@@ -54,10 +54,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     }
     if (unanswered_ > 0) return;
     call_.answer(std::monostate());
-    if (!handle_ || --handle_->accesses > 0 || !handle_->extras) return;
-    for (const std::coroutine_handle<> waiter : std::exchange(handle_->extras->idle_waiters, {})) {
-      waiter.resume();
-    }
+    if (handle_) handle_->end_access(turns_before_);
   }
 
   // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
@@ -99,6 +96,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const Word expect_;
   const Buffer buffer_;
   Call<> call_;
+  uint64_t turns_before_ = 0;
   uint64_t sent_ = 0;
   unsigned unanswered_ = 0;
 };

@@ -1,6 +1,7 @@
 """Add, release, reclaim, hand-over and defragmentation, on real processes."""
 
 import concurrent.futures
+import contextlib
 import random
 import subprocess
 import threading
@@ -10,7 +11,7 @@ import pytest
 
 import tenure
 from faults import settles_at
-from harness import BLOCK, TENURE, native_env
+from harness import BLOCK, TENURE, native_env, wait_until
 
 
 def add(cluster, head, tag, *arguments):
@@ -367,3 +368,63 @@ def test_workers_that_ignore_defragmentation_lose_nothing(configure):
     assert heard.get(timeout=30).to_defragment
     assert try_extent(claimer) is None
     assert cluster.status()["owned"] == owned
+
+
+def poll_for(worker, tag, dice, **options):
+    """Accepts with timeouts that end at every step of taking an offer."""
+    for timeout in sorted(10 ** dice.uniform(-5, -3) for _ in range(8)):
+        with contextlib.suppress(tenure.Unavailable):
+            return worker.accept(tag, timeout, **options)
+    return worker.accept(tag, **options)
+
+
+@pytest.mark.parametrize("devices", [1, 2])
+def test_accepts_that_time_out_lose_no_hand_over_and_keep_the_order(configure, transport, devices):
+    cluster = configure(transport=transport, devices=devices).start()
+    givers, receiver = [cluster.connect(0), cluster.connect(0)], cluster.connect(1)
+    dice = random.Random(1)
+    for _ in range(100):
+        given = []
+        for giver in givers:
+            claim = giver.claim(blocks=3)
+            given.append((claim.blocks, dice.randbytes(8)))
+            claim.write(BLOCK, given[-1][1])
+            claim.give(1, "kv")
+            time.sleep(0.02 * (devices - 1))  # devices share no clock
+        for (blocks, text), most in zip(given, (2, 3), strict=True):
+            with poll_for(receiver, "kv", dice, blocks=most) as claim:
+                assert (claim.blocks, claim.read(BLOCK, 8)) == (blocks[:most], text)
+    wait_until(lambda: cluster.status()["free"] == 2048)
+    cluster.audit()
+
+
+def test_accepts_that_time_out_lose_no_extent(cluster):
+    fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
+    dice = random.Random(1)
+    for number in range(100):
+        fabric.add(1, "weights", 3, id=f"add-{number}")
+        with poll_for(receiver, "weights", dice) as claim:
+            assert claim.read(0, 8) == bytes(8)
+            held = [(f"add-{number}", True, 3)]
+            wait_until(
+                lambda held=held: [(e.id, e.accepted, e.blocks) for e in fabric.list().extents] == held
+            )
+
+
+def test_a_partial_release_does_not_wait_for_later_reads(cluster):
+    claim = cluster.connect(0).claim(blocks=9)
+    over = threading.Event()
+
+    def read():
+        buffer = bytearray(8 * BLOCK)
+        while not over.is_set():
+            claim.read_into(0, buffer)
+
+    with concurrent.futures.ThreadPoolExecutor(8) as readers:
+        reading = [readers.submit(read) for _ in range(8)]
+        try:
+            time.sleep(0.3)
+            assert claim.release_blocks(claim.blocks[8:]) == 1
+        finally:
+            over.set()
+    assert [each.result() for each in reading] == [None] * 8

@@ -98,13 +98,19 @@ class Scenario {
     }
   }
 
-  // In a quiet pool a hand-over arrives, and adds that race make one offer for each id.
+  // In a quiet pool a hand-over arrives, even after an accept that timed out, and adds that race make one
+  // offer for each id.
   void trade() {
     const std::vector<User*> able = able_users();
     if (!world_.trading || able.empty()) return;
     User& receiver = *chance_.pick(able);
     if (const std::optional<std::string> tag = chance_.pick(able)->give_surely(receiver.head)) {
-      receiver.accept_surely(*tag);
+      if (chance_.one_in(2)) {
+        await_calls();
+        receiver.accept_hastily(*tag);
+        await_calls();
+      }
+      if (!world_.parcels.at(*tag).acceptor) receiver.accept_surely(*tag);
       await_calls();
     }
     if (room(false) < std::max<BlockCount>(3, world_.blocks / 8)) return;

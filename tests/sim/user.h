@@ -20,6 +20,7 @@ class User {
   void claim_surely(BlockCount blocks, bool contiguous) { claim(blocks, contiguous, kPatient, true); }
   // Returns the tag, if it had a claim to give.
   std::optional<std::string> give_surely(Head to);
+  void accept_hastily(const std::string& tag) { accept(tag, chance_.up_to(1500us), false); }
   void accept_surely(const std::string& tag) { accept(tag, kPatient, true); }
   void accept_all();
   void read_every_claim();
