@@ -13,8 +13,6 @@ SlotLabel label_of(const Member& member) {
   return label;
 }
 
-bool in_use(const SlotRecord& record) { return record.tenancy.fenced_through() != record.tenancy.number(); }
-
 }  // namespace
 
 Slots::Slots(Shared& shared, const Layout& layout, Channel& commands, Channel& bulk)
@@ -38,13 +36,13 @@ std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {
 }
 
 bool Slots::is_clean(Slot slot) const {
-  return !in_use(records_[raw(slot)]) && records_[raw(slot)].owned == 0 && !sweeping_[raw(slot)];
+  return !records_[raw(slot)].tenancy.in_use() && records_[raw(slot)].owned == 0 && !sweeping_[raw(slot)];
 }
 
 std::bitset<kMaxSlots> Slots::unswept() const {
   std::bitset<kMaxSlots> slots;
   for (size_t slot = 0; slot < kMaxSlots; ++slot) {
-    slots[slot] = !in_use(records_[slot]) && records_[slot].owned != 0;
+    slots[slot] = !records_[slot].tenancy.in_use() && records_[slot].owned != 0;
   }
   return slots;
 }
@@ -82,7 +80,7 @@ Task<Status> Slots::reconcile() {
   for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
     const auto member = shared_.state.members.find(slot);
     const bool wanted = member != shared_.state.members.end() && epoch_of(slot, member->second.use);
-    if (!in_use(records_[raw(slot)]) || wanted) continue;
+    if (!records_[raw(slot)].tenancy.in_use() || wanted) continue;
     sent.push_back(
         commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{records_[raw(slot)].tenancy.number(), slot})));
   }

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,11 @@ inline std::string lower_case(std::string_view text) {
   std::string lower(text);
   for (char& c : lower) c = static_cast<char>(std::tolower(static_cast<unsigned char>(c)));
   return lower;
+}
+
+// The text in a field that is padded with zeros.
+inline std::string unpadded(std::span<const char> field) {
+  return {field.begin(), std::ranges::find(field, '\0')};
 }
 
 // Nothing unless all of `text` is one decimal number that fits.

@@ -4,6 +4,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/log_search.h"
 #include "cli/options.h"
 #include "control/operator.h"
@@ -96,8 +97,7 @@ Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock 
   if (present.fenced || owner.state() != BlockState::kOwned) return present;
   const uint64_t slot = Layout::slot_index(owner.head(), owner.slot());
   present.fenced = !read(port.layout.slots, slot).tenancy.is_live();
-  const SlotLabel label = read(port.layout.labels, slot);
-  present.worker.assign(label.name.begin(), std::ranges::find(label.name, '\0'));
+  present.worker = unpadded(read(port.layout.labels, slot).name);
   return present;
 }
 

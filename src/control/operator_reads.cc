@@ -1,16 +1,12 @@
 // The half of Operator that only looks.
 #include <algorithm>
 
+#include "base/text.h"
 #include "control/operator.h"
 #include "control/within.h"
 
 namespace tenure::control {
 namespace {
-
-template <size_t kSize>
-std::string text_of(const std::array<char, kSize>& padded) {
-  return {padded.begin(), std::ranges::find(padded, '\0')};
-}
 
 Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
   const uint64_t count = heads.records.size() * kMaxSlots;
@@ -32,8 +28,8 @@ Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
     if (!reply.ok()) co_return Loaded<WorkerStatus>{reply.status};
     for (size_t index = 0; index < batch.size(); ++index) {
       const auto label = read_as<SlotLabel>(reply.payload, index);
-      workers.records[first + index].name = text_of(label.name);
-      workers.records[first + index].version = text_of(label.version);
+      workers.records[first + index].name = unpadded(label.name);
+      workers.records[first + index].version = unpadded(label.version);
     }
   }
   co_return workers;

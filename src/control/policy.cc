@@ -42,7 +42,7 @@ void put(Json& object, const Settings& settings, const Fields<Settings>& fields)
   for (const auto& [name, field] : fields) {
     if (const Setting setting = settings.*field; setting != Setting()) {
       object[name] = {
-          {"counter", setting.counter()}, {"author", author_of(setting)}, {"value", setting.value()}};
+          {"counter", setting.counter()}, {"author", setting.author()}, {"value", setting.value()}};
     }
   }
 }

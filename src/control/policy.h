@@ -17,8 +17,6 @@ inline constexpr Duration kDefaultSilence = 3s;
 inline constexpr Duration kShortestSilence = 1s;
 inline constexpr Duration kLongestSilence = 24h;
 
-constexpr uint8_t author_of(Setting setting) { return static_cast<uint8_t>(setting.bits() >> 32); }
-
 struct HeadPolicy {
   static constexpr uint32_t kDrained = 1U << 31;  // in `quota`: the limit is 0 until this is cleared
 

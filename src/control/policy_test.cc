@@ -60,7 +60,7 @@ TEST(Policy, ReadsAndWritesTheSample) {
   EXPECT_EQ(policy.pool.silence(), 5s);
   EXPECT_EQ(policy.heads.at(Head{3}).banned, Setting(3, 8, 1));
   EXPECT_EQ(policy.heads.at(Head{3}).limit(), 512);
-  EXPECT_EQ(FenceCause{author_of(policy.heads.at(Head{7}).fence)}, FenceCause::kKeyRevoked);
+  EXPECT_EQ(FenceCause{policy.heads.at(Head{7}).fence.author()}, FenceCause::kKeyRevoked);
   EXPECT_EQ(format_policy(policy), sample);
   EXPECT_EQ(parse_policy("\xEF\xBB\xBF" + sample + "\r\n"), policy);
 }

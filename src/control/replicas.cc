@@ -15,7 +15,7 @@ constexpr Duration kReadLimitIfDown = 150ms;  // so that one dead device does no
 // Counters then leap by this much, so that such a change cannot override a later one.
 constexpr uint32_t kCounterLeap = 256;
 
-Setting order_of(Setting fence) { return {fence.counter(), author_of(fence), 0}; }
+Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
 
 void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
@@ -29,7 +29,7 @@ std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const 
     if (order_of(held) >= wanted.fence) continue;
     const auto incarnation = static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
-             {wanted.fence.counter(), author_of(wanted.fence), incarnation});
+             {wanted.fence.counter(), wanted.fence.author(), incarnation});
   }
   return writes;
 }
@@ -38,12 +38,12 @@ std::vector<Fence> fences_due(const Replica& copy) {
   std::vector<Fence> fences;
   for (size_t head = 0; head < copy.heads.records.size(); ++head) {
     const Tenancy<Incarnation> tenancy = copy.heads.records[head].tenancy;
-    if (tenancy.fenced_through() == tenancy.number()) continue;
+    if (!tenancy.in_use()) continue;
     const PolicyRecord& record = copy.records[head];
     const bool ordered =
         record.fence != Setting() && record.fence.value() == static_cast<uint32_t>(raw(tenancy.number()));
     if (!ordered && record.banned.value() == 0) continue;
-    const FenceCause cause = ordered ? FenceCause{author_of(record.fence)} : FenceCause::kBan;
+    const FenceCause cause = ordered ? FenceCause{record.fence.author()} : FenceCause::kBan;
     fences.push_back({.incarnation = tenancy.number(), .head = static_cast<Head>(head), .cause = cause});
   }
   return fences;

@@ -16,9 +16,6 @@ struct Quarry {
   std::vector<Range> counts;  // the device's counts of those words
 };
 
-constexpr Head head_of(Home home) { return static_cast<Head>(home.bits() / kMaxSlots % kMaxHeads); }
-static_assert(head_of(Home(Head{1023}, Slot{31}, DeviceTime(1h))) == Head{1023});
-
 // The segments that are not empty. Those that the quarry last called home come first, since that is where
 // most of its blocks are, and often all.
 std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView occupancy, Start start) {
@@ -27,7 +24,7 @@ std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView o
   for (uint32_t index = 0; index < homes.size() / sizeof(Home); ++index) {
     if (read_as<Occupancy>(occupancy, index) == 0) continue;
     const auto home = read_as<Home>(homes, index);
-    (home != Home() && quarry.heads[raw(head_of(home))] ? route : rest).push_back(Segment{index});
+    (home != Home() && quarry.heads[raw(home.head())] ? route : rest).push_back(Segment{index});
   }
   for (std::vector<Segment>* part : {&route, &rest}) {
     if (start.downward) std::ranges::reverse(*part);
@@ -148,7 +145,7 @@ class Pass {
 // Whether `owner` names a fenced incarnation. The sweep mark plays no part, since any host can raise it.
 bool awaits_sweep(const HeadRecord& record, Owner owner) {
   const Incarnation newest = record.tenancy.fenced_through();
-  if (newest != record.tenancy.number() && owner.names(owner.head(), record.tenancy.number())) return false;
+  if (record.tenancy.in_use() && owner.names(owner.head(), record.tenancy.number())) return false;
   const uint32_t age = Owner::low_bits(Incarnation{raw(newest) - owner.incarnation_bits()});
   return age < raw(newest);
 }

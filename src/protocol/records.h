@@ -22,11 +22,9 @@ class Tenancy {
   constexpr Number number() const { return Number{bits_ >> 2}; }
   constexpr Standing standing() const { return static_cast<Standing>(bits_ & 3); }
   constexpr bool is_live() const { return standing() == Standing::kLive; }
+  constexpr bool in_use() const { return is_live() || standing() == Standing::kFencing; }
   // The newest number whose fence is complete, or 0.
-  constexpr Number fenced_through() const {
-    const bool in_use = is_live() || standing() == Standing::kFencing;
-    return Number{raw(number()) - (in_use ? 1 : 0)};
-  }
+  constexpr Number fenced_through() const { return Number{raw(number()) - (in_use() ? 1 : 0)}; }
   constexpr bool operator==(const Tenancy&) const = default;
 
  private:
@@ -54,6 +52,7 @@ class Setting {
       : bits_(uint64_t{counter} << 40 | uint64_t{author} << 32 | value) {}
 
   constexpr uint32_t counter() const { return bits_ >> 40; }
+  constexpr uint8_t author() const { return static_cast<uint8_t>(bits_ >> 32); }
   constexpr uint32_t value() const { return static_cast<uint32_t>(bits_); }
   constexpr uint64_t bits() const { return bits_; }
   constexpr auto operator<=>(const Setting&) const = default;
@@ -146,6 +145,7 @@ class Home {
   constexpr bool stands_at(DeviceTime now) const {
     return (bits_ >> 16) - millis(now) <= uint64_t{kLongest / 1ms};
   }
+  constexpr Head head() const { return static_cast<Head>(bits_ >> 5 & (kMaxHeads - 1)); }
   constexpr bool is_evacuating() const { return (bits_ & kEvacuating) != 0; }
   constexpr uint64_t bits() const { return bits_; }
   constexpr bool operator==(const Home&) const = default;
