@@ -106,14 +106,11 @@ std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload) {
 }
 
 bool is_well_formed(const Identity& identity) {
-  if (!is_zero(identity.zero) || identity.purpose > Purpose::kWatch || !is_well_formed(identity.head) ||
-      raw(identity.device_index) >= kMaxDevices || raw(identity.incarnation) > kMaxTenancyNumber) {
-    return false;
-  }
+  if (!is_in_range(identity) || raw(identity.incarnation) > kMaxTenancyNumber) return false;
   const bool has_no_slot = identity.slot == Slot{} && identity.epoch == Epoch{};
   switch (identity.role) {
     case Role::kManager:
-      return has_no_slot && identity.head <= kOperator && identity.incarnation == Incarnation{};
+      return has_no_slot && identity.incarnation == Incarnation{};
     case Role::kAgent:
       return has_no_slot;
     case Role::kWorker:

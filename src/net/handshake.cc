@@ -4,13 +4,6 @@
 
 namespace tenure::net {
 
-bool well_formed(const Identity& who) {
-  const unsigned heads = who.role == Role::kManager ? raw(kOperator) + 1 : kMaxHeads;
-  return who.role >= Role::kManager && who.role <= Role::kWorker && who.purpose <= Purpose::kWatch &&
-         raw(who.head) < heads && raw(who.slot) < kMaxSlots && raw(who.device_index) < kMaxDevices &&
-         who.zero == decltype(who.zero){};
-}
-
 ByteView Handshake::received(size_t size) {
   room_ = room_.subspan(size);
   return room_.empty() ? advance() : ByteView();

@@ -52,9 +52,6 @@ struct Verdict {
 
 static_assert(sizeof(Hello) == 88 && sizeof(Challenge) == 48 && sizeof(Verdict) == 64);
 
-// Whether every field is in range. Holding a key does not make it so.
-bool well_formed(const Identity& who);
-
 // The caller reads into room(), says how much came, and sends what it gets back. Nothing past the end of the
 // handshake is ever read, and nothing is allocated.
 class Handshake {

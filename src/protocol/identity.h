@@ -43,6 +43,9 @@ static_assert(sizeof(Identity) == 40);
 // A command-line tool with the managers' key.
 inline constexpr Head kOperator{kMaxManagers};
 
+// Whether every field is in range. Holding a key does not make it so.
+bool is_in_range(const Identity& who);
+
 using Key = std::array<unsigned char, 32>;
 
 struct Credential {

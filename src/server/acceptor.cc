@@ -117,7 +117,7 @@ bool Acceptor::shake_hands(Place caller) {
   net::DeviceHandshake& handshake = caller->handshake;
   while (true) {
     const Identity* who = handshake.identity();
-    if (cuts_ != nullptr && who != nullptr && net::well_formed(*who) && cuts_->holds(*who)) {
+    if (cuts_ != nullptr && who != nullptr && is_in_range(*who) && cuts_->holds(*who)) {
       caller->entry.reset();
       return false;
     }
@@ -137,7 +137,7 @@ bool Acceptor::shake_hands(Place caller) {
 }
 
 device::Admission Acceptor::admit(const Identity& who) {
-  if (!net::well_formed(who)) return {.status = Status::kBadRequest};
+  if (!is_in_range(who)) return {.status = Status::kBadRequest};
   if (who.device_index != options_.index) return {.status = Status::kDenied};
   return backend_.admit(lane_, who, device_now());
 }
