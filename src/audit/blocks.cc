@@ -25,7 +25,7 @@ bool Checker::Replay::Host::is_named_by(Owner owner) const {
 void Checker::Replay::access(const Record& record) {
   const Address address{record.address};
   const uint64_t bytes = bytes_in(record);
-  if (record.op == Op::kCas && layout_.table.contains(address)) {
+  if (log::is_table_cas(record, layout_)) {
     if (record.address % sizeof(Word) != 0 || address + bytes > layout_.table.end()) {
       return fail(Rule::kLogIntact, record, "is not on whole words of the table");
     }

@@ -63,8 +63,7 @@ History history_of(const cluster::Config& config, DeviceIndex device, const Opti
         spells.back().end =
             hit.gap == log::Break::kNewMemory ? "the device lost its memory" : "the log has a gap";
       }
-    } else if (change->op == Op::kCas && change->result == Status::kOk &&
-               hit.source->layout.table.contains(Address{change->address})) {
+    } else if (log::is_table_cas(*change, hit.source->layout) && change->result == Status::kOk) {
       if (change->before != Owner()) {
         if (!goes_on()) spells.push_back({change->before});
         spells.back().until = change->stamp;

@@ -44,9 +44,9 @@ struct Device::Parts {
 void Device::Parts::recover(DeviceTime now) {
   staging.recover([this](const log::Record& record) {
     if (record.result != Status::kOk) return true;
-    if (record.op >= Op::kAttach && record.op <= Op::kFenceSlot) return mailbox.is_committed(record);
+    if (log::is_event(record)) return mailbox.is_committed(record);
     // Any other record that is not settled at once comes before an effect that has not begun.
-    if (record.op != Op::kCas || !memory.layout().table.contains(Address{record.address})) return false;
+    if (!log::is_table_cas(record, memory.layout())) return false;
     table.redo(record);
     return true;
   });

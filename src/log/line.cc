@@ -33,9 +33,6 @@ bool is_slot_command(const Record& record) {
 bool is_fence(const Record& record) {
   return is_event(record) && (record.op == Op::kFence || record.op == Op::kFenceSlot);
 }
-bool is_table_cas(const Record& record, const Layout& layout) {
-  return record.op == Op::kCas && layout.table.contains(Address{record.address});
-}
 
 void append_owner(char*& out, std::string_view key, Owner owner) {
   if (owner.state() == BlockState::kFree) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/identity.h"
+#include "protocol/layout.h"
 #include "protocol/wire.h"
 
 namespace tenure::log {
@@ -40,6 +41,10 @@ static_assert(sizeof(Record) == 48);
 // Of a load, a store or a CAS.
 constexpr uint64_t bytes_in(const Record& record) {
   return uint64_t{record.length} * (record.op == Op::kCas ? sizeof(Word) : 1);
+}
+
+constexpr bool is_table_cas(const Record& record, const Layout& layout) {
+  return record.op == Op::kCas && layout.table.contains(Address{record.address});
 }
 
 // A lost race is no rejection: the guard never judged it.
