@@ -175,7 +175,7 @@ void save_records(const std::filesystem::path& file, const Workload& workload, T
 
 PoolView view_pool(const cluster::Config& config) {
   net::Loop loop;
-  control::Operator pool(loop, control::sites_of(config), config.managers_key());
+  control::Operator pool(loop, config);
   PoolView view{.table = read_owners(loop, pool, config.devices.size())};
   for (size_t device = 0; device < config.devices.size(); ++device) {
     control::Heads heads = loop.run(pool.heads(static_cast<DeviceIndex>(device)));

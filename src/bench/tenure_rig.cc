@@ -37,7 +37,7 @@ class TenureRig : public Rig {
       : venue_(venue),
         config_(create_cluster(venue)),
         cuts_(venue.folder / "cuts"),
-        pool_(venue.loop, control::sites_of(config_), config_.managers_key()),
+        pool_(venue.loop, config_),
         devices_(config_.devices.size()) {
     // A device that watches for cuts does a little more work.
     const bool cuts = std::ranges::count(venue.workload.faults, Action::kCut, &Fault::action) > 0;

@@ -26,8 +26,7 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
 }  // namespace
 
 Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
-  const std::vector<control::Site> sites = control::sites_of(config);
-  control::Operator pool(runtime, sites, config.managers_key());
+  control::Operator pool(runtime, config);
   const Instant deadline = runtime.now() + patience;
   for (;;) {
     const control::PoolStatus status = co_await pool.status();

@@ -8,9 +8,7 @@
 
 namespace tenure::cli {
 
-Console::Console(const Common& common)
-    : config(cluster::load_config(common.dir)),
-      pool(loop, control::sites_of(config), config.managers_key()) {}
+Console::Console(const Common& common) : config(cluster::load_config(common.dir)), pool(loop, config) {}
 
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));

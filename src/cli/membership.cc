@@ -30,10 +30,7 @@ struct Flags {
 // One head, as the running pool sees it.
 class Member {
  public:
-  Member(const Config& config, Head head)
-      : head_(head), pool_(loop_, control::sites_of(config), config.managers_key()) {
-    look();
-  }
+  Member(const Config& config, Head head) : head_(head), pool_(loop_, config) { look(); }
 
   void look() { status_ = loop_.run(pool_.status()); }
   bool all_reached() const { return status_.unreached.empty(); }

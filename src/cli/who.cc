@@ -79,7 +79,7 @@ History history_of(const cluster::Config& config, DeviceIndex device, const Opti
 
 Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock block) {
   net::Loop loop;
-  control::Operator pool(loop, control::sites_of(config), config.managers_key());
+  control::Operator pool(loop, config);
   control::Port& port = pool.port(device);
   Present present;
   const auto read = [&]<typename Record>(const Region<Record>& region, uint64_t index) {

@@ -1,6 +1,6 @@
 // What commands do to a pool, with the managers' key:
 //
-//   control::Operator op(loop, control::sites_of(config), config.managers_key());
+//   control::Operator op(loop, config);
 //   const control::Outcome outcome = loop.run(op.fence(Head{3}));
 //
 // Every call ends by its timeout, and says which devices it could not reach. Calls may overlap, and must end
@@ -58,6 +58,8 @@ class Operator {
   static constexpr Duration kTimeout = 5s;
 
   Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
+  Operator(Runtime& runtime, const cluster::Config& config)
+      : Operator(runtime, sites_of(config), config.managers_key()) {}
 
   // Reads try once, so a device that refuses connections costs no wait.
   Task<PoolStatus> status(Duration timeout = kTimeout);

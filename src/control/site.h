@@ -18,12 +18,10 @@ struct Site {
 
 // By DeviceIndex.
 inline std::vector<Site> sites_of(const cluster::Config& config) {
-  const bool rings = config.transport == cluster::Transport::kShm;
   std::vector<Site> sites;
   sites.reserve(config.devices.size());
   for (const cluster::DeviceConfig& device : config.devices) {
-    sites.push_back(
-        {{device.address, rings ? device.ring_socket.string() : ""}, device.first_block, device.blocks});
+    sites.push_back({{device.address, device.ring_socket}, device.first_block, device.blocks});
   }
   return sites;
 }

@@ -23,7 +23,7 @@ Task<bool> done(Task<T> task) {
 struct Fabric::Parts {
   explicit Parts(const std::filesystem::path& directory)
       : config(cluster::load_config(directory)),
-        pool(loop, control::sites_of(config), config.managers_key()),
+        pool(loop, config),
         desk(loop, pool, config.devices.size(), config.managers_key()) {}
 
   template <typename T>
