@@ -1,15 +1,14 @@
-// tenure pool: runs one device.
+// `tenure pool`: runs one device.
 #include "server/pool.h"
 
-#include <fmt/core.h>
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
-#include "cluster/address.h"
 #include "cluster/config.h"
 #include "monitor/monitor.h"
 #include "net/loop.h"
+#include "server/configure.h"
 
 namespace tenure::cli {
 namespace {
@@ -18,33 +17,6 @@ struct Arguments {
   unsigned index = 0;
   std::string cuts;
 };
-
-std::string host_of(const std::string& address) { return cluster::parse_address(address).host; }
-
-server::PoolOptions options_for(const cluster::Config& config, const Arguments& arguments) {
-  if (arguments.index >= config.devices.size()) {
-    throw std::invalid_argument(fmt::format("there is no device {}: {} lists {}, counted from 0",
-                                            arguments.index, (config.dir / cluster::kConfigFile).string(),
-                                            config.devices.size()));
-  }
-  const cluster::DeviceConfig& device = config.devices[arguments.index];
-  const unsigned neighbours = std::ranges::count(config.devices, host_of(device.address),
-                                                 [](const auto& other) { return host_of(other.address); });
-  return {.server = {.listen = device.listen,
-                     .ring_socket = device.ring_socket,
-                     .root_key = config.root_key(),
-                     .index = static_cast<DeviceIndex>(arguments.index),
-                     .encrypt_loopback = config.encrypt_loopback,
-                     .lanes = server::LaneCounts::to_suit(device.threads, neighbours),
-                     .cuts = arguments.cuts},
-          .device = {.memory = device.memory,
-                     .first_block = device.first_block,
-                     .blocks = device.blocks,
-                     .latency = config.latency,
-                     .memory_budget = device.memory_budget},
-          .log = device.log,
-          .log_bytes = device.log_bytes};
-}
 
 void prepare_process() {
   net::block_stop_signals();
@@ -55,7 +27,8 @@ void prepare_process() {
 int run(const Common& common, const Arguments& arguments) {
   prepare_process();
   const cluster::Config config = cluster::load_config(common.dir);
-  const server::PoolOptions options = options_for(config, arguments);
+  server::PoolOptions options = server::options_for(config, arguments.index);
+  options.server.cuts = arguments.cuts;
   cluster::make_runtime_folder(config);
   for (const cluster::Path& folder :
        {options.log, options.device.memory.parent_path(), options.server.ring_socket.parent_path()}) {

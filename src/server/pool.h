@@ -9,7 +9,7 @@ namespace tenure::server {
 
 struct PoolOptions {
   Options server;
-  device::Options device;  // all but `lanes`, `id_if_new` and `ring`
+  device::Options device;  // all but `lanes`, `id_if_new`, `ring` and `clock`
   std::filesystem::path log;
   uint64_t log_bytes = 0;
 };

@@ -1,0 +1,34 @@
+#include "server/configure.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "cluster/deployment.h"
+
+namespace tenure::server {
+
+PoolOptions options_for(const cluster::Config& config, unsigned index) {
+  if (index >= config.devices.size()) {
+    throw std::invalid_argument(fmt::format("there is no device {}: {} lists {}, counted from 0", index,
+                                            (config.dir / cluster::kConfigFile).string(),
+                                            config.devices.size()));
+  }
+  const cluster::DeviceConfig& device = config.devices[index];
+  const unsigned neighbours = std::ranges::count(config.devices, machine_of(device), cluster::machine_of);
+  return {.server = {.listen = device.listen,
+                     .ring_socket = device.ring_socket,
+                     .root_key = config.root_key(),
+                     .index = static_cast<DeviceIndex>(index),
+                     .encrypt_loopback = config.encrypt_loopback,
+                     .lanes = LaneCounts::to_suit(device.threads, neighbours)},
+          .device = {.memory = device.memory,
+                     .first_block = device.first_block,
+                     .blocks = device.blocks,
+                     .latency = config.latency,
+                     .memory_budget = device.memory_budget},
+          .log = device.log,
+          .log_bytes = device.log_bytes};
+}
+
+}  // namespace tenure::server
