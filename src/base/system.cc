@@ -36,6 +36,12 @@ Fd open_file(const std::filesystem::path& path, int flags) {
   return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), what));
 }
 
+PipeEnds make_pipe() {
+  std::array<int, 2> ends{};
+  checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
 bool lock_within(Duration patience, const Fd& file, int kind, const std::filesystem::path& path) {
   constexpr Duration kPause = 2ms;
   for (; flock(file.get(), kind | LOCK_NB) != 0; patience -= kPause) {
@@ -100,9 +106,10 @@ BlockedSignals::BlockedSignals(std::initializer_list<int> numbers) {
   pthread_sigmask(SIG_BLOCK, &set_, nullptr);
 }
 
-bool BlockedSignals::wait(Duration limit) const {
+std::optional<int> BlockedSignals::wait(Duration limit) const {
   const timespec patience{limit / 1s, (limit % 1s).count()};
-  return sigtimedwait(&set_, nullptr, &patience) > 0;
+  const int number = sigtimedwait(&set_, nullptr, &patience);
+  return number > 0 ? std::optional(number) : std::nullopt;
 }
 
 void allow_many_files() {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstddef>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -43,6 +44,12 @@ class Fd {
 
 // open(2) with O_CLOEXEC. A file that it creates is its owner's alone.
 Fd open_file(const std::filesystem::path& path, int flags);
+
+struct PipeEnds {
+  Fd reading;
+  Fd writing;
+};
+PipeEnds make_pipe();  // closed on exec
 
 // flock(2) with LOCK_EX or LOCK_SH; false if another still holds it after `patience`. A process that was
 // killed keeps its lock until the kernel has taken its mappings down.
@@ -89,12 +96,19 @@ class BlockedSignals {
  public:
   BlockedSignals(std::initializer_list<int> numbers);
 
-  // Whether one came, or had come.
-  bool wait(Duration limit) const;
+  // The one that came, or had come, if any.
+  std::optional<int> wait(Duration limit) const;
 
  private:
   sigset_t set_{};
 };
+
+// For each round of a loop that spins.
+inline void relax_cpu() {
+#ifdef __x86_64__
+  __builtin_ia32_pause();
+#endif
+}
 
 // Raises this process's limit on open files as far as it may.
 void allow_many_files();

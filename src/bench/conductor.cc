@@ -17,14 +17,6 @@ constexpr Duration kStartLimit = 300s;
 constexpr Duration kDrainLimit = 2 * kDefaultTimeout + 10s;
 constexpr Duration kSettleLimit = kReclaimLimit + 5s;
 
-void throw_if_stopped() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM}) sigaddset(&signals, number);
-  const timespec no_wait{};
-  if (const int number = sigtimedwait(&signals, nullptr, &no_wait); number > 0) throw Interrupted{number};
-}
-
 std::unique_ptr<Rig> start_rig(const Venue& venue) {
   switch (venue.options.target) {
     case Target::kTenure:
@@ -155,7 +147,7 @@ bool Conductor::wait(Instant limit, const std::function<bool()>& done) {
 
 void Conductor::turn(Instant until) {
   loop_.turn(std::min(until, now() + (part_ ? kCheckEvery : kTick)));
-  throw_if_stopped();
+  if (const std::optional<int> signal = stops_.wait(0s)) throw Interrupted{*signal};
   // One machine's workers cannot tell how much room the whole pool has.
   if (!part_) board_.cues().room = count_room(ledger_, board_.cues(), device_blocks_);
   if (now() - checked_at_ < kCheckEvery) return;

@@ -41,6 +41,7 @@ class Conductor {
   bool wait(Instant limit, const std::function<bool()>& done);
   void turn(Instant until);
 
+  const BlockedSignals stops_{SIGINT, SIGTERM};
   const Workload& workload_;
   const Options options_;
   const std::optional<Part> part_;

@@ -1,10 +1,7 @@
 #include "bench/scratch.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
-#include <array>
-#include <csignal>
 #include <thread>
 
 #include "cluster/config.h"
@@ -24,15 +21,15 @@ Scratch::Scratch(const fs::path& keep) {
     }
     path_ = fs::absolute(keep);
   }
-  std::array<int, 2> ends{};
-  checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
-  const Fd janitors_end(ends[0]);
-  lifeline_ = Fd(ends[1]);
+  PipeEnds ends = make_pipe();
+  lifeline_ = std::move(ends.writing);
   janitor_.emplace(
-      std::vector<std::string>{cluster::own_executable(), "--janitor", std::to_string(ends[0]),
+      std::vector<std::string>{cluster::own_executable(), "--janitor", std::to_string(ends.reading.get()),
                                keep.empty() ? "--dir" : "--keep", path_},
-      cluster::ChildOptions{
-          .output = "/dev/null", .keep = {ends[0]}, .own_session = true, .die_with_parent = false});
+      cluster::ChildOptions{.output = "/dev/null",
+                            .keep = {ends.reading.get()},
+                            .own_session = true,
+                            .die_with_parent = false});
 }
 
 Scratch::~Scratch() {

@@ -135,17 +135,16 @@ int run_detached(const Common& common, const Config& config) {
   const Path output = supervisor::output_file(config.dir, {cluster::Kind::kSupervisor});
   create_directory(output.parent_path());
   const Fd log = open_file(output, O_WRONLY | O_CREAT | O_APPEND);
-  std::array<int, 2> ends{};
-  checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
-  const Fd hear(ends[0]);
-  Fd tell(ends[1]);
+  PipeEnds news = make_pipe();
 
   if (checked(fork(), "cannot fork") == 0) {
     setsid();
     dup2(open_file("/dev/null", O_RDONLY).get(), STDIN_FILENO);
     dup2(log.get(), STDOUT_FILENO);
     dup2(log.get(), STDERR_FILENO);
-    const auto say = [&tell](const char* text) { dprintf(std::exchange(tell, {}).get(), "%s", text); };
+    const auto say = [&news](const char* text) {
+      dprintf(std::exchange(news.writing, {}).get(), "%s", text);
+    };
     try {
       run_cluster(config, [&say] { say("\n"); });
     } catch (const std::exception& error) {
@@ -154,10 +153,10 @@ int run_detached(const Common& common, const Config& config) {
     }
     return 0;
   }
-  tell = {};
+  news.writing = {};
   std::array<char, PIPE_BUF> heard{};
   const std::string answer(heard.data(),
-                           checked(read(hear.get(), heard.data(), heard.size()), "cannot read"));
+                           checked(read(news.reading.get(), heard.data(), heard.size()), "cannot read"));
   if (answer.empty()) throw std::runtime_error("stopped before it was up; see " + output.string());
   if (answer != "\n") throw std::runtime_error(answer);
   announce(common, config, "Up", "`tenure down` stops it.");

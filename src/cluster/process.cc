@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <array>
 #include <csignal>
 #include <thread>
 
@@ -45,23 +44,19 @@ Child::Child(const std::vector<std::string>& argv, const ChildOptions& options) 
   const Fd output = options.output.empty() ? Fd() : open_file(options.output, O_WRONLY | O_CREAT | O_APPEND);
 
   // A successful exec closes this pipe; a failed one writes errno to it.
-  std::array<int, 2> ends{};
-  checked(pipe2(ends.data(), O_CLOEXEC), what);
-  const Fd failure(ends[0]);
-  {
-    const Fd report(ends[1]);
-    const pid_t parent = getpid();
-    // fork would copy our page tables, which are large in a process that audits a pool.
-    const pid_t pid = vfork();
-    if (pid == 0) {
-      become(words.data(), options, input, output, parent);
-      const int error = errno;
-      _exit(write(report.get(), &error, sizeof error) < 0 ? 126 : 127);
-    }
-    pid_ = checked(pid, what);
+  PipeEnds failure = make_pipe();
+  const pid_t parent = getpid();
+  // fork would copy our page tables, which are large in a process that audits a pool.
+  const pid_t pid = vfork();
+  if (pid == 0) {
+    become(words.data(), options, input, output, parent);
+    const int error = errno;
+    _exit(write(failure.writing.get(), &error, sizeof error) < 0 ? 126 : 127);
   }
+  pid_ = checked(pid, what);
+  failure.writing = {};
   int error = 0;
-  if (TEMP_FAILURE_RETRY(read(failure.get(), &error, sizeof error)) > 0) {
+  if (TEMP_FAILURE_RETRY(read(failure.reading.get(), &error, sizeof error)) > 0) {
     wait();
     throw std::system_error(error, std::generic_category(), what);
   }

@@ -42,9 +42,7 @@ void wait_until(Condition done) {
     } else if (tries > 256) {
       std::this_thread::yield();
     } else {
-#ifdef __x86_64__
-      __builtin_ia32_pause();
-#endif
+      relax_cpu();
     }
   }
 }

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "base/units.h"
+#include "base/system.h"
 
 namespace tenure::net {
 
@@ -23,7 +23,7 @@ class Spinner {
 
   // Call when it has found nothing.
   void pause(Instant now) {
-    if (now < yield_at_) return relax();
+    if (now < yield_at_) return relax_cpu();
     sched_yield();
     const Instant back = steady_now();
     reset(back);
@@ -37,12 +37,6 @@ class Spinner {
   static constexpr Duration kHogged = 1ms;
   static constexpr Duration kForgetAfter = 20ms;
   static constexpr Duration kLongestRest = 256ms;
-
-  static void relax() {
-#if defined(__x86_64__)
-    __builtin_ia32_pause();
-#endif
-  }
 
   Instant yield_at_{};
   Instant resume_at_{};
