@@ -9,8 +9,6 @@
 
 namespace tenure::python {
 
-inline constexpr uint64_t kLargestRawAccess = 8 << 20;
-
 using SharedWorker = std::shared_ptr<Worker>;
 using WorkerClass = py::class_<Worker, SharedWorker>;
 

@@ -4,6 +4,7 @@
 
 #include "binding.h"
 #include "mailbox.h"
+#include "protocol/wire.h"
 
 namespace tenure::python {
 namespace {
@@ -171,7 +172,7 @@ uint64_t fill(Completions& self, const Target& target, py::handle offset, std::s
 
 uint64_t read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
   const Target target(object);
-  const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kLargestRawAccess);
+  const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kMaxAccessBytes);
   return fill(self, target, offset, result.bytes(), {target.worker, std::nullopt, result.object()}, timeout);
 }
 

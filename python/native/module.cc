@@ -1,4 +1,3 @@
-#include <system_error>
 
 #include "binding.h"
 

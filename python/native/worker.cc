@@ -2,6 +2,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "binding.h"
+#include "protocol/wire.h"
 
 namespace tenure::python {
 namespace {
@@ -56,7 +57,7 @@ void fill(Worker& self, py::handle address, std::span<std::byte> into, double ti
 }
 
 py::object load(Worker& self, py::handle address, py::handle size, double timeout) {
-  const NewBytes result(to_unsigned(size, "size"), kLargestRawAccess);
+  const NewBytes result(to_unsigned(size, "size"), kMaxAccessBytes);
   fill(self, address, result.bytes(), timeout);
   return result.object();
 }

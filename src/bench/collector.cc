@@ -41,9 +41,7 @@ void Collector::advance(Duration time, size_t faults_standing) {
     return;
   }
   if (time - shown_at_ > (on_terminal() ? 500ms : 4500ms)) show_progress(time, faults_standing);
-  const Duration began =
-      demand_.start_of(second.phase) + (second.index - demand_.first_second_of(second.phase)) * 1s;
-  due_ = std::min(began + 1s, demand_.start_of(second.phase + 1));
+  due_ = demand_.end_of(second);
 }
 
 Results Collector::finish() {

@@ -41,8 +41,8 @@ Arrivals::Arrivals(const Workload& workload, const Demand& demand, uint32_t work
 
 void Arrivals::enter_second_at(Duration time) {
   const Second second = demand_.second_at(time);
-  due_ = demand_.start_of(second.phase) + (second.index - demand_.first_second_of(second.phase)) * 1s;
-  second_ends_ = std::min(due_ + 1s, demand_.start_of(second.phase + 1));
+  due_ = demand_.start_of(second);
+  second_ends_ = demand_.end_of(second);
   gaps_ = Dice(workload_.seed, Stream::kArrivals, worker_, second.index);
   const double rate = workload_.phases[second.phase].rate * demand_.share(second.phase, worker_);
   mean_gap_ns_ = rate > 0 ? 1e9 / rate : 0;

@@ -18,6 +18,10 @@ class Demand {
   explicit Demand(const Workload& workload);
 
   Duration start_of(size_t phase) const { return starts_[phase]; }
+  Duration start_of(Second second) const {
+    return starts_[second.phase] + (second.index - first_seconds_[second.phase]) * 1s;
+  }
+  Duration end_of(Second second) const { return std::min(start_of(second) + 1s, starts_[second.phase + 1]); }
   Duration end() const { return starts_.back(); }
   uint32_t seconds() const { return first_seconds_.back(); }
   uint32_t first_second_of(size_t phase) const { return first_seconds_[phase]; }

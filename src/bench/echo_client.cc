@@ -52,7 +52,7 @@ class EchoClient : public Client {
                             .key_generation = key.generation,
                             .head = head,
                             .role = Role::kWorker,
-                            .slot = static_cast<Slot>(job.worker % job.workload.workers_per_host),
+                            .slot = job.workload.slot_of(job.worker),
                             .purpose = purpose,
                             .device_index = static_cast<DeviceIndex>(index)};
     const Endpoint endpoint = control::sites_of(config)[index].endpoint;

@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::array kTargets{"tenure", "valkey", "echo", "noop"};  // by Target
+
 struct Arguments {
   fs::path file;
   fs::path json;
@@ -47,7 +49,8 @@ void declare(CLI::App& app, Arguments& args) {
   app.add_option("--json", args.json, "Write the report to this file")->type_name("OUT");
   app.add_option("--target", args.target, "What the workers call")
       ->capture_default_str()
-      ->transform(CLI::IsMember({"tenure", "valkey", "echo", "noop"}, CLI::ignore_case));
+      ->transform(
+          CLI::IsMember(std::vector<std::string>(kTargets.begin(), kTargets.end()), CLI::ignore_case));
   auto* transport = app.add_option("--transport", args.transport, "How workers reach the devices")
                         ->capture_default_str()
                         ->transform(CLI::IsMember({"tcp", "shm"}, CLI::ignore_case));
@@ -222,8 +225,7 @@ int dispatch(Arguments& args) {
     throw std::invalid_argument("name a workload file, such as workloads/rack.toml; --help says more");
   }
 
-  const std::array targets{"tenure", "valkey", "echo", "noop"};
-  args.options.target = static_cast<Target>(std::ranges::find(targets, args.target) - targets.begin());
+  args.options.target = static_cast<Target>(std::ranges::find(kTargets, args.target) - kTargets.begin());
   args.options.transport = args.transport == "shm" ? cluster::Transport::kShm : cluster::Transport::kTcp;
   const Workload workload = load_workload(args.file);
   for (const fs::path& output : {args.json, args.map, args.records}) check_writable(output);

@@ -70,7 +70,7 @@ class ValkeyClient : public Client {
   explicit ValkeyClient(const Job& job)
       : connection_(dial(job.address)),
         blocks_(job.workload.blocks),
-        slot_(static_cast<Slot>(job.worker % job.workload.workers_per_host)) {
+        slot_(job.workload.slot_of(job.worker)) {
     const std::string id = std::to_string(job.worker);
     command(connection_, "SADD live %s", id.c_str());
     claim_ = fmt::format("*4\r\n$5\r\nFCALL\r\n$5\r\nclaim\r\n$1\r\n0\r\n${}\r\n{}\r\n", id.size(), id);
@@ -172,8 +172,7 @@ class ValkeyRig : public Rig {
   std::optional<std::vector<Owner>> table() override {
     std::vector<Owner> owners(workload_.blocks);
     for (uint32_t worker = 0; worker < workload_.workers(); ++worker) {
-      const Owner owner = Owner::holder(workload_.head_of(worker), Incarnation{1},
-                                        static_cast<Slot>(worker % workload_.workers_per_host));
+      const Owner owner = Owner::holder(workload_.head_of(worker), Incarnation{1}, workload_.slot_of(worker));
       const Response members = command(connection_, "SMEMBERS %u", worker);
       for (const redisReply* token : std::span(members->element, members->elements)) {
         owners[std::stoull(token->str) % workload_.blocks] = owner;

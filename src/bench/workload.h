@@ -79,6 +79,8 @@ struct Workload {
 
   uint32_t workers() const { return hosts * workers_per_host; }
   Head head_of(uint32_t worker) const { return static_cast<Head>(worker / workers_per_host); }
+  // For a target with no agent to give it one.
+  Slot slot_of(uint32_t worker) const { return static_cast<Slot>(worker % workers_per_host); }
   uint32_t count_of(Party party) const;
   double seconds() const;
   bool streams(const Phase& phase, Head head) const { return raw(head) + phase.streaming_hosts >= hosts; }

@@ -12,7 +12,6 @@ namespace {
 
 using worker::Published;
 
-constexpr Duration kLongestLifetime = 24h;
 constexpr Duration kLongestBackoff = 50ms;
 
 BlockCount size_of(const AddOrder& order) {

@@ -9,6 +9,8 @@
 
 namespace tenure::extents {
 
+inline constexpr Duration kLongestLifetime = 24h;  // of an offer or a release request
+
 inline void extend(std::vector<BlockRange>& ranges, PoolBlock block) {
   if (ranges.empty() || ranges.back().first + ranges.back().count != block) ranges.push_back({block, 0});
   ++ranges.back().count;

@@ -92,7 +92,7 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
       1) {
     throw std::invalid_argument("a release names one of a tag, a range and a size");
   }
-  if (order.lifetime <= 0s || order.lifetime > 24h) {
+  if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
     throw std::invalid_argument("a release request lasts for up to 24 hours");
   }
   std::vector<Posted> planned = co_await plan_release(head, order);
