@@ -102,8 +102,8 @@ struct ClaimRequest {
 
 struct AcceptRequest {
   std::string tag;  // 1 to 127 bytes
-  uint64_t blocks =
-      UINT64_MAX;  // the most to take, from the offer's start. The rest goes back; 0 declines it
+  // The most to take, from the offer's start. The rest goes back; 0 declines it.
+  uint64_t blocks = UINT64_MAX;
 };
 
 struct Counters {

@@ -27,8 +27,8 @@ class ReleaseRequests {
   std::optional<ReleaseRequest> get(double timeout) {
     const Clock::time_point deadline = Clock::now() + to_timeout(timeout);
     return without_gil([&] {
-      std::ignore =
-          worker_->head();  // throws in a forked child, which must not touch the parent's descriptor
+      // Throws in a forked child, which must not touch the parent's descriptor.
+      std::ignore = worker_->head();
       std::optional<ReleaseRequest> request;
       while (!(request = mailbox_->take()) && Clock::now() < deadline && !GilReleased::interrupted()) {
         mailbox_->wait_for(1, std::min(deadline, Clock::now() + kInterruptCheck));

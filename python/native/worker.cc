@@ -29,8 +29,8 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
   options.interrupted = GilReleased::interrupted;
   return {new Worker(without_gil([&] { return tenure::connect(options); })), [](Worker* dropped) {
             const GilReleased released;
-            dropped->close(
-                std::chrono::seconds(1));  // an exit should not wait for a dead device; the agent cleans up
+            // An exit should not wait for a dead device; the agent cleans up.
+            dropped->close(std::chrono::seconds(1));
             delete dropped;
           }};
 }

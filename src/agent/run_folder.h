@@ -32,8 +32,8 @@ class RunFolder {
   const Head head_;
   const std::string boot_;
   Fd own_lock_;
-  std::map<Use, Fd>
-      locks_;  // kept open, so that neither a shortage of descriptors nor `rm` looks like a death
+  // Kept open, so that neither a shortage of descriptors nor `rm` looks like a death.
+  std::map<Use, Fd> locks_;
 };
 
 }  // namespace tenure::agent

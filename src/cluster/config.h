@@ -76,8 +76,8 @@ struct Config {
 };
 
 inline constexpr std::string_view kConfigFile = "cluster.toml";
-inline constexpr std::string_view kAgentLockFile =
-    "lock";  // in a run folder, held for as long as the agent runs
+// In a run folder, held for as long as the agent runs.
+inline constexpr std::string_view kAgentLockFile = "lock";
 
 // Errors name the file and the line.
 Config load_config(const Path& dir);

@@ -121,8 +121,8 @@ bool Data::scrub() {
   queue_.pop_back();
   lock.unlock();
 
-  std::atomic_ref(queued_[raw(segment)])
-      .exchange(false);  // reads too, to see the marks of those who queued it
+  // It reads too, to see the marks of those who queued it.
+  std::atomic_ref(queued_[raw(segment)]).exchange(false);
   unsigned discarded = 0;
   for (uint32_t i = 0; i < memory_.layout().blocks_in(segment) && discarded < kBlocksPerScrub; ++i) {
     discarded += discard_if_blank(first_block_of(segment) + i) ? 1 : 0;

@@ -2,8 +2,7 @@
 //
 // What always holds:
 //  1. A position counts the bytes ever written to a ring, and keys the checksum of the chunk there. So a
-//  chunk
-//     that is stale, moved or from another log is as bad as a damaged one.
+//     chunk that is stale, moved or from another log is as bad as a damaged one.
 //  2. The tip is the only commit point. What lies past its ends does not exist, so a kill tears nothing.
 //  3. One commit moves an end by at most a page, and the page ahead of each end is given up beforehand.
 //     So nothing that a tip promises is overwritten while that tip is the newest.

@@ -20,8 +20,8 @@ class Ring {
   struct Signals {
     alignas(128) std::atomic<uint64_t> written;  // bytes ever
     alignas(128) std::atomic<uint64_t> read;
-    alignas(
-        128) std::atomic<uint32_t> awaits;  // kData and kRoom: it sleeps, and wants the doorbell for these
+    // kData and kRoom: it sleeps, and wants the doorbell for these.
+    alignas(128) std::atomic<uint32_t> awaits;
   };
   static constexpr uint32_t kData = 1;
   static constexpr uint32_t kRoom = 2;

@@ -47,7 +47,8 @@ void Waiter::wait(Instant deadline, Lock* lock) {
     ++misses_;
   }
   napping_ = false;
-  awaited&& now < std::min(deadline, spin_until_) ? spin(now, deadline, lock) : sleep(now, deadline, lock);
+  const bool spins = awaited && now < std::min(deadline, spin_until_);
+  spins ? spin(now, deadline, lock) : sleep(now, deadline, lock);
 }
 
 void Waiter::spin(Instant now, Instant deadline, Lock* lock) {

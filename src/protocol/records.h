@@ -161,8 +161,8 @@ using Occupancy = uint16_t;
 
 inline constexpr uint32_t kOffersPerHead = 256;
 inline constexpr uint64_t kOfferBodyBytes = 1 << 20;
-inline constexpr uint64_t kRequestAreaBytes =
-    8192;  // managers store and CAS: their release requests to a head
+// Managers store and CAS: their release requests to a head.
+inline constexpr uint64_t kRequestAreaBytes = 8192;
 
 enum class OfferStage : uint8_t { kUnused, kWriting, kReady, kTaken, kAccepted };
 

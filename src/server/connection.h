@@ -43,8 +43,8 @@ class Connection : private device::ReplyBuffer {
   bool wants_input() const { return !refused_ && !request_waits_ && !backed_up(); }
   bool ring_has_work() const {
     const net::Ring& ring = *pipe_->ring();
-    return ring.has_news(true) &&
-           ring.has_news(wants_input());  // the first is cheap, and nearly always false
+    // The first is cheap, and nearly always false.
+    return ring.has_news(true) && ring.has_news(wants_input());
   }
   // When it next has work with nothing more from its peer: min() is at once, and max() never.
   DeviceTime next_work() const;

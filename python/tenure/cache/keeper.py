@@ -103,9 +103,8 @@ class Session(asyncio.Protocol):
         for key, size in zip(keys, sizes, strict=True):
             self._reserved.append(self._store.reserve((namespace, key), size, self._patience))
             if self._reserved[-1] is None:
-                self._index.delete(
-                    (namespace, key)
-                )  # a miss is better than the value that was to be replaced
+                # A miss is better than the value that was to be replaced.
+                self._index.delete((namespace, key))
         return [plan_of(value) if value else None for value in self._reserved]
 
     def commit(self, written: list[bool]) -> list[bool]:
