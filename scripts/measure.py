@@ -189,7 +189,7 @@ def large(bench: Bench, targets: list[str]) -> None:
 
 def untuned(bench: Bench, targets: list[str]) -> None:
     for target in targets:
-        for name in ["wide", "hot", "full", "tide"]:
+        for name in ["wide", "hot", "full", "tide", "lumpy", "shelf"]:
             phases = bench.run(load(f"untuned/{name}"), target)["phases"]
             show(f"{name}/{target}", **claims(phases["open"]), kops=phases["closed"]["ops_per_s"] / 1e3)
 
