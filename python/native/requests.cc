@@ -2,6 +2,9 @@
 // thread.
 #include <pybind11/stl.h>
 
+#include <map>
+#include <vector>
+
 #include "binding.h"
 #include "mailbox.h"
 
@@ -13,12 +16,43 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kMostUnread = 1024;
 constexpr auto kInterruptCheck = std::chrono::milliseconds(100);
 
+// A worker's open queues. The library takes one listener, so they share it.
+class Audience {
+ public:
+  // REQUIRES: the GIL, which guards the map.
+  static std::shared_ptr<Audience> of(const SharedWorker& worker) {
+    static std::map<std::weak_ptr<Worker>, std::shared_ptr<Audience>, std::owner_less<>> all;
+    std::erase_if(all, [](const auto& entry) { return entry.first.expired(); });
+    return all.try_emplace(worker, std::make_shared<Audience>()).first->second;
+  }
+
+  void add(std::weak_ptr<Mailbox<ReleaseRequest>> mailbox) {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(mailboxes_, [](const auto& each) { return each.expired(); });
+    mailboxes_.push_back(std::move(mailbox));
+  }
+
+  void tell(const ReleaseRequest& request) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& each : mailboxes_) {
+      if (const auto mailbox = each.lock()) mailbox->post(request, kMostUnread);
+    }
+  }
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::weak_ptr<Mailbox<ReleaseRequest>>> mailboxes_;
+};
+
 class ReleaseRequests {
  public:
   explicit ReleaseRequests(SharedWorker worker) : worker_(std::move(worker)) {
+    const std::shared_ptr<Audience> audience = Audience::of(worker_);
     without_gil([&] {
-      worker_->on_release_request(
-          [mailbox = mailbox_](const ReleaseRequest& request) { mailbox->post(request, kMostUnread); });
+      // Throws in a forked child, where the audience's mutex may be locked for good.
+      std::ignore = worker_->head();
+      audience->add(mailbox_);
+      worker_->on_release_request([audience](const ReleaseRequest& request) { audience->tell(request); });
     });
   }
 
@@ -65,7 +99,7 @@ void bind_requests(py::module_& module, WorkerClass& worker) {
 
   worker.def(
       "release_requests", [](const SharedWorker& self) { return ReleaseRequests(self); },
-      "Starts listening. A worker has one listener: an earlier queue hears no more.");
+      "Starts listening. Every open queue of a worker hears each request.");
 }
 
 }  // namespace tenure::python

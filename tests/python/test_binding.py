@@ -291,6 +291,16 @@ def test_a_claim_is_handed_over_and_given_back_in_part_on_request(one_cluster, w
     assert claim.read(2 * BLOCK, 2) == b"kv"
 
 
+def test_every_open_queue_hears_each_request(one_cluster, worker):
+    first, dropped, last = (worker.release_requests() for _ in range(3))
+    strangers = one_cluster.connect(1).release_requests()
+    del dropped
+    with worker.claim(3):
+        one_cluster.tenure("extent", "release", "--head", 0, "--size", "4MiB")
+        assert [queue.get(timeout=20).amount for queue in (last, first)] == [2, 2]
+        assert [queue.get(timeout=0) for queue in (first, last, strangers)] == [None] * 3
+
+
 def test_the_fabric_adds_asks_back_lists_and_reclaims(one_cluster, worker):
     fabric = tenure.Fabric(one_cluster.dir)
     offer = fabric.add(0, "wëights", ranges=[range(10, 12), range(5, 6)], id="job-1", lifetime=600)
