@@ -125,7 +125,24 @@ def test_lowering_the_capacity_gives_the_coldest_blocks_back(one_cluster, open_c
     cache.get("a")
     open_cache(one_cluster, capacity=2 * BLOCK)
     assert cache.exists_many(list("abcd")) == [True, False, False, True]
+    assert cache.stats().evictions == 2
     wait_until(lambda: one_cluster.status()["owned"] == 2)
+
+
+def test_the_largest_capacity_of_the_open_caches_stands(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    share = cache.stats().capacity
+    large = open_cache(one_cluster, capacity=4 * BLOCK)
+    assert all(large.set_many((key, bytes(BLOCK)) for key in "abcd"))
+    with pytest.raises(ValueError):
+        large.get_into("a", bytearray(1))  # which costs it a connection
+    small = open_cache(one_cluster, capacity=BLOCK)
+    assert cache.stats().capacity == 4 * BLOCK
+    large.close()
+    wait_until(lambda: cache.stats().capacity == BLOCK)
+    small.close()
+    wait_until(lambda: cache.stats().capacity == share)
+    assert all(cache.exists_many(list("abcd")))
 
 
 def test_bad_arguments_name_their_cause_and_lose_nothing(one_cluster, open_cache, tmp_path):
@@ -168,6 +185,21 @@ def test_the_keeper_drops_a_client_that_talks_nonsense_and_serves_the_rest(one_c
             client.sendall(line + b"\n")
             assert client.recv(1) == b""
     keeper_socket(one_cluster).with_suffix(".log").unlink()  # it has the tracebacks
+    assert cache.get("key") == b"value"
+
+
+def test_a_keeper_of_another_version_is_left_alone_until_it_is_replaced(one_cluster, open_cache, caplog):
+    script = "from tenure.cache import __main__, protocol; protocol.VERSION += 1; __main__.main()"
+    with subprocess.Popen([sys.executable, "-c", script, "--dir", one_cluster.dir, "--head", "0"]) as other:
+        try:
+            wait_until(keeper_socket(one_cluster).exists)
+            cache = open_cache(one_cluster)
+            assert (cache.set("key", b"value"), cache.get("key"), cache.stats()) == (False, None, None)
+            assert f"version {protocol.VERSION + 1}, and this package {protocol.VERSION}" in caplog.text
+            assert (other.poll(), one_cluster.status()["owned"]) == (None, 0)
+        finally:
+            other.terminate()
+    wait_until(lambda: cache.set("key", b"value"))
     assert cache.get("key") == b"value"
 
 
@@ -225,6 +257,7 @@ def test_a_release_request_gets_the_coldest_blocks_and_they_are_not_taken_back(o
     one_cluster.tenure("extent", "release", "--head", 0, "--size", "6MiB")
     wait_until(lambda: one_cluster.status()["owned"] == 2)
     assert cache.exists_many(list("abcde")) == [True, False, False, False, True]
+    assert cache.stats().evictions == 3
     assert cache.set("f", bytes(BLOCK))
     assert one_cluster.status()["owned"] == 2
 
@@ -236,4 +269,5 @@ def test_a_request_for_a_range_costs_only_the_values_in_it(configure, open_cache
     cluster.tenure("extent", "release", "--head", 0, "--range", "1-1")
     wait_until(lambda: cluster.status()["owned"] == 3)
     assert sum(cache.get(key) == value_of(key, BLOCK) for key in "abcd") == 3
+    assert cache.stats().evictions == 1
     assert cluster.connect().claim().blocks == [1]

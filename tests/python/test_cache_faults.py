@@ -1,5 +1,6 @@
 """Whatever fails, the cache misses. It never raises, and never returns or writes wrong bytes."""
 
+import contextlib
 import os
 import random
 import signal
@@ -9,6 +10,7 @@ import pytest
 from values import KIB, MIB, spawn_user, value_of
 
 from harness import BLOCK, pause, wait_until
+from tenure.cache import doubts
 
 # Stops the process once it knows where a value lies, and before it moves a byte.
 FREEZE_BEFORE = """
@@ -91,6 +93,58 @@ def test_while_a_party_is_paused_calls_miss_without_waiting(daemons, open_cache,
     finally:
         os.kill(pid, signal.SIGCONT)
     wait_until(lambda: cache.get("key") == b"value")
+
+
+@contextlib.contextmanager
+def keeper_paused(cache):
+    pid = cache.stats().keeper_pid
+    pause(pid)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_a_failed_write_never_leaves_the_earlier_value(one_cluster, open_cache):
+    patient, cache = open_cache(one_cluster), open_cache(one_cluster, timeout=1)
+    keys = ["timed out", "set", *map(str, range(600))]
+    assert all(patient.set_many((key, b"old") for key in [*keys, "other"]))
+    with keeper_paused(patient):
+        assert cache.set_many({"timed out": b"new"}) == [False]
+        assert cache.set("set", b"new") is False
+        deleted = cache.delete_many(keys[2:])
+    wait_until(lambda: cache.get_many([*keys, "other"]) == [None] * len(keys) + [b"old"])
+    assert deleted == [None] * 600
+    wait_until(lambda: cache.set("set", b"newer"))
+    assert (patient.get("set"), patient.delete("0")) == (b"newer", False)
+
+
+def test_other_processes_lose_the_earlier_value_with_no_further_call(one_cluster, open_cache):
+    cache, writer = open_cache(one_cluster), spawn_user(one_cluster, timeout=1)
+    assert cache.set("key", b"old")
+    with keeper_paused(cache):
+        assert writer.execute("result = cache.set('key', b'new')") is False
+    wait_until(lambda: "key" not in cache)
+
+
+@pytest.mark.parametrize("how", ["clear", "too many keys"])
+def test_a_namespace_in_doubt_is_emptied_even_after_its_cache_has_closed(one_cluster, open_cache, how):
+    patient, apart = open_cache(one_cluster), open_cache(one_cluster, namespace="apart")
+    assert patient.set("key", b"old") and apart.set("key", b"stays")
+    with open_cache(one_cluster, timeout=1) as cache, keeper_paused(patient):
+        assert cache.get("key") is None  # so that the keeper is sent no write
+        assert not (
+            cache.clear() if how == "clear" else any(cache.delete_many(map(str, range(doubts.MAX_KEYS + 1))))
+        )
+        cache.close()
+    assert (patient.get("key"), apart.get("key")) == (None, b"stays")
+
+
+def test_a_key_doubted_again_while_it_is_being_deleted_stays_in_doubt():
+    doubted = doubts.Doubts()
+    doubted.add("space", ["key"])
+    doubted.settle(lambda *request: doubted.add("space", ["key"]))
+    assert doubted.keys == {"space": {"key"}}
 
 
 def test_with_the_pool_full_it_evicts_or_misses_and_grows_again_later(configure, open_cache):

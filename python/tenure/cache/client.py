@@ -37,10 +37,11 @@ class Cache:
     """Values by key, shared by all processes of one host. Any number of threads may use it.
 
     Once it is open, only a bad argument raises. A fence, a refusal, or a device or keeper that is out of
-    reach makes reads miss and writes return False.
+    reach makes reads miss and writes fail. After a failed write, this process never gets the earlier value.
 
     `directory`, `head` and `socket` find the agent, as for `tenure.connect`. `capacity` sets the size of the
-    host's whole cache, in bytes. `timeout` is how many seconds a call waits for any one answer.
+    host's whole cache, in bytes, while this one is open. `timeout` is how many seconds a call waits for any
+    one answer.
     """
 
     def __init__(
@@ -63,12 +64,8 @@ class Cache:
         agent_socket = _native.agent_socket(directory, head, socket).absolute()
         if not agent_socket.is_socket():
             raise Unavailable(f"there is no agent at {agent_socket}: start `tenure agent`, or `tenure up`")
-        self._host: Host | None = Host.at(agent_socket, float(timeout))
-        if capacity is None:
-            self._ask(None, "stats")  # so that the first real call need not wait for a keeper to start
-        else:
-            self._host.capacity = capacity
-            self._ask(None, "resize", capacity)
+        self._host: Host | None = Host.at(agent_socket, float(timeout), capacity)
+        self.stats()  # so that the first real call need not wait for a keeper to start
 
     def set(self, key: Key, value: Buffer) -> bool:
         """Stores a contiguous buffer, or a list of them end to end. True once the whole host can get it."""
@@ -85,7 +82,8 @@ class Cache:
         """This does not count as a use of the value."""
         return self.exists_many([key])[0]
 
-    def delete(self, key: Key) -> bool:
+    def delete(self, key: Key) -> bool | None:
+        """Whether it was there. None if the keeper is out of reach: it is told when it is back."""
         return self.delete_many([key])[0]
 
     __contains__ = exists
@@ -103,7 +101,7 @@ class Cache:
             )
             return stored
 
-        return self._in_batches(sizes, store, False)
+        return self._in_batches(sizes, store, False, lambda done: keys[done:])
 
     def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
         texts = _texts(keys)
@@ -129,19 +127,25 @@ class Cache:
         return self._load(texts, targets, fitting)
 
     def exists_many(self, keys: Iterable[Key]) -> list[bool]:
-        return self._ask_of_each("find", _texts(keys))
+        texts = _texts(keys)
+        return self._in_batches([0] * len(texts), self._asking("find", texts), False)
 
-    def delete_many(self, keys: Iterable[Key]) -> list[bool]:
-        return self._ask_of_each("delete", _texts(keys))
+    def delete_many(self, keys: Iterable[Key]) -> list[bool | None]:
+        texts = _texts(keys)
+        return self._in_batches(
+            [0] * len(texts), self._asking("delete", texts), None, lambda done: texts[done:]
+        )
 
     def clear(self) -> bool:
         """Deletes every value in this namespace. False if the keeper is out of reach."""
-        return bool(self._ask(False, "clear", self._namespace))
+        return self._in_batches(
+            [0], lambda worker, link, part: [link.ask("clear", self._namespace)], False, lambda done: None
+        )[0]
 
     def stats(self) -> Stats | None:
         """None if the keeper is out of reach."""
-        reply = self._ask(None, "stats")
-        return reply and Stats(*(reply[field] for field in Stats._fields))
+        reply: Any = self._in_batches([0], lambda worker, link, part: [link.ask("stats")], None)[0]
+        return Stats(*(reply[field] for field in Stats._fields)) if reply else None
 
     def close(self) -> None:
         """The values stay. The process's slot is given up with its last cache."""
@@ -173,20 +177,20 @@ class Cache:
             host.count("cache_misses", misses)
         return results
 
-    def _ask(self, failed: object, *request: object) -> Any:
-        return self._in_batches([0], lambda worker, link, part: [link.ask(*request)], failed)[0]
-
-    def _ask_of_each(self, verb: str, keys: list[str]) -> list[bool]:
-        def ask(worker: Worker, link: Link, part: slice) -> list[bool]:
-            answers: list[bool] = link.ask(verb, self._namespace, keys[part])
-            return answers
-
-        return self._in_batches([0] * len(keys), ask, False)
+    def _asking(self, verb: str, keys: list[str]) -> Callable[[Worker, Link, slice], Any]:
+        return lambda worker, link, part: link.ask(verb, self._namespace, keys[part])
 
     def _in_batches(
-        self, sizes: Sequence[int], run: Callable[[Worker, Link, slice], list[T]], failed: T
+        self,
+        sizes: Sequence[int],
+        run: Callable[[Worker, Link, slice], list[T]],
+        failed: T,
+        in_doubt: Callable[[int], list[str] | None] | None = None,
     ) -> list[T]:
-        """Gives `run` the items, a part at a time. Those left when the keeper is lost have `failed`."""
+        """Gives `run` the items, a part at a time. Those left when the keeper is lost have `failed`.
+
+        For a write, `in_doubt` takes how many items were done, and names the keys of the rest for Host.doubt.
+        """
         host = self._host
         if host is None:
             raise ValueError("the cache is closed")
@@ -203,6 +207,8 @@ class Cache:
                 host.failed(error)
             else:
                 host.give_back(link)
+        if in_doubt and len(results) < len(sizes):
+            host.doubt(self._namespace, in_doubt(len(results)))
         return results + [failed] * (len(sizes) - len(results))
 
 

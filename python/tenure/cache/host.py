@@ -18,6 +18,7 @@ from typing import Any
 
 import tenure
 from tenure.cache import protocol
+from tenure.cache.doubts import Doubts
 
 KEEPER_START_TIMEOUT = 10.0  # seconds, for an interpreter to start on a busy machine
 JOIN_TIMEOUT = 3.0
@@ -29,7 +30,7 @@ log = logging.getLogger("tenure.cache")
 class Link:
     """A connection to the keeper, for one thread at a time. Every failure is an OSError."""
 
-    def __init__(self, agent_socket: Path, timeout: float) -> None:
+    def __init__(self, agent_socket: Path, timeout: float, capacity: int | None) -> None:
         self.timeout = timeout
         self._socket = socket.socket(socket.AF_UNIX)
         _links.add(self)
@@ -40,6 +41,8 @@ class Link:
             raise OSError(
                 f"the keeper speaks version {version}, and this package {protocol.VERSION}: restart it"
             )
+        if capacity is not None:
+            self.ask("resize", capacity)
 
     def tell(self, *request: object) -> None:
         self._socket.sendall(protocol.encode(request), socket.MSG_NOSIGNAL)
@@ -62,19 +65,21 @@ class Link:
 class Host:
     """Shared by a process's caches, because a host has only 32 slots."""
 
-    def __init__(self, agent_socket: Path, timeout: float) -> None:
+    def __init__(self, agent_socket: Path, timeout: float, capacity: int | None) -> None:
         self.agent_socket = agent_socket
         self.timeout = timeout
-        self.capacity: int | None = None  # to tell each new keeper
+        self.capacity = capacity
+        self._doubts = _doubts.setdefault(agent_socket, Doubts())
         self.forget()
 
     @staticmethod
-    def at(agent_socket: Path, timeout: float) -> Host:
-        return _hosts.setdefault((agent_socket, timeout), Host(agent_socket, timeout))
+    def at(agent_socket: Path, timeout: float, capacity: int | None) -> Host:
+        return _hosts.setdefault((agent_socket, timeout, capacity), Host(agent_socket, timeout, capacity))
 
     def forget(self) -> None:
         self._worker: tenure.Worker | None = None
         self._idle: list[Link] = []
+        self._anchor: Link | None = None  # never lent, since the capacity lasts only while a link does
         self._begun = False
         self._mending = False
         self._lock = threading.Lock()
@@ -83,6 +88,8 @@ class Host:
         """None while the cache is out of reach. The link goes back by give_back(), or else must be closed."""
         if not self._begun:
             self._begin()
+        if self._doubts.keys and not self._settle():
+            return None
         if self._mending or self._worker is None:
             return None
         try:
@@ -90,7 +97,7 @@ class Host:
         except IndexError:
             pass
         try:
-            return self._worker, Link(self.agent_socket, self.timeout)
+            return self._worker, self._link()
         except OSError as error:
             self.failed(error)
             return None
@@ -105,6 +112,23 @@ class Host:
     def failed(self, error: Exception) -> None:
         with self._lock:
             self._mend_later(error)
+
+    def doubt(self, namespace: str, keys: list[str] | None) -> None:
+        """Nothing is borrowed until the keeper has deleted these keys, or with None the whole namespace."""
+        self._doubts.add(namespace, keys)
+        self._settle()  # the keeper may be back already
+
+    def _settle(self) -> bool:
+        with self._lock:
+            if self._doubts.keys and not self._mending:
+                try:
+                    self._doubts.settle(self._link().ask)
+                except OSError as error:
+                    self._mend_later(error)
+            return not self._mending
+
+    def _link(self) -> Link:
+        return Link(self.agent_socket, self.timeout, self.capacity)
 
     def _begin(self) -> None:
         with self._lock:
@@ -128,6 +152,7 @@ class Host:
             return False
         log.info("the cache at %s is back in reach", self.agent_socket)
         self._mending = False
+        self._settle()  # for other processes, which would get the stale values until this one's next call
         return True
 
     def _connect(self) -> None:
@@ -135,11 +160,11 @@ class Host:
         if self._worker is None:
             self._worker = tenure.connect(socket=self.agent_socket, name="cache-user", timeout=JOIN_TIMEOUT)
         try:
-            link = Link(self.agent_socket, self.timeout)
+            link = self._link()
         except (FileNotFoundError, ConnectionError):
             link = self._start_keeper()
         if self.capacity is not None:
-            link.ask("resize", self.capacity)
+            self._anchor = self._link()
         self._idle = [link]
 
     def _start_keeper(self) -> Link:
@@ -172,7 +197,7 @@ class Host:
             )
         while starter.poll() in (None, 0) and time.monotonic() < deadline:
             try:
-                return Link(self.agent_socket, self.timeout)
+                return self._link()
             except (FileNotFoundError, ConnectionError):
                 time.sleep(0.01)
         raise OSError(f"the cache's keeper did not start: see {log_path}")
@@ -191,8 +216,11 @@ def _after_fork() -> None:
         link.close()
     for host in list(_hosts.values()):
         host.forget()
+    for doubts in _doubts.values():
+        doubts.renew_lock()
 
 
-_hosts: weakref.WeakValueDictionary[tuple[Path, float], Host] = weakref.WeakValueDictionary()
+_hosts: weakref.WeakValueDictionary[tuple[Path, float, int | None], Host] = weakref.WeakValueDictionary()
+_doubts: dict[Path, Doubts] = {}  # they outlive a closed cache, for the next one that the process opens
 _links: weakref.WeakSet[Link] = weakref.WeakSet()
 os.register_at_fork(after_in_child=_after_fork)

@@ -102,6 +102,12 @@ class Index:
             for name in lost:
                 self.delete(name)
 
+    def evict_blocks(self, blocks: Iterable[Block]) -> None:
+        """As drop(), where the values go to make room and not through a fault."""
+        before = len(self.values)
+        self.drop(blocks)
+        self.evictions += before - len(self.values)
+
     def coldest_blocks(self) -> list[Block]:
         """All blocks, ordered by the latest use of anything in them."""
         hottest = dict.fromkeys(p.block for value in reversed(self.values.values()) for p in value.pieces)

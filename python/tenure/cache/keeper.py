@@ -54,6 +54,7 @@ class Session(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._keeper.users -= 1
+        self._store.forget_capacity(self)
         self.unpin()
         for value in filter(None, self._reserved):
             self._index.abandon(value)
@@ -120,7 +121,7 @@ class Session(asyncio.Protocol):
         return True
 
     def resize(self, size: int) -> bool:
-        self._store.set_capacity(size)
+        self._store.set_capacity(self, size)
         return True
 
     def stats(self) -> dict[str, int]:

@@ -26,7 +26,7 @@ class Store:
         self.worker = worker
         self.space = Space()
         self.index = Index(self.space, self._grow)
-        self._chosen_blocks: int | None = None
+        self._chosen_blocks: dict[object, int] = {}  # by user
         self._ceiling = (0, -math.inf)  # the blocks left by the last release request, and until when
         self._evictions_counted = 0
         self._claim_timeout = 0.0
@@ -38,13 +38,17 @@ class Store:
     @property
     def capacity(self) -> int:
         """In blocks."""
-        if self._chosen_blocks is not None:
-            return self._chosen_blocks
+        if self._chosen_blocks:
+            return max(self._chosen_blocks.values())
         return max(1, self.worker.pool_blocks // self.worker.pool_hosts)
 
-    def set_capacity(self, size: int) -> None:
-        self._chosen_blocks = size // BLOCK_SIZE
-        self._shrink(self.space.block_count - self._chosen_blocks)
+    def set_capacity(self, user: object, size: int) -> None:
+        self._chosen_blocks[user] = size // BLOCK_SIZE
+        self._shrink(self.space.block_count - self.capacity)
+
+    def forget_capacity(self, user: object) -> None:
+        """Nothing is evicted, because a user's values must outlast its restart."""
+        self._chosen_blocks.pop(user, None)
 
     def silent_eras(self, seconds: float) -> list[int]:
         """Those whose device has left a probe unanswered for so long."""
@@ -81,7 +85,7 @@ class Store:
         log.info("giving back %d of %d blocks, as asked", request.amount, self.space.block_count)
         if claims := set(request.claims):
             held = (pair for era in self.space.blocks.values() for pair in era.items())
-            self.index.drop(block for block, claim in held if claim.id in claims)
+            self.index.evict_blocks(block for block, claim in held if claim.id in claims)
         else:
             self._shrink(request.amount)
         if not request.to_defragment:  # or the next sets would take back what was asked for
@@ -89,7 +93,7 @@ class Store:
 
     def _shrink(self, blocks: int) -> None:
         if blocks > 0:
-            self.index.drop(self.index.coldest_blocks()[:blocks])
+            self.index.evict_blocks(self.index.coldest_blocks()[:blocks])
 
     def _most_blocks(self) -> int:
         ceiling, until = self._ceiling
