@@ -15,7 +15,7 @@ from tenure.plugins.lmcache import Connector
 
 @pytest.fixture
 def connector(one_cluster):
-    made = Connector(directory=str(one_cluster.dir), head=0, timeout=20)  # its adapter_params
+    made = Connector(namespace="rev-1", directory=str(one_cluster.dir), head=0, timeout=20)  # adapter_params
     yield made
     made.close()
 
@@ -62,6 +62,11 @@ def test_lmcache_gets_one_completion_for_every_batch(one_cluster, connector):
     assert complete(connector, connector.submit_batch_set(["0"], [view(b"value")])) == (False, None)
 
 
+def test_lmcache_hears_of_a_delete_that_failed(connector, monkeypatch):
+    monkeypatch.setattr("tenure.cache.host.Host.borrow", lambda host: None)
+    assert complete(connector, connector.submit_batch_delete(["key"])) == (False, [False])
+
+
 class Tensor:
     """The few methods of torch.Tensor that the backend uses."""
 
@@ -102,10 +107,10 @@ def make_storage(one_cluster, monkeypatch):
     backend = importlib.import_module("tenure.plugins.sglang").Storage
     made = []
 
-    def make(pool=None, interface_v1=0, **changes):
+    def make(pool=None, interface_v1=0, namespace="rev-1", **changes):
         extra = {"backend_name": "tenure", "directory": str(one_cluster.dir), "head": 0, "timeout": 20}
         config = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "is_mla_model": False, "model_name": "a/b"}
-        extra["interface_v1"] = interface_v1
+        extra |= {"interface_v1": interface_v1} | ({"namespace": namespace} if namespace else {})
         made.append(backend(SimpleNamespace(**config | changes, extra_config=extra), {}))
         made[-1].register_mem_pool_host(pool or HostPool())
         return made[-1]
@@ -145,6 +150,7 @@ def test_sglang_shares_pages_only_where_their_bytes_agree(make_storage):
     assert make_storage().set("a", page)
     for changes in [{"tp_rank": 1}, {"pp_rank": 1}, {"model_name": "a-b"}, {"interface_v1": 1}]:
         assert not make_storage(**changes).exists("a")
+    assert not make_storage(namespace="rev-2").exists("a")
     assert not make_storage(HostPool(np.uint16)).exists("a")
     assert make_storage(is_mla_model=True).set("latent", page)
     assert make_storage(is_mla_model=True, tp_rank=1).exists("latent")
@@ -171,6 +177,8 @@ def test_sglang_keeps_apart_models_of_one_name_whose_pools_differ(make_storage, 
     assert not storage(**difference).exists("a")
 
 
-def test_sglang_needs_a_namespace_for_a_model_with_no_name(make_storage):
-    with pytest.raises(ValueError, match="namespace"):
-        make_storage(model_name=None)
+def test_neither_starts_without_a_namespace_for_the_weights(one_cluster, make_storage):
+    with pytest.raises(ValueError, match=r"namespace.*extra config.*weights"):
+        make_storage(namespace=None)
+    with pytest.raises(ValueError, match=r"namespace.*adapter_params.*weights"):
+        Connector(directory=str(one_cluster.dir), head=0)

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from tenure.cache import Cache
+from tenure.plugins import weights_namespace
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
 Completion = tuple[int, bool, str, list[bool] | None]
@@ -22,7 +23,8 @@ _os: Any = os  # Debian 12's mypy knows nothing of eventfd
 class Connector:
     """`options` are those of `Cache`. A batch's buffers are in use until its completion is ready."""
 
-    def __init__(self, num_workers: int = 4, namespace: str = "lmcache", **options: Any) -> None:
+    def __init__(self, num_workers: int = 4, namespace: str | None = None, **options: Any) -> None:
+        namespace = weights_namespace(namespace, "adapter_params")
         self._threads = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-lmcache")
         self._cache = Cache(namespace=namespace, **options)
         self._ids = itertools.count(1)
@@ -54,7 +56,12 @@ class Connector:
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         unwanted = list(keys)
-        return self._submit(lambda: (True, "", self._cache.delete_many(unwanted)))
+
+        def delete() -> _Outcome:
+            found = self._cache.delete_many(unwanted)
+            return *_verdict(found.count(None), "deleted"), [bool(each) for each in found]
+
+        return self._submit(delete)
 
     def drain_completions(self) -> list[Completion]:
         with self._lock:

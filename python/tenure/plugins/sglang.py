@@ -10,6 +10,7 @@ from sglang.srt.mem_cache.hicache_storage import HiCacheStorage  # type: ignore[
 
 from tenure._types import Buffer
 from tenure.cache import Cache
+from tenure.plugins import weights_namespace
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
@@ -23,17 +24,13 @@ _POOL_FIELDS = (
 
 
 class Storage(HiCacheStorage):  # type: ignore[misc]
-    """`extra_config` may hold `namespace`, and the other options of `Cache`."""
+    """`extra_config` must hold `namespace`, and may hold the other options of `Cache`."""
 
     def __init__(self, storage_config: Any, kwargs: dict[str, Any] | None = None) -> None:
         extra = storage_config.extra_config or {}
-        if not storage_config.model_name and "namespace" not in extra:
-            raise ValueError(
-                "SGLang gave no model name: put a `namespace` for this model in the extra config"
-            )
         # A key is a hash of tokens alone, so whatever else decides a page's bytes must go in the namespace.
         self._identity = [
-            extra.get("namespace", "sglang"),
+            weights_namespace(extra.get("namespace"), "the extra config"),
             storage_config.model_name,
             None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
             _describe(storage_config, *_CONFIG_FIELDS),
