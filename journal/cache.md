@@ -85,6 +85,45 @@ That keeps the logic in one place, and it is also how an idle keeper learns of a
 | Host fenced | 0.8 ms | 0.4 ms | 17 ms |
 | Keeper killed | 6 ms | 0.1 ms | 216 ms |
 
+## Writes that the keeper never confirmed
+
+With the keeper paused, a `set` or `delete` failed, and a later `get` returned the value that it was to replace.
+
+| Option | Why not, or why |
+|---|---|
+| Raise, or wait until the keeper answers | A cache's trouble would stop the model's server |
+| Clear the namespace after any failure | A pause of one second would cost every value |
+| Miss on the keys in doubt, and serve the rest | Each get would check each key, and other processes would keep the stale value |
+| **Delete the keys in doubt before any other call** | Chosen. A call pays one test of an empty dictionary, and the deletes serve other processes too |
+
+The keys belong to the process, so closing and reopening a `Cache` does not bring a value back. Past 65,536 keys the whole
+namespace is in doubt, which bounds the memory. A late delete may remove another writer's newer value, which is only a miss.
+A writer that exits first takes its doubts with it; only the keeper could do better, and it is what was out of reach. So `delete`
+returns `None` when it failed, which is false in an `if` and yet differs from "was not there".
+
+## Whose capacity
+
+The latest capacity given used to stand for the keeper's life, so one short script could leave a host's cache at 4 MiB.
+Now a capacity ends with its user's connections, and the largest stands: that depends on no order of opening or reconnecting, and
+no user can shrink the cache below what another asked for. Shrinking when a large one ends was set aside, because
+a server's restart would then cost its values. A capacity for each namespace would need an order of use for each.
+
+## Which weights
+
+Neither LMCache nor SGLang tells its storage anything of the weights but a name.
+
+| Default namespace | Why not, or why |
+|---|---|
+| A constant | New weights under an old name silently get the old KV |
+| Random for each process | Safe, but nothing is shared or survives a restart, and nothing says so |
+| A hash of the files at the model's name | The name need not be a path, nor the files what was loaded |
+| **None: the plug-in does not start without one** | Chosen. It costs one line of configuration, and the error says what to put there |
+
+## Many queues of release requests
+
+A second `release_requests()` used to make the first queue deaf. Raising instead would stop two parts of a program from sharing a
+worker, so every open queue hears each request.
+
 ## Where the time went
 
 The keeper is Python, and we expected it to be the cost of a small get. It was not: a miss, which is one round trip to
