@@ -7,6 +7,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+from inspector import seconds
+
 HERE = Path(__file__).resolve().parent
 PACE = 0.004  # a thread's mean rest for each step, in seconds
 
@@ -65,10 +67,19 @@ def save_log(tape, command, device, audit=True):
         wanted = (record for record in records if record["result"] == "not-owner")
         return [[record[key] for key in ("time", "head", "op", "block")] for record in wanted]
 
+    def fences():
+        done = command("events", "--json", "--device", str(device))
+        done.check_returncode()
+        records = map(json.loads, done.stdout.splitlines())
+        return [
+            [seconds(each["time"]), each["head"], each["cause"]] for each in records if each["op"] == "fence"
+        ]
+
     def verdict():
         done = command("audit", "--device", str(device))
         return {"status": done.returncode, "report": done.stdout[-2000:] + done.stderr[-2000:]}
 
     tape.call("log", rejections, device=device)
+    tape.call("events", fences, device=device)
     if audit:
         tape.call("audit", verdict, dict, device=device)

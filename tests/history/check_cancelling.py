@@ -21,7 +21,7 @@ def cancelling_leaks_nothing(case):
     """5. A worker is left with no block of a claim, accept, release or give that it cancelled."""
     history, taken = case.history, case.derive(census)
     status = taken and next(history.statuses_from(taken.end), None)
-    if not status or any(taken.start < close.earliest < status.latest for close in history.calls("close")):
+    if not status:
         return
     listed = {
         worker["name"]: worker["blocks"] for host in status.value["hosts"] for worker in host["workers"]

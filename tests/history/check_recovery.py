@@ -126,11 +126,16 @@ def no_leak(case):
     for block in range(history.edges[-1]):
         yield verdict(block in accounted, f"block {block} is neither held nor free", taken.claims[-1])
     status = next(history.statuses_from(taken.end), None)
-    if status and not any(taken.start < close.earliest < status.latest for close in history.calls("close")):
-        known = Counter(process.name for process, _ in found)
-        listed = Counter({w["name"]: w["blocks"] for host in status.value["hosts"] for w in host["workers"]})
-        right = +listed == known and status.value["owned"] == len(found)
-        yield verdict(right, f"the pool lists {dict(+listed)}, and the workers know of {dict(known)}", status)
+    if not status:
+        yield verdict(False, "no status of every device follows the census", taken.claims[-1])
+        return
+    known, listed = Counter(process.name for process, _ in found), Counter()
+    for worker in (worker for host in status.value["hosts"] for worker in host["workers"]):
+        listed[worker["name"]] += worker["blocks"]
+    # A worker that has begun to close may have fewer.
+    closing = {close.process.name for close in history.calls("close") if close.earliest < status.latest}
+    right = listed <= known and set(known - listed) <= closing and status.value["owned"] == listed.total()
+    yield verdict(right, f"the pool lists {dict(+listed)}, and the workers know of {dict(known)}", status)
 
 
 def longest_run(blocks):

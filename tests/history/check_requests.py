@@ -1,6 +1,6 @@
 """Release requests: they reach the holder, name what it has, and take nothing."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from check_fencing import wrongful_losses
 from check_ownership import holder
@@ -89,6 +89,38 @@ def requests_are_true(case):
             right &= set(note.blocks) <= {block for claim in claims for block in claim.blocks}
             right &= not note.tag or all(getattr(claim.grant, "tag", "") == note.tag for claim in claims)
             yield verdict(right, "it does not fit these claims", note, *(claim.grant for claim in claims))
+
+
+def is_about(ask, note, block):
+    if ask.op == "ask":
+        return not note.tag and block is not None and ask.first <= block < ask.first + ask.count
+    return note.tag == ask.tag if ask.op == "ask_by_tag" else block is None
+
+
+def judge_repeats(case, times_by_size):
+    """Pairs each block that a worker hears of, or each size, with the oldest request that is left for it."""
+    history, excuses = case.history, case.excuses
+    asks = sorted(history.calls("ask", "ask_by_tag", "ask_by_size"), key=lambda ask: -ask.start)
+    for process, notes in case.derive(notes_by_process).items():
+        hindered = excuses.host_disturbed(process.head) | excuses.stalls(process)
+        coming, standing, used = [ask for ask in asks if ask.to == process.head], [], Counter()
+        for note in (note for note in notes if not note.to_defragment):
+            while coming and coming[-1].earliest < note.latest:
+                ask = coming.pop()
+                standing.append((hindered.after(ask.latest, ask.lifetime + 2), ask))
+            standing = [(until, ask) for until, ask in standing if until > note.earliest]
+            right, most = True, 1 if note.blocks else times_by_size
+            for block in note.blocks or [None]:
+                left = (ask for _, ask in standing if is_about(ask, note, block) and used[ask, block] < most)
+                used[(found := next(left, None)), block] += 1
+                right &= bool(found)
+            yield note, verdict(right, "no request was left to be heard", note, *(ask for _, ask in standing))
+
+
+@promise
+def requests_heard_once(case):
+    """A worker hears only what was asked of its host: each block once, and a size once for each device."""
+    return (result for _, result in judge_repeats(case, len(case.history.devices)))
 
 
 def judge_ignored(case, to_defragment):

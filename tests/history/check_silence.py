@@ -1,7 +1,7 @@
 """How long a host may be silent. excuses.py allows a fence only after the timeout that was in force."""
 
 from check_fencing import is_hit, outlived
-from excuses import BLACKOUT, GRACE, SILENCE
+from excuses import BLACKOUT, CROWD, GRACE, SILENCE
 from history import host_in
 from promises import promise, verdict
 
@@ -10,6 +10,11 @@ def long_pauses(case):
     return [
         fault for fault in case.history.select("agent host", "pause") if fault.end - fault.start > SILENCE
     ]
+
+
+def long_blackouts(case, of_all):
+    cuts = case.excuses.blackouts()
+    return [cut for cut in cuts if cut.end - cut.start > SILENCE and (cut.head is None) == of_all]
 
 
 @promise
@@ -33,7 +38,33 @@ def suspension_holds(case):
 @promise
 def blackouts_fence_nobody(case):
     """When all of eight or more hosts are cut off together for under 30 s, none is fenced."""
-    return outlived(case, [cut for cut in case.excuses.blackouts() if cut.end - cut.start > SILENCE])
+    return outlived(case, long_blackouts(case, of_all=True))
+
+
+@promise
+def majorities_are_spared(case):
+    """Nor is any when over half of them are. When most are back, the rest have a whole timeout."""
+    return outlived(case, long_blackouts(case, of_all=False), is_hit)
+
+
+@promise
+def minorities_are_fenced(case):
+    """Once no more than half of eight or more hosts are cut off, those are fenced after the timeout."""
+    history, excuses = case.history, case.excuses
+    for group, live in excuses.cuts_together():
+        if live < CROWD or any(cut.head is None for cut in group):
+            continue
+        ends = sorted(cut.end for cut in group)
+        since = (
+            ends[len(ends) // 2] if 2 * len(ends) > live else group[-1].start
+        )  # when most of them are back
+        timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(since, ends[-1]))
+        due = (excuses.stalls() | excuses.maybe_suspended()).after(since, timeout + 2)
+        status = next(history.statuses_from(due), None)
+        for cut in group:
+            if status and status.latest < cut.end - 0.5:
+                is_in = host_in(status, cut.head)["state"] in ("live", "partial")
+                yield verdict(not is_in, f"head {cut.head} was still in the pool", cut, status)
 
 
 @promise

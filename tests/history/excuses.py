@@ -128,20 +128,28 @@ class Excuses:
             for each in self.suspensions()
         )
 
-    def blackouts(self):
-        """Short cuts of every agent, in a pool that had a crowd of live hosts and nothing else wrong."""
+    def cuts_together(self):
+        """Cuts of agents that began at once, with nothing else wrong; and how many hosts were live."""
+        cuts = [cut for cut in self.select("link", "cut hold-requests", role="agent") if cut.device is None]
         found = []
-        for cut in self.select("link", "cut hold-requests", role="agent"):
-            before = [status for status in self.history.statuses if 0 < cut.start - status.latest < 2]
-            others = spans(fault for fault in self.history.faults if fault is not cut)
+        for group in {tuple(each for each in cuts if abs(each.start - cut.start) < 0.5) for cut in cuts}:
+            start, end = group[0].start, max(cut.end for cut in group)
+            before = [status for status in self.history.statuses if 0 < start - status.latest < 2]
+            others = spans(fault for fault in self.history.faults if fault not in group)
+            if before and not others.touches(start - SILENCE, end + 1):
+                found.append((group, sum(host["state"] == "live" for host in before[-1].value["hosts"])))
+        return found
+
+    def blackouts(self):
+        """Each cut that helped to silence most of a crowd for a short time, and when that time ended."""
+        found = {}
+        for group, live in self.cuts_together():
+            ends = sorted(cut.end for cut in group for _ in range(live if cut.head is None else 1))
             if (
-                (cut.head, cut.device) == (None, None)
-                and cut.end - cut.start < BLACKOUT - 1
-                and not others.touches(cut.start - SILENCE, cut.end + 1)
-                and before
-                and sum(host["state"] == "live" for host in before[-1].value["hosts"]) >= CROWD
+                CROWD <= live < 2 * len(ends)
+                and (end := ends[-1 - live // 2]) - group[0].start < BLACKOUT - 1
             ):
-                found.append(cut)
+                found |= dict.fromkeys(group, end)
         return found
 
     def silent(self, head, device):
@@ -151,7 +159,7 @@ class Excuses:
 
     def silent_for(self, head, device, timeout):
         links = self.select("link", role="agent", head=head, device=device)
-        own = spans(link for link in links if link not in self.blackouts())
+        own = Spans((min(self.blackouts().get(link, link.start), link.end), link.end) for link in links)
         own |= spans(self.select("host", head=head))
         for fault in self.select("agent", head=head):
             if fault.kind != "stop" or not self.has_grace(fault):

@@ -39,6 +39,7 @@ KIND_FIELDS = {
     "suspend": {"seconds"},
 }
 ABSENT = {"state": "absent", "awaiting_sweep": 0, "workers": [], "in_grace": False, "incarnations": [0] * 16}
+ABSENT |= {"blocks": 0, "offered": 0, "quota": None}
 
 
 class BadInput(Exception):

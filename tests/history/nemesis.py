@@ -65,6 +65,7 @@ class Turn:
 
     @contextlib.contextmanager
     def down(self, kind, target, daemon, **fields):
+        assert daemon.running, f"{daemon.output.stem} has ended by itself, with {daemon.process.returncode}"
         with self.fault(kind, target, **fields):
             daemon.stop() if kind == "stop" else daemon.kill()
             yield

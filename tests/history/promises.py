@@ -14,6 +14,7 @@ PROMISES = {}
 # The quick form judges the first list. The rest need the long scenarios' faults and calls.
 BASIC_TOPICS = ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls")
 TOPICS = (*BASIC_TOPICS, "membership", "silence", "quotas", "placed_offers", "cancelling", "budget", "brim")
+TOPICS += ("tenants", "reports")
 
 
 def promise(check):

@@ -18,6 +18,8 @@ import zlib
 from concurrent.futures import Future
 
 import brim_load
+import inspector
+import tenant_load
 import wide_load
 from tape import Tape
 from worker_load import Load, User
@@ -70,6 +72,7 @@ def join(tape, options, phases):
         return tenure.connect(options.dir, options.head, name=tape.name, timeout=1.0)
 
     kind = wide_load.WideLoad if options.wide else brim_load.BrimLoad if options.brim else Load
+    kind = tenant_load.TenantLoad if options.tenant else kind
     return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
 
 
@@ -172,7 +175,9 @@ def operator(tape, options, phases):
     heads = options.heads or [host["head"] for host in pool["hosts"]]
     watching = start_all([watch])
     for number in itertools.count():
-        if phases.resting.wait(None if options.brim else 0.08):  # offers would disturb the lulls
+        if phases.resting.wait(
+            None if options.brim or options.tenant else 0.08
+        ):  # those are judged without offers
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
@@ -185,16 +190,24 @@ def operator(tape, options, phases):
         if number % 8 == 3:
             ask_by(keeping, tag="kept")
         if number % 16 == 6:
-            held, _ = tape.call("held_by", lambda: fabric.held_by(heads[-1]))
+            held, _ = tape.call("held_by", lambda: fabric.held_by(heads[-1]), of=heads[-1])
             if held:
                 ask_by(heads[-1], blocks=held)
     tape.note("rest")
     watching[0].result()
 
 
+def inspect(tape, options, phases):
+    asking = start_all(inspector.jobs(tape, options, phases))
+    phases.resting.wait()
+    tape.note("rest")
+    for job in asking:
+        job.result()
+
+
 ROLES = {
     role.__name__: role for role in (worker, census, cache, operator, wide_load.outcast, wide_load.filler)
-}
+} | {"inspector": inspect}
 
 
 def end_with_parent():
@@ -204,7 +217,8 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    options = argparse.Namespace(**({"wide": False, "tight": False, "brim": False} | json.loads(sys.argv[1])))
+    loads = dict.fromkeys(("wide", "tight", "brim", "tenant"), False)
+    options = argparse.Namespace(**(loads | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()
     tape.measure_starvation()

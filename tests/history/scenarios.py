@@ -1,4 +1,4 @@
-"""The long scenarios: a pool that changes, one short of memory, one at the brim, and long silences."""
+"""The long scenarios: a pool that changes, one short of memory, one at the brim, quotas and silences."""
 
 import contextlib
 import itertools
@@ -22,6 +22,7 @@ ADDED_SIZE = "128MiB"
 MOST_HOSTS = 4
 CHANGES = []
 AT_THE_BRIM = []
+UNDER_QUOTAS = [each for each in nemesis.DECK if each[0] is not nemesis.quota]
 POLICY = "copies of the policy"
 
 
@@ -85,6 +86,13 @@ class BrimStage(Stage):
             self.spawn("worker", head)
 
 
+class TenantStage(BrimStage):
+    """With one thread on each host, so that the tapes show just what it has."""
+
+    workers = 1
+    more_options = MappingProxyType({"tenant": True})
+
+
 class Twin:
     """A second machine with a copy of a host's key."""
 
@@ -98,6 +106,7 @@ class Twin:
         text = re.sub(
             rf"(?m)^head = {turn.head}\n", rf"\g<0>{own}", (cluster.dir / "cluster.toml").read_text()
         )
+        text = re.sub(r"(?m)^http = .*\n", "", text)
         (self.dir / "cluster.toml").write_text(f'runtime = "{cluster.runtime}"\n{text}')
         self.agent = cluster.agent_daemon(turn.head, self.dir)
         self.agent.memory = cluster.runtime / name
@@ -257,12 +266,22 @@ def lower_quota(turn):
     turn.insist("quota")
 
 
+def order_drain(turn, wait):
+    """The command exits with 1 while the host holds blocks. The quota is then set again to be sure of it."""
+    stage, direct = turn.stage, turn.random.random() < 0.5
+
+    def exit_code():
+        return stage.command("host", "drain", turn.head, "--wait", wait, direct=direct).returncode
+
+    with turn.fault("quota", "policy", head=turn.head, blocks=0) as fields:
+        code, failure = stage.tape.call("drain", exit_code, of=turn.head)
+        assert not failure, failure
+        fields["complete"] = code == 0 or stage.command("quota", turn.head, "0").returncode == 0
+
+
 @change("host")
 def drain(turn):
-    """The command exits with 1 while the host holds blocks, so the quota is set again to be sure of it."""
-    with turn.fault("quota", "policy", head=turn.head, blocks=0) as fields:
-        turn.stage.command("host", "drain", turn.head, "--wait", 1)
-        fields["complete"] = turn.stage.command("quota", turn.head, "0").returncode == 0
+    order_drain(turn, 1)
     turn.linger(1, 2)
     turn.insist("quota")
 
@@ -335,6 +354,40 @@ def play_at_the_brim(stage, seconds):
         nemesis.play(stage, 18, nemesis.DECK + AT_THE_BRIM, f"{stage.seed} round {number}")
 
 
+@nemesis.card("host", copies=10, deck=UNDER_QUOTAS)
+def other_quota(turn):
+    turn.insist("quota", turn.random.randint(1, 48))
+    turn.linger(1, 3)
+
+
+@nemesis.card("host", copies=4, deck=UNDER_QUOTAS)
+def drain_tenant(turn):
+    order_drain(turn, turn.random.choice([1, 4]))
+    turn.linger(0.3, 0.6)
+    other_quota(turn)
+
+
+@nemesis.card("host", "device", copies=3, deck=UNDER_QUOTAS)
+def drain_past_a_silent_device(turn):
+    """The host cannot release its blocks there, and the command cannot count them."""
+    with ThreadPoolExecutor(1) as operator:
+        draining = operator.submit(order_drain, turn, 4)
+        turn.linger(0, 0.2)
+        with turn.paused("device", [turn.device.process], device=turn.index):
+            turn.linger(2, 5)
+        draining.result()
+    other_quota(turn)
+
+
+def play_under_quotas(stage, seconds):
+    turn = Turn(stage, stage.seed)
+    for turn.head in stage.heads:
+        turn.insist("quota", 24)
+    nemesis.play(stage, seconds, UNDER_QUOTAS)
+    for turn.head in stage.heads:
+        turn.insist("quota")
+
+
 def play_silences(stage, _seconds):
     """One at a time: the silences that a crowd of hosts, or a stopped agent, may keep; and longer ones."""
     turn = Turn(stage, stage.seed)
@@ -351,6 +404,14 @@ def play_silences(stage, _seconds):
             time.sleep(seconds)
     with alone(), turn.link("cut", role="agent"):
         time.sleep(41)
+    for count, seconds, longer in ((5, 8, 2), (6, 6, 7), (4, 7, 0)):  # the first of them stays away longer
+        first, *others = turn.random.sample(stage.heads, count)
+        with alone(), turn.link("cut", role="agent", head=first):
+            with contextlib.ExitStack() as stack:
+                for head in others:
+                    stack.enter_context(turn.link("cut", role="agent", head=head))
+                time.sleep(seconds)
+            time.sleep(longer)
     for seconds in (8, 50, 74):
         with alone(), turn.down("stop", "agent", turn.agent, head=turn.head):
             time.sleep(seconds)

@@ -38,6 +38,8 @@ class Stage:
         self.seed = seed
         self.heads = list(range(len(cluster.agents)))
         self.direct = cluster.dir / "direct"  # the same cluster, not through the proxy
+        self.afar = cluster.dir / "afar"  # as on another machine, with no agent's socket
+        self.scraped = []  # the ports of the first managers' and agents' metrics
         self.tape = Tape(out, "stage", "machine")
         self.faults = Lines(out / "faults.jsonl")
         self.actors = []
@@ -48,9 +50,11 @@ class Stage:
         self.proxy = self.keeper = self.pool_blocks = None
         self.starter = ThreadPoolExecutor(1)  # a daemon dies with the thread that started it
 
-    def start(self):
+    def start(self, inspected):
         self.tape.measure_stalls()
         routes = self.lay_routes()
+        if inspected:
+            self.serve_metrics()
         self.write_direct_folder()
         argv = [sys.executable, HERE / "link_proxy.py", self.out, *routes]
         self.proxy = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env())
@@ -60,6 +64,8 @@ class Stage:
         for head in self.heads:
             self.populate(head)
         self.spawn("operator", None)
+        if inspected:
+            self.spawn("inspector", None, afar=self.afar, scraped=self.scraped, blocks=self.pool_blocks)
         wait_until(lambda: all(actor.tape.exists() for actor in self.actors), 120)
 
     def lay_routes(self):
@@ -81,12 +87,23 @@ class Stage:
         self.cluster.set_config("device", index, listen=f"127.0.0.1:{back}", threads=2, log_size="128MiB")
         return f"{front}:{back}"
 
-    def write_direct_folder(self):
+    def serve_metrics(self):
         file = self.cluster.dir / "cluster.toml"
-        replace_text(file, re.sub(r"(?m)^http = .*\n", "", file.read_text()))
+        text = file.read_text()
+        for daemon in self.cluster.config["manager"] + self.cluster.config["host"]:
+            self.scraped.append(self.reserve_port())
+            text = text.replace(f'http = "{daemon["http"]}"', f'http = "127.0.0.1:{self.scraped[-1]}"')
+        file.write_text(text)
+
+    def write_direct_folder(self):
+        """It also drops each `http` whose port is not reserved, and so could become another program's."""
+        file = self.cluster.dir / "cluster.toml"
+        kept = (f'(?!.*:{port}")' for port in self.scraped)
+        replace_text(file, re.sub(rf"(?m)^http = {''.join(kept)}.*\n", "", file.read_text()))
         text = re.sub(r"(?m)^address = .*\n", "", file.read_text()).replace("listen =", "address =")
-        self.direct.mkdir(exist_ok=True)
-        replace_text(self.direct / "cluster.toml", f'keys = "{self.cluster.dir}/keys"\n{text}')
+        for folder, rest in ((self.direct, text), (self.afar, file.read_text())):
+            folder.mkdir(exist_ok=True)
+            replace_text(folder / "cluster.toml", f'keys = "{self.cluster.dir}/keys"\n{rest}')
 
     def start_keeper(self):
         argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "tenure.cache"]
@@ -114,9 +131,9 @@ class Stage:
             if stats := cache.stats():
                 os.kill(stats.keeper_pid, signal.SIGKILL)
 
-    def spawn(self, role, head, directory=None):
+    def spawn(self, role, head, directory=None, **more):
         options = {"seed": self.seed, "pace": PACE, "workers": self.workers, "heads": self.heads}
-        options |= {"tenure": TENURE, "has_cache": head == CACHE_HEAD, **self.more_options}
+        options |= {"tenure": TENURE, "has_cache": head == CACHE_HEAD, **self.more_options, **more}
         directory = directory or (self.direct if role == "operator" else self.cluster.dir)
         actor = Actor(self.out, f"{role}-{next(self.serials)}", role, head, dir=directory, **options)
         self.actors.append(actor)
@@ -165,7 +182,7 @@ class Stage:
         census = self.spawn("census", self.heads[-1])
         wait_until(lambda: census.has_noted("rest"), 300, "the census ends")
         self.tape.call("status", lambda: json.loads(self.command("status", "--json").stdout))
-        for roles in (("worker", "cache", "census"), ("operator",)):
+        for roles in (("worker", "cache", "census"), ("operator", "inspector")):
             actors = self.living(None, *roles)
             for actor in actors:
                 actor.stop()

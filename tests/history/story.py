@@ -106,7 +106,10 @@ class Story:
         host = {
             "incarnations": [1, 1],
             "state": "live",
+            "blocks": 0,
+            "offered": 0,
             "awaiting_sweep": 0,
+            "quota": None,
             "workers": [],
             "in_grace": False,
         }
@@ -121,7 +124,7 @@ class Story:
             "unreachable": [],
             "hosts": [host | {"head": head} for head in range(hosts)],
         }
-        value["hosts"][0] |= {"workers": listed} | of_head_0
+        value["hosts"][0] |= {"workers": listed, "blocks": owned} | of_head_0
         self.operator.call("status", value=value | (pool or {}))
 
     def add(self, *blocks, name="first", **more):

@@ -356,7 +356,7 @@ def closed_worker(s, bad):
     s.status({"a": int(bad)})
 
 
-def take_census(s, *rest, refuse=None, listed=None):
+def take_census(s, *rest, refuse=None, listed=None, closes=False):
     claim = s.a.claim(0)
     s.wait(10.1)
     census = s.process("census", "census", 0)
@@ -364,6 +364,8 @@ def take_census(s, *rest, refuse=None, listed=None):
         census.fail_claim("Refused", "full", count=refuse)
     census.claim(*range(8, 16))
     census.claim(*rest)
+    if closes:
+        s.b.call("close", timeout=3.0)
     s.status(listed or {"a": 1, "census": 8 + len(rest)})
     s.a.read(claim)
 
@@ -376,6 +378,11 @@ def lost_block(s, bad):
 @story("no-leak")
 def counted_for_another(s, bad):
     take_census(s, *range(1, 8), listed={"gone" if bad else "a": 1, "census": 15})
+
+
+@story("no-leak")
+def counted_for_another_while_one_closes(s, bad):
+    take_census(s, *range(1, 8), listed={"gone" if bad else "a": 1, "census": 15}, closes=True)
 
 
 @story("fitting-claim-granted")
@@ -441,7 +448,7 @@ def used_before_accepting(s, bad):
 @story("requests-heard")
 def deaf_holder(s, bad):
     claim = s.a.claim(1)
-    s.operator.call("ask", to=0, first=0, count=4)
+    s.operator.call("ask", to=0, first=0, count=4, lifetime=3.0)
     s.a.hear(claim, 1, to_defragment=bad)
     s.wait(3)
     s.a.release(claim)
@@ -460,7 +467,7 @@ def deaf_to_its_tag(s, bad):
 @story("requests-by-size-heard")
 def asked_for_nothing(s, bad):
     claim = s.a.claim(1)
-    s.operator.call("ask_by_size", to=0, blocks=16)
+    s.operator.call("ask_by_size", to=0, blocks=16, lifetime=3.0)
     s.a.hear(amount=1 - bad)
     s.wait(3)
     s.a.release(claim)
@@ -468,12 +475,14 @@ def asked_for_nothing(s, bad):
 
 @story("requests-are-true")
 def asked_for_anothers_block(s, bad):
+    s.operator.call("ask", to=0, first=0, count=4, lifetime=3.0)
     s.a.hear(s.a.claim(1), 1 + bad)
 
 
 @story("requests-are-true")
 def asked_under_another_tag(s, bad):
     s.add(1)
+    s.operator.call("ask_by_tag", to=0, tag="extent", lifetime=3.0)
     s.a.hear(s.a.accept("extent", 1), 1, tag="other" if bad else "extent")
 
 
@@ -482,6 +491,7 @@ for name, to_defragment in (("requests-take-nothing", False), ("defragmenting-ta
     @story(name)
     def request_is_ignored(s, bad, to_defragment=to_defragment):
         claim = s.a.claim(1)
+        s.operator.call("ask", to=0, first=1, count=int(not to_defragment), lifetime=3.0)
         s.a.hear(claim, 1, to_defragment=to_defragment)
         s.wait(3)
         s.a.read(claim, **failing("Fenced", bad))
@@ -729,7 +739,7 @@ def fenced_while_suspended(s, bad):
 @story("blackouts-fence-nobody")
 def everyone_is_cut_off(s, bad):
     claim = s.a.claim(1)
-    s.status(hosts=8)
+    s.status({"a": 1}, hosts=8)
     s.fault("cut", "link", 10, role="agent")
     s.a.read(claim, **failing("Fenced", bad))
 
@@ -921,6 +931,208 @@ def passed_on_with_its_contents(s, bad):
 def waits_on_after_the_fault(s, bad):
     s.fault("hold-replies", "link", 1, True, head=0, role="worker")
     s.a.claim(1, takes=2.5 + bad, timeout=10.0)
+
+
+@story("an-id-is-one-offer")
+def id_with_another_tag(s, bad):
+    s.add(1)
+    s.operator.call("add_other", id="first", **failing("ValueError", not bad))
+
+
+@story("requests-heard-once")
+def heard_twice(s, bad):
+    claim = s.a.claim(1)
+    for asks in (True, not bad):
+        if asks:
+            s.operator.call("ask", to=0, first=0, count=4, lifetime=3.0)
+        s.a.hear(claim, 1)
+
+
+@story("requests-heard-once")
+def hears_what_another_host_was_asked(s, bad):
+    s.operator.call("ask_by_size", to=int(bad), blocks=4, lifetime=3.0)
+    s.a.hear(amount=2)
+
+
+@story("a-size-is-asked-once")
+def heard_for_each_device(s, bad):
+    s.operator.call("ask_by_size", to=0, blocks=4, lifetime=3.0)
+    for amount in [2, 2] if bad else [4]:
+        s.a.hear(amount=amount)
+
+
+def cut_off(s, *lengths):
+    """The agents of the first hosts of eight."""
+    s.status({"a": 1}, hosts=8)
+    for head, seconds in enumerate(lengths):
+        s.fault("cut", "link", seconds, True, role="agent", head=head)
+
+
+@story("majorities-are-spared")
+def last_one_back_is_fenced_at_once(s, bad):
+    claim = s.a.claim(1)
+    cut_off(s, 12, 10, 10, 10, 10)
+    s.wait(12.1)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("minorities-are-fenced")
+def half_are_spared(s, bad):
+    cut_off(s, 8, 8, 8, 8)
+    s.wait(6)
+    s.status(hosts=8)
+    for host in s.operator.records[-1]["value"]["hosts"][bad:4]:
+        host["state"] = "fenced"
+
+
+@story("minorities-are-fenced")
+def last_one_is_never_fenced(s, bad):
+    cut_off(s, 18, 10, 10, 10, 10)
+    s.wait(16)
+    s.status(hosts=8, state="live" if bad else "fenced")
+
+
+@story("quota-leaves-room")
+def refused_within_its_part(s, bad):
+    s.a.call("tenant")
+    s.order("quota", blocks=6)
+    s.a.claim(0, 1, 2)
+    s.a.claim(8)
+    s.a.fail_claim("Refused", "quota", count=3 - bad)
+
+
+@story("quota-leaves-room")
+def room_never_comes_back(s, bad):
+    s.a.call("tenant")
+    excess = s.a.claim(*range(6))
+    s.order("quota", blocks=4)
+    s.a.release(excess)
+    s.wait(1 + 2 * bad)
+    s.a.fail_claim("Refused", "quota")
+    s.wait(2)
+    s.a.claim(1)
+
+
+@story("drain-waits")
+def drained_while_it_holds(s, bad):
+    claim = s.a.claim(1)
+    s.machine.call("drain", of=1 - bad, value=0)
+    s.a.read(claim)
+
+
+@story("drain-waits")
+def waits_for_an_empty_host(s, bad):
+    s.machine.call("drain", takes=4, of=0, value=int(bad))
+    s.wait(-3)
+    s.status(quota=0)
+
+
+@story("status-shows-holders")
+def listed_under_another_name(s, bad):
+    claim = s.a.claim(1)
+    s.status({"other" if bad else "a": 1})
+    s.a.read(claim)
+
+
+@story("status-shows-holders")
+def held_by_counts_too_few(s, bad):
+    claim = s.a.claim(1, 2)
+    s.operator.call("held_by", of=0, value=2 - bad)
+    s.a.read(claim)
+
+
+def check_says(s, takes=0.001, **fields):
+    value = {"confirmed": 0, "leaks": [], "unasked": [], "unreachable": [], "complete": True, "exit": 0}
+    s.operator.call("check", takes, of=None, afar=False, value=value | fields)
+
+
+@story("no-false-leak")
+def leak_after_a_short_cut(s, bad):
+    s.fault("cut", "link", 2 if bad else 11, True, head=0, role="worker")
+    check_says(s, takes=10, leaks=[{"head": 0, "kind": "forgotten"}], exit=1)
+
+
+@story("no-false-leak")
+def manager_counts_a_leak(s, bad):
+    s.operator.call("scrape", value=[["host_leaked_blocks", {"host": "host-0"}, int(bad)]])
+
+
+@story("check-asks-everyone")
+def confirms_too_few(s, bad):
+    claim = s.a.claim(1, 2)
+    check_says(s, confirmed=2 - bad)
+    s.a.read(claim)
+
+
+@story("check-asks-everyone")
+def gives_up_on_a_healthy_host(s, bad):
+    s.fault("pause", "worker", 1, head=0, name="a")
+    s.wait(5 * bad)
+    check_says(s, unasked=[{"head": 0}], complete=False, exit=1)
+
+
+@story("who-names-the-holder")
+def names_another_worker(s, bad):
+    claim = s.a.claim(1)
+    said = {"state": "owned", "head": 0, "worker": "b" if bad else "a", "fenced": False, "exit": 0}
+    s.operator.call("who", block=1, value=said, owners=[])
+    s.a.read(claim)
+
+
+@story("who-knows-past-owners")
+def forgets_an_owner(s, bad):
+    owners = []
+    for worker in (s.a, s.b):
+        since = s.wait(1)
+        worker.release(worker.claim(1))
+        owners.append(["owned", worker.head, since, s.now])
+    s.operator.call("who", block=1, value={"state": "free", "exit": 0}, owners=owners[: 2 - bad])
+
+
+def fence_is_listed(s, *causes):
+    s.order("fence")
+    s.status(incarnations=[2, 1])
+    s.machine.call("events", device=0, value=[[s.now - 0.05, 0, cause] for cause in causes])
+
+
+@story("events-list-fences")
+def fence_is_missing(s, bad):
+    fence_is_listed(s, *["operator"] * (not bad))
+
+
+@story("events-give-true-causes")
+def blames_silence(s, bad):
+    fence_is_listed(s, "silence" if bad else "operator")
+
+
+@story("events-give-true-causes")
+def blames_a_boot(s, bad):
+    s.fault("reboot", "host", head=0)
+    s.wait(5)
+    fence_is_listed(s, "reattached" if bad else "operator")
+
+
+def scrape(s, free, owned, of_host):
+    pool = [["pool_blocks", {"state": "free"}, free], ["pool_blocks", {"state": "owned"}, owned]]
+    s.operator.call("scrape", value=[*pool, ["host_blocks", {"host": "host-0", "state": "owned"}, of_host]])
+
+
+@story("metrics-agree")
+def hosts_have_fewer(s, bad):
+    scrape(s, 14, 2, 2 - bad)
+
+
+@story("metrics-add-up")
+def leaves_out_a_healthy_device(s, bad):
+    s.fault("pause", "device", 2, device=1)
+    s.wait(10 * bad)
+    scrape(s, 6, 2, 2)
+
+
+@story("metrics-count-calls")
+def counted_twice(s, bad):
+    s.a.claim(1)
+    s.operator.call("scrape", value=[["worker_claims_total", {"worker": "a"}, 1 + bad]])
 
 
 def tell(function, bad, skew=0.0):

@@ -40,6 +40,7 @@ TIGHT = [("tcp", 2, "384MiB", 41), ("shm", 1, "384MiB", 42)]
 CROWDED = [("tcp", 2, "768MiB", 51), ("shm", 1, "768MiB", 52)]
 # 0.3% of a device is 12 blocks here, and 196 in the last.
 BRIMFUL = [("tcp", 1, "8GiB", 61), ("tcp", 3, "24GiB", 62), ("shm", 2, "16GiB", 63), ("shm", 1, "128GiB", 64)]
+LIMITED = [("tcp", 3, "3GiB", 71), ("shm", 1, "1GiB", 72)]
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
@@ -50,7 +51,7 @@ def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Sta
     cluster = configure(hosts=hosts, size=size, devices=devices, managers=2, transport=transport)
     stage = make(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
     try:
-        stage.start()
+        stage.start(inspected="reports" in topics)
         play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
         stage.settle()
     except BaseException:
@@ -90,7 +91,9 @@ def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
 @pytest.mark.parametrize("shape", LONG, ids=name)
 def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, shape):
     needless = {"devices-fail-alone", "claims-move", "refusals-are-prompt"} if shape[1] == 1 else set()
-    missed = exercise(configure, tmp_path / "history", shape, 300) & set(all_promises(BASIC_TOPICS))
+    missed = exercise(configure, tmp_path / "history", shape, 300) & set(
+        all_promises([*BASIC_TOPICS, "reports"])
+    )
     # Requests to defragment are seen only in the pool that has several segments on each device.
     assert missed - ({"defragmenting-takes-nothing"} if shape[2] == "384MiB" else set()) == needless
 
@@ -128,9 +131,16 @@ def test_long_silences_keep_every_promise(configure, tmp_path, shape):
     missed = exercise(
         configure, tmp_path / "history", shape, 0, hosts=8, make=make, play=scenarios.play_silences
     )
-    assert missed.isdisjoint(
-        [*ALWAYS_EXERCISED, "blackouts-fence-nobody", "patience-ends", "grace-after-sigterm"]
-    )
+    crowds = ["blackouts-fence-nobody", "majorities-are-spared", "minorities-are-fenced"]
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *crowds, "patience-ends", "grace-after-sigterm"])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", LIMITED, ids=name)
+def test_tenants_under_quotas_keep_every_promise(configure, tmp_path, shape):
+    how = {"make": scenarios.TenantStage, "play": scenarios.play_under_quotas}
+    missed = exercise(configure, tmp_path / "history", shape, 120, **how)
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["tenants"])])
 
 
 @pytest.mark.long

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import copy
+import functools
 import time
 
 import cells
@@ -152,7 +153,11 @@ def add_more(tape, fabric, chance, heads, total, name):
     for number, (tag, what, fields) in enumerate(asks):
         head, how = chance.choice(heads), {"id": f"{name}.{number}", "lifetime": 1.5, "timeout": 1.0}
         fields |= {"to": head, "tag": tag, "contiguous": False} | how
-        tape.call("add", lambda h=head, t=tag, more=what | how: fabric.add(h, t, **more), offered, **fields)
+        if tape.call("add", functools.partial(fabric.add, head, tag, **what, **how), offered, **fields)[0]:
+            # Nobody accepts this tag, so a second offer would disturb no other judgement.
+            other = fields["count"] + (tag == "idle")
+            again = functools.partial(fabric.add, head, "idle", other, **(how | {"lifetime": 0.1}))
+            tape.call("add_other", again, offered, id=how["id"], timeout=1.0)
 
 
 def outcast(tape, options, phases):
