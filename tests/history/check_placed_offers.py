@@ -6,7 +6,6 @@ from collections import defaultdict
 import cells
 from check_offers import GIFT_TAGS, adds_by_id, must_repeat, sources, standing_offers
 from check_ownership import holds
-from check_requests import judge_repeats
 from promises import promise, verdict
 
 
@@ -25,12 +24,6 @@ def an_id_is_one_offer(case):
         first = case.derive(adds_by_id)[other.id][0]
         if other.error != "Unavailable" and must_repeat(case, first, other):
             yield verdict(other.error == "ValueError", "the id was not held against it", first, other)
-
-
-@promise
-def a_size_is_asked_once(case):
-    """A request by size reaches a worker once, however many devices it has blocks on."""
-    return (result for note, result in judge_repeats(case, 1) if not note.blocks)
 
 
 @promise

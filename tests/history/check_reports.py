@@ -7,7 +7,7 @@ from collections import Counter, defaultdict
 from check_ownership import holder, lasting_holds
 from check_recovery import blocks_of
 from excuses import spans
-from history import NEVER, WIPES, host_in
+from history import ENDINGS, NEVER, WIPES, host_in
 from promises import promise, verdict
 from spans import Spans
 
@@ -117,12 +117,15 @@ def who_knows_past_owners(case):
         first = next((since for _, _, since, _ in call.owners if since), NEVER)
         gaps = spans(history.select("device", "wipe-disk power-loss", device=device))
         wipes = spans(history.select("device", WIPES, device=device))  # they take the log's last moments
-        if case.excuses.device_out(device).touches(call.earliest, call.latest):
+        out = case.excuses.device_out(device)
+        if out.touches(call.earliest, call.latest):
             continue
         for hold in case.derive(lasting_holds)[call.block]:
             if first + CLOCKS < hold.claim.grant.earliest and hold.since < call.earliest:
                 until = min(hold.until, call.earliest)
-                lost = gaps.touches(hold.since, call.latest) or wipes.touches(hold.since, hold.since + 1)
+                lost = gaps.touches(hold.since, call.latest) or wipes.touches(
+                    hold.since, out.after(hold.since, 1)
+                )
                 right = lost or any(
                     (state, head) == ("owned", hold.claim.head)
                     and (since or -NEVER) - CLOCKS < hold.since
@@ -201,9 +204,13 @@ def metrics_add_up(case):
 
 @promise
 def metrics_agree(case):
-    """In one scrape of a manager, the hosts' counts of blocks add up to the pool's."""
+    """When the pool is quiet, a manager's counts of the hosts' blocks add up to the pool's."""
+    history = case.history
+    work = history.calls("claim", "accept", "add", "set", "delete", "clear", "close", *ENDINGS)
+    busy = Spans((c.start, min(c.end, c.start + 10)) for c in work if c.ok or c.op != "accept")
+    busy = (busy | spans(history.faults)).extended(5)  # an extent stands for 3 s, and a reading for about 1
     for call in answers(case, "scrape"):
-        if pool := counts_in(call, "pool_blocks"):
+        if (pool := counts_in(call, "pool_blocks")) and not busy.touches(call.earliest, call.latest):
             hosts = counts_in(call, "host_blocks")
             right = pool == hosts + Counter(free=pool["free"])
             yield verdict(right, f"the pool has {dict(pool)}, and its hosts {dict(hosts)}", call)

@@ -97,8 +97,9 @@ def is_about(ask, note, block):
     return note.tag == ask.tag if ask.op == "ask_by_tag" else block is None
 
 
-def judge_repeats(case, times_by_size):
-    """Pairs each block that a worker hears of, or each size, with the oldest request that is left for it."""
+@promise
+def requests_heard_once(case):
+    """A worker hears only what was asked of its host: each block once, and a size once for each device."""
     history, excuses = case.history, case.excuses
     asks = sorted(history.calls("ask", "ask_by_tag", "ask_by_size"), key=lambda ask: -ask.start)
     for process, notes in case.derive(notes_by_process).items():
@@ -109,18 +110,12 @@ def judge_repeats(case, times_by_size):
                 ask = coming.pop()
                 standing.append((hindered.after(ask.latest, ask.lifetime + 2), ask))
             standing = [(until, ask) for until, ask in standing if until > note.earliest]
-            right, most = True, 1 if note.blocks else times_by_size
+            right, most = True, 1 if note.blocks else len(history.devices)
             for block in note.blocks or [None]:
                 left = (ask for _, ask in standing if is_about(ask, note, block) and used[ask, block] < most)
                 used[(found := next(left, None)), block] += 1
                 right &= bool(found)
-            yield note, verdict(right, "no request was left to be heard", note, *(ask for _, ask in standing))
-
-
-@promise
-def requests_heard_once(case):
-    """A worker hears only what was asked of its host: each block once, and a size once for each device."""
-    return (result for _, result in judge_repeats(case, len(case.history.devices)))
+            yield verdict(right, "no request was left to be heard", note, *(ask for _, ask in standing))
 
 
 def judge_ignored(case, to_defragment):

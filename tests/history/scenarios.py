@@ -412,7 +412,7 @@ def play_silences(stage, _seconds):
                     stack.enter_context(turn.link("cut", role="agent", head=head))
                 time.sleep(seconds)
             time.sleep(longer)
-    for seconds in (8, 50, 74):
+    for seconds in (4, 8, 50, 74):
         with alone(), turn.down("stop", "agent", turn.agent, head=turn.head):
             time.sleep(seconds)
     with alone():

@@ -954,11 +954,11 @@ def hears_what_another_host_was_asked(s, bad):
     s.a.hear(amount=2)
 
 
-@story("a-size-is-asked-once")
-def heard_for_each_device(s, bad):
+@story("requests-heard-once")
+def heard_more_often_than_there_are_devices(s, bad):
     s.operator.call("ask_by_size", to=0, blocks=4, lifetime=3.0)
-    for amount in [2, 2] if bad else [4]:
-        s.a.hear(amount=amount)
+    for _ in range(2 + bad):
+        s.a.hear(amount=2)
 
 
 def cut_off(s, *lengths):
