@@ -10,6 +10,7 @@
 #include "cli/log_search.h"
 #include "cli/options.h"
 #include "log/text.h"
+#include "log/writer.h"
 
 namespace tenure::cli {
 namespace {
@@ -22,6 +23,7 @@ struct Options {
 struct Result {
   DeviceIndex device{};
   audit::Report report;
+  std::vector<std::string> set_aside;
   std::string error;  // not empty: there is no report
   size_t shown = 0;   // violations that were printed as they were found
 };
@@ -39,7 +41,7 @@ void show_violations(Result& result, const audit::Findings& findings) {
 
 Result audit_device(const Common& common, const Options& options, DeviceIndex device,
                     const cluster::Path& folder, const std::stop_token& stop) {
-  Result result{.device = device};
+  Result result{.device = device, .set_aside = log::logs_set_aside(folder)};
   const auto progress = [&](const audit::Report& so_far) {
     if (!common.json) show_violations(result, so_far.findings);
   };
@@ -99,6 +101,9 @@ void print_text(Result& result) {
                gap.after == DeviceTime{} ? "Before that" : "After " + log::format_time(gap.after),
                explain(gap.kind));
   }
+  for (const std::string& folder : result.set_aside) {
+    fmt::print("  Not audited: the earlier log in {}\n", folder);
+  }
   if (report.awaiting_sweep != 0) {
     fmt::print("  {} blocks await a sweep, and are not yet overdue\n", report.awaiting_sweep);
   }
@@ -134,6 +139,7 @@ nlohmann::json to_json(const Result& result) {
           {"slowest_fence_to_free_ms", millis(found.slowest_reclaim)},
           {"awaiting_sweep", report.awaiting_sweep},
           {"gaps", gaps},
+          {"set_aside", result.set_aside},
           {"violations", found.violation_count},
           {"first_violations", violations}};
 }

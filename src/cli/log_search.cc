@@ -8,6 +8,7 @@
 #include "cli/options.h"
 #include "log/line.h"
 #include "log/text.h"
+#include "log/writer.h"
 
 namespace tenure::cli {
 namespace {
@@ -64,13 +65,11 @@ DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
       fmt::format("there is no block {}; this pool's are 0 to {}", block, config.blocks() - 1));
 }
 
-std::string explain_unread(DeviceIndex device, const std::exception& error) {
+std::string explain_unread(DeviceIndex device, const std::exception& error, bool implied) {
   const auto* failure = dynamic_cast<const std::system_error*>(&error);
   if (failure == nullptr || failure->code() != std::errc::no_such_file_or_directory) return error.what();
-  return fmt::format(
-      "{}. Either the device has never run, or it is on another machine: run this there, with "
-      "--device {}",
-      error.what(), raw(device));
+  return fmt::format("{}. Either the device has never run, or it is on another machine: run this there{}",
+                     error.what(), implied ? "" : fmt::format(", with --device {}", raw(device)));
 }
 
 bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices, const log::Query& query,
@@ -78,12 +77,15 @@ bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> dev
   bool whole = true;
   log::Search search(query);
   for (const DeviceIndex device : devices) {
+    for (const std::string& folder : log::logs_set_aside(config.devices[raw(device)].log)) {
+      note(device, "not searched: the earlier log in " + folder);
+    }
     try {
       if (!search.add(device, config.devices[raw(device)].log)) {
         note(device, "it seems to be stalled, so its newest records may be missing");
       }
     } catch (const std::runtime_error& error) {
-      note(device, explain_unread(device, error));
+      note(device, explain_unread(device, error, query.block.has_value()));
       whole = false;
     }
   }

@@ -14,8 +14,8 @@ void add_device(CLI::App& app, std::optional<unsigned>& device);
 std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional<unsigned> device);
 DeviceIndex device_with(const cluster::Config& config, PoolBlock block);
 
-// Why a device's log could not be opened, and what to do.
-std::string explain_unread(DeviceIndex device, const std::exception& error);
+// Why a device's log could not be opened, and what to do. `implied`: a block names the device.
+std::string explain_unread(DeviceIndex device, const std::exception& error, bool implied = false);
 
 // Gives the hits to `visit` until it returns false, and tells stderr of whatever it could not read.
 // Returns whether it read everything.

@@ -140,8 +140,12 @@ void print_text(const cluster::Config& config, const Present& present, const His
     if (!present.worker.empty()) fmt::print(", worker {:?}", present.worker);
     if (present.fenced) fmt::print(", which is fenced: it awaits a sweep");
   }
-  fmt::print(".\n{}\n", history.spells.empty() ? "The log has no change of its owner."
-                                               : fmt::format("{:<30}  {:<30}  OWNER", "FROM", "UNTIL"));
+  fmt::print(".\n");
+  if (!history.spells.empty()) {
+    fmt::print("{:<30}  {:<30}  OWNER\n", "FROM", "UNTIL");
+  } else if (history.whole) {
+    fmt::print("The log has no change of its owner.\n");
+  }
   if (history.omitted != 0) fmt::print("({} earlier; --last N shows more)\n", history.omitted);
   for (const Spell& spell : history.spells) {
     fmt::print("{:<30}  {:<30}  {}{}\n", spell.from ? log::format_time(*spell.from) : "earlier",

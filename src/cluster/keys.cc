@@ -54,6 +54,7 @@ Key Config::root_key() const {
 }
 
 Key Config::managers_key() const {
+  if (!exists(keys / kManagersFile) && exists(keys / kRootFile)) return tenure::managers_key(root_key());
   return read_key(keys / kManagersFile, "the managers' key, which managers and the admin folder have").key;
 }
 

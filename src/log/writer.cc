@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint64_t kSmallestLog = 4 << 20;
 constexpr uint64_t kLargestLog = uint64_t{1} << 44;
+constexpr std::string_view kAside = "previous";
 
 Header header_for(const DeviceInfo& device, uint64_t bytes) {
   if (bytes == 0) bytes = std::clamp<uint64_t>(device.blocks * 1024, 64 << 20, uint64_t{4} << 30);
@@ -50,7 +51,8 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   } catch (const std::runtime_error& error) {
     obstacle = error.what();
   }
-  const std::filesystem::path aside = folder / "previous";
+  std::filesystem::path aside = folder / kAside;
+  for (unsigned n = 2; exists(aside / kFileName); ++n) aside = folder / fmt::format("{}-{}", kAside, n);
   std::filesystem::create_directory(aside);
   std::filesystem::rename(folder / kFileName, aside / kFileName);
   spdlog::warn("{}; starting a new log, and keeping the old one in {}", obstacle, aside.string());
@@ -202,6 +204,18 @@ class Writer final : public Sink {
 std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
                                   uint64_t bytes) {
   return std::make_unique<Writer>(folder, device, bytes);
+}
+
+std::vector<std::string> logs_set_aside(const std::filesystem::path& folder) {
+  std::vector<std::string> found;
+  std::error_code unreadable;
+  for (const std::filesystem::path& entry : std::filesystem::directory_iterator(folder, unreadable)) {
+    if (entry.filename().string().starts_with(kAside) && exists(entry / kFileName, unreadable)) {
+      found.push_back(entry);
+    }
+  }
+  std::ranges::sort(found);
+  return found;
 }
 
 }  // namespace tenure::log

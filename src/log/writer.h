@@ -12,4 +12,7 @@ namespace tenure::log {
 std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
                                   uint64_t bytes);
 
+// The folders of the earlier logs that a writer in `folder` could not carry on.
+std::vector<std::string> logs_set_aside(const std::filesystem::path& folder);
+
 }  // namespace tenure::log

@@ -314,6 +314,16 @@ TEST_F(Log, ComesBackWhenItsFolderIsRemoved) {
   }
 }
 
+TEST_F(Log, EachThatIsSetAsideIsKept) {
+  write(100);
+  reopen(kDevice, 2 * kSmallLog);
+  reopen(kDevice, 3 * kSmallLog);
+  EXPECT_THAT(logs_set_aside(folder_.path()),
+              ElementsAre(folder_.path() / "previous", folder_.path() / "previous-2"));
+  Reader first(folder_.path() / "previous");
+  EXPECT_EQ(testing::read_on(first).records, written_);
+}
+
 TEST_F(Log, OneThatCannotBeCarriedOnIsSetAside) {
   write(100);
   reopen(kDevice, 2 * kSmallLog);

@@ -1,6 +1,7 @@
 """`tenure log`, `events`, `who` and `audit`, on a running cluster."""
 
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -8,7 +9,7 @@ import time
 import pytest
 
 import tenure
-from harness import BLOCK, TENURE, native_env, wait_until
+from harness import BLOCK, TENURE, native_env, run, wait_until
 
 
 @pytest.fixture
@@ -184,3 +185,29 @@ def test_bad_input_is_named(configure, arguments, message):
     done = configure().tenure(*arguments, check=False)
     assert done.returncode != 0
     assert message in done.stdout + done.stderr
+
+
+def test_who_needs_only_a_devices_key_and_says_nothing_of_a_log_that_is_elsewhere(pool, tmp_path):
+    claim = pool.connect(0).claim(blocks=1)
+    shutil.copytree(pool.dir, tmp_path / "admin", ignore=shutil.ignore_patterns("device-0"))
+    done = run(TENURE, "who", claim.blocks[0], "--dir", tmp_path / "admin", check=False)
+    assert done.returncode == 1
+    assert "held by head 0" in done.stdout
+    assert "no change" not in done.stdout
+    assert done.stderr.endswith("run this there\n")
+
+    for key in (pool.dir / "keys").iterdir():
+        if key.name != "root.key":
+            key.unlink()
+    assert "UNTIL" in pool.tenure("who", claim.blocks[0]).stdout
+
+
+def test_a_log_that_was_set_aside_is_named(pool):
+    pool.devices[0].stop()
+    pool.set_config("device", 0, log_size="8MiB")
+    pool.devices[0].start()
+    pool.wait_attached()
+    earlier = str(pool.dir / "device-0" / "previous")
+    assert f"Not audited: the earlier log in {earlier}" in pool.tenure("audit").stdout
+    assert pool.json("audit")["devices"][0]["set_aside"] == [earlier]
+    assert earlier in pool.tenure("log").stderr
