@@ -81,7 +81,8 @@ Task<Tenant::Look> Tenant::attach() {
     if (look.status == Status::kMismatch) {
       pause = kFirstRetry;
     } else {
-      set_obstacle(look.status);
+      // Only a rival keeps an agent fenced, and claiming again would not help its workers.
+      set_obstacle(look.status == Status::kFenced ? Status::kHeadTaken : look.status);
     }
     co_await sleep(shared_.runtime, pause);
   }
@@ -136,11 +137,7 @@ std::optional<Attach> Tenant::prepare(const Look& look) {
 void Tenant::set_obstacle(Status obstacle) {
   if (std::exchange(obstacle_, obstacle) == obstacle) return;
   shared_.grants_due.notify();
-  if (obstacle == Status::kFenced) {
-    report("another agent has attached with this head's number; waiting for it to stop");
-  } else if (obstacle != Status::kOk) {
-    report(fmt::format("cannot attach: {}", explain(obstacle)));
-  }
+  if (obstacle != Status::kOk) report(fmt::format("cannot attach: {}", explain(obstacle)));
 }
 
 void Tenant::report(const std::string& event) const {

@@ -38,6 +38,8 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"wrong-device", "the device came back with other memory"},
     {"broken", "the device does not answer; see `tenure status`"},
     {"rung", "the device has news"},
+    {"head-taken",
+     "another agent has attached with this head's number; stop it, or give each machine a head"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({
@@ -52,7 +54,7 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"device-lost", "the device came back with other memory"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kRung) + 1 &&
+static_assert(kStatuses.size() == raw(Status::kHeadTaken) + 1 &&
               kCauses.size() == raw(FenceCause::kDeviceLost) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.

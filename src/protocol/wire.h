@@ -45,6 +45,7 @@ enum class Status : uint8_t {
   kWrongDevice,  // the credential is for memory that is gone
   kBroken,       // never sent by a device: the connection failed, and the outcome is unknown
   kRung,         // not a reply but an event, which may be lost. To an agent: kRing. To a manager: a fence
+  kHeadTaken,    // never sent by a device: an agent waits for a rival that has its head
 };
 
 std::string_view name_of(Op op);

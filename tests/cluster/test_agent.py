@@ -12,6 +12,7 @@ import time
 import pytest
 
 from harness import TENURE, run, wait_until
+from monitoring import address, get
 
 import tenure  # isort: skip
 
@@ -146,10 +147,14 @@ def test_two_machines_with_one_head_do_not_keep_unseating_each_other(configure, 
         wait_until(lambda: "another agent has attached" in cluster.agents[0].said())
         time.sleep(1)
         assert cluster.host(0)["incarnation"] == 2
+        with pytest.raises(tenure.Unavailable, match="another agent has attached"):
+            cluster.connect(0, timeout=1)
+        wait_until(lambda: "another agent has attached" in get(address(cluster, "host"), "/readyz")[1])
     finally:
         rival.stop()
         run(TENURE, "down", "--dir", other)
     wait_until(lambda: cluster.host(0)["incarnation"] == 3, what="the first takes over again")
+    assert cluster.connect(0).claim(blocks=1).release()
 
 
 def test_workers_join_afresh_when_the_run_folder_is_lost(daemons):
