@@ -12,10 +12,24 @@ not hold its memory until the next boot.
 |---|---|
 | In the cluster's folder | The folder is on disk, so the "memory" would be written back, and would outlive a boot |
 | In `/dev/shm`, under a random name kept in `cluster.toml` | Deleting the folder loses the name, and with it the memory and the daemons. A copied folder would share the original's memory |
-| In `/dev/shm`, under a hash of the folder's real path | Chosen. `down` needs only the path. The cost: a folder must not be moved while it runs |
+| In `/dev/shm`, under a hash of the folder's real path | Chosen. `down` needs only the path. A move needs more: see below |
 
 None of these was measured. The name can be foreseen, so the folder's owner is checked before it is used. The
 pids are kept there too, each with its process's start time, so that `down` never signals a reused pid.
+
+## A folder that moves while it runs
+
+With the hash alone, `down` at the new path said "was not running", and `up` said "already up".
+
+| Option | Verdict |
+|---|---|
+| Hash the folder's inode | A deleted folder could no longer be stopped, and a reused inode would take over a stranger |
+| Rename the runtime folder to the new hash | Workers rejoin their agent at the socket's old path, so they would lose their claims |
+| A symbolic link in the folder | `scp -r` and the like follow it, and would copy the pool's memory |
+| Two notes that name each other, on top of the hash | Chosen. A copy is told from a move because the original still has its note |
+
+The daemons write their logs and the policy by path. The supervisor holds the folder open, sees its new name, and restarts them,
+which is less code than opening every file relative to a descriptor. A new cluster at the old path hashes once more.
 
 ## Ports
 

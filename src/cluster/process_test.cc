@@ -62,5 +62,29 @@ TEST(Pids, OpensTheSampleAndNoOtherVersion) {
   EXPECT_THAT([&] { read_pids(scratch.dir()); }, complains("is not in the format tenure-pids-1"));
 }
 
+TEST(Ports, OpensTheSampleAndAFileWithNoVersion) {
+  const Scratch scratch;
+  EXPECT_THAT(read_ports(TENURE_FORMATS "/ports.sample"), testing::ElementsAre(12001, 23002));
+  replace_file(scratch.dir() / "old", "12001\n23002\n");
+  EXPECT_THAT(read_ports(scratch.dir() / "old"), testing::ElementsAre(12001, 23002));
+  EXPECT_THAT(read_file(create_local(scratch.dir(), {}).runtime / "ports"),
+              testing::StartsWith("tenure-ports-1\n"));
+}
+
+TEST(RuntimeNote, OpensTheSampleOnlyWhileThatFolderIsInUse) {
+  const Scratch scratch;
+  const Path own = create_local(scratch.dir(), {}).runtime;
+  std::string note = read_file(TENURE_FORMATS "/runtime.sample");
+  replace_file(scratch.dir() / ".runtime", note);
+  EXPECT_EQ(default_runtime_folder(scratch.dir()), own);
+
+  tie_runtime_folder(scratch.dir());
+  note.replace(note.find("/dev/shm"), own.native().size(), own);
+  EXPECT_EQ(read_file(scratch.dir() / ".runtime"), note);
+  const Scratch moved;
+  rename(scratch.dir() / ".runtime", moved.dir() / ".runtime");
+  EXPECT_EQ(default_runtime_folder(moved.dir()), own);
+}
+
 }  // namespace
 }  // namespace tenure::cluster

@@ -9,8 +9,8 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <iterator>
 
+#include "base/text.h"
 #include "cluster/address.h"
 
 namespace tenure::cluster {
@@ -21,6 +21,11 @@ namespace fs = std::filesystem;
 constexpr std::string_view kTmpfs = "/dev/shm";
 constexpr std::string_view kPrefix = "tenure-";
 constexpr std::string_view kPortsFile = "ports";
+constexpr std::string_view kPortsFormat = "tenure-ports-1";
+// Two notes that name each other's folder.
+constexpr std::string_view kRuntimeNote = ".runtime";
+constexpr std::string_view kHomeNote = "home";
+constexpr std::string_view kNoteFormat = "tenure-path-1 ";
 constexpr unsigned kFirstPort = 10'240;  // browsers refuse some lower ones
 constexpr unsigned kPorts = 65'536 - kFirstPort;
 
@@ -49,13 +54,59 @@ void refuse_if_running(const Config& config) {
   }
 }
 
-}  // namespace
-
-Path default_runtime_folder(const Path& dir) {
+Path hashed(const Path& dir) {
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(dir.c_str()),
                      dir.native().size(), nullptr, 0);
   return Path(kTmpfs) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash.begin(), hash.begin() + 8, ""));
+}
+
+// Empty if there is none.
+Path read_note(const Path& file) {
+  std::error_code unreadable;
+  std::string text;
+  if (is_regular_file(file, unreadable)) std::getline(std::ifstream(file), text, '\0');
+  if (!text.starts_with(kNoteFormat) || !text.ends_with('\n')) return {};
+  return text.substr(kNoteFormat.size(), text.size() - kNoteFormat.size() - 1);
+}
+
+void write_note(const Path& file, const Path& path) {
+  if (read_note(file) == path) return;
+  replace_file(file, fmt::format("{}{}\n", kNoteFormat, path.string()));
+  permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);  // for workers
+}
+
+// As when `dir` is a copy of a running cluster's folder, or stands where that folder once did.
+bool is_anothers(const Path& runtime, const Path& dir) {
+  const Path home = read_note(runtime / kHomeNote);
+  return !home.empty() && home != dir && read_note(home / kRuntimeNote) == runtime;
+}
+
+}  // namespace
+
+Path default_runtime_folder(const Path& dir) {
+  Path runtime = read_note(dir / kRuntimeNote);
+  // `down` removes this folder, so a note may name no other kind.
+  const bool sound = runtime.parent_path() == kTmpfs && runtime.filename().string().starts_with(kPrefix);
+  if (!sound || read_note(runtime / kHomeNote).empty() || is_anothers(runtime, dir)) runtime = hashed(dir);
+  while (is_anothers(runtime, dir)) runtime = hashed(runtime);
+  return runtime;
+}
+
+void tie_runtime_folder(const Path& dir) {
+  const Path runtime = default_runtime_folder(dir);
+  write_note(runtime / kHomeNote, dir);
+  write_note(dir / kRuntimeNote, runtime);
+}
+
+std::set<unsigned> read_ports(const Path& file) {
+  std::set<unsigned> ports;
+  std::ifstream words(file);
+  // The first line is skipped if it is a version: whichever it is, a number is best avoided.
+  for (std::string word; words >> word;) {
+    if (const auto port = parse_number<unsigned>(word)) ports.insert(*port);
+  }
+  return ports;
 }
 
 void make_runtime_folder(const Config& config) {
@@ -89,6 +140,8 @@ void release_memory(const Config& config) {
   }
   // Only this one is known to hold nothing of anyone else's.
   remove_all(default_runtime_folder(config.dir));
+  std::error_code harmless;
+  remove(config.dir / kRuntimeNote, harmless);
 }
 
 PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
@@ -99,8 +152,7 @@ PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
     if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable)) {
       continue;
     }
-    std::ifstream ports(file);
-    taken_.insert(std::istream_iterator<unsigned>(ports), {});
+    taken_.merge(read_ports(file));
   }
 }
 
@@ -129,6 +181,7 @@ void PortPicker::reserve(const Config& config) {
   Config at_default{.dir = config.dir, .runtime = default_runtime_folder(config.dir)};
   make_runtime_folder(at_default);
   std::ofstream ports(at_default.runtime / kPortsFile);
+  ports << kPortsFormat << '\n';
   for (const std::string& address : addresses) {
     if (address.empty()) continue;
     const unsigned port = parse_address(address).port;

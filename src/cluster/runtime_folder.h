@@ -11,6 +11,13 @@ namespace tenure::cluster {
 // "/dev/shm/tenure-HASH": short enough for sockets, however long `dir` is. REQUIRES: `dir` is canonical.
 Path default_runtime_folder(const Path& dir);
 
+// From now until release_memory, the cluster's folder keeps its default runtime folder wherever it is moved.
+// REQUIRES: that exists, and `dir` is canonical.
+void tie_runtime_folder(const Path& dir);
+
+// The ports that a cluster has reserved in this file.
+std::set<unsigned> read_ports(const Path& file);
+
 // Hands out loopback ports. While one exists, no other can be made on this machine.
 class PortPicker {
  public:

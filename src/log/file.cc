@@ -88,6 +88,9 @@ bool File::is_displaced() const {
   struct stat mine {};
   struct stat named {};
   checked(fstat(fd_.get(), &mine), path_.native());
+  // Moved along with the cluster's folder, it is still where readers look.
+  std::error_code unreadable;
+  if (mine.st_nlink != 0 && !exists(path_.parent_path().parent_path(), unreadable)) return false;
   return stat(path_.c_str(), &named) != 0 || named.st_ino != mine.st_ino || named.st_dev != mine.st_dev;
 }
 

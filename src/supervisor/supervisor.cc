@@ -1,5 +1,6 @@
 #include "supervisor/supervisor.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -93,7 +94,8 @@ size_t stop_all(const Path& dir) {
   return stopped;
 }
 
-Supervisor::Supervisor(cluster::Config config) : config_(std::move(config)) {
+Supervisor::Supervisor(cluster::Config config)
+    : config_(std::move(config)), folder_(open_file(config_.dir, O_PATH)) {
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
   }
@@ -111,6 +113,7 @@ Supervisor::~Supervisor() {
 
 void Supervisor::adopt_config() {
   cluster::PortPicker().reserve(config_);
+  cluster::tie_runtime_folder(config_.dir);
   const std::set<Daemon> wanted = daemons_of(config_);
   for (const Daemon daemon : wanted) wards_.try_emplace(daemon);
   for (auto& [daemon, ward] : wards_) {
@@ -125,11 +128,17 @@ void Supervisor::adopt_config() {
 
 void Supervisor::follow_config() {
   std::error_code gone;
-  const auto time = last_write_time(config_.dir / cluster::kConfigFile, gone);
-  if (gone || std::exchange(config_time_, time) == time) return;
+  Path dir = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", folder_.get()), gone);
+  if (gone || !exists(dir, gone)) dir = config_.dir;
+  const std::pair version(dir, last_write_time(dir / cluster::kConfigFile, gone));
+  if (gone || std::exchange(config_seen_, version) == version) return;
   try {
-    config_ = cluster::load_config(config_.dir);
+    const Path before = std::exchange(config_, cluster::load_config(dir)).dir;
     adopt_config();
+    if (config_.dir == before) return;
+    // They would go on writing under the old path. A restart costs no claim.
+    spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
+    stop_all(config_.dir);
   } catch (const std::exception& error) {
     spdlog::error("carrying on with the daemons as they are: {}", error.what());
   }

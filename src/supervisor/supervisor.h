@@ -2,6 +2,7 @@
 // and follows changes to cluster.toml. The daemons outlive it if it is killed.
 #pragma once
 
+#include "base/system.h"
 #include "cluster/pids.h"
 #include "cluster/process.h"
 
@@ -34,7 +35,8 @@ class Supervisor {
   static void postpone(Ward& ward, Instant now);
 
   cluster::Config config_;
-  std::filesystem::file_time_type config_time_;
+  Fd folder_;  // tells where the folder is, once it has been moved
+  std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
   std::map<cluster::Daemon, Ward> wards_;
   cluster::Pids pids_;
   bool started_ = false;

@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -115,6 +116,47 @@ def test_down_needs_no_configuration(configure, mishap):
     mishap(cluster.dir)
     cluster.tenure("down")
     assert_gone(cluster, processes)
+
+
+def test_a_running_cluster_follows_its_folder(cluster, configure, tmp_path):
+    claim = cluster.connect(0).claim(blocks=1)
+    claim.write(0, b"kept")
+    first = cluster.dir
+    for name in ("moved", "moved again"):
+        old = pids(cluster)
+        cluster.dir = cluster.dir.rename(tmp_path / name)
+        assert "already up" in cluster.tenure("up", "--detach", check=False).stderr
+        wait_until(lambda old=old: not any(map(is_running, old)))
+        cluster.wait_attached()
+        assert cluster.connect(0).claim(blocks=1).release()
+    assert claim.read(0, 4) == b"kept"
+    cluster.tenure("ban", 1)
+    assert cluster.log("--block", claim.blocks[0])
+    assert not first.exists()
+
+    successor = configure(first).up()
+    processes = pids(cluster)
+    assert cluster.json("down")["was_running"]
+    assert_gone(cluster, processes)
+    assert successor.connect(0).claim(blocks=1).release()
+    assert successor.json("down")["was_running"]
+    assert not successor.runtime.exists()
+
+
+def test_down_finds_a_moved_cluster_with_no_supervisor_and_not_by_a_copy(configure, tmp_path):
+    cluster = configure().up()
+    claim = cluster.connect(0).claim(blocks=1)
+    processes = pids(cluster)
+    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("device-0"))
+    assert "was not running" in run(TENURE, "down", "--dir", tmp_path / "copy").stdout
+
+    os.kill(supervisor_of(cluster), signal.SIGKILL)
+    first, cluster.dir = cluster.dir, cluster.dir.rename(tmp_path / "moved")
+    time.sleep(1.5)  # the device looks for its log once a second
+    assert claim.release()
+    assert cluster.json("down")["was_running"]
+    assert_gone(cluster, processes)
+    assert not (first / "device-0").exists()
 
 
 def test_down_leaves_the_memory_of_a_device_that_it_did_not_start(configure):
