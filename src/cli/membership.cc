@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/attached.h"
+#include "cli/change.h"
 #include "cli/command.h"
 #include "cli/options.h"
 #include "cluster/deployment.h"
@@ -23,7 +24,8 @@ constexpr Duration kAttachPatience = 60s;
 
 struct Flags {
   std::string host, name, size, address;
-  std::optional<unsigned> head, wait;
+  std::optional<unsigned> head;
+  std::optional<Duration> wait;
   bool force = false;
 };
 
@@ -134,7 +136,7 @@ int drain_host(const Common& common, const Flags& flags) {
   const HostConfig& host = config.host(flags.host);
   Member member(config, host.head);
   member.set_drained(true);
-  const Instant deadline = Instant::clock::now() + flags.wait.value_or(60) * 1s;
+  const Instant deadline = Instant::clock::now() + flags.wait.value_or(60s);
   for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
     std::this_thread::sleep_for(100ms);
   }
@@ -223,7 +225,7 @@ const Command kReplace("host replace",
 const Command kDrain("host drain", "Refuse a host's new claims, and wait until it holds nothing",
                      command(drain_host, [](CLI::App& app, Flags& flags) {
                        which_host(app, flags);
-                       add_count(app, "--wait", flags.wait, "Seconds to wait (default: 60)");
+                       add_time(app, "--wait", flags.wait, "How long to wait (default: 60s)");
                      }));
 
 const Command kRemove("host remove", "Take a host off the pool, and revoke its key",

@@ -17,6 +17,7 @@ void add_pids(Json& status, const cluster::Pids& pids) {
 }
 
 std::string size_of(const Json& blocks) { return cluster::format_blocks(blocks.get<BlockCount>()); }
+std::string free_in(const Json& space) { return cluster::format_part(space["free"], space["total"]); }
 
 // Without its quotes, but with JSON's escapes, so that a worker's name cannot drive the terminal.
 std::string text_of(const Json& value) {
@@ -52,14 +53,14 @@ void print_hosts(const Json& hosts) {
 
 void print(const Json& status, const control::PoolStatus& pool) {
   fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", size_of(status["total"]), pool.total,
-             size_of(status["free"]), size_of(status["owned"]), size_of(status["offered"]));
+             free_in(status), size_of(status["owned"]), size_of(status["offered"]));
   if (pool.suspension() > 0s) {
     fmt::print("Nobody is fenced for silence for another {} s.\n", pool.suspension() / 1s);
   }
   for (const Json& device : status["devices"]) {
     const control::Heads& heads = pool.devices[device["index"]].heads;
     std::string state = "unreachable, and left out of these figures";
-    if (heads.ok()) state = fmt::format("{} of {} free", size_of(device["free"]), size_of(device["total"]));
+    if (heads.ok()) state = fmt::format("{} of {} free", free_in(device), size_of(device["total"]));
     if (device["state"] == "new") state = explain(Status::kNotReady);
     fmt::print("Device {} at {}: {}\n", text_of(device["index"]), text_of(device["address"]), state);
   }

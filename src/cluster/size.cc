@@ -26,6 +26,15 @@ std::optional<unsigned> shift_of(std::string_view typed) {
   return 10 * (power + 1);
 }
 
+std::string format_rounded(uint64_t bytes, bool down) {
+  size_t power = 0;
+  while (power + 1 < kUnits.size() && bytes >> (10 * (power + 1)) != 0) ++power;
+  const double hundredths =
+      static_cast<double>(bytes) / static_cast<double>(uint64_t{1} << (10 * power)) * 100;
+  return fmt::format("{:g} {}", (down ? std::floor(hundredths) : std::round(hundredths)) / 100,
+                     kUnits[power]);
+}
+
 }  // namespace
 
 uint64_t parse_size(std::string_view text) {
@@ -57,11 +66,10 @@ uint64_t parse_size(std::string_view text) {
   return static_cast<uint64_t>(bytes / divisor);
 }
 
-std::string format_size(uint64_t bytes) {
-  size_t power = 0;
-  while (power + 1 < kUnits.size() && bytes >> (10 * (power + 1)) != 0) ++power;
-  const double amount = static_cast<double>(bytes) / static_cast<double>(uint64_t{1} << (10 * power));
-  return fmt::format("{:g} {}", std::round(amount * 100) / 100, kUnits[power]);
+std::string format_size(uint64_t bytes) { return format_rounded(bytes, false); }
+
+std::string format_part(BlockCount part, BlockCount whole) {
+  return format_rounded(part * kBlockBytes, part < whole);
 }
 
 BlockCount whole_blocks(uint64_t bytes) {

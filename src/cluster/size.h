@@ -16,6 +16,9 @@ std::string format_size(uint64_t bytes);
 
 inline std::string format_blocks(BlockCount blocks) { return format_size(blocks * kBlockBytes); }
 
+// Rounded down, so that nearly all does not read as all.
+std::string format_part(BlockCount part, BlockCount whole);
+
 // Throws std::invalid_argument unless `bytes` is a whole number of blocks, from one to kMaxPoolBlocks.
 BlockCount whole_blocks(uint64_t bytes);
 

@@ -45,3 +45,11 @@ def test_a_mistake_in_the_configuration_is_reported_with_its_line(configure):
     complaint = f'{cluster.dir}/cluster.toml:{line}: device.thread: unknown key; did you mean "threads"?'
     for command in ("up", "status", "pool", "manager"):
         assert cluster.tenure(command, check=False).stderr == f"tenure: {complaint}\n"
+
+
+def test_status_does_not_round_what_is_free_up_to_the_total(configure):
+    cluster = configure().up()
+    with cluster.connect(0).claim(blocks=1):
+        text = cluster.tenure("status").stdout
+    assert "3.99 GiB free, 2 MiB owned" in text
+    assert "3.99 GiB of 4 GiB free" in text

@@ -142,7 +142,7 @@ def test_a_host_is_added_drained_removed_and_its_head_used_again(configure):
     claim = worker.claim(blocks=3)
 
     assert "holds 3 blocks" in cluster.tenure("host", "remove", "gpu-a", check=False).stderr
-    done = cluster.tenure("host", "drain", "GPU-A", "--wait=0", "--json", check=False)
+    done = cluster.tenure("host", "drain", "GPU-A", "--wait=50ms", "--json", check=False)
     assert (done.returncode, json.loads(done.stdout)["blocks"]) == (1, 3)
     with pytest.raises(tenure.Refused, match="quota"):
         worker.claim(blocks=1)
