@@ -28,3 +28,16 @@ An idle agent has 2 threads and 1.3 MiB of private memory. A page of an 8 TiB po
 The log has every fence and rejection, but it lies on the devices' machines. The head records have only each host's last
 fence and a count of rejections, but a manager already polls them ten times a second. The timeline is the difference between
 polls. It costs the devices nothing, and cannot say who was rejected.
+
+## The leak check and loopback
+
+The port needs no key, so `init` puts it on loopback, where a manager on another machine cannot ask for `/holdings`. That is
+still so: `TenureLeakCheckIncomplete` reports it, and `tenure check --head` on a host works. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Open the agents' port by default | Anyone could read who holds what, and each request stops a worker's claims while it lists them |
+| Authenticate `/holdings` with the keys that exist | A manager and an agent share none. Only a device can derive both, by design |
+| A new key for each head, derived from the managers' key | The best candidate. It needs another key file, which `host replace` must revoke and existing hosts lack; a second listener, so that `/metrics` stays private; a sealed exchange that resists replay; and host names that resolve. Today a host listens on no network port |
+| Pass the lists through the device | The hardware has no such mailbox, and one worker's list can be 440 kB |
+| Each agent checks its own host, and exports the result | Few lines, but each reads the whole table: 512 GiB a round at the limits. See [finding leaks](finding-leaks.md) |
