@@ -8,6 +8,8 @@
 namespace tenure::bench {
 namespace {
 
+constexpr int kReportVersion = 1;
+
 double rounded(double value) { return std::round(value * 1e3) / 1e3; }
 
 double ratio(uint64_t part, uint64_t whole) {
@@ -142,7 +144,8 @@ Json make_report(const Workload& workload, const Results& results) {
   Json by_second = Json::array();
   for (const Histogram& second : results.seconds) by_second.push_back(rounded(second.quantile_us(0.99)));
 
-  return {{"total", figures(workload, total, workload.seconds(), results.seconds, results.room_judged)},
+  return {{"version", kReportVersion},
+          {"total", figures(workload, total, workload.seconds(), results.seconds, results.room_judged)},
           {"phases", phases},
           {"violations", results.violations()},
           {"leaked_blocks", results.leaked_blocks},

@@ -31,7 +31,7 @@ std::vector<std::vector<Request>> load_trace(const std::filesystem::path& file, 
   std::ifstream in(file);
   if (!in) {
     throw std::invalid_argument(
-        fmt::format("cannot read {}; docs/benchmark.md says where to get a trace", file.string()));
+        fmt::format("cannot read {}; docs/workloads.md says where to get a trace", file.string()));
   }
   std::vector<Request> all;
   std::string line;

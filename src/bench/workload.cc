@@ -15,6 +15,7 @@ namespace {
 
 using cluster::Toml;
 
+constexpr int kWorkloadVersion = 1;
 constexpr double kLongest = 7 * 24 * 3600;  // seconds, of a whole run
 constexpr size_t kMostKinds = 64;
 constexpr size_t kMostPhases = 256;
@@ -186,7 +187,9 @@ double Workload::seconds() const {
 
 Workload load_workload(const std::filesystem::path& file) {
   const Toml top =
-      Toml::load(file).only({"name", "seed", "pool", "hosts", "claim", "phase", "fault", "trace"});
+      Toml::load(file)
+          .of_version(kWorkloadVersion)
+          .only({"version", "name", "seed", "pool", "hosts", "claim", "phase", "fault", "trace"});
   Workload workload{.name = top["name"].text(file.stem().string()),
                     .seed = static_cast<uint64_t>(top["seed"].integer(INT64_MIN, INT64_MAX, 1))};
   read_pool(top["pool"], workload);

@@ -122,6 +122,11 @@ TEST_F(WorkloadFile, ATracesRequestsGoByTheirSecondIdAndFallWithinTheirTick) {
   }
 }
 
+TEST_F(WorkloadFile, ALaterVersionIsRefusedBeforeItsKeys) {
+  EXPECT_EQ(complaint("version = 1\n" + kLeast), "none");
+  EXPECT_THAT(complaint("version = 2\nnovelty = 1\n" + kLeast), HasSubstr("reads version 1 only"));
+}
+
 TEST_F(WorkloadFile, ABadTraceNamesItsLine) {
   EXPECT_THAT(complaint(kRack + kTrace, "{\"timestamp\": 0, \"hash_ids\": [1]}\n{\"timestamp\": 0}\n"),
               HasSubstr("t.jsonl:2:"));

@@ -35,11 +35,8 @@ class Reader {
 
  private:
   void read_settings(const Toml& file) {
-    // Before the keys are checked: a later version may well have others.
-    if (file["version"].integer(1, INT32_MAX, kConfigVersion) != kConfigVersion) {
-      file["version"].fail(fmt::format("this tenure reads version {} only; upgrade it", kConfigVersion));
-    }
-    file.only({"version", "transport", "latency", "encrypt_loopback", "keys", "runtime", "device", "manager",
+    file.of_version(kConfigVersion)
+        .only({"version", "transport", "latency", "encrypt_loopback", "keys", "runtime", "device", "manager",
                "host"});
     if (!file["version"]) file.fail(fmt::format("begin the file with version = {}", kConfigVersion));
     const bool rings = file["transport"].choice({"tcp", "shm"}, "tcp") == "shm";

@@ -104,6 +104,14 @@ std::vector<std::string> Toml::keys() const {
   return keys;
 }
 
+Toml Toml::of_version(int version) const {
+  const Toml found = (*this)["version"];
+  if (found.integer(1, INT32_MAX, version) != version) {
+    found.fail(fmt::format("this tenure reads version {} only; upgrade it", version));
+  }
+  return *this;
+}
+
 Toml Toml::only(const Words& keys) const {
   for (const std::string& key : this->keys()) {
     if (std::find(keys.begin(), keys.end(), key) == keys.end()) {

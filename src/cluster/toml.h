@@ -28,6 +28,8 @@ class Toml {
 
   // Tables. An absent one is empty.
   Toml only(const Words& keys) const;  // refuses any other key, with a suggestion; returns this table
+  // Refuses a `version` other than this one, if there is any. Call it before only(): keys may differ.
+  Toml of_version(int version) const;
   Toml operator[](std::string_view key) const;
   std::vector<std::string> keys() const;
 

@@ -83,6 +83,17 @@ def workers(process):
     return [pid for pid, argv in children(process).items() if "--worker" in argv]
 
 
+def test_the_sample_workload_gives_every_field_of_the_sample_report(bench):
+    def fields(value):
+        members = value.items() if isinstance(value, dict) else []
+        return {(key, *path) for key, member in members for path in fields(member)} | {()}
+
+    report = bench(ROOT / "docs/formats/workload.toml")
+    sample = json.loads((ROOT / "docs/formats/bench-report.sample.json").read_text())
+    assert report["version"] == sample["version"]
+    assert fields(report) >= fields(sample)
+
+
 def test_a_calm_run_reports_every_figure(bench, transport, tmp_path):
     report = bench(QUICK / "calm.toml", "--transport", transport, "--map", tmp_path / "map.csv")
     assert list(report["phases"]) == ["open", "over-asked", "closed", "streaming"]
