@@ -7,12 +7,12 @@ namespace {
 
 using Json = nlohmann::json;
 
-// A slot has one worker on all devices, but for the moment in which it changes hands.
-std::map<Head, std::map<Slot, Json>> workers_by_head(const PoolStatus& pool) {
-  std::map<Head, std::map<Slot, Json>> heads;
+// A slot has one worker on all devices, except while it changes hands, or its head changes machines.
+auto workers_by_head(const PoolStatus& pool) {
+  std::map<Head, std::map<std::pair<Slot, std::string>, Json>> heads;
   for (const DeviceStatus& device : pool.devices) {
     for (const WorkerStatus& worker : device.workers) {
-      Json& entry = heads[worker.head][worker.slot];
+      Json& entry = heads[worker.head][{worker.slot, worker.name}];
       const BlockCount blocks =
           (entry.is_null() ? 0 : entry["blocks"].get<BlockCount>()) + worker.record.owned;
       if (entry.is_null() || worker.record.tenancy.is_live()) {
@@ -99,7 +99,7 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool) {
     Json& host = hosts.emplace_back(summarize_host(head, pool));
     host["name"] = name;
     host["workers"] = Json::array();
-    for (const auto& [slot, worker] : workers[head]) host["workers"].push_back(worker);
+    for (const auto& [key, worker] : workers[head]) host["workers"].push_back(worker);
   }
   Json managers = Json::array();
   for (size_t index = 0; index < config.managers.size(); ++index) managers.push_back({{"index", index}});
