@@ -22,3 +22,16 @@ a party number for each offer.
 
 **A wrong guess.** A link was to count as alive whenever bytes moved. But a stopped device's kernel goes on accepting a busy worker's
 requests, so such a link never looks quiet. Bytes now count only in ticks with no new request.
+
+## What waits out an outage
+
+An attempt must outlive its caller's timeout until its outcome is known, so an outage costs memory. Half-hour soaks with outages of seconds never
+showed that the cost had no bound. Leaving a device dead and watching one worker did:
+
+| With | The worker grew by | Because | Now |
+|---|---|---|---|
+| One of two devices dead | 190 bytes a claim: 56 to 215 MB in 20 s | Claims that are watched for silence were dropped from the front only, and the front one was stuck on the dead device | 18 MB, flat |
+| The only device dead | 900 bytes for each claim that timed out | Each began an attempt, which only the device could end | 22 MB, flat |
+
+Answered claims are now dropped from anywhere in the queue. Past 4,096 calls in progress with no device answering, a claim waits without an attempt,
+and is looked at every 25 ms. Parking every claim would be simpler, but would add those 25 ms to each short stall.

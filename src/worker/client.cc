@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kSecondThoughts = 25ms;
 constexpr Duration kClosePoll = 200us;
+// An attempt outlives its claim's timeout, for as long as its device is away.
+constexpr size_t kMostJobsInAnOutage = 4096;
 
 // Drops the entries from `first` on that missed. Returns whether the quota was why.
 bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span<const Miss> misses) {
@@ -40,7 +42,7 @@ void Client::update(const Grant& grant) {
   const auto blocked =
       std::ranges::find_if(grant.devices, [](auto& ticket) { return ticket.obstacle != Status::kOk; });
   obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
-  for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
+  for (const auto& claiming : parked_.take()) route(claiming);
   for (size_t device = 0; device < router_.devices(); ++device) ring(device);
 }
 
@@ -61,7 +63,9 @@ void Client::route(const std::shared_ptr<Claiming>& claiming) {
 
   const bool hopeless = claiming->under_way.none() && !claiming->refusal;
   std::optional<size_t> device = router_.choose(claiming->contiguous, claiming->tried, false);
-  if (!device && hopeless) device = router_.choose(claiming->contiguous, claiming->tried, true);
+  if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
+    device = router_.choose(claiming->contiguous, claiming->tried, true);
+  }
   if (device) attempt(claiming, *device);
 
   if (device || (claiming->under_way.any() && !claiming->refusal)) {
@@ -73,15 +77,19 @@ void Client::route(const std::shared_ptr<Claiming>& claiming) {
   } else if (obstacle_ == Status::kBanned) {
     claiming->call.answer(fenced(FenceCause::kBan));
   } else {
-    while (!parked_.empty() && parked_.front()->call.answered()) parked_.pop_front();
-    parked_.push_back(claiming);
+    parked_.push(claiming);
+    look_soon();
   }
 }
 
 // A claim does not wait for a silent device while another may answer.
 void Client::watch(const std::shared_ptr<Claiming>& claiming) {
-  if (!std::exchange(claiming->watched, true)) watched_.push_back(claiming);
+  if (!std::exchange(claiming->watched, true)) watched_.push(claiming);
   relied_on_ |= claiming->under_way;
+  look_soon();
+}
+
+void Client::look_soon() {
   if (!next_look_) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
 }
 
@@ -90,17 +98,18 @@ void Client::look_for_silence() {
   DeviceSet answering;
   for (size_t device = 0; device < router_.devices(); ++device) answering[device] = router_.answers(device);
   if (answering != relied_on_) {
-    for (const std::weak_ptr<Claiming>& weak : std::exchange(watched_, {})) {
-      const std::shared_ptr<Claiming> claiming = weak.lock();
-      if (!claiming || claiming->call.answered()) continue;
+    for (const auto& claiming : watched_.take()) {
+      if (claiming->call.answered()) continue;
       claiming->watched = false;
       (claiming->under_way & answering).any() ? watch(claiming) : route(claiming);
     }
     relied_on_ = answering;
   }
-  while (!watched_.empty() && watched_.front().expired()) watched_.pop_front();
+  if (answering.any()) {
+    for (const auto& claiming : parked_.take()) route(claiming);
+  }
   next_look_.reset();
-  if (!watched_.empty()) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
+  if (watched_.any_open() || parked_.any_open()) look_soon();
 }
 
 Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
@@ -227,8 +236,8 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
-  for (const auto& claiming : std::exchange(parked_, {})) route(claiming);
-  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
+  for (const auto& claiming : parked_.take()) route(claiming);
+  for (const auto& accepting : accepting_) accepting->end(worker_closed());
   while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
   const Instant deadline = runtime_.now() + timeout;
   while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);

@@ -6,12 +6,12 @@
 // close it first to have them all answered. No Handle may outlive the runtime.
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "offers/request.h"
 #include "runtime/job.h"
 #include "tenure/request.h"
+#include "worker/backlog.h"
 #include "worker/router.h"
 #include "worker/tally.h"
 #include "worker/transfer.h"
@@ -118,6 +118,7 @@ class Client {
 
   void route(const std::shared_ptr<Claiming>& claiming);
   void watch(const std::shared_ptr<Claiming>& claiming);
+  void look_soon();
   void look_for_silence();
   Job attempt(std::shared_ptr<Claiming> claiming, size_t device);
   template <typename Freed>
@@ -135,9 +136,9 @@ class Client {
   Router router_;
   Ledger ledger_;
   Tally tally_;
-  std::list<std::shared_ptr<Claiming>> parked_;  // until there is a tenancy
-  std::deque<std::weak_ptr<Claiming>> watched_;  // oldest first
-  DeviceSet relied_on_;  // the devices that answered at the last look, or have had a claim since
+  Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
+  Backlog<Claiming> watched_;  // under way, in case their device falls silent
+  DeviceSet relied_on_;        // the devices that answered at the last look, or have had a claim since
   std::optional<Runtime::Timer> next_look_;
   Status obstacle_ = Status::kBroken;
   std::list<std::shared_ptr<Accepting>> accepting_;

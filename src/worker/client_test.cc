@@ -1,0 +1,78 @@
+#include "worker/client.h"
+
+#include <gtest/gtest.h>
+
+#include "control/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+class Outage : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 32 * kSegmentBlocks;
+
+  void join(size_t devices) {
+    Grant grant;
+    while (grant.devices.size() < devices) {
+      const Credential credential{pool.add(kBlocks).worker(0).identity()};
+      grant.devices.push_back(
+          {pool.sites.back().endpoint, grant.devices.size() * kBlocks, kBlocks, credential});
+    }
+    client.update(grant);
+  }
+  Cancel claim(Duration timeout) {
+    return client.claim(1, false, timeout,
+                        [this](const Result<Handle>& result) { granted += result.ok() ? 1 : 0; });
+  }
+
+  control::TestPool pool;
+  size_t granted = 0;
+  Client client{pool};
+};
+
+TEST_F(Outage, ClaimsThatTimedOutDoNotPileUpAndAPatientOneIsStillGranted) {
+  join(1);
+  pool.down[0] = true;
+  for (int count = 0; count < 20'000; ++count) {
+    claim(50us);
+    pool.pass(100us);
+  }
+  EXPECT_LT(client.calls_in_progress(), 5000);
+  claim(10s);
+  pool.down[0] = false;
+  pool.pass(2s);
+  EXPECT_EQ(granted, 1);
+  EXPECT_EQ(pool.rigs[0].header().free, kBlocks - 1);
+}
+
+TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
+  join(2);
+  pool.down[0] = true;
+  claim(10s);
+  pool.pass(200ms);
+  const Cancel later = claim(10s);
+  pool.pass(200ms);
+  EXPECT_EQ(granted, 2);
+  EXPECT_TRUE(later.expired());
+}
+
+struct Waiting {
+  Call<> call{[](const Result<>&) {}};
+};
+
+TEST(Backlog, DropsAnsweredClaimsFromBehindAnOpenOne) {
+  Backlog<Waiting> backlog;
+  const auto patient = std::make_shared<Waiting>();
+  backlog.push(patient);
+  for (int count = 0; count < 100'000; ++count) {
+    const auto quick = std::make_shared<Waiting>();
+    backlog.push(quick);
+    quick->call.cancel();
+  }
+  const auto left = backlog.take();
+  EXPECT_LT(left.size(), 2000);
+  EXPECT_EQ(left.front(), patient);
+}
+
+}  // namespace
+}  // namespace tenure::worker
