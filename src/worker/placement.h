@@ -103,6 +103,7 @@ class Placement {
   } fruitless_;
 
   BlockCount last_run_ = 0;  // not yet looked ahead for
+  uint64_t runs_taken_ = 0;
 
   Task<> restocking_;
   Task<> readying_;

@@ -22,7 +22,10 @@ Task<std::optional<Failure>> Placement::gather_run(Need need, Entries& out) {
   const BlockCount count = need.blocks;
   last_run_ = count;
   scout_.renew_homes(port_.runtime().now());
+  uint64_t runs_before = runs_taken_;
   for (unsigned windows = 0, races = 0; !stock_.take_run(count, out); ++races) {
+    // Losing to this worker's other claims is no sign that room is short.
+    if (races == kMostRaces && std::exchange(runs_before, runs_taken_) != runs_taken_) races /= 2;
     if (gauge_.lacks(need) || gauge_.gives_way(need)) co_return Failure::kFull;
     // Rivals that saw the same span would go on colliding in step.
     if (races > kWindowsToTry) {
@@ -46,6 +49,7 @@ Task<std::optional<Failure>> Placement::gather_run(Need need, Entries& out) {
     }
   }
   mark_taken(out);
+  ++runs_taken_;
   co_return std::nullopt;
 }
 

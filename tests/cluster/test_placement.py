@@ -1,5 +1,6 @@
 """Whatever fits is granted, however the pool got into its state."""
 
+import asyncio
 import concurrent.futures
 import contextlib
 import os
@@ -9,6 +10,7 @@ import struct
 import pytest
 
 import tenure
+import tenure.aio
 from faults import claim_until_refused
 from harness import BLOCK, wait_until
 from hints import GARBAGE, homes_offset
@@ -124,3 +126,13 @@ def test_claims_spill_over_to_the_other_devices(configure):
     cluster = configure(size="8GiB", devices=4).up()
     claims, reason = claim_until_refused(cluster.connect(), 8)
     assert (len(claims) * 8, reason) == (8 * SEGMENT, "full")
+
+
+def test_runs_that_one_worker_asks_for_at_once_do_not_refuse_each_other(configure):
+    cluster = configure(transport="tcp", size="1TiB").start()
+
+    async def burst():
+        async with await tenure.aio.connect(cluster.dir, 0) as worker:
+            return await asyncio.gather(*(worker.claim(256, True, timeout=100) for _ in range(1000)))
+
+    assert len({claim.blocks[0] for claim in asyncio.run(burst())}) == 1000
