@@ -58,18 +58,21 @@ Task<Extent> Desk::add(Head head, AddOrder order) {
 }
 
 Task<std::optional<Extent>> Desk::earlier_add(Head head, const AddOrder& order) {
-  const std::vector<Found> all = co_await offers_to(head);
-  for (const Found& found : all) {
-    const offers::Terms& terms = found.offer.terms;
-    if (terms.id.view() != order.id || found.offer.state.stage() == OfferStage::kWriting) continue;
+  for (;;) {
+    const std::vector<Found> all = co_await offers_to(head);
+    const auto found = std::ranges::find_if(all, [&](const Found& each) {
+      return each.offer.terms.id.view() == order.id && each.offer.state.stage() != OfferStage::kWriting;
+    });
+    if (found == all.end()) co_return std::nullopt;
+    const offers::Terms& terms = found->offer.terms;
     if (terms.tag.view() != order.tag || terms.count != size_of(order)) {
       throw std::invalid_argument(
           fmt::format("the id \"{}\" names another offer, of {} blocks under the tag \"{}\"", order.id,
                       terms.count, terms.tag.view()));
     }
-    co_return co_await describe(head, found);
+    std::optional<Extent> extent = co_await describe(head, *found);
+    if (extent) co_return extent;
   }
-  co_return std::nullopt;
 }
 
 // Each of two adds with one id writes its record before it looks, so at least one sees the other and backs

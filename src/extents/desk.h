@@ -2,6 +2,8 @@
 // Destroying one of its tasks at any step is a crash, which leaks nothing.
 #pragma once
 
+#include <set>
+
 #include "control/operator.h"
 #include "offers/request.h"
 #include "tenure/extent.h"
@@ -55,7 +57,8 @@ class Desk {
 
   // The head's offers and extents on every device.
   Task<std::vector<Found>> offers_to(Head head);
-  Task<Extent> describe(Head head, Found found);
+  // Nothing if its record ended meanwhile.
+  Task<std::optional<Extent>> describe(Head head, Found found);
   Task<BlockCount> left_of(Head head, DeviceIndex device, offers::Request request);
   Task<> list_device(DeviceIndex device, control::Heads heads, Listing& listing);
 
@@ -65,6 +68,7 @@ class Desk {
   Task<std::optional<Failure>> pick(worker::Tenant& tenant, const AddOrder& order, worker::Entries& entries);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
+  Task<std::set<DeviceIndex>> withdraw_by_tag(Head head, std::string tag);
   Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
 
   Runtime& runtime_;

@@ -21,22 +21,20 @@ void Desk::unreachable(size_t device) {
 Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
   std::vector<Task<std::optional<offers::Inbox>>> reading;
   for (size_t device = 0; device < devices_; ++device) {
-    reading.push_back(offers::read_inbox(port(device).reader, port(device).layout, head));
+    reading.push_back(offers::read_standing(port(device).reader, port(device).layout, head));
   }
   std::vector<Found> found;
   for (size_t device = 0; device < devices_; ++device) {
     const std::optional<offers::Inbox> inbox = co_await reading[device];
     if (!inbox) unreachable(device);
     for (const offers::Offer& offer : inbox->offers) {
-      if (offer.terms.count > 0 && inbox->is_for_live_head(offer)) {
-        found.push_back({static_cast<DeviceIndex>(device), inbox->now, offer});
-      }
+      found.push_back({static_cast<DeviceIndex>(device), inbox->now, offer});
     }
   }
   co_return found;
 }
 
-Task<Extent> Desk::describe(Head head, Found found) {
+Task<std::optional<Extent>> Desk::describe(Head head, Found found) {
   control::Port& on = pool_.port(found.device);
   const offers::Terms& terms = found.offer.terms;
   Extent extent{raw(head),
@@ -55,6 +53,8 @@ Task<Extent> Desk::describe(Head head, Found found) {
   } else {
     extent.time_left = std::max<Duration>(terms.deadline - found.now, 0s);
   }
+  const std::optional<bool> ended = co_await offers::has_ended(on.reader, on.layout, found.offer);
+  if (reached(ended, extent.device)) co_return std::nullopt;
   co_return extent;
 }
 
@@ -64,16 +64,13 @@ Task<> Desk::list_device(DeviceIndex device, control::Heads heads, Listing& list
     const Tenancy<Incarnation> tenancy = heads.records[raw(head)].tenancy;
     if (!tenancy.is_live()) continue;
     auto asking = offers::read_requests(on.reader, on.layout, head);
-    auto read = co_await offers::read_inbox(on.reader, on.layout, head);
+    auto read = co_await offers::read_standing(on.reader, on.layout, head);
     const offers::Inbox inbox = reached(std::move(read), raw(device));
     for (const offers::Offer& offer : inbox.offers) {
-      if (offer.terms.count == 0 || offer.state.stage() == OfferStage::kWriting ||
-          !inbox.is_for_live_head(offer)) {
-        continue;
-      }
+      if (offer.state.stage() == OfferStage::kWriting) continue;
       const Found found{device, inbox.now, offer};
-      Extent extent = co_await describe(head, found);
-      if (extent.blocks > 0) listing.extents.push_back(std::move(extent));
+      std::optional<Extent> extent = co_await describe(head, found);
+      if (extent && extent->blocks > 0) listing.extents.push_back(std::move(*extent));
     }
     auto requests = co_await asking;
     const std::vector<offers::Request> standing = reached(std::move(requests), raw(device));

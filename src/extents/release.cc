@@ -13,6 +13,8 @@ namespace {
 using offers::Request;
 using offers::Wish;
 
+constexpr Duration kLookAgain = 1ms;
+
 // Asks each slot for a part in proportion to what it holds.
 void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
                std::vector<Request>& by_device) {
@@ -41,6 +43,36 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
 
 }  // namespace
 
+// Returns the devices that had an offer or an extent with that tag. One that is being taken may yet be put
+// back, so it waits to see.
+Task<std::set<DeviceIndex>> Desk::withdraw_by_tag(Head head, std::string tag) {
+  std::set<std::pair<DeviceIndex, DeviceTime>> first_seen;  // later offers are not this call's concern
+  for (bool first = true;; first = false) {
+    bool unsettled = false;
+    const std::vector<Found> all = co_await offers_to(head);
+    for (const Found& found : all) {
+      const offers::Offer& offer = found.offer;
+      if (offer.terms.tag.view() != tag) continue;
+      if (first) first_seen.emplace(found.device, offer.terms.deadline);
+      if (!offer.is_open() || !first_seen.contains({found.device, offer.terms.deadline})) continue;
+      control::Port& on = pool_.port(found.device);
+      bool withdrawn = false;
+      if (offer.state.stage() == OfferStage::kReady)
+        withdrawn = co_await offers::withdraw(on.reader, on.layout, offer);
+      unsettled |= !withdrawn;
+    }
+    if (!unsettled) break;
+    co_await sleep(runtime_, kLookAgain);
+  }
+  if (first_seen.empty()) {
+    throw std::invalid_argument(fmt::format(
+        "head {} has no extent or offer with the tag \"{}\"; see `tenure extent list`", raw(head), tag));
+  }
+  std::set<DeviceIndex> devices;
+  for (const auto& [device, deadline] : first_seen) devices.insert(device);
+  co_return devices;
+}
+
 Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder& order) {
   const control::PoolStatus status = co_await pool_.status();
   if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
@@ -49,20 +81,8 @@ Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder
 
   if (!order.tag.empty()) {
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
-    std::vector<Found> all = co_await offers_to(head);
-    std::erase_if(all, [&](const Found& found) { return found.offer.terms.tag.view() != order.tag; });
-    if (all.empty()) {
-      throw std::invalid_argument(
-          fmt::format("head {} has no extent or offer with the tag \"{}\"; see `tenure extent list`",
-                      raw(head), order.tag));
-    }
-    for (const Found& found : all) {
-      control::Port& on = pool_.port(found.device);
-      if (found.offer.state.stage() == OfferStage::kReady) {
-        co_await offers::withdraw(on.reader, on.layout, found.offer);
-      }
-      by_device[raw(found.device)] = {.wish = Wish::kTag, .tag = tag};
-    }
+    const std::set<DeviceIndex> devices = co_await withdraw_by_tag(head, order.tag);
+    for (const DeviceIndex device : devices) by_device[raw(device)] = {.wish = Wish::kTag, .tag = tag};
   }
 
   std::vector<Posted> planned;
@@ -123,7 +143,9 @@ Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {
 
 Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
   control::Port& on = pool_.port(device);
-  auto read = co_await offers::read_inbox(on.reader, on.layout, head, request.wish == Wish::kTag);
+  auto reading = request.wish == Wish::kTag ? offers::read_standing(on.reader, on.layout, head)
+                                            : offers::read_inbox(on.reader, on.layout, head, false);
+  auto read = co_await reading;
   const offers::Inbox inbox = reached(std::move(read), raw(device));
   const Incarnation incarnation = inbox.head.tenancy.number();
   if (!inbox.head.tenancy.is_live() || !request.concerns(incarnation)) co_return 0;
@@ -131,7 +153,7 @@ Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
   BlockCount left = 0;
   if (request.wish == Wish::kTag) {
     for (const offers::Offer& offer : inbox.offers) {
-      if (offer.terms.tag.view() != request.tag.view() || !inbox.is_for_live_head(offer)) continue;
+      if (offer.terms.tag.view() != request.tag.view()) continue;
       std::optional<BlockCount> held = offer.terms.count;
       if (!offer.is_open()) held = co_await offers::count_held(on.reader, on.layout, offer);
       left += reached(held, raw(device));

@@ -3,6 +3,26 @@
 #include <algorithm>
 
 namespace tenure::offers {
+namespace {
+
+// A busy inbox always has a record that ends while it is read.
+constexpr unsigned kMostReads = 4;
+
+// The serial that the record had at `writing`, which names this use of it.
+uint64_t use_of(OfferState state) {
+  return state.serial() - (raw(state.stage()) - raw(OfferStage::kWriting));
+}
+
+// Of the two records of an offer that is being put back, the old one stands for it until the new is ready.
+bool stands_in_for(const Offer& one, const Offer& other) {
+  const bool twins = one.terms.deadline == other.terms.deadline && one.terms.count == other.terms.count &&
+                     one.terms.id.view() == other.terms.id.view() &&
+                     one.terms.tag.view() == other.terms.tag.view();
+  if (other.state.stage() == OfferStage::kWriting) return twins && one.state.stage() == OfferStage::kTaken;
+  return twins && other.state.stage() == OfferStage::kTaken && one.state.stage() == OfferStage::kReady;
+}
+
+}  // namespace
 
 Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms) {
   const uint64_t first = Layout::offer_index(head, 0);
@@ -27,12 +47,35 @@ Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, He
   for (size_t index = 0; index < inbox.offers.size(); ++index) {
     Offer& offer = inbox.offers[index];
     const auto stored = read_as<Terms>(bodies.payload, index);
-    const uint64_t steps_since_writing = raw(offer.state.stage()) - raw(OfferStage::kWriting);
-    if (stored.serial + steps_since_writing == offer.state.serial() && stored.count <= kMaxClaimBlocks) {
-      offer.terms = stored;
-    }
+    if (stored.serial == use_of(offer.state) && stored.count <= kMaxClaimBlocks) offer.terms = stored;
   }
   co_return inbox;
+}
+
+Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout, Head head) {
+  // One that ended between the two loads may stand again in a record that the first did not show.
+  const auto ended = [](const Offer& offer) {
+    return offer.terms.count == 0 && offer.state.stage() != OfferStage::kWriting;
+  };
+  std::optional<Inbox> inbox;
+  for (unsigned reads = 0; reads < kMostReads; ++reads) {
+    inbox = co_await read_inbox(channel, layout, head);
+    if (!inbox) co_return inbox;
+    if (std::ranges::none_of(inbox->offers, ended)) break;
+  }
+  const std::vector<Offer> all = inbox->offers;
+  std::erase_if(inbox->offers, [&](const Offer& offer) {
+    const auto goes_before = [&offer](const Offer& other) { return stands_in_for(other, offer); };
+    return offer.terms.count == 0 || !inbox->is_for_live_head(offer) || std::ranges::any_of(all, goes_before);
+  });
+  co_return inbox;
+}
+
+Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offer offer) {
+  const Reply reply = co_await channel.load(layout.offers.at(offer.index), sizeof(OfferState));
+  if (!reply.ok()) co_return std::nullopt;
+  const auto state = read_as<OfferState>(reply.payload);
+  co_return state.stage() == OfferStage::kUnused || use_of(state) != use_of(offer.state);
 }
 
 Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer) {

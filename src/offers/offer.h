@@ -81,6 +81,10 @@ struct Inbox {
 // Each of these gives nothing, or false, if the device did not answer.
 // Without `terms` it takes one round trip instead of two.
 Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms = true);
+// The same, with each of the live incarnation's offers once, though it has two records while it is put back.
+Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout, Head head);
+// Whether its record has ended since it was read, so that what was read of its body is not its own.
+Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offer offer);
 Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer);
 // How many of an accepted offer's blocks its acceptor still holds.
 Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer);

@@ -7,6 +7,9 @@ namespace {
 
 using offers::Offer;
 
+// For putting offers back, which takes a second record for a moment. A slot takes one offer at a time.
+constexpr size_t kReservedRecords = kMaxSlots;
+
 // Whether the offer reached that stage through this call.
 Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party party) {
   const Cas step = offer.moved_to(port.layout(), stage, party);
@@ -34,9 +37,10 @@ Task<Published> write_record(Port& port, const Entries& entries, const Proposal&
       co_return Published::kLost;
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
-    if (inbox->unused.empty()) co_return Published::kInboxFull;
+    const size_t reserved = proposal.deadline ? 0 : kReservedRecords;
+    if (inbox->unused.size() <= reserved) co_return Published::kInboxFull;
     // Among the first few, so that few bodies are ever backed by memory.
-    offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
+    offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size() - reserved, 8)];
     offer.terms = {offer.state.serial() + 1,
                    proposal.deadline.value_or(inbox->now + proposal.lifetime),
                    Owner::offeree(proposal.to, inbox->head.tenancy.number()),
@@ -110,7 +114,8 @@ std::string_view explain(Published outcome) {
     case Published::kNoReceiver:
       return "the receiving host is not attached";
     case Published::kInboxFull:
-      return "the receiving host has 256 offers and extents on that device already";
+      static_assert(kOffersPerHead - kReservedRecords == 224);
+      return "the receiving host has 224 offers and extents on that device already";
     case Published::kQuota:
       return "the receiving host is at its quota";
     case Published::kNoMemory:

@@ -13,7 +13,7 @@ struct Proposal {
   Duration lifetime = offers::kDefaultLifetime;
   // Asked once the record is written and before any block is offered. False calls the offer off.
   std::function<Task<bool>()> confirm;
-  std::optional<DeviceTime> deadline;  // in place of `lifetime`
+  std::optional<DeviceTime> deadline;  // of an offer that is put back, in place of `lifetime`
 };
 
 enum class Published : uint8_t {

@@ -411,6 +411,64 @@ def test_accepts_that_time_out_lose_no_extent(cluster):
             )
 
 
+def test_an_offer_is_put_back_into_an_inbox_that_is_full(cluster):
+    giver, receiver = cluster.connect(0), cluster.connect(1)
+    for _ in range(223):
+        giver.claim().give(1, "other")
+    dice = random.Random(1)
+    for _ in range(50):
+        wait_until(lambda: len(listed(cluster)["extents"]) == 223)
+        giver.claim().give(1, "kv")
+        with pytest.raises(tenure.Unavailable, match="has 224 offers"):
+            giver.claim().give(1, "kv")
+        assert poll_for(receiver, "kv", dice).release()
+
+
+@contextlib.contextmanager
+def polling(worker, tag, seed):
+    """Keeps accepting, mostly too hastily to finish. Yields the claims that it gets."""
+    dice, over, claims = random.Random(seed), threading.Event(), []
+
+    def poll():
+        while not over.is_set():
+            with contextlib.suppress(tenure.Unavailable):
+                claims.append(worker.accept(tag, 10 ** dice.uniform(-4.5, -3.8)))
+
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        poller = thread.submit(poll)
+        try:
+            yield claims
+        finally:
+            over.set()
+    poller.result()
+
+
+def test_an_add_that_is_repeated_while_its_offer_is_put_back_is_the_same(cluster):
+    fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
+    for number in range(60):
+        first = fabric.add(1, "t", 300, id=str(number))
+        with polling(receiver, "t", number) as claims:
+            for _ in range(20):
+                assert fabric.add(1, "t", 300, id=str(number)).ranges == first.ranges
+        [claim] = claims or [receiver.accept("t")]
+        assert claim.release()
+
+
+def test_a_release_by_tag_catches_an_offer_that_is_being_put_back(cluster):
+    fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
+    requests = receiver.release_requests()
+    for number in range(20):
+        tag = f"tag-{number}"
+        fabric.add(1, tag, 300)
+        with polling(receiver, tag, number) as claims:
+            time.sleep(0.002)
+            fabric.release(1, tag=tag)
+        for claim in claims:
+            assert requests.get().claims == [claim.id]
+            claim.release()
+        wait_until(lambda: fabric.list().extents == [])
+
+
 def test_a_partial_release_does_not_wait_for_later_reads(cluster):
     claim = cluster.connect(0).claim(blocks=9)
     over = threading.Event()
