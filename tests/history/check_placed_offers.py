@@ -56,6 +56,26 @@ def named_gifts(case):
     return found
 
 
+def misses(case):
+    found = defaultdict(list)
+    for accept in case.history.calls("accept"):
+        if accept.error == "Unavailable":
+            found[accept.head, accept.tag].append(accept)
+    return found
+
+
+def may_be_hidden(case, give, accept):
+    """Another worker's accept may have been putting the offer back: the rest of an accept, and a give."""
+    seconds = 2 * (accept.end - accept.start + give.end - give.start)
+    return any(
+        accept.earliest < case.excuses.stalls(miss.process).after(miss.latest, seconds)
+        for miss in case.derive(misses)[accept.head, accept.tag]
+        if give.earliest < miss.latest
+        and miss.earliest < accept.latest
+        and miss.process is not accept.process
+    )
+
+
 def judge_order(case, same_device):
     device_of = case.history.device_of
     for (head, _), gifts in case.derive(named_gifts).items():
@@ -70,6 +90,7 @@ def judge_order(case, same_device):
                     and give.latest < first.earliest
                     and first.latest < second.earliest
                     and not case.excuses.host_disturbed(head).touches(older.earliest, first.latest)
+                    and not may_be_hidden(case, older, first)
                 ):
                     yield verdict(first is its_accept, "the newer went first", older, give, first, second)
 

@@ -271,7 +271,7 @@ def order_drain(turn, wait):
     stage, direct = turn.stage, turn.random.random() < 0.5
 
     def exit_code():
-        return stage.command("host", "drain", turn.head, "--wait", wait, direct=direct).returncode
+        return stage.command("host", "drain", turn.head, "--wait", f"{wait}s", direct=direct).returncode
 
     with turn.fault("quota", "policy", head=turn.head, blocks=0) as fields:
         code, failure = stage.tape.call("drain", exit_code, of=turn.head)

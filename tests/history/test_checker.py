@@ -835,6 +835,19 @@ def newest_first(s, bad):
     take_two_gifts(s, bad, [1, 2])
 
 
+@story("oldest-offer-first")
+def passed_over_while_it_is_put_back(s, bad):
+    take_two_gifts(s, False, [3, 4])
+    for block in (1, 2):
+        claim = s.a.claim(block)
+        s.a.write(claim, block)
+        s.a.give(claim, 1)
+    s.process("other", "worker", 1).call("accept", tag="gift", error="Unavailable")
+    s.wait(0.05 * bad)
+    for block in (2, 1):
+        s.b.read(s.b.accept("gift", block), block)
+
+
 @story("oldest-across-devices")
 def first_device_first(s, bad):
     take_two_gifts(s, bad, [9, 2])
