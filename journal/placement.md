@@ -59,3 +59,19 @@ segments and stops when nothing is left.
 - **Marking run segments made everyone race for the roomiest.** Only the last comparison with the baseline showed it: on
   `workloads/untuned/wide.toml`, closed loop, 1.48 million operations/s had become 0.43 million. Starting the search anywhere in the roomier half
   brought back 1.26 million against the baseline's 1.32. Keeping four homes for runs instead of two changed nothing.
+
+## Short runs cost more round trips than at the baseline
+
+Keeping runs apart from scattered claims left short runs searching more often: on `untuned/wide.toml`, 1.12 round trips an operation against the
+baseline's 1.04. Three changes were tried against that, on 32 cores of the older processor, three runs each. The last column is `runs.toml` for 5 s at
+a `fill` of 0.86.
+
+| Readying the next run | `wide`: round trips | Million operations/s, flat out | p99 at 150,000/s, µs | 4 GiB claims refused |
+|---|---|---|---|---|
+| Takes any gap that holds one. **Kept** | 1.12 | 1.30 to 1.37 | 384 to 427 | 124 to 150 |
+| Takes a gap that holds two ([patch](placement/room-for-two.patch)) | 1.08 | 1.39 to 1.57 | 350 to 440 | 154 to 168 |
+| And of eight segments, the one that holds the most | 1.08 | 1.48 to 1.53 | 363 to 406 | 154 to 162 |
+| And puts released runs back in stock | 1.07 | 1.45 to 1.55 | 374 to 401 | 147 to 161 |
+
+Passing over tight gaps buys a tenth more throughput, and leaves them unfilled, so a sixth more of the longest claims are refused. The p99 under a
+given load, which is what counts, did not move. None of the three helped `untuned/shelf.toml`, whose runs have 2.5 times the baseline's p99.
