@@ -21,13 +21,13 @@ Without that last rule, a partial accept would have had only a part to put back,
 The cost is in the order. While an offer is being put back, for about six round trips, another worker can take a newer one. The worker that
 puts it back holds its own accepts until it stands again.
 
-**What the first version missed.** A review broke it in four ways, all because an offer now has two records for a moment:
+**What the first version missed.** A review found four things, mostly because an offer now has two records for a moment:
 
 | Found | Mended by |
 |---|---|
 | With the inbox full, 16 of 100 put-backs found no record and freed the blocks | Keeping a record for each slot, so new offers have 224 of the 256. Reusing the old record would need a new rule, and hides the id for a round trip |
 | A release by tag missed the offer in 10 of 22 tries | Waiting until each offer with that tag is withdrawn or accepted |
 | 15 of 6,000 repeated adds described a record that had just ended, as block 0 | Reading the state again after the body |
-| `close` freed 8 of 200 that were already won | Answering with the claim, as a timeout does |
+| `close` freed 8 of 200 that were already won | Nothing: `close` releases every claim, and would have done so had the accept returned a moment sooner. Answering with the claim only hid that, and 5 of 20,000 simulation seeds rightly failed on a claim that was dead when granted |
 
 With the old code, all six forms of `test_accepts_that_time_out_*` fail. The simulation's `late_acceptor_frees_the_offer` plants it again.

@@ -237,7 +237,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
   for (const auto& claiming : parked_.take()) route(claiming);
-  for (const auto& accepting : accepting_) accepting->end(worker_closed());
+  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
   while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
   const Instant deadline = runtime_.now() + timeout;
   while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
