@@ -78,7 +78,7 @@ TEST(RuntimeNote, OpensTheSampleOnlyWhileThatFolderIsInUse) {
   replace_file(scratch.dir() / ".runtime", note);
   EXPECT_EQ(default_runtime_folder(scratch.dir()), own);
 
-  tie_runtime_folder(scratch.dir());
+  tie_runtime_folder(scratch.dir(), own);
   note.replace(note.find("/dev/shm"), own.native().size(), own);
   EXPECT_EQ(read_file(scratch.dir() / ".runtime"), note);
   const Scratch moved;

@@ -79,7 +79,9 @@ void write_note(const Path& file, const Path& path) {
 // As when `dir` is a copy of a running cluster's folder, or stands where that folder once did.
 bool is_anothers(const Path& runtime, const Path& dir) {
   const Path home = read_note(runtime / kHomeNote);
-  return !home.empty() && home != dir && read_note(home / kRuntimeNote) == runtime;
+  std::error_code gone;
+  return !home.empty() && home != dir && !equivalent(home, dir, gone) &&
+         read_note(home / kRuntimeNote) == runtime;
 }
 
 }  // namespace
@@ -93,8 +95,7 @@ Path default_runtime_folder(const Path& dir) {
   return runtime;
 }
 
-void tie_runtime_folder(const Path& dir) {
-  const Path runtime = default_runtime_folder(dir);
+void tie_runtime_folder(const Path& dir, const Path& runtime) {
   write_note(runtime / kHomeNote, dir);
   write_note(dir / kRuntimeNote, runtime);
 }

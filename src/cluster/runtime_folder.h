@@ -13,7 +13,7 @@ Path default_runtime_folder(const Path& dir);
 
 // From now until release_memory, the cluster's folder keeps its default runtime folder wherever it is moved.
 // REQUIRES: that exists, and `dir` is canonical.
-void tie_runtime_folder(const Path& dir);
+void tie_runtime_folder(const Path& dir, const Path& runtime);
 
 // The ports that a cluster has reserved in this file.
 std::set<unsigned> read_ports(const Path& file);

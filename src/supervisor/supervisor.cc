@@ -95,7 +95,9 @@ size_t stop_all(const Path& dir) {
 }
 
 Supervisor::Supervisor(cluster::Config config)
-    : config_(std::move(config)), folder_(open_file(config_.dir, O_PATH)) {
+    : config_(std::move(config)),
+      folder_(open_file(config_.dir, O_PATH)),
+      default_runtime_(cluster::default_runtime_folder(config_.dir)) {
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
   }
@@ -113,7 +115,7 @@ Supervisor::~Supervisor() {
 
 void Supervisor::adopt_config() {
   cluster::PortPicker().reserve(config_);
-  cluster::tie_runtime_folder(config_.dir);
+  cluster::tie_runtime_folder(config_.dir, default_runtime_);
   const std::set<Daemon> wanted = daemons_of(config_);
   for (const Daemon daemon : wanted) wards_.try_emplace(daemon);
   for (auto& [daemon, ward] : wards_) {
@@ -133,9 +135,12 @@ void Supervisor::follow_config() {
   const std::pair version(dir, last_write_time(dir / cluster::kConfigFile, gone));
   if (gone || std::exchange(config_seen_, version) == version) return;
   try {
-    const Path before = std::exchange(config_, cluster::load_config(dir)).dir;
+    // First, or whatever stands at the old path by now could make this folder seem a copy.
+    if (dir != config_.dir) cluster::tie_runtime_folder(dir, default_runtime_);
+    const cluster::Config before = std::exchange(config_, cluster::load_config(dir));
     adopt_config();
-    if (config_.dir == before) return;
+    // Workers could not follow sockets that have moved with the folder.
+    if (config_.dir == before.dir || config_.runtime != before.runtime) return;
     // They would go on writing under the old path. A restart costs no claim.
     spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
     stop_all(config_.dir);

@@ -36,6 +36,7 @@ class Supervisor {
 
   cluster::Config config_;
   Fd folder_;  // tells where the folder is, once it has been moved
+  const cluster::Path default_runtime_;
   std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
   std::map<cluster::Daemon, Ward> wards_;
   cluster::Pids pids_;

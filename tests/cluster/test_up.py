@@ -1,5 +1,6 @@
 """`tenure up` and `tenure down`."""
 
+import functools
 import json
 import os
 import shutil
@@ -12,6 +13,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness import TENURE, is_running, native_env, run, wait_until
+from remote import pause
+
+WITHOUT_LOG = shutil.ignore_patterns("device-0")
 
 
 def pids(cluster):
@@ -143,11 +147,25 @@ def test_a_running_cluster_follows_its_folder(cluster, configure, tmp_path):
     assert not successor.runtime.exists()
 
 
+@pytest.mark.parametrize("leave", [os.symlink, functools.partial(shutil.copytree, ignore=WITHOUT_LOG)])
+def test_a_link_or_a_copy_at_the_old_path_costs_no_claim(cluster, tmp_path, leave):
+    claim = cluster.connect(0).claim(blocks=1)
+    claim.write(0, b"kept")
+    old, supervisor = pids(cluster), supervisor_of(cluster)
+    pause(supervisor)
+    first, cluster.dir = cluster.dir, cluster.dir.rename(tmp_path / "moved")
+    leave(cluster.dir, first)
+    os.kill(supervisor, signal.SIGCONT)
+    wait_until(lambda: not any(map(is_running, old)))
+    cluster.wait_attached()
+    assert claim.read(0, 4) == b"kept"
+
+
 def test_down_finds_a_moved_cluster_with_no_supervisor_and_not_by_a_copy(configure, tmp_path):
     cluster = configure().up()
     claim = cluster.connect(0).claim(blocks=1)
     processes = pids(cluster)
-    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("device-0"))
+    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=WITHOUT_LOG)
     assert "was not running" in run(TENURE, "down", "--dir", tmp_path / "copy").stdout
 
     os.kill(supervisor_of(cluster), signal.SIGKILL)
