@@ -17,6 +17,7 @@ from actors import HERE, PACE, Actor, save_log
 from tape import Lines, Tape
 
 from harness import TENURE, native_env, run, wait_until
+from remote import PAUSABLE
 
 WORKERS = 2
 CACHE_HEAD = 0
@@ -114,7 +115,7 @@ class Stage:
             with log.open("ab") as output:
                 start = output.tell()
                 self.keeper = self.starter.submit(
-                    subprocess.Popen, argv, stdout=output, stderr=output
+                    subprocess.Popen, argv, stdout=output, stderr=output, **PAUSABLE
                 ).result()
             wait_until(lambda: b"serving" in log.read_bytes()[start:] or self.keeper.poll() is not None, 120)
             if self.keeper.poll() is not None:
