@@ -122,13 +122,18 @@ def no_foreign_bytes(case):
             yield verdict(right, "a raw load showed another host's bytes", call)
 
 
+def took_effect(change):
+    """A delete that returns False has found the key absent."""
+    return change.value is not None if change.op == "delete" else bool(change.value)
+
+
 @promise
 def cache_never_wrong(case):
     """The cache returns a whole value that was set under that key and not since replaced, or misses."""
     history = case.history
     changes, sets = defaultdict(list), defaultdict(list)
     for call in history.calls("set", "delete"):
-        if call.value:
+        if took_effect(call):
             changes[call.head, call.key].append(call)
         if call.op == "set":
             sets[call.head, call.key, call.digest].append(call)
@@ -140,3 +145,25 @@ def cache_never_wrong(case):
                 c for c in matches if not (c.value and overwritten(c, changes[get.head, get.key], get.start))
             ]
             yield verdict(current, "the cache returned a wrong or replaced value", get, *matches)
+
+
+@promise
+def failed_writes_hide(case):
+    """After a `set` or a `delete` that failed, that process never gets the earlier value."""
+    history = case.history
+    failures, sets = defaultdict(list), defaultdict(list)
+    for call in history.calls("set", "delete"):
+        if call.ok and not took_effect(call):
+            failures[call.process, call.key].append(call)
+        if call.op == "set":
+            sets[call.head, call.key, call.digest].append(call)
+    for get in history.calls("get"):
+        before = [call for call in failures[get.process, get.key] if call.end < get.start]
+        if get.ok and before:
+            failure = max(before, key=lambda call: call.start)
+            matches = sets[get.head, get.key, get.digest]
+            # Another process's set that returned False has no known end.
+            stale = matches and all(
+                call.end < failure.start and (call.value or call.process is get.process) for call in matches
+            )
+            yield verdict(not stale, "the cache returned the earlier value", *matches, failure, get)

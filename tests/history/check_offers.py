@@ -8,6 +8,8 @@ from promises import promise, verdict
 from spans import Spans
 
 GIFT_TAGS = ("gift", "hasty")
+GIFT_LIFETIME = 60.0
+LONG_WAIT = 0.5  # an accept that waits this long in vain shows that nothing was on offer
 Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
 # For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
 Sources = namedtuple("Sources", "offers givers orphans")
@@ -98,32 +100,104 @@ def hand_over_whole(case):
     return judge_accepts(case, gifts=True)
 
 
+def accepts_by_tag(case):
+    found = defaultdict(list)
+    for accept in case.history.calls("accept"):
+        found[accept.head, accept.tag].append(accept)
+    return found
+
+
+def misses(case):
+    """By head and tag: the accepts that timed out or were cancelled."""
+    pairs = case.derive(accepts_by_tag).items()
+    return defaultdict(list, {key: [a for a in each if a.error == "Unavailable"] for key, each in pairs})
+
+
+def hiders(case, offer, accept):
+    """Other workers' failed accepts that may have been taking that offer, or putting it back, meanwhile."""
+    seconds = 2 * (accept.end - accept.start + offer.end - offer.start)  # the rest of an accept, and an offer
+    return [
+        miss
+        for miss in case.derive(misses)[accept.head, accept.tag]
+        if offer.earliest < miss.latest
+        and miss.earliest < accept.latest
+        and miss.process is not accept.process
+        and accept.earliest < case.excuses.stalls(miss.process).after(miss.latest, seconds)
+    ]
+
+
+def lifetime(call):
+    return GIFT_LIFETIME if call.op == "give" else call.lifetime
+
+
+def origins(case):
+    return {claim.grant: call for claim, call in case.derive(sources).offers.items()}
+
+
+def passing_accepts(case, offer):
+    """Those that would have taken the offer if it had stood: they waited in vain, or took a later one."""
+    history, call = case.history, offer.call
+    outcasts = {name for fault in history.select("policy host", "revoke twin") for name in fault.names}
+    for accept in case.derive(accepts_by_tag)[call.to, call.tag]:
+        if accept.earliest < call.latest or accept.latest > call.earliest + lifetime(call):
+            continue
+        if accept.ok:
+            other = case.derive(origins).get(accept)
+            passes = (
+                other
+                and other.earliest + lifetime(other) > call.latest + lifetime(call)
+                and history.device_of(accept.blocks[0]) == history.device_of(offer.blocks[0])
+                and not hiders(case, call, accept)
+            )
+        else:
+            passes = accept.error == "Unavailable" and accept.end - accept.start >= LONG_WAIT
+        if passes and accept.process.name not in outcasts:
+            yield accept
+
+
+def may_be_gone(case, offer, accept):
+    """Something other than a timeout may have taken the offer, or kept it from that accept."""
+    history, excuses, call = case.history, case.excuses, offer.call
+    start, end = call.earliest, accept.latest
+    rivals = [
+        rival
+        for rival in case.derive(accepts_by_tag)[call.to, call.tag]
+        if rival.earliest < end and start < min(rival.latest, rival.process.last_seen + 1)
+    ]
+    asks = (ask for ask in history.calls("ask_by_tag") if (ask.to, ask.tag) == (call.to, call.tag))
+    return (
+        # One that is cancelled releases a claim that it had already won.
+        any(rival.cancelled or rival.error == "no return" for rival in rivals)
+        or any(rival.ok and rival.blocks == list(offer.blocks[: rival.most]) for rival in rivals)
+        or any(ask.earliest < end and start < ask.latest + ask.lifetime for ask in asks)
+        or any(f.start < end and start < f.end for f in history.select("worker", head=call.to))
+        or any(excuses.stalls(rival.process).measure(start, end) > 0.25 for rival in rivals)
+        or excuses.host_disturbed(call.to).touches(start, end)
+        or history.may_lack_records(call)
+    )
+
+
+def judge_arrivals(case, op):
+    arrived = set(case.derive(sources).offers.values())
+    for offer in possible_offers(case):
+        if offer.call.op != op or not offer.call.ok:
+            continue
+        if offer.call in arrived:
+            yield None
+        elif (accept := next(passing_accepts(case, offer), None)) and not may_be_gone(case, offer, accept):
+            yield verdict(False, "nobody got the offer, and this accept did not find it", offer.call, accept)
+
+
 @promise
 def hand_over_arrives(case):
-    """Once `give` has returned, a waiting receiver gets the claim, whatever becomes of the giver."""
-    history, excuses = case.history, case.excuses
-    arrived = set(case.derive(sources).offers.values())
-    misses = defaultdict(list)
-    for accept in history.calls("accept"):
-        if accept.tag == "gift" and not accept.ok:
-            misses[accept.head].append(accept)
-    for give in history.calls("give"):
-        if not give.ok or give.tag != "gift":
-            continue
-        if give in arrived:
-            yield None
-            continue
-        miss = next((accept for accept in misses[give.to] if accept.earliest > give.latest), None)
-        if not miss or miss.error != "Unavailable" or history.may_lack_records(give):
-            continue
-        start, end = give.earliest, miss.latest
-        # An accept that ends just as it is taking the offer frees it.
-        cut_short = any(a.earliest < end and start < a.latest < give.latest + 0.5 for a in misses[give.to])
-        hit = [f for f in history.select("worker", head=give.to) if f.start < end and start < f.end]
-        receivers = (process for process in history.processes if process.head == give.to)
-        stalled = any(excuses.stalls(process).measure(start, end) > 0.25 for process in receivers)
-        if not (cut_short or hit or stalled or excuses.host_disturbed(give.to).touches(start, end)):
-            yield verdict(False, "the receiver waited in vain", give, miss)
+    """Once `give` has returned, a receiver gets the claim, even if the giver dies or accepts time out."""
+    return judge_arrivals(case, "give")
+
+
+@promise
+def extent_arrives(case):
+    """Once `add` has returned, a worker that accepts in time gets the extent, even if accepts time out."""
+    return judge_arrivals(case, "add")
 
 
 @promise

@@ -4,7 +4,7 @@ import bisect
 from collections import defaultdict
 
 import cells
-from check_offers import GIFT_TAGS, adds_by_id, must_repeat, sources, standing_offers
+from check_offers import GIFT_TAGS, adds_by_id, hiders, must_repeat, sources, standing_offers
 from check_ownership import holds
 from promises import promise, verdict
 
@@ -56,24 +56,14 @@ def named_gifts(case):
     return found
 
 
-def misses(case):
-    found = defaultdict(list)
-    for accept in case.history.calls("accept"):
-        if accept.error == "Unavailable":
-            found[accept.head, accept.tag].append(accept)
-    return found
-
-
-def may_be_hidden(case, give, accept):
-    """Another worker's accept may have been putting the offer back: the rest of an accept, and a give."""
-    seconds = 2 * (accept.end - accept.start + give.end - give.start)
-    return any(
-        accept.earliest < case.excuses.stalls(miss.process).after(miss.latest, seconds)
-        for miss in case.derive(misses)[accept.head, accept.tag]
-        if give.earliest < miss.latest
-        and miss.earliest < accept.latest
-        and miss.process is not accept.process
-    )
+def may_be_hidden(case, rivals, older, accept):
+    """Other workers' accepts can have hidden that offer and all the rivals that stood before it, one each."""
+    ahead = [
+        give
+        for give, its_accept in rivals
+        if give is older or (give.latest < older.earliest and accept.latest < its_accept.earliest)
+    ]
+    return len({miss for give in ahead for miss in hiders(case, give, accept)}) >= len(ahead)
 
 
 def judge_order(case, same_device):
@@ -81,16 +71,20 @@ def judge_order(case, same_device):
     for (head, _), gifts in case.derive(named_gifts).items():
         gifts.sort(key=lambda pair: pair[0].end)
         for index, (give, accept) in enumerate(gifts):
-            for older, its_accept in gifts[max(0, index - 16) : index]:
+            rivals = [
+                (older, its_accept)
+                for older, its_accept in gifts[max(0, index - 16) : index]
+                if (device_of(accept.blocks[0]) == device_of(its_accept.blocks[0])) == same_device
+            ]
+            for older, its_accept in rivals:
                 first, second = sorted([accept, its_accept], key=lambda call: call.start)
                 # Both offers stood before either accept began, and the accepts did not overlap.
                 if (
-                    (device_of(accept.blocks[0]) == device_of(its_accept.blocks[0])) == same_device
-                    and older.latest < give.earliest
+                    older.latest < give.earliest
                     and give.latest < first.earliest
                     and first.latest < second.earliest
                     and not case.excuses.host_disturbed(head).touches(older.earliest, first.latest)
-                    and not may_be_hidden(case, older, first)
+                    and not may_be_hidden(case, rivals, older, first)
                 ):
                     yield verdict(first is its_accept, "the newer went first", older, give, first, second)
 

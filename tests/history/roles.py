@@ -183,6 +183,10 @@ def operator(tape, options, phases):
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
         if options.wide:
             wide_load.add_more(tape, fabric, chance, heads, pool["total"], f"{tape.name}.{number}")
+        if number % 3 == 0:  # the second shows whether the first was lost
+            add(rushing := chance.choice(heads), "rushed", f"{tape.name}.{number}.first")
+            time.sleep(0.005)
+            add(rushing, "rushed", f"{tape.name}.{number}.second")
         if number % 4 == 0:
             ask(chance.choice(heads))
         if number % 8 == 1:

@@ -56,8 +56,8 @@ class Teller:
     def release(self, claim, value=True, **fields):
         self.call("release", claim=claim, value=value, timeout=3.0, **fields)
 
-    def give(self, claim, to):
-        self.call("give", claim=claim, to=to, tag="gift")
+    def give(self, claim, to, tag="gift"):
+        self.call("give", claim=claim, to=to, tag=tag)
 
     def hear(self, claim=None, *blocks, **fields):
         named = {"claims": [claim] if claim else [], "blocks": list(blocks), "amount": len(blocks)}

@@ -150,7 +150,31 @@ def torn_value(s, bad):
 def replaced_value(s, bad):
     s.a.call("set", key="k", digest="one", value=True)
     s.a.call("set", key="k", digest="two", value=bad)
+    s.process("other", "cache", 0).call("get", key="k", digest="one")
+
+
+@story("cache-never-wrong")
+def absent_and_then_back(s, bad):
+    s.a.call("set", key="k", digest="one", value=True)
+    s.process("other", "cache", 0).call("delete", key="k", value=False if bad else None)
     s.a.call("get", key="k", digest="one")
+
+
+@story("failed-writes-hide")
+def served_after_a_failed_set(s, bad):
+    s.a.call("set", key="k", digest="one", value=True)
+    s.a.call("set", key="k", digest="two", value=False)
+    s.a.call("get", key="k", digest="one" if bad else None)
+
+
+@story("failed-writes-hide")
+def served_after_a_failed_delete(s, bad):
+    other = s.process("other", "cache", 0)
+    other.call("set", key="k", digest="one", value=True)
+    s.a.call("delete", key="k", value=None)
+    other.call("get", key="k", digest="one")
+    other.call("set", key="k", digest="two", value=not bad)
+    s.a.call("get", key="k", digest="one" if bad else "two")
 
 
 @story("holder-keeps")
@@ -417,6 +441,50 @@ def giver_dies(s, bad):
         s.b.call("accept", takes=1, tag="gift", error="Unavailable")
     else:
         s.b.accept("gift", 1)
+
+
+@story("hand-over-arrives")
+def lost_to_a_timeout(s, bad):
+    s.a.give(s.a.claim(1), 1)
+    s.b.call("accept", tag="gift", error="Unavailable")
+    if not bad:
+        s.b.accept("gift", 1)
+    s.b.call("accept", takes=1, tag="gift", error="Unavailable")
+
+
+@story("hand-over-arrives")
+def lost_among_hasty_accepts(s, bad):
+    for block in (1, 2):
+        s.a.give(s.a.claim(block), 1, "hasty")
+    s.b.call("accept", tag="hasty", error="Unavailable")
+    for block in (1, 2)[bad:]:
+        s.b.accept("hasty", block)
+
+
+@story("hand-over-arrives")
+def won_and_then_cancelled(s, bad):
+    for block in (1, 2):
+        s.a.give(s.a.claim(block), 1)
+    s.b.call("accept", tag="gift", error="Unavailable", message="timed out" if bad else "cancelled")
+    s.b.accept("gift", 2)
+
+
+@story("extent-arrives")
+def extent_lost_to_a_timeout(s, bad):
+    s.add(1)
+    s.add(2, name="second")
+    s.a.call("accept", tag="extent", error="Unavailable")
+    for block in (1, 2)[bad:]:
+        s.a.accept("extent", block)
+
+
+@story("extent-arrives")
+def awaited_within_or_past_the_deadline(s, bad):
+    s.add(1)
+    s.a.accept("extent", 1)
+    s.add(2, name="second")
+    s.wait(1 if bad else 3)
+    s.a.call("accept", takes=1, tag="extent", error="Unavailable")
 
 
 @story("extent-as-offered")
@@ -835,17 +903,33 @@ def newest_first(s, bad):
     take_two_gifts(s, bad, [1, 2])
 
 
-@story("oldest-offer-first")
-def passed_over_while_it_is_put_back(s, bad):
-    take_two_gifts(s, False, [3, 4])
-    for block in (1, 2):
+def pass_over(s, blocks, missers, pause=0):
+    """After those workers' accepts have timed out, `b` takes the newest gift first."""
+    take_two_gifts(s, False, [6, 7])
+    for block in blocks:
         claim = s.a.claim(block)
         s.a.write(claim, block)
         s.a.give(claim, 1)
-    s.process("other", "worker", 1).call("accept", tag="gift", error="Unavailable")
-    s.wait(0.05 * bad)
-    for block in (2, 1):
+    for worker in missers:
+        worker.call("accept", takes=0.0001, tag="gift", error="Unavailable")
+    s.wait(pause)
+    for block in (blocks[-1], *blocks[:-1]):
         s.b.read(s.b.accept("gift", block), block)
+
+
+@story("oldest-offer-first")
+def passed_over_while_it_is_put_back(s, bad):
+    pass_over(s, [1, 2], [s.process("other", "worker", 1)], 0.05 * bad)
+
+
+@story("oldest-offer-first")
+def passed_over_by_the_worker_that_puts_it_back(s, bad):
+    pass_over(s, [1, 2], [s.b if bad else s.process("other", "worker", 1)])
+
+
+@story("oldest-offer-first")
+def two_passed_over_for_one_put_back(s, bad):
+    pass_over(s, [1, 2, 3], [s.process("other", "worker", 1)] * (2 - bad))
 
 
 @story("oldest-across-devices")

@@ -12,6 +12,7 @@ import tenure
 
 PATIENT = 3.0
 MIXERS = 3
+TURN = 0.4
 
 
 class Load:
@@ -30,13 +31,14 @@ class Load:
 
     def jobs(self):
         """Those that end when the load does, and those that go on so that no offer is left standing."""
-        users = map(self.user, range(MIXERS + 7))
+        users = map(self.user, range(MIXERS + 8))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
-        gift, extent, hasty, late, kept, listener = users
+        gift, extent, hasty, rushed, late, kept, listener = users
         return busy, [
             lambda: gift.receive("gift", 1.0, 0),
             lambda: extent.receive("extent", 1.0, 0),
             lambda: hasty.receive("hasty", None, 0.02),
+            lambda: rushed.receive("rushed", None, 0.02),
             lambda: late.receive("late", 0.05, 3.0),
             lambda: kept.receive("kept", 1.0, 0, holds=2.5),
             listener.listen,
@@ -63,6 +65,11 @@ class User:
         if self.random.random() < 0.1:
             return 10 ** self.random.uniform(-5, -2)
         return self.random.choice([0.2, 0.2, 0.5, PATIENT])
+
+    def sits_out(self):
+        """Half of all turns, so that a host often has one hasty acceptor, whom no put-back excuses."""
+        turn = f"{self.load.options.seed} {self.load.tape.name} {time.monotonic() // TURN}"
+        return not self.phases.resting.is_set() and random.Random(turn).random() < 0.5
 
     # Threads.
 
@@ -96,8 +103,10 @@ class User:
 
     def receive(self, tag, timeout, pause, holds=0):
         while not self.phases.closing.wait(self.random.uniform(0, 2 * pause)):
+            if not timeout and self.sits_out():
+                continue
             most = self.random.choice([None, None, None, 1, 2])
-            wait = timeout or (0.5 if self.phases.resting.is_set() else 10 ** self.random.uniform(-4, -1.5))
+            wait = timeout or (0.5 if self.phases.resting.is_set() else 10 ** self.random.uniform(-5, -1.5))
             claim, failure = self.accept(tag, most, wait)
             if failure:
                 time.sleep(0.002)
