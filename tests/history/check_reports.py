@@ -207,7 +207,9 @@ def metrics_agree(case):
     """When the pool is quiet, a manager's counts of the hosts' blocks add up to the pool's."""
     history = case.history
     work = history.calls("claim", "accept", "add", "set", "delete", "clear", "close", *ENDINGS)
-    busy = Spans((c.start, min(c.end, c.start + 10)) for c in work if c.ok or c.op != "accept")
+    work = (call for call in work if call.ok or call.op != "accept")
+    # A call that never returned ended with its process.
+    busy = Spans((c.start, min(c.end, c.start + 10, c.process.last_seen + 1)) for c in work)
     busy = (busy | spans(history.faults)).extended(5)  # an extent stands for 3 s, and a reading for about 1
     for call in answers(case, "scrape"):
         if (pool := counts_in(call, "pool_blocks")) and not busy.touches(call.earliest, call.latest):

@@ -1226,6 +1226,15 @@ def leaves_out_a_healthy_device(s, bad):
     scrape(s, 6, 2, 2)
 
 
+@story("metrics-agree")
+def quiet_after_a_kill_in_mid_call(s, bad):
+    s.a.records.append({"call": 1, "op": "claim", "start": s.now, "count": 1, "timeout": 3.0})
+    s.a.exits = False
+    s.fault("kill", "worker", head=0, name="a")
+    s.wait(7)
+    scrape(s, 14, 2, 2 + bad)
+
+
 @story("metrics-count-calls")
 def counted_twice(s, bad):
     s.a.claim(1)
