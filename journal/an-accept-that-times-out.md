@@ -30,4 +30,10 @@ puts it back holds its own accepts until it stands again.
 | 15 of 6,000 repeated adds described a record that had just ended, as block 0 | Reading the state again after the body |
 | `close` freed 8 of 200 that were already won | Nothing: `close` releases every claim, and would have done so had the accept returned a moment sooner. Answering with the claim only hid that, and 5 of 20,000 simulation seeds rightly failed on a claim that was dead when granted |
 
+**An extent must come back blank.** The history check found six that did not: while the words were owned, a raw store by the same host had been allowed,
+and a hand-over keeps contents. Freeing such an extent, as before, would punish correct programs for stray ones. Freeing and claiming it first leaves the
+same gap afterwards, and a flag in the offered word would change the format, the guard and the audit. So each word goes owned, free, owned, offered in three
+adjacent CASes of one batch, which the device runs under one lock. It is the only place where a slot has more than one CAS under way on a word; that stays
+unambiguous because only the last one's outcome is used. A host that is past its quota cannot claim the blocks again, and loses the extent.
+
 With the old code, all six forms of `test_accepts_that_time_out_*` fail. The simulation's `late_acceptor_frees_the_offer` plants it again.

@@ -25,6 +25,46 @@ Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party
   co_return true;
 }
 
+// An extent that is put back has been this host's for a moment, so a stray store may have reached it. Each
+// word then goes by way of `free`, which blanks its block.
+bool needs_blanking(const Proposal& proposal) { return proposal.deadline && proposal.id.length > 0; }
+
+std::array<Word, 4> blanking_steps(Word owned, Owner offeree) {
+  const Word again = owned.freed().passed_to(owned.owner());
+  return {owned, owned.freed(), again, again.passed_to(offeree)};
+}
+
+// As Port::pass. The device runs a block's adjacent CASes under one lock, so nothing comes between them. If
+// they are sent again, those that won miss, and only the last one's outcome counts.
+Task<std::vector<Miss>> offer_blanked(Port& port, std::span<Entry> entries, Owner offeree) {
+  constexpr uint32_t kSteps = 3;
+  std::vector<Miss> misses;
+  for (uint32_t first = 0; first < entries.size(); first += kMaxBatch / kSteps) {
+    std::vector<Cas> batch;
+    for (Entry& entry :
+         entries.subspan(first, std::min<size_t>(kMaxBatch / kSteps, entries.size() - first))) {
+      const std::array<Word, 4> words = blanking_steps(entry.word, offeree);
+      for (size_t step = 0; step < kSteps; ++step) {
+        batch.push_back(
+            {port.layout().table.at(raw(entry.block)), words[step].bits(), words[step + 1].bits()});
+      }
+      entry.word = words.back();
+    }
+    std::optional<Reply> reply;
+    while (!port.lost() && !(reply && reply->ok()))
+      reply = co_await port.ask(Op::kCas, copy_of(bytes_of_all(batch)));
+    if (!reply) break;
+    for (Miss miss : read_all<Miss>(reply->payload)) {
+      const bool last = miss.index % kSteps == kSteps - 1;
+      miss.index = first + miss.index / kSteps;
+      if (!last || Word(miss.seen) == entries[miss.index].word) continue;
+      entries[miss.index].word = Word(miss.seen);
+      misses.push_back(miss);
+    }
+  }
+  co_return misses;
+}
+
 // Wins a record in the receiver's inbox, and stores in it the words that the blocks are about to have.
 Task<Published> write_record(Port& port, const Entries& entries, const Proposal& proposal,
                              OfferState::Party party, Offer& offer) {
@@ -58,8 +98,10 @@ Task<Published> write_record(Port& port, const Entries& entries, const Proposal&
   Bytes request = copy_of(bytes_of(body));
   append(request, bytes_of(offer.terms));
   for (const Entry& entry : entries) {
-    append(request,
-           bytes_of(offers::Item{entry.block, entry.word.passed_to(offer.terms.offeree).generation()}));
+    const Owner to = offer.terms.offeree;
+    const Word offered =
+        needs_blanking(proposal) ? blanking_steps(entry.word, to).back() : entry.word.passed_to(to);
+    append(request, bytes_of(offers::Item{entry.block, offered.generation()}));
   }
   const std::optional<Reply> stored = co_await port.ask(Op::kStore, std::move(request));
   if (!stored) co_return Published::kLost;
@@ -140,8 +182,13 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
   }
   Entries offered;  // by this call, if it missed others: a rival's offer may list the same words
   if (outcome == Published::kReady) {
-    Port::Pass offering = port.pass(entries, offer.terms.offeree);
-    const std::vector<Miss> misses = co_await offering;
+    std::vector<Miss> misses;
+    if (needs_blanking(proposal)) {
+      misses = co_await offer_blanked(port, entries, offer.terms.offeree);
+    } else {
+      Port::Pass offering = port.pass(entries, offer.terms.offeree);
+      misses = co_await offering;
+    }
     if (!misses.empty()) {
       outcome = misses.front().status == Status::kQuota ? Published::kQuota : Published::kBeaten;
       for (uint32_t index = 0; index < entries.size(); ++index) {

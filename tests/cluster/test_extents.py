@@ -401,14 +401,47 @@ def test_accepts_that_time_out_lose_no_hand_over_and_keep_the_order(configure, t
 def test_accepts_that_time_out_lose_no_extent(cluster):
     fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
     dice = random.Random(1)
+    claims, expected = (
+        [],
+        [],
+    )  # all are kept: a narrow generation would soon make a reused block seem still held
     for number in range(100):
-        fabric.add(1, "weights", 3, id=f"add-{number}")
-        with poll_for(receiver, "weights", dice) as claim:
-            assert claim.read(0, 8) == bytes(8)
-            held = [(f"add-{number}", True, 3)]
-            wait_until(
-                lambda held=held: [(e.id, e.accepted, e.blocks) for e in fabric.list().extents] == held
-            )
+        fabric.add(1, "weights", 3, id=f"add-{number:02}")
+        claims.append(poll_for(receiver, "weights", dice))
+        assert claims[-1].read(0, 8) == bytes(8)
+        expected.append((f"add-{number:02}", True, 3))
+        wait_until(lambda: sorted((e.id, e.accepted, e.blocks) for e in fabric.list().extents) == expected)
+    assert all(claim.release() for claim in claims)
+    assert fabric.list().extents == []
+
+
+def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
+    fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
+    dice = random.Random(1)
+
+    def scribble(address, over):
+        while not over.is_set():
+            with contextlib.suppress(tenure.NotOwner):
+                stray.store(address, b"stray")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        for _ in range(100):
+            [blocks] = fabric.add(1, "t", 1500 if dice.random() < 0.1 else 3, contiguous=True).ranges
+            over = threading.Event()
+            scribbling = thread.submit(scribble, blocks[-1] * BLOCK, over)
+            try:
+                claim = receiver.accept("t", 10 ** dice.uniform(-4.5, -3))
+            except tenure.Unavailable:
+                time.sleep(0.005)
+                claim = None
+            over.set()
+            scribbling.result()
+            if not claim:
+                claim = receiver.accept("t")
+                assert claim.read(claim.size - BLOCK, 5) == bytes(5)
+            assert claim.blocks == list(blocks)
+            assert claim.release()
+    cluster.audit()
 
 
 def test_an_offer_is_put_back_into_an_inbox_that_is_full(cluster):
