@@ -56,6 +56,38 @@ TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
   EXPECT_TRUE(later.expired());
 }
 
+TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
+  control::TestPool pool;
+  device::Rig& rig = pool.add(kSegmentBlocks);
+  Client client(pool);
+  Grant grant;
+  grant.devices.push_back({pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.worker(0).identity()}});
+  client.update(grant);
+  Handle handle;
+  const auto keep = [&handle](Result<Handle> result) { handle = result.ok() ? result.value() : nullptr; };
+
+  client.claim(3, false, 1s, keep);
+  pool.pass(10ms);
+  unsigned cut_short = 0;
+  constexpr unsigned kSteps = 20;
+  for (unsigned step = 0; step < kSteps; ++step) {
+    client.give(std::exchange(handle, nullptr), 0, "tag", 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+    const Cancel accepting = client.accept("tag", 3, 1s, keep);
+    pool.pass(step * control::TestPool::kRoundTrip / 2);
+    if (const auto call = accepting.lock()) call->cancel();
+    if (!handle) {
+      ++cut_short;
+      client.accept("tag", 3, 1s, keep);
+    }
+    pool.pass(10ms);
+    ASSERT_TRUE(handle) << step;
+    EXPECT_EQ(handle->entries.size(), 3);
+  }
+  EXPECT_GT(cut_short, 0);
+  EXPECT_LT(cut_short, kSteps);
+}
+
 struct Waiting {
   Call<> call{[](const Result<>&) {}};
 };

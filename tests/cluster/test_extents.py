@@ -415,6 +415,19 @@ def test_accepts_that_time_out_lose_no_extent(cluster):
     assert fabric.list().extents == []
 
 
+@pytest.mark.release_only
+def test_a_released_extent_stays_off_the_list_while_its_worker_reuses_the_blocks(cluster):
+    fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
+    dice = random.Random(1)
+    for number in range(100):
+        fabric.add(1, "weights", 3, id=f"add-{number}")
+        with poll_for(receiver, "weights", dice):
+            held = [(f"add-{number}", True, 3)]
+            wait_until(
+                lambda held=held: [(e.id, e.accepted, e.blocks) for e in fabric.list().extents] == held
+            )
+
+
 def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
     fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
     dice = random.Random(1)
