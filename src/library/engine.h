@@ -37,7 +37,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     if (!wait(lock, *blocked)) {
       if (const auto call = cancel.lock()) call->cancel();
     }
-    return blocked->result ? std::move(*blocked->result) : worker::unavailable("interrupted");
+    return blocked->result ? std::move(*blocked->result) : worker::interrupted();
   }
 
   template <typename T, typename Begin, typename Finish>
