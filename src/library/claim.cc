@@ -30,7 +30,7 @@ auto releasing(const Handle& handle, std::span<const uint64_t> blocks) {
 
 auto giving(const Handle& handle, unsigned head, const std::string& tag) {
   return [=, &handle, &tag](Client& client, Timeout left, worker::Done<> done) {
-    client.give(handle, head, tag, left, std::move(done));
+    client.extents().give(handle, head, tag, left, std::move(done));
     return worker::Cancel();
   };
 }

@@ -57,7 +57,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
     }
     if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);
   };
-  events.rung = [this](DeviceIndex device) { client_.ring(raw(device)); };
+  events.rung = [this](DeviceIndex device) { client_.extents().ring(raw(device)); };
   events.failed = [this](const std::string& why, bool lasting) {
     join_obstacle_ = why;
     if (lasting) driver_.finish(joined_);
@@ -141,8 +141,8 @@ void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {
   auto shared = listener ? std::make_shared<decltype(listener)>(std::move(listener)) : nullptr;
   Driver::Lock lock = enter();
   std::swap(listener_, shared);
-  if (!listener_) return client_.on_release_request(nullptr);
-  client_.on_release_request([this](ReleaseRequest request) {
+  if (!listener_) return client_.extents().on_release_request(nullptr);
+  client_.extents().on_release_request([this](ReleaseRequest request) {
     driver_.expect_callback();
     driver_.post_callback([listener = listener_, request = std::move(request)] { (*listener)(request); });
   });

@@ -35,7 +35,7 @@ auto claiming(ClaimRequest request) {
 
 auto accepting(const AcceptRequest& request) {
   return [&request](Client& client, Timeout left, worker::Done<worker::Handle> done) {
-    return client.accept(request.tag, request.blocks, left, std::move(done));
+    return client.extents().accept(request.tag, request.blocks, left, std::move(done));
   };
 }
 

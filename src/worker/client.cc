@@ -33,6 +33,7 @@ bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span
 // A transfer keeps its tenant alive from inside the tenant's channel, so the channels must be emptied.
 Client::~Client() {
   closed_ = true;
+  extents_.close();
   router_.end_all(FenceCause::kWorkerGone);
 }
 
@@ -43,7 +44,7 @@ void Client::update(const Grant& grant) {
       std::ranges::find_if(grant.devices, [](auto& ticket) { return ticket.obstacle != Status::kOk; });
   obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
   for (const auto& claiming : parked_.take()) route(claiming);
-  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+  for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
 }
 
 Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
@@ -237,7 +238,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
   for (const auto& claiming : parked_.take()) route(claiming);
-  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
+  extents_.close();
   while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
   const Instant deadline = runtime_.now() + timeout;
   while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);

@@ -71,14 +71,14 @@ TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   unsigned cut_short = 0;
   constexpr unsigned kSteps = 20;
   for (unsigned step = 0; step < kSteps; ++step) {
-    client.give(std::exchange(handle, nullptr), 0, "tag", 1s, [](const Result<>&) {});
+    client.extents().give(std::exchange(handle, nullptr), 0, "tag", 1s, [](const Result<>&) {});
     pool.pass(10ms);
-    const Cancel accepting = client.accept("tag", 3, 1s, keep);
+    const Cancel accepting = client.extents().accept("tag", 3, 1s, keep);
     pool.pass(step * control::TestPool::kRoundTrip / 2);
     if (const auto call = accepting.lock()) call->cancel();
     if (!handle) {
       ++cut_short;
-      client.accept("tag", 3, 1s, keep);
+      client.extents().accept("tag", 3, 1s, keep);
     }
     pool.pass(10ms);
     ASSERT_TRUE(handle) << step;

@@ -19,7 +19,7 @@ User::User(World& world, Machine machine, Head of)
       client_(process) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
-  client_.on_release_request(
+  client_.extents().on_release_request(
       [this](const ReleaseRequest& request) { process.post(0s, [this, request] { comply(request); }); });
 }
 

@@ -12,7 +12,7 @@ class User {
   ~User();
 
   void take(const Grant& grant);
-  void ring(DeviceIndex device) { client_.ring(raw(device)); }
+  void ring(DeviceIndex device) { client_.extents().ring(raw(device)); }
   // Releases everything, and then calls `done`.
   void close(Runtime::Callback done);
 

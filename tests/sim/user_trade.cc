@@ -48,7 +48,7 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
       world_.parcels.at(tag).awaited = chance_.one_in(8);
     }
   };
-  client_.give(claim->handle, raw(to), tag, timeout, answer("give", timeout, judge));
+  client_.extents().give(claim->handle, raw(to), tag, timeout, answer("give", timeout, judge));
   return tag;
 }
 
@@ -74,7 +74,8 @@ void User::accept(const std::string& tag, Duration timeout, bool surely) {
       world_.scheduler.fail("hand-over: {} was told: {}", process.name, result.error().what());
     }
   };
-  perhaps_cancel(client_.accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge)));
+  perhaps_cancel(
+      client_.extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge)));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {

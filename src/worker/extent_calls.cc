@@ -1,9 +1,9 @@
-// The client's part in extents: giving, accepting, and hearing release requests.
+#include "worker/extent_calls.h"
+
 #include <fmt/core.h>
 
 #include <algorithm>
 
-#include "worker/client.h"
 #include "worker/offering.h"
 
 namespace tenure::worker {
@@ -45,14 +45,15 @@ ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, c
 
 }  // namespace
 
-void Client::give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout, Done<> done) {
+void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout,
+                       Done<> done) {
   if (head >= kMaxHeads) {
     throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
   }
   hand_over(handle, static_cast<Head>(head), offers::Tag::of(tag, "a tag"), timeout, std::move(done));
 }
 
-Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done) {
+Job ExtentCalls::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done) {
   Call<> call(std::move(done));
   Port& port = handle->tenant->port;
   if (!ledger_.remove(*handle) || port.lost()) {
@@ -70,7 +71,7 @@ Job Client::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeou
   call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
 }
 
-Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
+Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
   offers::Tag::of(tag, "a tag");
   if (closed_) return fail(done, worker_closed());
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
@@ -82,12 +83,12 @@ Cancel Client::accept(std::string_view tag, BlockCount most, Duration timeout, D
   return accepting;
 }
 
-void Client::on_release_request(std::function<void(ReleaseRequest)> listener) {
+void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
   listener_ = std::move(listener);
   for (size_t device = 0; device < router_.devices(); ++device) ring(device);
 }
 
-void Client::ring(size_t device) {
+void ExtentCalls::ring(size_t device) {
   std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
   if (closed_ || device >= router_.devices() || (accepting_.empty() && !listener_)) return;
   Mailbox& mailbox = mailboxes_[device];
@@ -95,7 +96,12 @@ void Client::ring(size_t device) {
   if (!mailbox.reading) read_mail(device);
 }
 
-Job Client::read_mail(size_t device) {
+void ExtentCalls::close() {
+  closed_ = true;
+  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
+}
+
+Job ExtentCalls::read_mail(size_t device) {
   Mailbox& mailbox = mailboxes_[device];
   mailbox.reading = true;
   while (std::exchange(mailbox.rung, false) && router_.is_live(device)) {
@@ -109,7 +115,7 @@ Job Client::read_mail(size_t device) {
       runtime_.after(accepting_.empty() ? kRequestPoll : kAcceptPoll, [this, device] { ring(device); });
 }
 
-Task<> Client::read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf) {
+Task<> ExtentCalls::read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf) {
   Port& port = tenant->port;
   Channel& channel = port.claims();
   const uint64_t accepts = accepts_;
@@ -129,7 +135,7 @@ Task<> Client::read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf) {
   match_offers();
 }
 
-void Client::match_offers() {
+void ExtentCalls::match_offers() {
   bool held_back = false;
   for (const std::shared_ptr<Accepting>& accepting : accepting_) {
     if (!accepting->taking && !accepting->call.answered()) held_back |= match(accepting);
@@ -139,7 +145,7 @@ void Client::match_offers() {
 
 // Starts on the offer that is due first, once every device that answers has been read since the accept began.
 // True if there is an offer, but the accept must wait.
-bool Client::match(const std::shared_ptr<Accepting>& accepting) {
+bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   const Instant now = runtime_.now();
   const offers::Offer* first = nullptr;
   size_t place = 0;
@@ -168,7 +174,7 @@ bool Client::match(const std::shared_ptr<Accepting>& accepting) {
   return false;
 }
 
-Job Client::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
+Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
   const std::shared_ptr<Tenant> tenant = router_.tenant(device);
   Mailbox& mailbox = mailboxes_[device];
   accepting->taking = true;
@@ -194,7 +200,7 @@ Job Client::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Of
   match_offers();
 }
 
-Task<> Client::read_requests(Tenant& tenant, Mailbox& mailbox) {
+Task<> ExtentCalls::read_requests(Tenant& tenant, Mailbox& mailbox) {
   Port& port = tenant.port;
   const auto requests = co_await offers::read_requests(port.claims(), port.layout(), port.identity().head);
   if (!requests || port.lost()) co_return;
