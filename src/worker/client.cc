@@ -7,32 +7,14 @@
 namespace tenure::worker {
 namespace {
 
-constexpr Duration kSecondThoughts = 25ms;
 constexpr Duration kClosePoll = 200us;
-// An attempt outlives its claim's timeout, for as long as its device is away.
-constexpr size_t kMostJobsInAnOutage = 4096;
-
-// Drops the entries from `first` on that missed. Returns whether the quota was why.
-bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span<const Miss> misses) {
-  auto miss = misses.begin();
-  size_t kept = first;
-  for (size_t index = first; index < entries.size(); ++index) {
-    if (miss != misses.end() && first + miss->index == index) {
-      placement.relinquish(entries[index]);
-      ++miss;
-    } else {
-      entries[kept++] = entries[index];
-    }
-  }
-  entries.resize(kept);
-  return std::ranges::count(misses, Status::kQuota, &Miss::status) > 0;
-}
 
 }  // namespace
 
 // A transfer keeps its tenant alive from inside the tenant's channel, so the channels must be emptied.
 Client::~Client() {
   closed_ = true;
+  claimer_.close();
   extents_.close();
   router_.end_all(FenceCause::kWorkerGone);
 }
@@ -40,10 +22,7 @@ Client::~Client() {
 void Client::update(const Grant& grant) {
   if (closed_) return;
   router_.update(grant);
-  const auto blocked =
-      std::ranges::find_if(grant.devices, [](auto& ticket) { return ticket.obstacle != Status::kOk; });
-  obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
-  for (const auto& claiming : parked_.take()) route(claiming);
+  claimer_.regranted();
   for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
 }
 
@@ -51,121 +30,16 @@ Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<
   if (blocks < 1 || blocks > kMaxClaimBlocks) {
     throw std::invalid_argument(fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, blocks));
   }
-  const auto claiming = make_recycled<Claiming>(blocks, contiguous && blocks > 1, std::move(done));
-  claiming->began = runtime_.now();
-  claiming->call.limit(runtime_, claiming->began + timeout, obstacle_);
-  route(claiming);
-  return std::shared_ptr<Cancellable>(claiming, &claiming->call);
-}
-
-void Client::route(const std::shared_ptr<Claiming>& claiming) {
-  if (closed_) claiming->call.answer(worker_closed());
-  if (claiming->call.answered()) return;
-
-  const bool hopeless = claiming->under_way.none() && !claiming->refusal;
-  std::optional<size_t> device = router_.choose(claiming->contiguous, claiming->tried, false);
-  if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
-    device = router_.choose(claiming->contiguous, claiming->tried, true);
-  }
-  if (device) attempt(claiming, *device);
-
-  if (device || (claiming->under_way.any() && !claiming->refusal)) {
-    if (router_.devices() > 1) watch(claiming);
-  } else if (claiming->refusal) {
-    const Refused refusal(refused(*claiming->refusal, claiming->blocks));
-    ++tally_.refusals[refusal.reason()];
-    claiming->call.answer(refusal);
-  } else if (obstacle_ == Status::kBanned) {
-    claiming->call.answer(fenced(FenceCause::kBan));
-  } else {
-    parked_.push(claiming);
-    look_soon();
-  }
-}
-
-// A claim does not wait for a silent device while another may answer.
-void Client::watch(const std::shared_ptr<Claiming>& claiming) {
-  if (!std::exchange(claiming->watched, true)) watched_.push(claiming);
-  relied_on_ |= claiming->under_way;
-  look_soon();
-}
-
-void Client::look_soon() {
-  if (!next_look_) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
-}
-
-// Waiting claims cost nothing until a device changes, or a backlog would take the time needed to clear it.
-void Client::look_for_silence() {
-  DeviceSet answering;
-  for (size_t device = 0; device < router_.devices(); ++device) answering[device] = router_.answers(device);
-  if (answering != relied_on_) {
-    for (const auto& claiming : watched_.take()) {
-      if (claiming->call.answered()) continue;
-      claiming->watched = false;
-      (claiming->under_way & answering).any() ? watch(claiming) : route(claiming);
+  const Instant began = runtime_.now();
+  const ClaimOrder order{blocks, contiguous && blocks > 1, false, began, began + timeout};
+  return claimer_.carry_on(order, [this, began, done = std::move(done)](Result<WonBlocks> won) mutable {
+    if (won.ok()) {
+      tally_.granted(runtime_.now() - began);
+      return done(ledger_.add(std::move(won.value().tenant), std::move(won.value().entries)));
     }
-    relied_on_ = answering;
-  }
-  if (answering.any()) {
-    for (const auto& claiming : parked_.take()) route(claiming);
-  }
-  next_look_.reset();
-  if (watched_.any_open() || parked_.any_open()) look_soon();
-}
-
-Job Client::attempt(std::shared_ptr<Claiming> claiming, size_t device) {
-  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
-  Port& port = tenant->port;
-  Placement& placement = tenant->placement;
-  Need need{claiming->blocks, claiming->began, claiming->gave_way};
-  if (claiming->tried.none() && placement.gauge().scarce() && !placement.has_in_stock(need.blocks)) {
-    router_.look_around(device, need);
-  }
-  claiming->tried[device] = claiming->under_way[device] = true;
-
-  Entries won;
-  won.reserve(claiming->blocks);
-  std::optional<Failure> failure;
-  const auto wanted = [&] { return !failure && !port.lost() && !closed_ && !claiming->call.answered(); };
-  while (won.size() < claiming->blocks && wanted()) {
-    const size_t first = won.size();
-    if (claiming->contiguous) {
-      failure = co_await placement.gather_run(need, won);
-    } else {
-      failure = co_await placement.gather(need, won);
-    }
-    if (!wanted()) {
-      for (const Entry& unsent : std::span(won).subspan(first)) placement.relinquish(unsent);
-      won.resize(first);
-      break;
-    }
-
-    Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
-    placement.look_ahead(claiming->began);
-    const std::vector<Miss> misses = co_await taking;
-    if (misses.empty()) continue;
-    if (drop_misses(placement, won, first, misses)) failure = Failure::kQuota;
-    if (claiming->contiguous) {
-      co_await give_back(*tenant, std::exchange(won, {}));
-    }
-    need = {claiming->blocks - won.size(), runtime_.now()};
-  }
-
-  if (wanted()) {
-    router_.prefer(claiming->contiguous, device);
-    tally_.granted(runtime_.now() - claiming->began);
-    claiming->call.answer(ledger_.add(tenant, std::move(won)));
-    co_return;
-  }
-  co_await give_back(*tenant, std::move(won));
-  claiming->under_way[device] = false;
-  if (port.lost()) {
-    claiming->tried[device] = false;  // the next tenancy may grant it
-  } else if (failure) {
-    claiming->gave_way |= placement.gauge().gives_way(need);
-    claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
-  }
-  route(claiming);
+    if (won.error().failure() < Failure::kFenced) ++tally_.refusals[Refused(won.error()).reason()];
+    done(won.error());
+  });
 }
 
 void Client::release(Handle handle, Duration timeout, Done<bool> done) {
@@ -225,7 +99,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
     const uint64_t size = ticket.blocks * kBlockBytes;
     if (address >= size || length > size - address) continue;
     const std::shared_ptr<Tenant>& tenant = router_.tenant(device);
-    if (!tenant) return fail(done, unavailable(explain(obstacle_)));
+    if (!tenant) return fail(done, unavailable(explain(obstacle())));
     if (condition && condition->era != tenant->port.era())
       return fail(done, error_for(Status::kNotOwner, {}));
     return transfer_raw(tenant, Address{address}, condition ? condition->word : Word(), buffer, timeout,
@@ -237,7 +111,7 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
-  for (const auto& claiming : parked_.take()) route(claiming);
+  claimer_.close();
   extents_.close();
   while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
   const Instant deadline = runtime_.now() + timeout;

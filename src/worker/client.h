@@ -7,7 +7,7 @@
 #pragma once
 
 #include "runtime/job.h"
-#include "worker/backlog.h"
+#include "worker/claimer.h"
 #include "worker/extent_calls.h"
 #include "worker/router.h"
 #include "worker/tally.h"
@@ -50,31 +50,11 @@ class Client {
   const Router& router() const { return router_; }
   const Ledger& ledger() const { return ledger_; }
   const Tally& tally() const { return tally_; }
-  Status obstacle() const { return obstacle_; }  // why some device has given no tenancy
+  Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
   size_t calls_in_progress() const { return jobs_.size(); }
   Jobs& jobs() { return jobs_; }
 
  private:
-  // One claim, which may come to have attempts under way on several devices. The first to succeed answers it.
-  struct Claiming {
-    Claiming(BlockCount count, bool run, Done<Handle> done)
-        : blocks(count), contiguous(run), call(std::move(done)) {}
-    const BlockCount blocks;
-    const bool contiguous;
-    Call<Handle> call;
-    Instant began;
-    DeviceSet tried;
-    DeviceSet under_way;
-    std::optional<Failure> refusal;
-    bool gave_way = false;
-    bool watched = false;
-  };
-
-  void route(const std::shared_ptr<Claiming>& claiming);
-  void watch(const std::shared_ptr<Claiming>& claiming);
-  void look_soon();
-  void look_for_silence();
-  Job attempt(std::shared_ptr<Claiming> claiming, size_t device);
   template <typename Freed>
   Job free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done);
 
@@ -82,12 +62,8 @@ class Client {
   Router router_;
   Ledger ledger_;
   Tally tally_;
-  Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
-  Backlog<Claiming> watched_;  // under way, in case their device falls silent
-  DeviceSet relied_on_;        // the devices that answered at the last look, or have had a claim since
-  std::optional<Runtime::Timer> next_look_;
-  Status obstacle_ = Status::kBroken;
   bool closed_ = false;
+  Claimer claimer_{runtime_, router_, jobs_};
   ExtentCalls extents_{runtime_, router_, ledger_, jobs_};
   Jobs jobs_;
 };

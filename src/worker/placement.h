@@ -35,6 +35,9 @@ class Placement {
   };
   Gather gather(const Need& need, Entries& out) { return {*this, need, out}; }
 
+  // Does the same at once, if that many are in stock.
+  bool try_take(BlockCount count, Entries& out);
+
   // The same for one run of adjacent blocks.
   Task<std::optional<Failure>> gather_run(Need need, Entries& out);
 
@@ -61,7 +64,6 @@ class Placement {
   bool has_in_stock(BlockCount blocks) const { return stock_.size() >= blocks; }
 
  private:
-  bool try_take(BlockCount count, Entries& out);
   bool is_spared(Segment segment) const;
   void mark_taken(std::span<const Entry> entries);
   void start_restocking();

@@ -1,0 +1,89 @@
+// Finds blocks for claims: chooses a device, searches it, retries after lost races, and refuses.
+//
+// A claim that finds its candidates at hand needs only `take_candidates`, one pass of CASes and `sent`.
+// Every other claim goes to `carry_on`.
+#pragma once
+
+#include "runtime/job.h"
+#include "worker/backlog.h"
+#include "worker/call.h"
+#include "worker/router.h"
+
+namespace tenure::worker {
+
+struct ClaimOrder {
+  BlockCount blocks = 0;
+  bool contiguous = false;  // never for a single block
+  bool wait = false;        // for room, instead of being refused
+  Instant began;
+  Instant deadline;
+};
+
+// Blocks of one device that are mine, as `Port` uses the word.
+struct WonBlocks {
+  std::shared_ptr<Tenant> tenant;
+  Entries entries;
+};
+
+// A pass over a claim's candidates that has been answered, and has missed some or found the port lost.
+struct FirstPass {
+  size_t device = 0;
+  std::shared_ptr<Tenant> tenant;
+  Entries entries;  // each with the word that it won or saw
+  std::vector<Miss> misses;
+};
+
+class Claimer {
+ public:
+  // Its work counts among `jobs`, which must be destroyed before it is.
+  Claimer(Runtime& runtime, Router& router, Jobs& jobs) : runtime_(runtime), router_(router), jobs_(jobs) {}
+
+  // Appends all of the order's candidates to `out`, makes them mine, and returns their device. If they are
+  // not at hand, it does nothing. The caller sends their CASes at once, and then calls `sent`.
+  std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
+  // Lets the search for later claims' candidates travel behind those CASes.
+  void sent(size_t device, Instant now) { router_.tenant(device)->placement.look_ahead(now); }
+
+  // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is
+  // stuck on a silent device comes here without it, and its caller gives back what that pass wins.
+  Cancel carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first = {});
+
+  // Call it after the router has had a new grant.
+  void regranted();
+  // Ends the claims that are not under way, and lets no other be granted.
+  void close();
+
+  const Status& obstacle() const { return obstacle_; }  // why some device has given no tenancy
+  Jobs& jobs() { return jobs_; }
+
+ private:
+  // One claim, which may come to have attempts under way on several devices. The first to succeed answers it.
+  struct Claiming {
+    Claiming(const ClaimOrder& asked, Done<WonBlocks> done) : order(asked), call(std::move(done)) {}
+    const ClaimOrder order;
+    Call<WonBlocks> call;
+    DeviceSet tried;
+    DeviceSet under_way;
+    std::optional<Failure> refusal;
+    bool gave_way = false;
+    bool watched = false;
+  };
+
+  void route(const std::shared_ptr<Claiming>& claiming);
+  void watch(const std::shared_ptr<Claiming>& claiming);
+  void look_soon();
+  void look_for_silence();
+  Job attempt(std::shared_ptr<Claiming> claiming, FirstPass pass);
+
+  Runtime& runtime_;
+  Router& router_;
+  Jobs& jobs_;
+  Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
+  Backlog<Claiming> watched_;  // under way, in case their device falls silent
+  DeviceSet relied_on_;        // the devices that answered at the last look, or have had a claim since
+  std::optional<Runtime::Timer> next_look_;
+  Status obstacle_ = Status::kBroken;
+  bool closed_ = false;
+};
+
+}  // namespace tenure::worker
