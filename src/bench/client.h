@@ -23,6 +23,12 @@ struct Answer {
   Outcome outcome = Outcome::kDone;
 };
 
+// The pool would like blocks back: those of `claims`, or if there are none, any `amount`.
+struct Demanded {
+  BlockCount amount = 0;
+  std::vector<ClaimId> claims;
+};
+
 class Client {
  public:
   virtual ~Client() = default;
@@ -37,6 +43,7 @@ class Client {
   // Sends the calls made since the last poll, and waits for an answer or for `until`.
   virtual void poll(Instant until) = 0;
   std::vector<Answer>& answers() { return answers_; }
+  std::vector<Demanded>& requests() { return requests_; }
 
   // Appends a granted claim's blocks. A target that only pretends to grant has none.
   virtual void list_blocks(ClaimId /*id*/, std::vector<PoolBlock>& /*blocks*/) const {}
@@ -52,6 +59,7 @@ class Client {
 
  private:
   std::vector<Answer> answers_;
+  std::vector<Demanded> requests_;
 };
 
 // Each throws if it cannot connect.

@@ -72,6 +72,10 @@ Results Collector::finish() {
 void Collector::end_phase(size_t phase) {
   PhaseResult& result = results_.phases[phase];
   result.held_at_end = held();
+  result.held_by_host.resize(venue_.workload.hosts);
+  for (const Life& life : venue_.ledger.lives()) {
+    if (life.stands()) result.held_by_host[raw(life.name.head)] += life.held;
+  }
   const Usage cpu = venue_.crew.cpu_nanoseconds();
   std::ranges::transform(cpu.values, cpu_.value_or(cpu).values, result.cpu_nanoseconds.values.begin(),
                          std::minus());

@@ -7,9 +7,14 @@ namespace tenure::bench {
 namespace {
 
 // Head 0 is the busiest until a phase reshuffles.
-std::vector<double> first_shares(const Workload& workload) {
-  std::vector<double> shares;
-  for (uint32_t rank = 1; rank <= workload.hosts; ++rank) shares.push_back(std::pow(rank, -workload.skew));
+std::vector<double> first_weights(const Workload& workload) {
+  std::vector<double> weights;
+  for (uint32_t rank = 1; rank <= workload.hosts; ++rank) weights.push_back(std::pow(rank, -workload.skew));
+  return weights;
+}
+
+std::vector<double> shares_in(const Phase& phase, std::vector<double> shares) {
+  std::fill(shares.end() - phase.absent_hosts, shares.end(), 0);
   const double sum = std::accumulate(shares.begin(), shares.end(), 0.0);
   for (double& share : shares) share /= sum;
   return shares;
@@ -18,14 +23,14 @@ std::vector<double> first_shares(const Workload& workload) {
 }  // namespace
 
 Demand::Demand(const Workload& workload) : workload_(workload), starts_{0s}, first_seconds_{0} {
-  std::vector<double> shares = first_shares(workload);
+  std::vector<double> weights = first_weights(workload);
   Dice dice(workload.seed, Stream::kRanks);
   for (const Phase& phase : workload.phases) {
     const Duration length = from_seconds(phase.seconds);
     starts_.push_back(starts_.back() + length);
     first_seconds_.push_back(first_seconds_.back() + std::chrono::ceil<std::chrono::seconds>(length).count());
-    if (phase.reshuffle) dice.shuffle(shares);
-    shares_.push_back(shares);
+    if (phase.reshuffle) dice.shuffle(weights);
+    shares_.push_back(shares_in(phase, weights));
   }
 }
 

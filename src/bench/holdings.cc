@@ -9,12 +9,16 @@ namespace {
 constexpr uint64_t kStampsPerFreshRead = 16;
 constexpr size_t kLateWrites = 8;
 
+// Every word differs from zero and from its neighbours, and a whole block is filled at the speed of memory.
 void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
   Dice dice(stamp + offset);
-  for (size_t at = 0; at < bytes.size(); at += sizeof(uint64_t)) {
-    const uint64_t word = dice.next() | 1;
-    std::memcpy(&bytes[at], &word, std::min(sizeof word, bytes.size() - at));
+  uint64_t word = dice.next() | 1;
+  const uint64_t step = dice.next() << 1;
+  std::byte* at = bytes.data();
+  for (size_t left = bytes.size() / sizeof word; left > 0; --left, at += sizeof word, word += step) {
+    std::memcpy(at, &word, sizeof word);
   }
+  std::memcpy(at, &word, bytes.size() % sizeof word);
 }
 
 }  // namespace
@@ -42,7 +46,7 @@ ClaimId Holdings::claim(const Wish& wish) {
   if (spare_entries_.empty()) grow(entries_.size() * 3 / 2);
   const ClaimId id = spare_entries_.back();
   spare_entries_.pop_back();
-  entries_[id] = {.call = {wish.due, now(), wish.blocks, wish.kind},
+  entries_[id] = {.call = {wish.due, now(), wish.blocks, wish.kind, wish.earlier},
                   .stamp = wish.stamped ? stamps_.next() : 0,
                   .state = State::kClaiming,
                   .pinned = wish.pinned};
@@ -112,6 +116,7 @@ void Holdings::settle() {
     }
   }
   batch_.clear();
+  for (const Demanded& request : std::exchange(client_.requests(), {})) listener_->on_request(request);
 }
 
 void Holdings::mend_ledger() {
@@ -161,7 +166,7 @@ void Holdings::on_claim(ClaimId id, const Answer& answer) {
     recorder_.claim(call, answer, std::nullopt);
   }
   holding_[call.kind] -= call.blocks;
-  listener_->on_denied(id, call.kind, answer.outcome);
+  listener_->on_denied(id, wish_of(id), answer.outcome);
   recycle(id);
 }
 
@@ -177,9 +182,9 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   ledger_.enter(entry.life, blocks, entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
   if (entry.stamp != 0) {
-    at_both_ends(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
+    touch(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
   }
-  if (!entry.pinned) listener_->on_granted(id, entry.call.kind);
+  listener_->on_granted(id, wish_of(id));
 }
 
 void Holdings::on_release(ClaimId id, const Answer& answer) {
@@ -192,6 +197,7 @@ void Holdings::on_release(ClaimId id, const Answer& answer) {
     life.held -= entry.call.blocks;
   }
   recorder_.release(entry.call, answer, life.name.device);
+  listener_->on_released(id);
   recycle(id);
 }
 
@@ -210,9 +216,10 @@ void Holdings::on_access(AccessId id, const Answer& answer) {
   }
   spare_accesses_.push_back(id);
   if (intent == Intent::kStream) streaming_ = false;
+  block_accesses_ -= kind_of(entry).touches_all ? 1 : 0;
   if (--entry.accesses > 0) return;
   if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost) {
-    at_both_ends(claim, Intent::kStamp);
+    touch(claim, Intent::kStamp);
   }
   advance(claim);
 }
@@ -221,7 +228,7 @@ void Holdings::judge(const Access& access, Entry& entry) {
   if (access.intent != Intent::kReadFresh && access.intent != Intent::kReadStamp) {
     std::atomic<Instant>& wrote_at = ledger_[entry.life].wrote_at;
     wrote_at = std::max(wrote_at.load(), access.sent);  // answers may come out of order
-    if (access.intent == Intent::kStream) recorder_.streamed(now(), access.buffer.size());
+    if (access.buffer.size() == kBlockBytes) recorder_.streamed(now(), access.buffer.size());
   } else if (client_.keeps_data() && entry.stamp != 0) {
     const bool fresh = access.intent == Intent::kReadFresh;
     expected_.assign(access.buffer.size(), {});
@@ -238,16 +245,17 @@ void Holdings::advance(ClaimId id) {
   if (entry.state == State::kLost) return recycle(id);
   if (entry.state != State::kLeaving) return;
   if (entry.stamp != 0 && std::exchange(entry.reads_before_release, false)) {
-    return at_both_ends(id, Intent::kReadStamp);
+    return touch(id, Intent::kReadStamp);
   }
   ledger_.strike(entry.life, blocks_of(id));
   entry.state = State::kReleasing;
   client_.release(id, entry.call.blocks);
 }
 
-void Holdings::at_both_ends(ClaimId id, Intent intent) {
-  access(id, intent, 0);
-  if (const uint64_t last = entries_[id].call.blocks - 1) access(id, intent, last * kBlockBytes);
+void Holdings::touch(ClaimId id, Intent intent) {
+  const uint64_t last = entries_[id].call.blocks - 1;
+  const uint64_t step = kind_of(entries_[id]).touches_all ? 1 : std::max<uint64_t>(last, 1);
+  for (uint64_t block = 0; block <= last; block += step) access(id, intent, block * kBlockBytes);
 }
 
 void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
@@ -259,9 +267,10 @@ void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
   spare_accesses_.pop_back();
   Entry& entry = entries_[id];
   ++entry.accesses;
+  block_accesses_ += kind_of(entry).touches_all ? 1 : 0;
   Access& access = accesses_[access_id];
   access = {id, intent, offset, now(), std::move(access.buffer)};
-  access.buffer.resize(intent == Intent::kStream ? kBlockBytes : job_.workload.kinds[entry.call.kind].touch);
+  access.buffer.resize(intent == Intent::kStream ? kBlockBytes : kind_of(entry).touch);
   if (intent == Intent::kReadFresh || intent == Intent::kReadStamp) {
     std::ranges::fill(access.buffer, std::byte{0xee});  // so that a read that brings nothing cannot pass
     client_.read(id, access_id, offset, access.buffer);
@@ -315,6 +324,12 @@ void Holdings::recycle(ClaimId id) {
   client_.drop(id);
   entries_[id].state = State::kUnused;
   spare_entries_.push_back(id);
+}
+
+Holdings::Wish Holdings::wish_of(ClaimId id) const {
+  const Entry& entry = entries_[id];
+  return {entry.call.due, entry.call.blocks, entry.call.kind,
+          entry.pinned,   entry.stamp != 0,  entry.call.earlier};
 }
 
 std::span<const PoolBlock> Holdings::blocks_of(ClaimId id) {

@@ -10,20 +10,23 @@ namespace tenure::bench {
 
 class Holdings {
  public:
-  class Listener {
-   public:
-    virtual ~Listener() = default;
-    virtual void on_granted(ClaimId id, size_t kind) = 0;  // not for a pinned claim
-    virtual void on_denied(ClaimId id, size_t kind, Outcome why) = 0;
-    virtual void on_lost(const std::function<bool(ClaimId)>& is_lost) = 0;
-  };
-
   struct Wish {
     Instant due;
     uint32_t blocks = 1;
     uint16_t kind = 0;
     bool pinned = false;
     bool stamped = false;
+    Duration earlier{};  // see Call
+  };
+
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_granted(ClaimId id, const Wish& wish) = 0;
+    virtual void on_denied(ClaimId id, const Wish& wish, Outcome why) = 0;
+    virtual void on_released(ClaimId /*id*/) {}
+    virtual void on_lost(const std::function<bool(ClaimId)>& is_lost) = 0;
+    virtual void on_request(const Demanded& /*request*/) {}
   };
 
   Holdings(const Job& job, Client& client, Recorder& recorder, const Board& board, Ledger& ledger);
@@ -50,7 +53,10 @@ class Holdings {
 
   bool is_granted(ClaimId id) const { return entries_[id].state == State::kHeld; }
   BlockCount holding(size_t kind) const { return holding_[kind]; }  // as if every call under way succeeds
+  uint32_t size_of(ClaimId id) const { return entries_[id].call.blocks; }
   size_t calls_under_way() const { return calls_; }
+  // Those calls, and the reads and writes of whole claims, one for each block.
+  size_t work_under_way() const { return calls_ + block_accesses_; }
   bool is_quiet() const { return calls_ == 0 && spare_accesses_.size() == accesses_.size(); }
 
  private:
@@ -90,13 +96,15 @@ class Holdings {
   void judge(const Access& access, Entry& entry);
   void hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> blocks);
   void advance(ClaimId id);
-  void at_both_ends(ClaimId id, Intent intent);
+  void touch(ClaimId id, Intent intent);
   void access(ClaimId id, Intent intent, uint64_t offset);
   void write_late(LifeId life);
   void look_for_fences();
   void lose(LifeId life, bool wiped);
   void grow(size_t size);
   void recycle(ClaimId id);
+  const Kind& kind_of(const Entry& entry) const { return job_.workload.kinds[entry.call.kind]; }
+  Wish wish_of(ClaimId id) const;
   std::span<const PoolBlock> blocks_of(ClaimId id);
 
   const Job& job_;
@@ -114,6 +122,7 @@ class Holdings {
   std::vector<View> views_;
   std::vector<BlockCount> holding_;  // by kind
   size_t calls_ = 0;
+  size_t block_accesses_ = 0;
   bool streaming_ = false;
   Dice stamps_;
   std::vector<Answer> batch_;

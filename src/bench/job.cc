@@ -8,9 +8,10 @@
 namespace tenure::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Kind, name, calls, space, min_blocks, max_blocks, contiguous, release,
-                                   pinned, touch, touch_share)
+                                   pinned, touch, touch_share, touches_all, read_back, when_refused,
+                                   answers_requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swing, burst, reshuffle,
-                                   streaming_hosts)
+                                   streaming_hosts, absent_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, at, ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, kinds,
                                    phases, replays, requests)

@@ -17,6 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr int kBadUsage = 2;
 constexpr std::array kTargets{"tenure", "valkey", "echo", "noop"};  // by Target
 
 struct Arguments {
@@ -244,7 +245,11 @@ int main(int argc, char** argv) {
                  "tenure-bench");
     Arguments args;
     declare(app, args);
-    CLI11_PARSE(app, argc, argv);
+    try {
+      app.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app.exit(error) == 0 ? 0 : kBadUsage;
+    }
     return dispatch(args);
   } catch (const Interrupted& stop) {
     show_status("");
@@ -253,6 +258,6 @@ int main(int argc, char** argv) {
   } catch (const std::exception& error) {
     show_status("");
     fmt::print(stderr, "tenure-bench: {}\n", error.what());
-    return 1;
+    return dynamic_cast<const std::invalid_argument*>(&error) != nullptr ? kBadUsage : 1;
   }
 }

@@ -1,6 +1,8 @@
 // Bursts of claims and releases that keep each kind near its target.
 #include <deque>
+#include <map>
 #include <numeric>
+#include <set>
 
 #include "bench/load.h"
 
@@ -22,7 +24,7 @@ class Mix : public Load {
     double most_claims = 0;
     for (size_t index = 0; index < workload_.kinds.size(); ++index) {
       const Kind& kind = workload_.kinds[index];
-      shelves_.push_back({.calls_through = all_calls_ += kind.calls});
+      kinds_.push_back({.calls_through = all_calls_ += kind.calls});
       most_claims += targets_.highest(index) / std::midpoint<double>(kind.min_blocks, kind.max_blocks);
     }
     holdings.listen(*this, static_cast<size_t>(most_claims * 1.02));
@@ -30,15 +32,15 @@ class Mix : public Load {
 
   // The kinds take turns by how far each has got, as they would in a pool that grew under load.
   bool fill() override {
-    while (holdings_.calls_under_way() < kFillDepth) {
+    while (holdings_.work_under_way() < kFillDepth) {
       std::optional<size_t> next;
-      for (size_t kind = 0; kind < shelves_.size(); ++kind) {
-        if (!shelves_[kind].filled && (!next || progress(kind) < progress(*next))) next = kind;
+      for (size_t kind = 0; kind < kinds_.size(); ++kind) {
+        if (!kinds_[kind].filled && (!next || progress(kind) < progress(*next))) next = kind;
       }
       if (!next) return false;
       const Holdings::Wish wish = draw_wish(*next, dice_, Instant());
       if (static_cast<double>(holdings_.holding(*next) + wish.blocks) > targets_.at(0s, 0, *next)) {
-        shelves_[*next].filled = true;
+        kinds_[*next].filled = true;
       } else {
         holdings_.claim(wish);
       }
@@ -49,10 +51,11 @@ class Mix : public Load {
   Duration next_due() const override { return std::min(arrivals_.due(), look_again_); }
 
   void offer(Instant start, Duration time) override {
+    running_ = time < demand_.end();
     for (size_t sent = 0; arrivals_.due() <= time && sent < kMostAtOnce; arrivals_.advance()) {
       Dice dice = arrivals_.dice();
       const Duration due = arrivals_.due();
-      if (time - due < kLatest && holdings_.calls_under_way() < kMostUnderWay) {
+      if (time - due < kLatest && holdings_.work_under_way() < kMostUnderWay) {
         call(start, due, dice);
         ++sent;
       } else {
@@ -61,7 +64,7 @@ class Mix : public Load {
       }
     }
     look_again_ = Duration::max();
-    if (time >= demand_.end()) return;
+    if (!running_) return;
     const size_t index = demand_.second_at(time).phase;
     const Phase& phase = workload_.phases[index];
     // If all workers woke as each phase began, the calls due then would measure that crowd.
@@ -78,17 +81,53 @@ class Mix : public Load {
   void skip_to(Duration time) override { arrivals_.skip_to(time); }
   bool is_over() const override { return next_due() == Duration::max(); }
 
-  void on_granted(ClaimId id, size_t kind) override { shelves_[kind].claims.push_back(id); }
-  void on_denied(ClaimId /*id*/, size_t kind, Outcome why) override {
-    if (why != Outcome::kDone) shelves_[kind].filled = true;
+  void on_granted(ClaimId id, const Holdings::Wish& wish) override {
+    if (retrying_ == id) retrying_.reset();
+    if (!wish.pinned) kinds_[wish.kind].claims.push_back(id);
   }
+
+  void on_denied(ClaimId id, const Holdings::Wish& wish, Outcome why) override {
+    if (retrying_ == id) retrying_.reset();
+    if (why != Outcome::kDone) kinds_[wish.kind].filled = true;
+    if (why != Outcome::kRefused || !running_) return;
+    const WhenRefused next = workload_.kinds[wish.kind].when_refused;
+    if (next == WhenRefused::kEvict && !kinds_[wish.kind].claims.empty()) {
+      evictions_[release_next(wish.kind, now(), dice_)] = wish;
+    } else if (next == WhenRefused::kRetry && !retrying_) {
+      Holdings::Wish again = wish;
+      again.due = now();
+      retrying_ = holdings_.claim(again);
+    }
+  }
+
+  void on_released(ClaimId id) override {
+    const auto eviction = evictions_.extract(id);
+    if (!eviction) return;
+    Holdings::Wish again = eviction.mapped();
+    again.due = now();
+    again.earlier += again.due - eviction.mapped().due;
+    holdings_.claim(again);
+  }
+
+  void on_request(const Demanded& request) override {
+    if (!running_) return;
+    const std::set<ClaimId> named(request.claims.begin(), request.claims.end());
+    BlockCount given = 0;
+    for (size_t kind = 0; kind < kinds_.size(); ++kind) {
+      if (!workload_.kinds[kind].answers_requests) continue;
+      if (!named.empty()) release_named(kind, named);
+      while (named.empty() && given < request.amount && !kinds_[kind].claims.empty()) {
+        given += holdings_.size_of(release_next(kind, now(), dice_));
+      }
+    }
+  }
+
   void on_lost(const std::function<bool(ClaimId)>& is_lost) override {
-    for (Shelf& shelf : shelves_) std::erase_if(shelf.claims, is_lost);
+    for (KindState& state : kinds_) std::erase_if(state.claims, is_lost);
   }
 
  private:
-  // One kind's state.
-  struct Shelf {
+  struct KindState {
     double calls_through = 0;    // the weights of this kind and those before it
     std::deque<ClaimId> claims;  // those that may be released, oldest first
     uint32_t burst_left = 0;
@@ -102,35 +141,48 @@ class Mix : public Load {
 
   // Skipped releases leave it short of its depth. A worker that has nothing to do must not spin.
   void keep_depth(Instant start, Duration time, size_t depth) {
-    for (size_t tries = 2 * depth + 16; tries > 0 && holdings_.calls_under_way() < depth; --tries) {
+    for (size_t tries = 2 * depth + 16; tries > 0 && holdings_.work_under_way() < depth; --tries) {
       call(start, time, dice_);
     }
-    if (holdings_.calls_under_way() == 0) look_again_ = time + 1ms;
+    if (holdings_.work_under_way() == 0) look_again_ = time + 1ms;
   }
 
   void call(Instant start, Duration due, Dice& dice) {
     const size_t kind = draw_kind(dice);
     const Holdings::Wish wish = draw_wish(kind, dice, start + due);
-    Shelf& shelf = shelves_[kind];
-    if (shelf.burst_left == 0) {
+    KindState& state = kinds_[kind];
+    if (state.burst_left == 0) {
       const size_t phase = demand_.second_at(due).phase;
-      shelf.burst_left = dice.between(1, workload_.phases[phase].burst);
-      shelf.claiming = static_cast<double>(holdings_.holding(kind)) < targets_.at(due, phase, kind);
+      state.burst_left = dice.between(1, workload_.phases[phase].burst);
+      state.claiming = static_cast<double>(holdings_.holding(kind)) < targets_.at(due, phase, kind);
     }
-    --shelf.burst_left;
-    if (shelf.claiming) {
+    --state.burst_left;
+    if (state.claiming) {
       holdings_.claim(wish);
-    } else if (shelf.claims.empty()) {
-      shelf.burst_left = 0;
+    } else if (state.claims.empty()) {
+      state.burst_left = 0;
     } else {
-      holdings_.release(take(shelf.claims, workload_.kinds[kind].release, dice), wish.due, true);
+      release_next(kind, wish.due, dice);
     }
+  }
+
+  ClaimId release_next(size_t kind, Instant due, Dice& dice) {
+    const ClaimId id = take(kinds_[kind].claims, workload_.kinds[kind].release, dice);
+    holdings_.release(id, due, workload_.kinds[kind].read_back);
+    return id;
+  }
+
+  void release_named(size_t kind, const std::set<ClaimId>& named) {
+    std::erase_if(kinds_[kind].claims, [&](ClaimId id) {
+      if (named.contains(id)) holdings_.release(id, now(), workload_.kinds[kind].read_back);
+      return named.contains(id);
+    });
   }
 
   size_t draw_kind(Dice& dice) const {
     const double point = dice.unit() * all_calls_;
     size_t kind = 0;
-    while (kind + 1 < shelves_.size() && shelves_[kind].calls_through <= point) ++kind;
+    while (kind + 1 < kinds_.size() && kinds_[kind].calls_through <= point) ++kind;
     return kind;
   }
 
@@ -154,9 +206,12 @@ class Mix : public Load {
   Arrivals arrivals_;
   const Targets targets_;
   Dice dice_;  // for calls that no arrival brings
-  std::vector<Shelf> shelves_;
+  std::vector<KindState> kinds_;
   double all_calls_ = 0;
   Duration look_again_{};
+  bool running_ = false;                         // the phases have begun and not ended
+  std::optional<ClaimId> retrying_;              // one at a time, as a caller in a loop would
+  std::map<ClaimId, Holdings::Wish> evictions_;  // releases under way, and the claim that follows each
 };
 
 }  // namespace

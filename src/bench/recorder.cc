@@ -26,7 +26,7 @@ void Recorder::claim(const Call& call, const Answer& answer, std::optional<Devic
   ++counts[Claims::kAsked];
   if (answer.outcome == Outcome::kDone) {
     ++counts[Claims::kGranted];
-    return add_claim(call, *second, answer.at, 0s);
+    return add_claim(call, *second, answer.at, call.earlier);
   }
   if (answer.outcome == Outcome::kRefused) {
     ++counts[Claims::kRefused];

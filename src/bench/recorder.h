@@ -12,6 +12,7 @@ struct Call {
   Instant sent;
   uint32_t blocks = 0;
   uint16_t kind = 0;
+  Duration earlier{};  // spent on refused tries and evictions, which a grant's latency includes
 };
 
 class Recorder {

@@ -41,8 +41,8 @@ class Replay : public Load {
   }
   bool is_over() const override { return next_ == requests_.size(); }
 
-  void on_granted(ClaimId /*id*/, size_t /*kind*/) override {}
-  void on_denied(ClaimId id, size_t /*kind*/, Outcome /*why*/) override {
+  void on_granted(ClaimId /*id*/, const Holdings::Wish& /*wish*/) override {}
+  void on_denied(ClaimId id, const Holdings::Wish& /*wish*/, Outcome /*why*/) override {
     forget(std::ranges::find(recent_, id, &Cached::claim));
   }
   void on_lost(const std::function<bool(ClaimId)>& is_lost) override {

@@ -49,7 +49,11 @@ Json kinds_of(const Workload& workload, const PhaseResult& phase, bool room_judg
 Json figures(const Workload& workload, const PhaseResult& phase, double length,
              std::span<const Histogram> seconds, bool room_judged) {
   Histogram claims;
-  for (const KindTally& kind : phase.kinds) claims += kind.claim;
+  Counts<Claims> answers;
+  for (const KindTally& kind : phase.kinds) {
+    claims += kind.claim;
+    answers += kind.counts;
+  }
   double worst_second = 0;
   for (const Histogram& second : seconds) worst_second = std::max(worst_second, second.quantile_us(0.99));
   uint64_t cpu = 0;
@@ -71,6 +75,8 @@ Json figures(const Workload& workload, const PhaseResult& phase, double length,
       {"held_share_at_end", ratio(phase.held_at_end, workload.blocks)},
       {"cpu_seconds", rounded(ratio(cpu, 1'000'000'000))},
       {"kinds", kinds_of(workload, phase, room_judged)},
+      {"refused_share", ratio(answers[Claims::kRefused], answers[Claims::kAsked])},
+      {"held_blocks_by_host", phase.held_by_host},
       {"seconds", length},
       {"calls_apart", counts[Total::kApart]},
       {"streamed_bytes_per_s", per_second(Total::kStreamedBytes)},
@@ -140,6 +146,7 @@ Json make_report(const Workload& workload, const Results& results) {
     total += results.phases[index];
   }
   total.held_at_end = results.phases.back().held_at_end;
+  total.held_by_host = results.phases.back().held_by_host;
   total.worst_host_p99_us = results.worst_host_p99_us;
   Json by_second = Json::array();
   for (const Histogram& second : results.seconds) by_second.push_back(rounded(second.quantile_us(0.99)));

@@ -13,6 +13,7 @@ struct PhaseResult {
   double worst_host_p99_us = 0;
   BlockCount held_at_end = 0;
   Usage cpu_nanoseconds;
+  std::vector<BlockCount> held_by_host;  // at the end; only from a run on one machine
 
   PhaseResult& operator+=(const PhaseResult& other);
 };

@@ -6,6 +6,8 @@
 namespace tenure::bench {
 namespace {
 
+constexpr auto kRow = "{:<14} {:>11} {:>10} {:>12} {:>12} {:>9} {:>11} {:>12}\n";
+
 double number(const Json& value) { return value.is_number() ? value.get<double>() : 0; }
 
 std::string duration(double us) {
@@ -13,16 +15,32 @@ std::string duration(double us) {
   return us < 1e6 ? fmt::format("{:.1f} ms", us / 1e3) : fmt::format("{:.2f} s", us / 1e6);
 }
 
-constexpr auto kRow = "{:<14} {:>9} {:>10} {:>9} {:>9} {:>9} {:>12} {:>11} {:>8} {:>6} {:>6}\n";
+std::string percent(const Json& share) { return fmt::format("{:.2f}%", 100 * number(share)); }
 
-std::string row(const std::string& name, const Json& phase) {
-  const Json& claims = phase["claim_us"];
-  return fmt::format(kRow, name, fmt::format("{:.0f}", number(phase["ops_per_s"])), duration(claims["p50"]),
-                     duration(claims["p99"]), duration(claims["p999"]), duration(claims["max"]),
-                     duration(phase["worst_second_claim_p99_us"]), duration(phase["release_us"]["p99"]),
+std::string cores(const Json& cpu_seconds, const Json& phase) {
+  return fmt::format("{:.2f}", number(cpu_seconds) / number(phase["seconds"]));
+}
+
+// A quick claim can hide slow releases, refusals or busy cores, so they stand side by side.
+std::string main_row(const std::string& name, const Json& phase) {
+  return fmt::format(kRow, name, fmt::format("{:.0f}", number(phase["ops_per_s"])),
+                     duration(phase["claim_us"]["p50"]), duration(phase["claim_us"]["p99"]),
+                     duration(phase["release_us"]["p99"]), percent(phase["refused_share"]),
+                     percent(phase["held_share_at_end"]), cores(phase["cpu_seconds"], phase));
+}
+
+std::string detail_row(const std::string& name, const Json& phase) {
+  return fmt::format(kRow, name, duration(phase["claim_us"]["p999"]), duration(phase["claim_us"]["max"]),
+                     duration(phase["worst_second_claim_p99_us"]), duration(phase["refusal_us"]["p99"]),
                      fmt::format("{:.3f}", number(phase["round_trips_per_op"])),
-                     fmt::format("{:.1f}%", 100 * number(phase["held_share_at_end"])),
-                     fmt::format("{:.1f}", number(phase["cpu_seconds"]) / number(phase["seconds"])));
+                     percent(phase["cas_failed_share"]), cores(phase["cpu_seconds_of"]["devices"], phase));
+}
+
+std::string rows(const Json& report, std::string (*row)(const std::string&, const Json&)) {
+  std::string text;
+  for (const auto& [name, phase] : report["phases"].items()) text += row(name, phase);
+  if (report["phases"].size() > 1) text += row("total", report["total"]);
+  return text + '\n';
 }
 
 std::string calls(const Json& total) {
@@ -35,10 +53,9 @@ std::string calls(const Json& total) {
     }
     text += fmt::format("; p99 {}\n", duration(kind["claim_us"]["p99"]));
   }
-  text += fmt::format(
-      "calls: {} unanswered, {} counted apart; {:.3f}% of table CASes failed; claim p50 from send {}\n",
-      total["unanswered"].dump(), total["calls_apart"].dump(), 100 * number(total["cas_failed_share"]),
-      duration(total["claim_from_send_us"]["p50"]));
+  text += fmt::format("calls: {} unanswered, {} counted apart; claim p50 from send {}\n",
+                      total["unanswered"].dump(), total["calls_apart"].dump(),
+                      duration(total["claim_from_send_us"]["p50"]));
   return text;
 }
 
@@ -46,7 +63,7 @@ std::string streams(const Json& phases) {
   std::string text;
   for (const auto& [name, phase] : phases.items()) {
     const double rate = number(phase["streamed_bytes_per_s"]);
-    if (rate > 0) text += fmt::format("stores streamed in {}: {:.2f} GiB/s\n", name, rate / (1 << 30));
+    if (rate > 0) text += fmt::format("whole blocks written in {}: {:.2f} GiB/s\n", name, rate / (1 << 30));
   }
   return text;
 }
@@ -122,11 +139,13 @@ std::string resources(const Json& samples) {
 }  // namespace
 
 std::string summarize(const Json& report) {
-  std::string text = fmt::format(kRow, "phase", "ops/s", "claim p50", "p99", "p99.9", "max", "worst second",
-                                 "release p99", "trips/op", "held", "cores");
-  for (const auto& [name, phase] : report["phases"].items()) text += row(name, phase);
-  if (report["phases"].size() > 1) text += row("total", report["total"]);
-  text += '\n' + calls(report["total"]) + streams(report["phases"]) + resources(report["resources"]) +
+  std::string text = fmt::format(kRow, "phase", "ops/s", "claim p50", "claim p99", "release p99", "refused",
+                                 "held", "cores") +
+                     rows(report, main_row);
+  text += fmt::format(kRow, "phase", "claim p99.9", "max", "worst second", "refusal p99", "trips/op",
+                      "CAS failed", "device cores") +
+          rows(report, detail_row);
+  text += calls(report["total"]) + streams(report["phases"]) + resources(report["resources"]) +
           fences(report["fences"]) + checks(report);
   return text + fmt::format("{}: {} violations, {} leaked blocks, {} healthy hosts fenced\n",
                             report["promises_held"] == true ? "Every promise held" : "FAILED",

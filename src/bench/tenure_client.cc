@@ -1,6 +1,8 @@
 // The real thing, through the public library and nothing else.
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "bench/client.h"
 
 namespace tenure::bench {
@@ -36,7 +38,11 @@ class TenureClient : public Client {
       : worker_(connect({.directory = job.dir,
                          .head = raw(job.workload.head_of(job.worker)),
                          .name = "bench-" + std::to_string(job.worker),
-                         .background_thread = false})) {}
+                         .background_thread = false})) {
+    if (std::ranges::any_of(job.workload.kinds, &Kind::answers_requests)) {
+      worker_.on_release_request([this](const ReleaseRequest& request) { hear(request); });
+    }
+  }
   // One close releases all the claims together.
   ~TenureClient() override { worker_.close(); }
 
@@ -81,6 +87,15 @@ class TenureClient : public Client {
   Counters counters() const override { return worker_.counters(); }
 
  private:
+  void hear(const ReleaseRequest& request) {
+    const std::set<uint64_t> named(request.claims.begin(), request.claims.end());
+    Demanded demanded{request.amount};
+    for (ClaimId id = 0; id < claims_.size() && !named.empty(); ++id) {
+      if (named.contains(claims_[id].id())) demanded.claims.push_back(id);
+    }
+    if (named.empty() || !demanded.claims.empty()) requests().push_back(std::move(demanded));
+  }
+
   Callback<> on_access(AccessId access) {
     return [this, access](const Result<>& result) { answer(access, true, outcome_of(result)); };
   }

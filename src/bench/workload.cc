@@ -1,5 +1,6 @@
 #include "bench/workload.h"
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -20,9 +21,11 @@ constexpr double kLongest = 7 * 24 * 3600;  // seconds, of a whole run
 constexpr size_t kMostKinds = 64;
 constexpr size_t kMostPhases = 256;
 constexpr double kMostStrikes = 100000;
+constexpr uint32_t kMostTouchedBlocks = 1024;  // each needs a buffer while it is written
 
 // In the order of their enumerations.
 constexpr std::array<std::string_view, 3> kVictims{"oldest", "newest", "random"};
+constexpr std::array<std::string_view, 3> kWhenRefused{"give-up", "retry", "evict"};
 constexpr std::array<std::string_view, 5> kActions{"kill", "pause", "cut", "fence", "wipe"};
 constexpr std::array<std::string_view, 5> kParties{"host", "agent", "worker", "manager", "device"};
 
@@ -47,6 +50,13 @@ std::vector<Toml> some_tables(const Toml& array, size_t most) {
   if (tables.empty()) array.fail("a workload needs at least one [[claim]] and one [[phase]], or a [trace]");
   if (tables.size() > most) array.fail(fmt::format("there may be {} at most", most));
   return tables;
+}
+
+double read_fill(const Toml& value) {
+  const double fill = value.number(0, 1e12);
+  if (fill >= 10)
+    value.fail(fmt::format("is a share of the pool, below 10; for {}% write {}", fill, fill / 100));
+  return fill;
 }
 
 void read_pool(const Toml& pool, Workload& workload) {
@@ -74,33 +84,44 @@ void read_sizes(const Toml& blocks, Kind& kind) {
 }
 
 Kind read_kind(const Toml& table, const Workload& workload) {
-  table.only({"name", "calls", "space", "blocks", "contiguous", "release", "pinned", "touch", "touch_share"});
-  const uint64_t touch = table["touch"].size(64);
-  if (touch > kBlockBytes) table["touch"].fail("must fit in one block, which is 2 MiB");
+  table.only({"name", "calls", "space", "blocks", "contiguous", "release", "pinned", "touch", "touch_share",
+              "read_back", "when_refused", "answers_requests"});
+  const bool touches_all = table["touch"].is_text() && absl::EqualsIgnoreCase(table["touch"].text(), "all");
+  const uint64_t touch = touches_all ? kBlockBytes : table["touch"].size(64);
+  if (touch > kBlockBytes) table["touch"].fail("must fit in one block, which is 2 MiB; or write \"all\"");
   Kind kind{.name = new_name(table["name"], workload.kinds),
             .calls = table["calls"].number(0, 1e12, 1),
             .space = table["space"].number(0, 1e12, 1),
             .contiguous = table["contiguous"].boolean(false),
             .release = pick<Victim>(table["release"], kVictims, "random"),
             .pinned = table["pinned"].number(0, 1, 0),
-            .touch_share = table["touch_share"].number(0, 1, 0)};
+            .touch_share = table["touch_share"].number(0, 1, touches_all ? 1 : 0),
+            .touches_all = touches_all,
+            .read_back = table["read_back"].boolean(true),
+            .when_refused = pick<WhenRefused>(table["when_refused"], kWhenRefused, "give-up"),
+            .answers_requests = table["answers_requests"].boolean(false)};
   read_sizes(table["blocks"], kind);
+  if (touches_all && kind.max_blocks > kMostTouchedBlocks) {
+    table["touch"].fail(fmt::format("\"all\" is for claims of up to {} blocks", kMostTouchedBlocks));
+  }
   if (touch == 0) kind.touch_share = 0;
   if (touch > 0) kind.touch = touch;
   return kind;
 }
 
 Phase read_phase(const Toml& table, const Workload& workload) {
-  table.only({"name", "seconds", "rate", "depth", "fill", "swing", "burst", "reshuffle", "streaming_hosts"});
+  table.only({"name", "seconds", "rate", "depth", "fill", "swing", "burst", "reshuffle", "streaming_hosts",
+              "absent_hosts"});
   Phase phase{
       .name = new_name(table["name"], workload.phases),
       .seconds = table["seconds"].number(0.001, kLongest),
       .depth = static_cast<uint32_t>(table["depth"].integer(1, 65536, 1)),
-      .fill = table["fill"].number(0, 1000),
+      .fill = read_fill(table["fill"]),
       .swing = table["swing"].number(0, 1, 0),
       .burst = static_cast<uint32_t>(table["burst"].integer(1, 1 << 30, 1)),
       .reshuffle = table["reshuffle"].boolean(false),
-      .streaming_hosts = static_cast<uint32_t>(table["streaming_hosts"].integer(0, workload.hosts - 1, 0))};
+      .streaming_hosts = static_cast<uint32_t>(table["streaming_hosts"].integer(0, workload.hosts - 1, 0)),
+      .absent_hosts = static_cast<uint32_t>(table["absent_hosts"].integer(0, workload.hosts - 1, 0))};
   if (table["rate"].is_text()) {
     table["rate"].choice({"max"});
   } else {
@@ -133,7 +154,7 @@ void read_trace(const Toml& file, const std::filesystem::path& folder, Workload&
   const double speedup = table["speedup"].number(1e-3, 1e9, 1);
   workload.replays = true;
   workload.kinds = {{.name = "trace", .min_blocks = blocks, .max_blocks = blocks, .touch_share = 1}};
-  workload.phases = {{.name = "trace", .rate = 0, .fill = table["fill"].number(0, 1000)}};
+  workload.phases = {{.name = "trace", .rate = 0, .fill = read_fill(table["fill"])}};
   if (ids_per_worker(workload) == 0) {
     table["fill"].fail("leaves a worker no room for even one id; raise it, or the pool's size");
   }

@@ -14,6 +14,7 @@
 namespace tenure::bench {
 
 enum class Victim : uint8_t { kOldest, kNewest, kRandom };
+enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict };
 
 struct Kind {
   std::string name;
@@ -26,6 +27,10 @@ struct Kind {
   double pinned = 0;
   uint32_t touch = 64;  // bytes
   double touch_share = 0;
+  bool touches_all = false;  // every block, and not only the first and the last
+  bool read_back = true;
+  WhenRefused when_refused = WhenRefused::kGiveUp;
+  bool answers_requests = false;
 };
 
 inline constexpr double kClosedLoop = -1;
@@ -40,6 +45,7 @@ struct Phase {
   uint32_t burst = 1;
   bool reshuffle = false;
   uint32_t streaming_hosts = 0;  // the last heads, which also store whole blocks without pause
+  uint32_t absent_hosts = 0;     // the last heads, which make no calls and want no blocks
 };
 
 enum class Action : uint8_t { kKill, kPause, kCut, kFence, kWipe };

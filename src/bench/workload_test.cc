@@ -61,14 +61,14 @@ TEST_F(WorkloadFile, EveryKey) {
     seed = 7
     pool = {size = "8 tib", devices = 4, managers = 3, latency = "harsh"}
     hosts = {count = 64, workers = 3, skew = 0.9}
-    claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5}]
-    phase = [{name = "p", seconds = 2, rate = "max", depth = 16, fill = 1.1, swing = 0.1, burst = 8, reshuffle = true, streaming_hosts = 5}]
+    claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5, read_back = false, when_refused = "evict", answers_requests = true}]
+    phase = [{name = "p", seconds = 2, rate = "max", depth = 16, fill = 1.1, swing = 0.1, burst = 8, reshuffle = true, streaming_hosts = 5, absent_hosts = 2}]
     fault = [{at = 1, action = "cut", target = "worker", count = 100, pick = "busiest", seconds = 0.5, every = 3}])");
   EXPECT_THAT(workload, testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, testing::_,
                                            testing::_, testing::_, false, testing::IsEmpty()));
-  EXPECT_THAT(workload.kinds.at(0),
-              testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096, 0.5));
-  EXPECT_THAT(workload.phases.at(0), testing::FieldsAre("p", 2, kClosedLoop, 16, 1.1, 0.1, 8, true, 5));
+  EXPECT_THAT(workload.kinds.at(0), testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096,
+                                                       0.5, false, false, WhenRefused::kEvict, true));
+  EXPECT_THAT(workload.phases.at(0), testing::FieldsAre("p", 2, kClosedLoop, 16, 1.1, 0.1, 8, true, 5, 2));
   EXPECT_THAT(workload.faults.at(0), testing::FieldsAre(1, Action::kCut, Party::kWorker, 100, true, 0.5, 3));
 }
 
@@ -82,6 +82,8 @@ TEST_F(WorkloadFile, MistakesNameTheirLine) {
   const std::string fault = "[[fault]]\nat = 1\nseconds = 1\n";  // lines 13 to 15
   const std::vector<std::tuple<std::string, int, std::string>> mistakes{
       {kLeast + "swign = 0.1\n", 13, "swing"},
+      {kRack + kClaim + "[[phase]]\nname = 'p'\nseconds = 2\nrate = 10\nfill = 85\n", 12, "write 0.85"},
+      {kRack + "[[claim]]\nname = 'a'\nblocks = 1025\ntouch = 'all'\n" + kPhase, 8, "1024 blocks"},
       {kLeast + "swing = 2\n", 13, "swing"},
       {kLeast + "swing = nan\n", 13, "swing"},
       {kLeast + "burst = = 1\n", 13, ""},

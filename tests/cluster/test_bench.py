@@ -134,6 +134,35 @@ def test_faults_on_devices(bench, transport):
     assert report["total"]["calls_apart"] > 0
 
 
+def mix(claim, *phases):
+    text = RACK + f'[[claim]]\nname = "kv"\nblocks = [1, 4]\n{claim}\n'
+    return text + "".join(
+        f'[[phase]]\nname = "{n}"\nseconds = 1\n{phase}\n' for n, phase in enumerate(phases)
+    )
+
+
+def test_whole_claims_are_written_and_read_back(bench, workload):
+    report = bench(workload(mix('touch = "all"', "rate = 40\nfill = 0.02")))
+    assert report["total"]["streamed_bytes_per_s"] > 0
+    assert report["checks"]["stamps_read"] > 0
+
+
+@pytest.mark.parametrize("when_refused", ["give-up", "retry", "evict"])
+def test_a_refused_worker_does_as_its_kind_says(bench, workload, when_refused):
+    total = bench(workload(mix(f'when_refused = "{when_refused}"', "rate = 50\nfill = 3")))["total"]
+    claims = total["kinds"]["kv"]
+    assert total["refused_share"] == claims["refused"] / claims["asked"] > 0
+    assert (total["release_us"]["max"] > 0) == (when_refused == "evict")
+    assert when_refused == "evict" or (claims["asked"] > 100) == (when_refused == "retry")
+
+
+def test_an_absent_host_joins_in_a_later_phase(bench, workload):
+    phases = bench(workload(mix("", "rate = 500\nfill = 0.2\nabsent_hosts = 1", "rate = 500\nfill = 0.5")))[
+        "phases"
+    ]
+    assert phases["0"]["held_blocks_by_host"][1] == 0 < phases["1"]["held_blocks_by_host"][1]
+
+
 def test_a_trace_is_replayed_within_its_fill(bench, workload, tmp_path):
     lines = [{"timestamp": i // 50 * 3000, "hash_ids": [0, 1 + i % 40, 100 + i]} for i in range(200)]
     (tmp_path / "trace.jsonl").write_text("\n".join(map(json.dumps, lines)))
@@ -177,7 +206,7 @@ def test_the_same_seed_offers_the_same_calls(bench, workload):
 )
 def test_mistakes_are_refused_before_anything_starts(workload, more, arguments, words, tmp_path):
     done = run(BENCH, workload(more=more), *arguments, check=False, cwd=tmp_path)
-    assert done.returncode != 0
+    assert done.returncode == (1 if "--json" in arguments else 2)
     assert words in done.stderr
     assert "starting" not in done.stderr
 
