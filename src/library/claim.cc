@@ -123,7 +123,8 @@ void Claim::read_async(uint64_t offset, std::span<std::byte> into, Callback<> do
 }
 
 void Claim::release_async(Callback<bool> done, Timeout timeout) {
-  if (!holding_ || engine_->inert()) return done(false);
+  if (!holding_ || engine_->inert())
+    return library::run_callback_unnested([done = std::move(done)] { done(false); });
   engine_->start<bool>(timeout, releasing(holding_), std::move(done));
 }
 

@@ -1,5 +1,6 @@
 #include "library/driver.h"
 
+#include <climits>
 #include <csignal>
 
 namespace tenure::library {
@@ -7,6 +8,9 @@ namespace {
 
 // How long the loop may go unturned after a blocking call, in the hope of another.
 constexpr Duration kLull = 5ms;
+// A callback that calls poll() is waiting for other callbacks, so they run inside it, up to this depth.
+constexpr unsigned kPollNesting = 16;
+constexpr unsigned kAnyNesting = UINT_MAX;
 const std::thread::id kNobody;
 
 }  // namespace
@@ -26,7 +30,7 @@ void Driver::stop(Lock lock) {
   std::thread background = std::move(background_);
   background_woken_.notify_one();
   loop_.wake();
-  run_callbacks(lock);
+  run_callbacks(lock, kAnyNesting);
   lock.unlock();
   if (background.get_id() == std::this_thread::get_id()) background.detach();
   if (background.joinable()) background.join();
@@ -58,7 +62,12 @@ void Driver::finish(Waiter& waiter) {
 }
 
 void Driver::dispatch(Lock& lock) {
-  if (stopped_) return run_callbacks(lock);
+  if (stopped_) {
+    auto due = std::exchange(callbacks_, {});
+    lock.unlock();
+    for (auto& callback : due) run_callback_unnested(std::move(callback));
+    return;
+  }
   if (!background_.joinable()) return;
   loop_.flush();
   if (turner_ != kNobody && !callbacks_.empty()) loop_.wake();
@@ -67,28 +76,28 @@ void Driver::dispatch(Lock& lock) {
 
 void Driver::poll(Lock& lock, Instant until) {
   if (turner_ == kNobody) {
-    turn(lock, until);
+    turn(lock, until, kPollNesting);
   } else {
     loop_.flush();
-    run_callbacks(lock);
+    run_callbacks(lock, kPollNesting);
   }
   hand_over();
 }
 
-void Driver::turn(Lock& lock, Instant until) {
+void Driver::turn(Lock& lock, Instant until, unsigned nesting) {
   turner_ = std::this_thread::get_id();
-  loop_.turn(callbacks_.empty() ? until : Instant(), &lock);
+  loop_.turn(may_run_callbacks(nesting) ? Instant() : until, &lock);
   turner_ = kNobody;
-  run_callbacks(lock);
+  run_callbacks(lock, nesting);
 }
 
-void Driver::run_callbacks(Lock& lock) {
-  if (callbacks_.empty()) return;
+void Driver::run_callbacks(Lock& lock, unsigned nesting) {
+  if (!may_run_callbacks(nesting)) return;
   auto due = std::exchange(callbacks_, std::exchange(spare_, {}));
   callbacks_expected_ -= due.size();
   hand_over();  // they may take long
   lock.unlock();
-  for (auto& callback : due) std::exchange(callback, nullptr)();
+  for (auto& callback : due) run_callback(std::move(callback));
   due.clear();
   lock.lock();
   spare_ = std::move(due);
@@ -109,6 +118,8 @@ void Driver::run_background() {
     const bool callers_active = std::exchange(waits_seen, waits_) != waits_ || !followers_.empty();
     if (turner_ == kNobody && (callbacks_expected_ > 0 || !callers_active)) {
       turn(lock, Instant::max());
+    } else if (!callbacks_.empty()) {
+      run_callbacks(lock);
     } else {
       if (!followers_.empty()) hand_over();
       background_woken_.wait_for(lock, kLull);

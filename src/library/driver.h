@@ -5,12 +5,11 @@
 // nobody else does, and stays out of the way while blocking calls keep coming.
 #pragma once
 
-#include <absl/functional/any_invocable.h>
-
 #include <condition_variable>
 #include <list>
 #include <thread>
 
+#include "library/callbacks.h"
 #include "net/loop.h"
 
 namespace tenure::library {
@@ -18,7 +17,7 @@ namespace tenure::library {
 class Driver {
  public:
   using Lock = std::unique_lock<std::mutex>;
-  using Callback = absl::AnyInvocable<void()>;
+  using Callback = UserCallback;
 
   // A thread inside a blocking call.
   struct Waiter {
@@ -54,8 +53,12 @@ class Driver {
   void poll(Lock& lock, Instant until);
 
  private:
-  void turn(Lock& lock, Instant until);
-  void run_callbacks(Lock& lock);
+  void turn(Lock& lock, Instant until, unsigned nesting = 0);
+  // `nesting`: how many callbacks the thread may already be inside.
+  bool may_run_callbacks(unsigned nesting) const {
+    return !callbacks_.empty() && callback_depth() <= nesting;
+  }
+  void run_callbacks(Lock& lock, unsigned nesting = 0);
   void hand_over();
   void run_background();
 

@@ -45,12 +45,13 @@ class Engine : public std::enable_shared_from_this<Engine> {
     struct Started : Recycled {
       Finish finish;
       std::optional<Result<T>> result;
+      std::shared_ptr<Engine> closed;  // no thread keeps a closed engine alive for its callbacks
     };
     // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
     std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     std::shared_ptr<Engine> alive;
     Driver::Lock lock = enter(timeout);
-    if (closing_) alive = shared_from_this();  // the callback may run here, and drop the last Claim
+    if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
     worker::Cancel cancel = begin(client_, timeout, [this, started = owned.get()](Result<T> result) {
       started->result.emplace(std::move(result));
       driver_.post_callback(

@@ -2,7 +2,6 @@
 
 #include <sched.h>
 #include <sys/eventfd.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
 namespace tenure::net {
@@ -42,8 +41,6 @@ Poller::Poller()
       }) {}
 
 bool Poller::wait(Duration timeout) {
-  // By default the kernel may fire a timer 50 µs late, which is longer than a claim takes.
-  [[maybe_unused]] static thread_local const int kPrecise = prctl(PR_SET_TIMERSLACK, 1);
   for (timeout = std::max(timeout, Duration{});; timeout = {}) {
     const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     const int count = epoll_pwait2(epoll_.get(), events_.data(), static_cast<int>(events_.size()),

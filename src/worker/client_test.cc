@@ -56,6 +56,26 @@ TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
   EXPECT_TRUE(later.expired());
 }
 
+TEST(Port, ARequestThatTheDeviceCallsMalformedIsSentOnce) {
+  control::TestPool pool;
+  const Credential credential{pool.add(kSegmentBlocks).worker(0).identity()};
+  // The ticket is for a larger device, so the table is not where the port expects it.
+  Port port(pool, {pool.sites[0].endpoint, 0, 64 * kSegmentBlocks, credential});
+  Entries entries(2);
+  const auto change = [&]() -> Task<std::vector<Miss>> {
+    co_return co_await port.pass(entries, port.owner());
+  };
+  const Range nothing{port.layout().table.at(0), 0};
+  Task<std::vector<Miss>> changing = change();
+  Task<std::optional<Reply>> reading = port.read(std::span(&nothing, 1));
+  pool.pass(10ms);
+  ASSERT_FALSE(changing.running() || reading.running());
+  EXPECT_EQ(std::ranges::count(changing.result(), Status::kBadRequest, &Miss::status), 2);
+  EXPECT_FALSE(reading.result());
+  EXPECT_FALSE(port.lost());
+  EXPECT_EQ(port.claims().requests_sent(), 2);
+}
+
 TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   control::TestPool pool;
   device::Rig& rig = pool.add(kSegmentBlocks);

@@ -54,11 +54,9 @@ Task<std::optional<Reply>> Port::ask(Op op, Bytes payload) {
 }
 
 Task<std::optional<Reply>> Port::read(std::span<const Range> ranges) {
-  const Bytes payload = copy_of(bytes_of_all(ranges));
-  for (;;) {
-    std::optional<Reply> reply = co_await ask(Op::kLoad, payload);
-    if (!reply || reply->ok()) co_return reply;
-  }
+  std::optional<Reply> reply = co_await ask(Op::kLoad, copy_of(bytes_of_all(ranges)));
+  if (reply && !reply->ok()) reply.reset();
+  co_return reply;
 }
 
 Task<bool> Port::reachable() {
@@ -92,9 +90,14 @@ void Port::Pass::send(uint32_t first) {
 
 void Port::Pass::settle(uint32_t first, const ReplyView& reply) {
   if (reply.status != Status::kOk) {
-    port_.should_retry(reply.status, reply.cause);
-    resent_ = true;
-    if (!port_.lost()) return send(first);
+    if (port_.should_retry(reply.status, reply.cause)) {
+      resent_ = true;
+      return send(first);
+    }
+    const size_t end = port_.lost() ? first : std::min<size_t>(first + kMaxBatch, entries_.size());
+    for (uint32_t index = first; index < end; ++index) {
+      misses_.push_back({index, reply.status, {}, entries_[index].word.bits()});
+    }
   }
   for (Miss miss : read_all<Miss>(reply.payload)) {
     miss.index += first;

@@ -37,8 +37,9 @@ class Port {
   Port(Runtime& runtime, const Ticket& ticket);
 
   // Awaitable. CASes each entry's word on to `next`, and resumes with the misses once every outcome is known,
-  // or once the port is lost. Each entry then holds the word that it won or saw. It is sent at once, and must
-  // be awaited before anything else is.
+  // or once the port is lost. Each entry then holds the word that it won or saw. If the device rejects a
+  // whole request, each of its CASes is a miss with that status. It is sent at once, and must be awaited
+  // before anything else is.
   class Pass {
    public:
     Pass(Port& port, std::span<Entry> entries, Owner next);
@@ -64,7 +65,7 @@ class Port {
 
   // Sends a request that is safe to repeat, until the device answers. Nothing, if the port is lost.
   Task<std::optional<Reply>> ask(Op op, Bytes payload);
-  // The same for a load of metadata, which the device always allows.
+  // The same for a load of metadata. Nothing as well if the device rejects the request.
   Task<std::optional<Reply>> read(std::span<const Range> ranges);
   // Waits until the device answers, or the port is lost.
   Task<bool> reachable();

@@ -1,5 +1,6 @@
 // The C++ worker library on a running cluster: $TENURE_DIR, whose device obeys the switches in $TENURE_CUTS.
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
 
 #include <future>
 #include <latch>
@@ -260,6 +261,63 @@ TEST(Library, ACallbackMayDropTheLastClaimOfAWorkerThatIsGone) {
     claim = {};
   });
   EXPECT_EQ(claim.block_count(), 0U);
+}
+
+// Runs `step(again)` many times, each from the callback of the one before. Returns how far apart on a stack
+// two steps ever were.
+template <typename Step>
+uintptr_t stack_used_by_chain(
+    Step step, const std::function<void()>& meanwhile = [] {}) {
+  static thread_local std::vector<uintptr_t> frames;
+  std::atomic<uintptr_t> widest = 0;
+  std::atomic<int> left = 3000;
+  std::atomic<int> running = 0;
+  const std::function<void()> again = [&] {
+    ++running;
+    frames.push_back(reinterpret_cast<uintptr_t>(__builtin_frame_address(0)));
+    widest = std::max(widest.load(), frames.front() - frames.back());
+    if (--left > 0) step(again);
+    frames.pop_back();
+    --running;
+  };
+  again();
+  while (left > 0 || running > 0) meanwhile();
+  return widest;
+}
+
+TEST(Library, AChainOfCallbacksDoesNotGrowTheStack) {
+  constexpr uintptr_t kLittle = 128 << 10;
+  for (const bool background_thread : {true, false}) {
+    Worker worker = join(0, background_thread);
+    Worker other = join(1, background_thread);
+    const auto poll = [&] {
+      worker.poll(std::chrono::steady_clock::now() + 100us);
+      other.poll({});
+    };
+    const auto claim_then_release = [&](const auto& again) {
+      Claim claim = worker.claim({}, kPatient);
+      worker.claim_async({}, [&](Result<Claim> /*dropped*/) { again(); });
+      claim.release(kPatient);
+    };
+    const auto claim_then_poll = [&](const auto& again) {
+      other.claim_async({}, [&](Result<Claim> /*dropped*/) { again(); });
+      other.claim({}, kPatient);
+      poll();
+    };
+    const auto claim = [&](const auto& again) { worker.claim_async({}, [&](auto /*result*/) { again(); }); };
+    EXPECT_LT(stack_used_by_chain(claim_then_release, poll), kLittle);
+    EXPECT_LT(stack_used_by_chain(claim_then_poll, poll), kLittle);
+    worker.close();
+    EXPECT_LT(stack_used_by_chain(claim), kLittle);
+  }
+  const auto release_nothing = [](const auto& again) { Claim().release_async([&](auto) { again(); }); };
+  EXPECT_LT(stack_used_by_chain(release_nothing), kLittle);
+}
+
+TEST(Library, ItLeavesTheCallersTimerSlackAlone) {
+  ASSERT_EQ(prctl(PR_SET_TIMERSLACK, 70'000), 0);
+  join().claim({}, kPatient);
+  EXPECT_EQ(prctl(PR_GET_TIMERSLACK), 70'000);
 }
 
 TEST(Library, ACloseWithABadTimeoutChangesNothing) {
