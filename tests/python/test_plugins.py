@@ -4,6 +4,7 @@ import ctypes
 import importlib
 import select
 import sys
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import numpy as np
@@ -102,13 +103,19 @@ def make_storage(one_cluster, monkeypatch):
         def register_mem_pool_host(self, mem_pool_host):
             self.mem_pool_host = mem_pool_host
 
-    base = SimpleNamespace(HiCacheStorage=HiCacheStorage)
+    @dataclass
+    class PoolTransferResult:
+        kv_hit_pages: int
+        extra_pool_hit_pages: dict
+
+    base = SimpleNamespace(HiCacheStorage=HiCacheStorage, PoolTransferResult=PoolTransferResult)
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", base)
+    monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache", SimpleNamespace(hicache_storage=base))
     backend = importlib.import_module("tenure.plugins.sglang").Storage
     made = []
 
-    def make(pool=None, interface_v1=0, namespace="rev-1", **changes):
-        extra = {"backend_name": "tenure", "directory": str(one_cluster.dir), "head": 0, "timeout": 20}
+    def make(pool=None, interface_v1=0, namespace="rev-1", extra=None, **changes):
+        extra = {"directory": str(one_cluster.dir), "head": 0, "timeout": 20, **(extra or {})}
         config = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "is_mla_model": False, "model_name": "a/b"}
         extra |= {"interface_v1": interface_v1} | ({"namespace": namespace} if namespace else {})
         made.append(backend(SimpleNamespace(**config | changes, extra_config=extra), {}))
@@ -175,6 +182,96 @@ def test_sglang_keeps_apart_models_of_one_name_whose_pools_differ(make_storage, 
     assert storage().set("a", Tensor(np.ones(8)))
     assert storage().exists("a")
     assert not storage(**difference).exists("a")
+
+
+def group_of(device_type, **pools):
+    """As a HostPoolGroup, it has neither a type nor a device pool of its own."""
+    device_pool = SimpleNamespace(dtype=device_type)
+    entries = [SimpleNamespace(name=name, host_pool=p, device_pool=device_pool) for name, p in pools.items()]
+    return SimpleNamespace(entries=entries, anchor_entry=entries[0], layout="layer_first", page_size=4)
+
+
+def test_sglang_keeps_apart_the_fp8_types_of_a_group_of_pools(make_storage):
+    def storage(kind):
+        return make_storage(group_of(kind, kv=HostPool(np.uint8)))
+
+    assert storage("float8_e4m3fn").set("a", Tensor(np.ones(8)))
+    assert storage("float8_e4m3fn").exists("a")
+    assert not storage("float8_e5m2").exists("a")
+
+
+def test_sglang_refuses_a_pool_whose_type_it_cannot_tell_until_it_is_told(make_storage):
+    for pool in [HostPool(np.uint8), group_of(None, kv=HostPool(np.uint8)), SimpleNamespace(page_size=4)]:
+        with pytest.raises(ValueError, match="cannot tell.*kv_cache_dtype"):
+            make_storage(pool, kv_cache_dtype="auto")
+    with pytest.raises(ValueError, match='cannot tell.*"swa"'):
+        make_storage().register_mem_host_pool_v2(HostPool(np.uint8), "swa")
+    assert make_storage(HostPool(np.uint8), extra={"kv_cache_dtype": "fp8_e4m3"}).set("a", Tensor(np.ones(8)))
+    assert not make_storage(HostPool(np.uint8), extra={"kv_cache_dtype": "fp8_e5m2"}).exists("a")
+
+
+def transfer(name, keys, first_page=0, policy="all_pages"):
+    indices = range(4 * first_page, 4 * (first_page + len(keys)))
+    return SimpleNamespace(name=name, keys=list(keys), host_indices=indices, hit_policy=policy)
+
+
+@pytest.fixture
+def make_hybrid(make_storage):
+    def make(**options):
+        storage = make_storage(interface_v1=1, **options)
+        pools = {name: HostPool() for name in ["swa", "mamba", "indexer"]}
+        for name, pool in pools.items():
+            storage.register_mem_host_pool_v2(pool, name)
+        return storage, pools
+
+    return make
+
+
+def test_sglang_moves_the_pages_of_a_hybrid_models_other_pools(make_hybrid):
+    (writer, source), (reader, target) = make_hybrid(), make_hybrid()
+    for seed, pool in enumerate(source.values()):
+        pool.kv[:] = np.random.default_rng(seed).random(pool.kv.shape)
+    stored = writer.batch_set_v2([transfer("swa", "ab"), transfer("mamba", "b", 3)])
+    assert stored == {"swa": [True, True], "mamba": [True]}
+    loaded = reader.batch_get_v2([transfer("swa", "ab", 2), transfer("mamba", "ab"), transfer("other", "a")])
+    assert loaded == {"swa": [True, True], "mamba": [False, True], "other": [False]}
+    assert (target["swa"].kv[:, :, 8:16] == source["swa"].kv[:, :, :8]).all()
+    assert (target["mamba"].kv[:, :, 4:8] == source["mamba"].kv[:, :, 12:16]).all()
+    assert not reader.exists("a")
+
+
+def test_sglang_finds_only_prefixes_at_which_every_pool_can_resume(make_hybrid):
+    storage, _ = make_hybrid()
+    assert all(storage.batch_set_v1(list("abcdefg"), range(28)))
+    storage.batch_set_v2([transfer("indexer", "abcdeg"), transfer("swa", "abdefg"), transfer("mamba", "bdg")])
+    indexer = transfer("indexer", "")
+    swa, mamba = (
+        transfer("swa", "??", policy="trailing_pages"),
+        transfer("mamba", "?", policy="trailing_pages"),
+    )
+    for pools, lengths in [
+        ([], [1, 2, 3, 4, 5, 6, 7]),
+        ([indexer], [1, 2, 3, 4, 5]),
+        ([swa], [1, 2, 5, 6, 7]),
+        ([mamba, indexer], [2, 4]),
+        ([mamba, swa, indexer], [2]),
+        ([transfer("other", "")], []),
+    ]:
+        found = storage.batch_exists_v2(list("abcdefgh"), pools)
+        assert (found.kv_hit_pages, found.restorable_prefix_pages) == (max(lengths, default=0), lengths)
+
+
+def test_sglang_shares_latent_pages_between_ranks_but_not_mamba_states(make_hybrid):
+    (first, _), (second, _) = (make_hybrid(is_mla_model=True, tp_rank=rank) for rank in range(2))
+    transfers = [transfer("indexer", "a"), transfer("mamba", "a")]
+    first.batch_set_v2(transfers)
+    assert second.batch_get_v2(transfers) == {"indexer": [True], "mamba": [False]}
+
+
+def test_sglang_records_the_pages_of_a_main_pool_that_holds_no_bytes(make_storage):
+    storage = make_storage(SimpleNamespace(dtype="uint8", page_size=4, size_per_token=0), interface_v1=1)
+    assert storage.batch_set_v1(["a"], range(4)) == [True]
+    assert storage.batch_get_v1(["a", "b"], range(8)) == [True, False]
 
 
 def test_neither_starts_without_a_namespace_for_the_weights(one_cluster, make_storage):

@@ -1,5 +1,8 @@
 """Thin layers over `tenure.cache` for serving stacks."""
 
+import hashlib
+import json
+
 
 def weights_namespace(namespace: str | None, where: str) -> str:
     """No stack identifies its weights, so any default would serve one model's KV to its successor."""
@@ -9,3 +12,8 @@ def weights_namespace(namespace: str | None, where: str) -> str:
             "revision or hash: servers with the same model name and namespace share their KV"
         )
     return namespace
+
+
+def digest(*identity: object) -> str:
+    """A short name for everything that decides what a page's bytes mean."""
+    return hashlib.sha256(json.dumps(identity, sort_keys=True, default=str).encode()).hexdigest()

@@ -3,57 +3,94 @@
 from __future__ import annotations
 
 import ctypes
-import json
+import logging
+from collections.abc import Callable
 from typing import Any
 
-from sglang.srt.mem_cache.hicache_storage import HiCacheStorage  # type: ignore[import]
+from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
 from tenure.cache import Cache
-from tenure.plugins import weights_namespace
+from tenure.plugins import digest, weights_namespace
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
+_KV = "kv"  # SGLang's name for the main pool
 _CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout")
 # Which of these exist depends on SGLang's version, and on the kind of attention.
-_CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size", "kv_cache_dtype")
+_CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
 _POOL_FIELDS = (
-    *("layout", "dtype", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer"),
+    *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
+    *("temporal_dtype", "temporal_state_shape", "conv_state_shapes"),
 )
 
+log = logging.getLogger("tenure.cache")
 
-class Storage(HiCacheStorage):  # type: ignore[misc]
-    """`extra_config` must hold `namespace`, and may hold the other options of `Cache`."""
+
+class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
+    """`extra_config` must hold `namespace`, and may hold `kv_cache_dtype` and the options of `Cache`."""
 
     def __init__(self, storage_config: Any, kwargs: dict[str, Any] | None = None) -> None:
         extra = storage_config.extra_config or {}
-        # A key is a hash of tokens alone, so whatever else decides a page's bytes must go in the namespace.
-        self._identity = [
+        self._config = storage_config
+        self._stated_types = [extra.get("kv_cache_dtype"), getattr(storage_config, "kv_cache_dtype", None)]
+        # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
+        namespace = digest(
             weights_namespace(extra.get("namespace"), "the extra config"),
             storage_config.model_name,
-            None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
             _describe(storage_config, *_CONFIG_FIELDS),
             bool(extra.get("interface_v1")),
-        ]
-        self._options = {name: extra[name] for name in _CACHE_OPTIONS if name in extra}
-        self._open()
+            None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
+        )
+        self._cache = Cache(
+            namespace=namespace, **{name: extra[name] for name in _CACHE_OPTIONS if name in extra}
+        )
+        self._pools: dict[str, Any] = {}
+        self._formats: dict[str, str] = {}  # by pool; the start of each of its keys
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
+        """Takes one host pool, or a `HostPoolGroup`, which says nothing of its members' types itself."""
         super().register_mem_pool_host(mem_pool_host)
-        self._open(
-            type(mem_pool_host).__name__,
-            _describe(mem_pool_host, *_POOL_FIELDS),
-            # The host pool's own type is uint8 for every kind of fp8.
-            _describe(getattr(mem_pool_host, "device_pool", None), "dtype"),
-        )
+        if anchor := getattr(mem_pool_host, "anchor_entry", None):
+            self._register(_KV, anchor.host_pool, anchor.device_pool)
+            for entry in mem_pool_host.entries:
+                self._register(entry.name, entry.host_pool, entry.device_pool)
+        else:
+            self._register(_KV, mem_pool_host)
+
+    def register_mem_host_pool_v2(self, host_pool: Any, host_pool_name: str) -> None:
+        self._register(host_pool_name, host_pool)
+
+    def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
+        """Finds each prefix of `keys` that has its KV pages, and what every other pool needs to resume."""
+        kv_pages = self.batch_exists(keys)
+        lengths = set(range(1, kv_pages + 1))
+        longest = {_KV: kv_pages}
+        for transfer in pool_transfers or []:
+            window = max(1, len(transfer.keys or [])) if transfer.hit_policy == "trailing_pages" else kv_pages
+            whole, run = set(), 0
+            for length, found in enumerate(self._find(transfer.name, keys[:kv_pages]), 1):
+                run = run + 1 if found else 0
+                if run >= min(window, length):
+                    whole.add(length)
+            longest[transfer.name] = max(whole, default=0)
+            lengths &= whole  # a state that lies at a longer prefix is of no use to a shorter one
+        result = hicache_storage.PoolTransferResult(max(lengths, default=0), longest)
+        result.restorable_prefix_pages = sorted(lengths)  # ranks choose a length that all of them have
+        return result
+
+    def batch_get_v2(self, transfers: list[Any], extra_info: Any = None) -> dict[str, list[bool]]:
+        return {t.name: self._move(self._load, t.name, t.keys or [], t.host_indices) for t in transfers}
+
+    def batch_set_v2(self, transfers: list[Any], extra_info: Any = None) -> dict[str, list[bool]]:
+        return {t.name: self._move(self._store, t.name, t.keys or [], t.host_indices) for t in transfers}
 
     def batch_get_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        sizes = self._cache.get_many_into(keys, self._pages(host_indices, len(keys)), exact=True)
-        return [size is not None for size in sizes]
+        return self._move(self._load, _KV, keys, host_indices)
 
     def batch_set_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        return self._cache.set_many(zip(keys, self._pages(host_indices, len(keys)), strict=True))
+        return self._move(self._store, _KV, keys, host_indices)
 
     def get(self, key: str, target_location: Tensor = None, target_sizes: Any = None) -> Tensor | None:
         return self.batch_get([key], [target_location])[0]
@@ -61,10 +98,8 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
     def batch_get(
         self, keys: list[str], target_locations: Any = None, target_sizes: Any = None
     ) -> list[Tensor | None]:
-        sizes = self._cache.get_many_into(keys, map(_memory_of, target_locations), exact=True)
-        return [
-            None if size is None else target for size, target in zip(sizes, target_locations, strict=True)
-        ]
+        found = self._load(self._keys(_KV, keys), [*map(_memory_of, target_locations)])
+        return [target if hit else None for hit, target in zip(found, target_locations, strict=True)]
 
     def set(
         self, key: str, value: Tensor = None, target_location: Any = None, target_sizes: Any = None
@@ -75,14 +110,14 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
         self, keys: list[str], values: Any = None, target_locations: Any = None, target_sizes: Any = None
     ) -> bool:
         pages = [value.contiguous() for value in values]  # kept until the stores are over
-        return all(self._cache.set_many(zip(keys, map(_memory_of, pages), strict=True)))
+        return all(self._store(self._keys(_KV, keys), [*map(_memory_of, pages)]))
 
     def exists(self, key: str) -> bool:
-        return self._cache.exists(key)
+        return self._find(_KV, [key])[0]
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         """How many exist, from the first on."""
-        return [*self._cache.exists_many(keys), False].index(False)
+        return [*self._find(_KV, keys), False].index(False)
 
     def clear(self) -> None:
         self._cache.clear()
@@ -90,18 +125,67 @@ class Storage(HiCacheStorage):  # type: ignore[misc]
     def close(self) -> None:
         self._cache.close()
 
-    def _open(self, *page_format: object) -> None:
-        self._cache = Cache(namespace=json.dumps([*self._identity, *page_format]), **self._options)
+    def _register(self, name: str, pool: Any, device_pool: Any = None) -> None:
+        if self._pools.get(name) is pool:
+            return
+        # The host pool's own type is uint8 for every kind of fp8.
+        holders = (pool, device_pool, getattr(pool, "device_pool", None))
+        types = {
+            str(kind) for kind in (*(getattr(each, "dtype", None) for each in holders), *self._stated_types)
+        }
+        types -= {"None", "auto"}
+        if all("uint8" in kind for kind in types) and getattr(pool, "size_per_token", None) != 0:
+            raise ValueError(
+                f'cannot tell which type the host pool "{name}" holds, so a server with another might read '
+                'its pages: add "kv_cache_dtype" to the extra config, with the type that this server uses'
+            )
+        # Latent attention is the same on every rank. Heads and Mamba states are divided among them.
+        divided = name == "mamba" or (name != _KV and hasattr(pool, "head_num"))
+        self._formats[name] = digest(
+            name,
+            None if name == _KV else self._formats.get(_KV),
+            type(pool).__name__,
+            sorted(types),
+            _describe(pool, *_POOL_FIELDS),
+            (self._config.tp_rank, self._config.tp_size) if divided else None,
+        )
+        self._pools[name] = pool
 
-    def _pages(self, host_indices: Tensor, count: int) -> list[list[Buffer]]:
-        """Each page's parts, where they lie in the host pool: K and V, perhaps for each layer."""
-        if count == 0:
-            return []
-        parts = list(map(_memory_at, *self.mem_pool_host.get_page_buffer_meta(host_indices)))
-        each, odd = divmod(len(parts), count)
-        if odd or not each:
-            raise ValueError(f"{len(parts)} parts of the host pool do not make {count} pages")
-        return [parts[start : start + each] for start in range(0, len(parts), each)]
+    def _keys(self, name: str, keys: list[str]) -> list[str]:
+        return [self._formats[name] + key for key in keys]
+
+    def _find(self, name: str, keys: list[str]) -> list[bool]:
+        return self._cache.exists_many(self._keys(name, keys)) if name in self._pools else [False] * len(keys)
+
+    def _load(self, keys: list[str], pages: list[Any]) -> list[bool]:
+        return [size is not None for size in self._cache.get_many_into(keys, pages, exact=True)]
+
+    def _store(self, keys: list[str], pages: list[Any]) -> list[bool]:
+        return self._cache.set_many(zip(keys, pages, strict=True))
+
+    def _move(
+        self, how: Callable[[list[str], list[Any]], list[bool]], name: str, keys: list[str], indices: Tensor
+    ) -> list[bool]:
+        try:
+            return how(self._keys(name, keys), _pages(self._pools[name], indices, len(keys)))
+        except Exception:  # it would end SGLang's storage thread, which is never started again
+            log.exception('cannot move pages of the host pool "%s"', name)
+            return [False] * len(keys)
+
+
+def _pages(pool: Any, indices: Tensor, count: int) -> list[list[Buffer]]:
+    """Each page's parts, where they lie in the host pool: K and V, perhaps for each layer."""
+    if (
+        count == 0 or getattr(pool, "size_per_token", None) == 0
+    ):  # such a pool only numbers other pools' pages
+        return [[] for _ in range(count)]
+    if len(indices) != count * pool.page_size:
+        raise ValueError(f"{len(indices)} places in the host pool do not make {count} pages")
+    parts = list(map(_memory_at, *pool.get_page_buffer_meta(indices)))
+    each, odd = divmod(len(parts), count)
+    if odd or not each:
+        raise ValueError(f"{len(parts)} parts of the host pool do not make {count} pages")
+    return [parts[start : start + each] for start in range(0, len(parts), each)]
 
 
 def _describe(thing: object, *fields: str) -> list[str]:
