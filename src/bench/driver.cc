@@ -44,7 +44,7 @@ Driver::Driver(const Job& job, Client& client, const Board& board, Ledger& ledge
 void Driver::run() {
   seat_.slot = client_.slot();
   const bool on_time = now() < cues_.start.load();
-  fill();
+  on_time ? fill() : refill();
   recorder_.count_requests(Instant(), client_.counters());
   const Instant start = cues_.start;
   if (!cues_.quit) {
@@ -59,6 +59,13 @@ void Driver::fill() {
   while (now() < cues_.start.load() && !cues_.quit) {
     if (!load_->fill() && holdings_.is_quiet()) seat_.stage = Stage::kFilled;
     wait(cues_.start);
+    holdings_.settle();
+  }
+}
+
+void Driver::refill() {
+  while (job_.workload.refill && now() < cues_.start.load() + demand_.end() && !cues_.quit && load_->fill()) {
+    wait(Instant::max());
     holdings_.settle();
   }
 }

@@ -14,6 +14,7 @@ class Driver {
 
  private:
   void fill();
+  void refill();  // for a worker that starts while the phases run
   void drive(Instant start);
   void drain();
   void idle();

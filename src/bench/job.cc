@@ -13,8 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Kind, name, calls, space, min_blocks, max_blo
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swing, burst, reshuffle,
                                    streaming_hosts, absent_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, at, ids)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, kinds,
-                                   phases, replays, requests)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, refill,
+                                   kinds, phases, replays, requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, workload, worker, target, dir, address, board, ledger, device_blocks)
 
 void save_job(const std::filesystem::path& file, const Job& job) {

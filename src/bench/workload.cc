@@ -70,10 +70,11 @@ void read_pool(const Toml& pool, Workload& workload) {
 }
 
 void read_hosts(const Toml& hosts, Workload& workload) {
-  hosts.only({"count", "workers", "skew"});
+  hosts.only({"count", "workers", "skew", "refill"});
   workload.hosts = hosts["count"].integer(1, kMaxHeads);
   workload.workers_per_host = hosts["workers"].integer(1, kMaxSlots, 1);
   workload.skew = hosts["skew"].number(0, 16, 0);
+  workload.refill = hosts["refill"].boolean(false);
 }
 
 void read_sizes(const Toml& blocks, Kind& kind) {

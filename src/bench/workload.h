@@ -77,6 +77,7 @@ struct Workload {
   uint32_t hosts = 1;
   uint32_t workers_per_host = 1;
   double skew = 0;
+  bool refill = false;  // a worker that restarts claims up to its targets as fast as it can
   std::vector<Kind> kinds;
   std::vector<Phase> phases;
   std::vector<Fault> faults;

@@ -60,11 +60,11 @@ TEST_F(WorkloadFile, EveryKey) {
   const Workload workload = load(R"(name = "all"
     seed = 7
     pool = {size = "8 tib", devices = 4, managers = 3, latency = "harsh"}
-    hosts = {count = 64, workers = 3, skew = 0.9}
+    hosts = {count = 64, workers = 3, skew = 0.9, refill = true}
     claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5, read_back = false, when_refused = "evict", answers_requests = true}]
     phase = [{name = "p", seconds = 2, rate = "max", depth = 16, fill = 1.1, swing = 0.1, burst = 8, reshuffle = true, streaming_hosts = 5, absent_hosts = 2}]
     fault = [{at = 1, action = "cut", target = "worker", count = 100, pick = "busiest", seconds = 0.5, every = 3}])");
-  EXPECT_THAT(workload, testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, testing::_,
+  EXPECT_THAT(workload, testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, true, testing::_,
                                            testing::_, testing::_, false, testing::IsEmpty()));
   EXPECT_THAT(workload.kinds.at(0), testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096,
                                                        0.5, false, false, WhenRefused::kEvict, true));

@@ -5,8 +5,11 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
+import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -281,3 +284,20 @@ class TestSeparateMachines:
         code, report = merge()
         assert code == 0
         assert report["total"]["round_trips_per_op"] > 0
+
+    @pytest.mark.release_only
+    def test_the_script_plays_each_machine_and_reports(self, workload, tmp_path):
+        script = [sys.executable, ROOT / "scripts" / "machines.py", "--bin", BENCH.parent]
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            device = f"127.0.0.1:{free.getsockname()[1]}"
+        roles = ["--devices", device, "--managers", "127.0.0.1", "--hosts", "a", "b"]
+        run(*script, "plan", tmp_path / "plan", workload(), *roles)
+        common = ["run", tmp_path / "plan", "--start", int(time.time()) + 8, "--scratch", tmp_path]
+
+        def play(name):
+            return run(*script, *common, "--listen", "127.0.0.1", "--me", name, "--out", tmp_path / name)
+
+        with ThreadPoolExecutor(3) as machines:
+            report, *_ = machines.map(play, ["127.0.0.1", "a", "b"])
+        assert "Every promise held" in report.stdout
+        assert "daemons' cores in only" in report.stdout
