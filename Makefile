@@ -32,7 +32,7 @@ pytest = env --default-signal=INT TENURE_BUILD="$(CURDIR)/$(BUILD)" $(python_$(F
 sources = $$(git ls-files --cached --others --exclude-standard $(1) ':!journal')
 
 .PHONY: all everything configure test test-unit test-cluster test-long soak demo fuzz lint lint-quick tidy \
-	format package clean help
+	previous format package clean help
 
 all: configure ## Build the programs into build/bin, and the Python package into build/python
 	cmake --build $(BUILD) -j $(JOBS) --target product
@@ -50,6 +50,9 @@ test: ## Run the tests. FLAVOR=asan, tsan or narrow runs them on such a build
 
 test-unit: everything ## Only the unit tests, the model and the simulation
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error --label-exclude long
+
+previous: ## Build the previous release, for the upgrade test
+	scripts/build-previous
 
 test-cluster: everything ## Only the tests on real processes
 	$(pytest) $(if $(filter-out release,$(FLAVOR)),-m "not long and not release_only") $(PYTEST_ARGS)
