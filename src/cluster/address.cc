@@ -8,11 +8,12 @@
 #include "base/text.h"
 
 namespace tenure::cluster {
+namespace {
 
-HostPort parse_address(std::string_view text) {
+HostPort parse(std::string_view text, uint16_t lowest_port) {
   const size_t colon = text.rfind(':');
   std::string_view host = text.substr(0, colon);
-  const std::string_view port = colon == std::string_view::npos ? "" : text.substr(colon + 1);
+  const auto port = parse_number<uint16_t>(colon == std::string_view::npos ? "" : text.substr(colon + 1));
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
   if (bracketed) host = host.substr(1, host.size() - 2);
   const std::string_view marks = bracketed ? ".:%" : ".-_";
@@ -20,13 +21,17 @@ HostPort parse_address(std::string_view text) {
     return std::isalnum(c) != 0 || marks.find(static_cast<char>(c)) != std::string_view::npos;
   });
 
-  HostPort address{.host = std::string(host), .port = parse_number<uint16_t>(port).value_or(0)};
-  if (host.empty() || !plain || address.port == 0) {
+  if (host.empty() || !plain || !port || *port < lowest_port) {
     throw std::invalid_argument(fmt::format(
         "\"{}\" is not an address: write HOST:PORT, as in 10.0.0.5:7400, with a port from 1 to 65535", text));
   }
-  return address;
+  return {.host = std::string(host), .port = *port};
 }
+
+}  // namespace
+
+HostPort parse_address(std::string_view text) { return parse(text, 1); }
+HostPort parse_listen_address(std::string_view text) { return parse(text, 0); }
 
 bool is_loopback(const HostPort& address) {
   const bool numeric = address.host.find_first_not_of("0123456789.") == std::string::npos;

@@ -14,6 +14,8 @@ struct HostPort {
 
 // "10.0.0.5:7400", "pool-a:7400" or "[::1]:7400". Throws std::invalid_argument.
 HostPort parse_address(std::string_view text);
+// The same, but port 0 stands for any free port.
+HostPort parse_listen_address(std::string_view text);
 bool is_loopback(const HostPort& address);  // by its spelling alone
 std::string format_address(const HostPort& address);
 

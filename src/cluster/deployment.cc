@@ -35,7 +35,7 @@ DeviceConfig device_at(const std::string& typed, BlockCount blocks) {
   // Debian resolves a machine's own name to loopback, where no other machine could reach it.
   const bool named = address.host.find_first_not_of("0123456789.") != std::string::npos &&
                      address.host.find(':') == std::string::npos;
-  if (named && !is_loopback(address)) device.listen = format_address({"0.0.0.0", address.port});
+  if (named && !is_loopback(address)) device.listen = format_address({"::", address.port});
   return device;
 }
 

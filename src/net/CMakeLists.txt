@@ -1,5 +1,5 @@
 find_package(OpenSSL REQUIRED GLOBAL)
-tenure_component(net tenure_runtime OpenSSL::Crypto)
+tenure_component(net tenure_runtime tenure_cluster OpenSSL::Crypto)
 if(TARGET net_test)
   target_compile_definitions(net_test PRIVATE TENURE_WIRE_SAMPLE="${PROJECT_SOURCE_DIR}/docs/formats/wire.sample")
 endif()

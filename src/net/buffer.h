@@ -33,8 +33,12 @@ class Buffer {
   }
 
   bool is_large() const { return capacity_ > kLarge; }
+  // Gives back a large buffer that holds little. Ends the life of earlier views.
   void trim() {
-    if (empty() && is_large()) *this = {};
+    if (!is_large() || size() > kLarge) return;
+    Buffer smaller;
+    if (!empty()) smaller.append(view());
+    *this = std::move(smaller);
   }
 
  private:

@@ -29,7 +29,7 @@ Frame<Header> first_frame(ByteView bytes) {
   const auto header = read_as<Header>(bytes);
   if (!well_formed(header)) return {.malformed = true};
   const ByteView rest = bytes.subspan(sizeof(Header));
-  if (rest.size() < header.size) return {.missing = header.size - rest.size()};
+  if (rest.size() < header.size) return {.missing = header.size - rest.size(), .header = header};
   return {.header = header, .payload = rest.first(header.size)};
 }
 

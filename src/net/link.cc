@@ -15,7 +15,7 @@ constexpr size_t kWorthAPacket = 16 << 10;
 PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
     : hub_(hub), observer_(observer), urgent_(credential.identity.purpose != Purpose::kWatch) {
   dialler_.emplace(
-      hub.runtime, hub.poller, endpoint, credential,
+      hub.runtime, hub.poller, hub.resolver, endpoint, credential,
       [this](Outcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
 }
 
@@ -47,6 +47,11 @@ void PipeLink::send(Op op, ByteView first, ByteView second) {
   }
   if (large) write();
   queue();
+}
+
+uint64_t PipeLink::progress() const {
+  if (dialler_) return dialler_->progress();
+  return pipe_ ? pipe_->progress() : 0;
 }
 
 void PipeLink::queue() {

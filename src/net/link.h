@@ -13,6 +13,7 @@ class PipeLink;
 struct Hub {
   Runtime& runtime;
   Poller poller;
+  Resolver resolver;
   std::vector<PipeLink*> unsent;  // those with requests queued since the last flush
   std::vector<PipeLink*> rings;   // those that are open over a ring; null where one has gone
   // Requests that a caller is waiting for, which leaves out heartbeats and polls.
@@ -27,7 +28,8 @@ class PipeLink : public Link {
   ~PipeLink() override;
 
   void send(Op op, ByteView first, ByteView second) override;
-  uint64_t progress() const override { return pipe_ ? pipe_->progress() : 0; }
+  uint64_t progress() const override;
+  bool looking_up() const override { return dialler_ && dialler_->looking_up(); }
   size_t backlog() const override { return pipe_ ? pipe_->output().size() : 0; }
 
   // The rest is for the loop, and for links in the hub's lists.

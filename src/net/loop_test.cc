@@ -164,7 +164,7 @@ TEST(Socket, ABadAddressIsNamed) {
     try {
       resolve(address);
       ADD_FAILURE() << address;
-    } catch (const std::runtime_error& error) {
+    } catch (const std::invalid_argument& error) {
       EXPECT_NE(std::string(error.what()).find(address), std::string::npos);
     }
   }

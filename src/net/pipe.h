@@ -39,8 +39,10 @@ class Pipe {
   uint64_t progress() const { return progress_; }
 
   bool is_large() const;
-  void trim();  // gives back large buffers that are empty
+  void trim();  // gives back large buffers that hold little
 
+  // Breaks the connection, and leaves the socket open.
+  void fail();
   // The peer sees the end even if a forked child holds the socket; but if the child calls this, it does not.
   // The buffers live on.
   void close();
@@ -49,7 +51,6 @@ class Pipe {
   size_t read(std::span<std::byte> room);
   size_t seal_and_write(ByteView bytes);
   size_t write(ByteView bytes);
-  void fail();
 
   Fd socket_;
   const pid_t owner_;

@@ -45,6 +45,9 @@ class Poller {
   // Runs the callbacks for the last wait, which saw every entry that was ready.
   void dispatch();
 
+  // Readable while any entry is ready, for a thread that waits on several pollers.
+  int descriptor() const { return epoll_.get(); }
+
   // Ends the current wait, or else the next. Both are safe from any thread.
   void wake();
   bool woken() const { return woken_.load(std::memory_order_relaxed); }

@@ -10,12 +10,14 @@
 #include <unistd.h>
 
 #include <array>
-#include <charconv>
+
+#include "cluster/address.h"
 
 namespace tenure::net {
 namespace {
 
 constexpr int kBacklog = 65535;  // the kernel lowers it to somaxconn
+constexpr int kUnsentBytes = 512 << 10;
 
 const sockaddr* pointer_to(const SocketAddress& address) {
   return reinterpret_cast<const sockaddr*>(&address.storage);
@@ -37,6 +39,8 @@ Fd open_tcp(const SocketAddress& address) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // Otherwise the kernel keeps megabytes for each peer that does not read.
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   // On a client too: else its TIME_WAIT could keep a restarting server off a port in the ephemeral range.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   return socket;
@@ -66,19 +70,10 @@ class UnixAddress {
 
 // Returns getaddrinfo's error code.
 int look_up(const std::string& address, int flags, std::vector<SocketAddress>& found) {
-  const size_t colon = address.rfind(':');
-  if (colon == std::string::npos) return EAI_SERVICE;
-  std::string host = address.substr(0, colon);
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  const char* port = address.c_str() + colon + 1;
-  if (uint16_t number = 0;
-      std::from_chars(port, address.c_str() + address.size(), number).ec != std::errc()) {
-    return EAI_SERVICE;
-  }
-
+  const auto [host, port] = cluster::parse_listen_address(address);
   const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), port, &hints, &list)) return error;
+  if (const int error = getaddrinfo(host.c_str(), std::to_string(port).c_str(), &hints, &list)) return error;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
     std::memcpy(&found.emplace_back(SocketAddress{.size = entry->ai_addrlen}).storage, entry->ai_addr,
                 entry->ai_addrlen);
@@ -137,9 +132,7 @@ std::optional<Message> receive_message(const Fd& socket) {
 std::vector<SocketAddress> resolve(const std::string& address) {
   std::vector<SocketAddress> found;
   if (const int error = look_up(address, 0, found)) {
-    throw std::runtime_error(
-        fmt::format("cannot resolve \"{}\": {}", address,
-                    error == EAI_SERVICE ? "write it as HOST:PORT" : gai_strerror(error)));
+    throw std::runtime_error(fmt::format("cannot resolve \"{}\": {}", address, gai_strerror(error)));
   }
   return found;
 }
@@ -152,11 +145,24 @@ std::vector<SocketAddress> resolve_numeric(const std::string& address) {
 
 Fd listen_tcp(const std::string& address) {
   const std::string what = "cannot listen on " + address;
-  const SocketAddress local = resolve(address).front();
-  Fd socket = open_tcp(local);
-  checked(bind(socket.get(), pointer_to(local), local.size), what);
-  checked(listen(socket.get(), kBacklog), what);
-  return socket;
+  std::vector<SocketAddress> choices = resolve(address);
+  if (const auto [host, port] = cluster::parse_listen_address(address); host == "::") {
+    choices.push_back(resolve(cluster::format_address({"0.0.0.0", port})).front());
+  }
+  for (const SocketAddress& local : choices) {
+    try {
+      Fd socket = open_tcp(local);
+      if (local.storage.ss_family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+      checked(bind(socket.get(), pointer_to(local), local.size), what);
+      checked(listen(socket.get(), kBacklog), what);
+      return socket;
+    } catch (const std::system_error& error) {
+      const bool foreign = error.code() == std::errc::address_not_available ||
+                           error.code() == std::errc::address_family_not_supported;
+      if (!foreign || &local == &choices.back()) throw;
+    }
+  }
+  return {};  // resolve() never returns none
 }
 
 uint16_t port_of(const Fd& listener) {

@@ -37,15 +37,22 @@ std::optional<Message> receive_message(const Fd& socket);
 // TCP.
 
 struct SocketAddress {
+  bool operator==(const SocketAddress& other) const {
+    return size == other.size && std::memcmp(&storage, &other.storage, size) == 0;
+  }
+
   sockaddr_storage storage{};
   socklen_t size = 0;
 };
 
-// The addresses of "host:port" or "[v6]:port". May wait for a name server. Throws std::runtime_error.
+// The addresses of "host:port" or "[v6]:port". May wait for a name server.
+// Throws std::invalid_argument if the text is no address, and std::runtime_error if the name has none.
 std::vector<SocketAddress> resolve(const std::string& address);
 // The same with no waiting, and empty unless the host is written in digits.
 std::vector<SocketAddress> resolve_numeric(const std::string& address);
 
+// Listens at the first of the name's addresses that this machine has. "[::]" takes both IP versions, or IPv4
+// alone where the kernel has no IPv6.
 Fd listen_tcp(const std::string& address);
 uint16_t port_of(const Fd& listener);
 // Begins to connect: the socket turns writable when that has ended. Throws std::system_error.

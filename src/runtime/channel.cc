@@ -74,7 +74,7 @@ void Channel::watch() {
   const bool moved =
       now.replies != before.replies || (now.link != before.link && now.requests == before.requests);
   quiet_ = moved || !before.waiting || !link_ ? 0s : quiet_ + kTick;
-  if (quiet_ >= patience_) on_close(Status::kBroken, FenceCause::kNone);
+  if (quiet_ >= patience_ && !link_->looking_up()) on_close(Status::kBroken, FenceCause::kNone);
   watching_ = !waiting_.empty() || moved;
   if (watching_) watch_timer_ = runtime_.after(kTick, [this] { watch(); });
 }

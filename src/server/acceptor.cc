@@ -8,9 +8,6 @@
 namespace tenure::server {
 namespace {
 
-// Past this many the oldest is dropped, so that strangers can neither use up the descriptors nor, by
-// holding every place, keep hosts out.
-constexpr size_t kMaxCallers = 4096;
 constexpr unsigned kAcceptsPerRound = 64;
 constexpr Duration kAcceptPause = 100ms;
 constexpr Duration kTidyInterval = 100ms;

@@ -8,6 +8,10 @@
 
 namespace tenure::server {
 
+// Past this many handshakes the oldest is dropped, so that strangers can neither use up the descriptors nor,
+// by holding every place, keep hosts out.
+inline constexpr size_t kMaxCallers = 4096;
+
 class Acceptor {
  public:
   using Admitted = std::function<void(Arrival)>;

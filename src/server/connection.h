@@ -1,9 +1,11 @@
 // The device's end of an admitted connection: requests out of a pipe, and replies into it when they are due.
 #pragma once
 
+#include "net/frame.h"
 #include "net/pipe.h"
 #include "net/poller.h"
 #include "server/backend.h"
+#include "server/buffer_budget.h"
 
 namespace tenure::server {
 
@@ -20,13 +22,20 @@ class Count {
 struct Tally {
   std::array<Count, raw(Op::kRing) + 1> requests;
   Count malformed_frames;
+  Count stalled;  // connections closed for sitting on memory that others waited for
 };
 
-// However its peer behaves, it holds one request, one reply and a bounded backlog of each.
+// However its peer behaves, it holds one request, one reply and a bounded backlog of each. A large request
+// or reply needs a loan from the budget. Small ones never do, so beats, fences and claims never wait for
+// memory.
 class Connection : private device::ReplyBuffer {
  public:
-  Connection(std::unique_ptr<net::Pipe> pipe, const device::Session& session)
-      : pipe_(std::move(pipe)), session_(session) {}
+  // `loan_granted` is called from any thread, and should lead to a look at has_new_loan().
+  Connection(std::unique_ptr<net::Pipe> pipe, const device::Session& session, BufferBudget& buffers,
+             std::function<void()> loan_granted)
+      : loan_(buffers, Account::of(session.identity), std::move(loan_granted)),
+        pipe_(std::move(pipe)),
+        session_(session) {}
 
   const Identity& identity() const { return session_.identity; }
   net::Pipe& pipe() const { return *pipe_; }
@@ -40,7 +49,12 @@ class Connection : private device::ReplyBuffer {
   // Queues kRung, unless the peer is behind.
   void ring(DeviceTime now);
 
-  bool wants_input() const { return !refused_ && !request_waits_ && !backed_up(); }
+  // Call at intervals. Gives back the memory that it does not use. If it is stuck in a large request or reply
+  // while others wait for that memory, it breaks the connection and returns false.
+  bool review_memory();
+  bool has_new_loan() const { return funding_ == Funding::kAsked && !loan_.waiting(); }
+
+  bool wants_input() const { return !refused_ && !request_waits_ && !blocked(); }
   bool ring_has_work() const {
     const net::Ring& ring = *pipe_->ring();
     // The first is cheap, and nearly always false.
@@ -58,12 +72,23 @@ class Connection : private device::ReplyBuffer {
     size_t bytes;
   };
 
+  // Whether the request at the front of the input has the memory for itself and its reply.
+  enum class Funding : uint8_t { kNotAsked, kAsked, kFunded };
+
+  bool fund(const net::Frame<RequestHeader>& frame);
+  void borrow(size_t frame_bytes);
   std::span<std::byte> prepare(size_t size) override { return pipe_->output().prepare(size); }
   void commit(size_t size) override { pipe_->output().commit(size); }
   void say(Status status, DeviceTime now);
   void hold(DeviceTime due, size_t bytes);
   bool backed_up() const;
+  bool blocked() const { return backed_up() || loan_.waiting(); }
 
+  BufferBudget::Loan loan_;
+  size_t loan_covers_ = 0;  // a request and a reply of up to this many bytes each
+  Funding funding_ = Funding::kNotAsked;
+  uint64_t progress_reviewed_ = 0;
+  bool loan_reviewed_ = false;  // it had this loan at the last review too
   const std::unique_ptr<net::Pipe> pipe_;
   const device::Session session_;
   std::vector<Hold> holds_;

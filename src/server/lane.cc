@@ -17,14 +17,14 @@ constexpr Duration kPollSaved = 2ms;
 constexpr Duration kSocketInterval = 20us;
 // A sleep overshoots by about this much, so a shorter wait is spent awake.
 constexpr Duration kShortestSleep = 50us;
-constexpr Duration kTidyInterval = 1s;
+constexpr Duration kTidyInterval = 500ms;
 
 constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch"});
 
 }  // namespace
 
-Lane::Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts)
-    : index_(index), purpose_(purpose), cuts_(cuts) {}
+Lane::Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts)
+    : index_(index), purpose_(purpose), buffers_(buffers), cuts_(cuts) {}
 
 void Lane::start(Backend& backend) {
   backend_ = &backend;
@@ -59,6 +59,13 @@ void Lane::ring(std::optional<Head> head) {
   poller_.wake();
 }
 
+void Lane::loan_granted() {
+  const std::lock_guard lock(mutex_);
+  mail_.loans_granted = true;
+  has_mail_ = true;
+  poller_.wake();
+}
+
 void Lane::run() {
   pthread_setname_np(pthread_self(), kThreadNames[raw(purpose_)]);
   while (!stopping_) {
@@ -85,7 +92,7 @@ void Lane::wait(DeviceTime until) {
   }
   for (Client* client : polled_) stop_polling(*client);
   polled_.clear();
-  look(news_ ? 0s : due - now);
+  look(news_ ? 0s : std::min(due, next_tidy_) - now);
 }
 
 void Lane::poll(Instant now) {
@@ -115,9 +122,11 @@ void Lane::stop_polling(Client& client) {
 // Quiet clients give back their large buffers, and their rings stop making each round longer.
 void Lane::tidy() {
   for (Client& client : clients_) {
-    if (std::exchange(client.moved, false)) continue;
-    client.connection.pipe().trim();
-    if (client.polled) stop_polling(client);
+    if (!client.connection.review_memory()) {
+      ++tally_.stalled;
+      activate(client);
+    }
+    if (!std::exchange(client.moved, false) && client.polled) stop_polling(client);
   }
   std::erase_if(polled_, [](const Client* client) { return !client->polled; });
 }
@@ -130,13 +139,17 @@ void Lane::open_mail() {
 
   for (Arrival& arrival : mail.arrivals) {
     net::send_some(arrival.pipe->socket(), bytes_of(arrival.verdict), arrival.ring_memory);
-    Client& client = clients_.emplace_front(std::move(arrival.pipe), arrival.session);
+    Client& client = clients_.emplace_front(arrival, *this);
     client.place = clients_.begin();
     watch(client);
     activate(client);
   }
 
   if (mail.managers_rung || mail.agents_rung.any()) ring_clients(mail);
+  if (!mail.loans_granted) return;
+  for (Client& client : clients_) {
+    if (client.connection.has_new_loan()) activate(client);
+  }
 }
 
 void Lane::ring_clients(const Mail& mail) {

@@ -1,6 +1,8 @@
 // One thread, and the connections that it serves in rounds.
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <bitset>
 #include <list>
 #include <mutex>
@@ -10,6 +12,7 @@
 #include "net/handshake.h"
 #include "net/spinner.h"
 #include "server/connection.h"
+#include "server/roster.h"
 
 namespace tenure::server {
 
@@ -23,12 +26,13 @@ struct Arrival {
   device::Session session;
   net::Verdict verdict;
   Fd ring_memory;
+  std::unique_ptr<Roster::Entry> place;
 };
 
 class Lane {
  public:
   // `cuts` may be null.
-  Lane(device::Lane index, Purpose purpose, const net::Cuts* cuts);
+  Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts);
   ~Lane() { stop(); }
 
   void start(Backend& backend);
@@ -43,10 +47,13 @@ class Lane {
 
  private:
   struct Client {
-    Client(std::unique_ptr<net::Pipe> pipe, const device::Session& session)
-        : connection(std::move(pipe), session) {}
+    Client(Arrival& arrival, Lane& lane)
+        : connection(std::move(arrival.pipe), arrival.session, lane.buffers_,
+                     [&lane] { lane.loan_granted(); }),
+          on_roster(std::move(arrival.place)) {}
 
     Connection connection;
+    const std::unique_ptr<Roster::Entry> on_roster;
     std::list<Client>::iterator place;
     std::optional<net::Poller::Entry> entry;  // none while it is cut off
     bool active = false;                      // in active_
@@ -60,8 +67,10 @@ class Lane {
     std::vector<Arrival> arrivals;
     std::bitset<kMaxHeads> agents_rung;
     bool managers_rung = false;
+    bool loans_granted = false;
   };
 
+  void loan_granted();
   void run();
   void wait(DeviceTime until);
   void poll(Instant now);
@@ -82,6 +91,7 @@ class Lane {
 
   const device::Lane index_;
   const Purpose purpose_;
+  BufferBudget& buffers_;
   const net::Cuts* const cuts_;
   Backend* backend_ = nullptr;
 
@@ -98,7 +108,7 @@ class Lane {
   Tally tally_;
 
   std::mutex mutex_;
-  Mail mail_;  // guarded by mutex_
+  Mail mail_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_mail_ = false;
   std::atomic<size_t> connections_ = 0;
   std::atomic<bool> stopping_ = false;

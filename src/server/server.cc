@@ -1,15 +1,24 @@
 #include "server/server.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <deque>
 
+#include "cluster/address.h"
 #include "server/acceptor.h"
 
 namespace tenure::server {
 namespace {
 
 constexpr device::Lane kAcceptorLane{0};
+
+// Leaves descriptors for handshakes and files, so that a manager can always connect.
+size_t most_connections(const Limits& limits) {
+  constexpr size_t kSpare = kMaxCallers + 512;
+  const size_t descriptors = sysconf(_SC_OPEN_MAX);
+  return std::min(limits.connections, descriptors - std::min(kSpare, descriptors / 4));
+}
 
 }  // namespace
 
@@ -35,6 +44,8 @@ struct Server::Parts {
 
   const Options options;
   const std::unique_ptr<const net::Cuts> cuts;
+  Roster roster;
+  BufferBudget buffers;
   std::deque<Lane> lanes;  // the watch lane first
   Count failed_handshakes;
   std::optional<Acceptor> acceptor;
@@ -42,9 +53,11 @@ struct Server::Parts {
 
 Server::Parts::Parts(Options given)
     : options(std::move(given)),
-      cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)) {
+      cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)),
+      roster(options.limits.connections_each, most_connections(options.limits)),
+      buffers(options.limits.buffer_bytes_each, options.limits.buffer_bytes) {
   const auto add = [&](Purpose purpose, unsigned count) {
-    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, cuts.get());
+    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, buffers, cuts.get());
   };
   add(Purpose::kWatch, 1);
   add(Purpose::kClaims, options.lanes.claims);
@@ -52,6 +65,7 @@ Server::Parts::Parts(Options given)
 }
 
 void Server::Parts::assign(Arrival arrival) {
+  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.pipe->socket());
   const auto rank = [&](const Lane& lane) {
     return std::pair(lane.purpose() != arrival.session.identity.purpose, lane.connections());
   };
@@ -73,20 +87,22 @@ void Server::stop() {
 }
 
 Endpoint Server::endpoint() const {
-  const std::string& listen = parts_->options.listen;
-  return {fmt::format("{}:{}", listen.substr(0, listen.rfind(':')), parts_->acceptor->port()),
-          parts_->options.ring_socket};
+  const std::string host = cluster::parse_listen_address(parts_->options.listen).host;
+  return {cluster::format_address({host, parts_->acceptor->port()}), parts_->options.ring_socket};
 }
 
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
 
 Counters Server::counters() const {
-  Counters counters{.failed_handshakes = parts_->failed_handshakes.get()};
+  Counters counters{.failed_handshakes = parts_->failed_handshakes.get(),
+                    .evictions = parts_->roster.evictions(),
+                    .buffer_bytes = parts_->buffers.lent()};
   for (const Lane& lane : parts_->lanes) {
     for (size_t op = 0; op < counters.requests.size(); ++op) {
       counters.requests[op] += lane.tally().requests[op].get();
     }
     counters.connections[raw(lane.purpose())] += lane.connections();
+    counters.evictions += lane.tally().stalled.get();
     counters.malformed_frames += lane.tally().malformed_frames.get();
   }
   return counters;

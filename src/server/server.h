@@ -3,6 +3,7 @@
 #pragma once
 
 #include "server/backend.h"
+#include "server/limits.h"
 
 namespace tenure::server {
 
@@ -27,6 +28,7 @@ struct Options {
   LaneCounts lanes = LaneCounts::to_suit();
   std::filesystem::path cuts;  // see net/cuts.h; empty: none
   Duration handshake_limit = 5s;
+  Limits limits;
 };
 
 // Since the server began.
@@ -35,6 +37,8 @@ struct Counters {
   std::array<uint64_t, raw(Purpose::kWatch) + 1> connections{};  // open now, by Purpose
   uint64_t malformed_frames = 0;
   uint64_t failed_handshakes = 0;
+  uint64_t evictions = 0;     // connections closed to keep within the limits
+  uint64_t buffer_bytes = 0;  // lent now for large requests and replies
 };
 
 class Server {

@@ -407,6 +407,108 @@ TEST_P(ServerTest, AForkedChildThatClosesALinkLeavesItsParentsAlone) {
   EXPECT_EQ(client->links_opened(), 1);
 }
 
+Bytes unfinished_store(uint32_t size) {
+  Bytes frame(sizeof(RequestHeader) + size - 1);
+  std::ranges::copy(bytes_of(RequestHeader{size, Op::kStore}), frame.begin());
+  return frame;
+}
+
+// Room for two frames of kFrame from one host's workers, and for four in all.
+class LimitsTest : public ServerTest {
+ protected:
+  LimitsTest() {
+    options_.limits = {
+        .connections_each = 8, .connections = 30, .buffer_bytes_each = 9 << 20, .buffer_bytes = 18 << 20};
+    start();
+  }
+
+  // Half of them stop one byte short of a large request, and half never read large replies.
+  void stall(unsigned head, unsigned connections) {
+    for (unsigned i = 0; i < connections; ++i) {
+      RawClient& client =
+          stalled_.emplace_back(server_->endpoint(), credential(worker(head, Purpose::kBulk)));
+      if (i % 2 == 0) client.send(unfinished_store(kFrame));
+      for (unsigned load = 0; i % 2 == 1 && load < 20; ++load) client.send(request({.reply_bytes = kFrame}));
+    }
+  }
+
+  // Waits while the stalled clients push what they can, and checks the bound meanwhile.
+  bool press_until(size_t most_bytes, const std::function<bool()>& done) {
+    return eventually(loop_, [&] {
+      for (RawClient& client : stalled_) client.send({});
+      EXPECT_LE(server_->counters().buffer_bytes, most_bytes);
+      return done();
+    });
+  }
+
+  bool serves_a_large_store(const Identity& who, size_t most_bytes) {
+    Channel client = channel(who);
+    const Pending reply = ask(client, Op::kStore, Bytes(kFrame));
+    return press_until(most_bytes, [&] { return reply->has_value(); }) && (*reply)->ok();
+  }
+
+  static constexpr uint32_t kFrame = 2 << 20;
+  std::list<RawClient> stalled_;
+};
+INSTANTIATE_TEST_SUITE_P(, LimitsTest, testing::ValuesIn(kVias), testing::PrintToStringParamName());
+
+TEST_P(LimitsTest, OneHostsStalledTransfersHoldOnlyItsShareAndHoldUpNobodyElse) {
+  stall(1, 6);
+  ASSERT_TRUE(press_until(9 << 20, [&] { return server_->counters().buffer_bytes == 9 << 20; }));
+  EXPECT_EQ(status_with(credential(worker(1))), Status::kOk);
+  EXPECT_TRUE(serves_a_large_store(worker(2, Purpose::kBulk), 14 << 20));
+  EXPECT_TRUE(
+      serves_a_large_store({.head = Head{1}, .role = Role::kAgent, .purpose = Purpose::kBulk}, 18 << 20));
+}
+
+TEST_P(LimitsTest, StalledTransfersThatHoldAllTheMemoryMakeWay) {
+  for (unsigned head = 1; head <= 3; ++head) stall(head, 8);
+  ASSERT_TRUE(press_until(18 << 20, [&] { return server_->counters().buffer_bytes == 18 << 20; }));
+  EXPECT_EQ(status_with(credential(watcher(Role::kManager, 0))), Status::kOk);
+  EXPECT_TRUE(serves_a_large_store(worker(9, Purpose::kBulk), 18 << 20));
+  EXPECT_GT(server_->counters().evictions, 0);
+  stalled_.clear();
+  EXPECT_TRUE(press_until(18 << 20, [&] { return server_->counters().buffer_bytes == 0; }));
+}
+
+TEST_P(LimitsTest, TransfersThatDoNotFitTogetherTakeTurns) {
+  std::list<Channel> clients;
+  std::vector<Pending> replies;
+  for (unsigned i = 0; i < 12; ++i) {
+    Channel& client = clients.emplace_back(loop_, server_->endpoint(),
+                                           credential(worker(i % 3, Purpose::kBulk)), kPatience);
+    replies.push_back(ask(client, Op::kStore, Bytes(kFrame)));
+    replies.push_back(ask(client, Op::kLoad, bytes_of(Order{.reply_bytes = kFrame})));
+  }
+  for (const Pending& reply : replies) {
+    ASSERT_TRUE(press_until(18 << 20, [&] { return reply->has_value(); }));
+    EXPECT_EQ((*reply)->payload.size(), kFrame);
+  }
+}
+
+TEST_P(LimitsTest, AHostWithTooManyConnectionsLosesTheOldestOfItsCommonestKind) {
+  RawClient only_of_its_kind = raw_client(worker(1));
+  std::list<RawClient> many;
+  for (unsigned i = 0; i < 10; ++i)
+    many.emplace_back(server_->endpoint(), credential(worker(1, Purpose::kBulk)));
+  for (unsigned i = 0; RawClient & client : many) {
+    client.send(request({}));
+    EXPECT_EQ(client.next_reply().has_value(), i++ >= 3);
+  }
+  only_of_its_kind.send(request({}));
+  EXPECT_TRUE(only_of_its_kind.next_reply());
+}
+
+TEST_P(LimitsTest, AFullDeviceTakesAConnectionFromTheHostWithTheMost) {
+  RawClient modest = raw_client(worker(0));
+  std::list<RawClient> many;
+  for (unsigned i = 0; i < 40; ++i) many.emplace_back(server_->endpoint(), credential(worker(1 + i % 5)));
+  EXPECT_TRUE(eventually(loop_, [&] { return claims_connections() == 30; }));
+  EXPECT_EQ(status_with(credential(watcher(Role::kManager, 0))), Status::kOk);
+  modest.send(request({}));
+  EXPECT_TRUE(modest.next_reply());
+}
+
 class TcpServerTest : public ServerTest {};
 INSTANTIATE_TEST_SUITE_P(, TcpServerTest, testing::Values(Via::kTcp, Via::kEncrypted),
                          testing::PrintToStringParamName());
