@@ -131,7 +131,6 @@ void Engine::cancel(const worker::Cancel& cancel) {
 void Engine::drop(worker::Handle handle) {
   if (inert()) return;
   Driver::Lock lock = driver_.lock();
-  if (handle->let_go) return;
   client_.release(std::move(handle), kDefaultTimeout, [](const Result<bool>&) {});
   driver_.dispatch(lock);
 }

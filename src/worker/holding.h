@@ -22,8 +22,10 @@ inline Task<> give_back(Tenant& tenant, Entries entries) {
   tenant.placement.pass_on(entries);
 }
 
+struct Origin;
+
 // A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
-// one.
+// one, or for one whose give is under way.
 struct Holding {
   struct Waiter {
     uint64_t turn = 0;
@@ -33,10 +35,12 @@ struct Holding {
 
   // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
   struct Extras {
-    std::string tag;         // of the offer that it came from
-    std::vector<bool> gaps;  // by entry: released on its own. Empty if none was
+    std::string tag;
+    std::shared_ptr<Origin> origin;  // the offer that it came from, if any
+    std::vector<bool> gaps;          // by entry: released on its own. Empty if none was
     std::vector<Waiter> waiters;
-    uint64_t turns = 0;  // how many have ever waited
+    uint64_t turns = 0;         // how many have ever waited
+    bool let_go_twice = false;  // so if a give of it is refused, nobody wants it back
   };
 
   Entries entries;  // in the order that offsets run through them; never changed
@@ -107,12 +111,20 @@ class Ledger {
 
   // False if it was let go before.
   bool remove(Holding& holding) {
+    if (holding.let_go && holding.extras) holding.extras->let_go_twice = true;
     if (holding.let_go) return false;
     holding.let_go = true;
     handles_.back()->place = holding.place;
     std::swap(handles_[holding.place], handles_.back());
     handles_.pop_back();
     return true;
+  }
+
+  // Undoes remove(), for a give that was refused.
+  void restore(Handle handle) {
+    handle->let_go = false;
+    handle->place = handles_.size();
+    handles_.push_back(std::move(handle));
   }
 
   const std::deque<Handle>& handles() const { return handles_; }
