@@ -27,7 +27,7 @@ class Audit {
   }
 
   const Report& finish() {
-    const DeviceTime now = std::chrono::system_clock::now();
+    const DeviceTime now = reader_.now();
     // Read on before waiting: the oldest pages are the next to be reused.
     read_to_end();
     refresh();

@@ -24,11 +24,21 @@ struct Options {
   uint64_t memory_budget = 0;        // bytes of data that may be resident; 0: as much as tmpfs gives
   unsigned lanes = 1;
   DeviceId id_if_new{};  // random, from the caller
+  // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
+  DeviceTime logged_through{};
+  DeviceTime clock_origin{};  // the memory keeps it for the next server
   // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
   std::function<void(std::optional<Head>)> ring;
   // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.
   std::function<DeviceTime()> clock;
 };
+
+// What the last server of this boot left in the memory about its clock. Zeros if there was none.
+struct KeptClock {
+  DeviceTime origin{};
+  DeviceTime reached{};
+};
+KeptClock kept_clock(const std::filesystem::path& memory);
 
 // An admitted connection.
 struct Session {

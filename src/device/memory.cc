@@ -63,7 +63,7 @@ bool can_resume(const Fd& file, const Options& options, const FilePlan& plan) {
                     options.memory.string(), found.info.blocks, found.info.first_block, options.blocks,
                     options.first_block));
   }
-  return found.birth == birth_of(file) && !seal(file, plan);
+  return found.birth == birth_of(file) && found.floor >= options.logged_through && !seal(file, plan);
 }
 
 // Repeats pread or pwrite until all the bytes have moved.
@@ -78,6 +78,16 @@ void transfer_all(Transfer transfer, const Fd& file, std::span<Byte> bytes, uint
 }
 
 }  // namespace
+
+KeptClock kept_clock(const std::filesystem::path& memory) {
+  const Fd file(open(memory.c_str(), O_RDONLY | O_CLOEXEC));
+  Superblock found;
+  if (!file || pread(file.get(), &found, sizeof found, 0) != sizeof found || found.format != Format{} ||
+      found.birth != birth_of(file)) {
+    return {};
+  }
+  return {found.clock_origin, found.floor};
+}
 
 Layout checked_layout(const Options& options) {
   if (options.blocks == 0 || options.blocks > kMaxPoolBlocks) {
@@ -108,13 +118,16 @@ Memory::Memory(const Options& options)
       is_new_(!can_resume(file_, options, plan_)),
       map_(file_, plan_.bodies) {
   if (is_new_) {
-    const Superblock fresh{.info = {{}, options.first_block, options.blocks}, .birth = birth_of(file_)};
+    const Superblock fresh{.info = {{}, options.first_block, options.blocks},
+                           .birth = birth_of(file_),
+                           .floor = options.logged_through};
     checked(ftruncate(file_.get(), 0), "cannot wipe memory");
     transfer_all(pwrite, file_, bytes_of(fresh), 0);
     checked(ftruncate(file_.get(), static_cast<off_t>(plan_.size)), "cannot size memory");
     seal(file_, plan_);
   }
   prepare(options);
+  superblock().clock_origin = options.clock_origin;
   if (is_new_) put(superblock().info.id, options.id_if_new);
 }
 

@@ -38,6 +38,7 @@ struct Superblock {
   uint64_t lanes_backed = 0;  // likewise, lanes and their rings
   DeviceTime saved{};         // the sink has taken every record up to this stamp
   DeviceTime floor{};         // every later record has a higher stamp
+  DeviceTime clock_origin{};
 };
 
 // What only the device knows of a head.
@@ -64,7 +65,7 @@ struct Ring {
   alignas(kLineBytes) uint64_t drained;
 };
 
-static_assert(sizeof(Superblock) == 136 && sizeof(HeadNotes) == 40);
+static_assert(sizeof(Superblock) == 144 && sizeof(HeadNotes) == 40);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const Options& options);

@@ -74,6 +74,28 @@ TEST_F(MemoryTest, BackupWrittenBackIntoItsOwnFileIsANewEmptyDevice) {
   expect_new_and_empty();
 }
 
+TEST_F(MemoryTest, MemoryThatIsOlderThanItsLogIsANewEmptyDevice) {
+  const Image backup(options.memory);
+  ASSERT_EQ(claim(alice, 8), kOk);
+  drain();
+  options.logged_through = sink.through;
+  open();
+  ASSERT_EQ(device->info().id, alice.identity().device);
+  device.reset();
+  backup.write_pieces(options.memory);
+  expect_new_and_empty();
+}
+
+TEST_F(MemoryTest, ServerWhoseMemoryIsOverwrittenStopsAndLeavesANewDevice) {
+  const Image backup(options.memory);
+  const std::vector<Cas> again = passing(alice.holder(), 8);
+  ASSERT_EQ(alice.swap(again), kOk);
+  drain();
+  backup.write_pieces(options.memory);
+  EXPECT_EXIT(alice.swap(again), testing::ExitedWithCode(1), "memory was overwritten");
+  expect_new_and_empty();
+}
+
 TEST_F(MemoryTest, MemoryFromAnotherBootIsANewEmptyDevice) {
   patch(offsetof(Superblock, birth), bytes_of('!'));
   expect_new_and_empty();

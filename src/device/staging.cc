@@ -1,5 +1,8 @@
 #include "device/staging.h"
 
+#include <cstdio>
+#include <cstdlib>
+
 namespace tenure::device {
 
 Staging::Staging(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) {
@@ -21,8 +24,7 @@ void Staging::recover(const std::function<bool(const log::Record&)>& finish) {
 
 DeviceTime Staging::begin(const Call& call, log::Record record, DeviceTime after) {
   Ring& ring = memory_.ring(call.lane);
-  const DeviceTime earliest =
-      std::max(call.now, std::max({after, ring.last_stamp, get(memory_.superblock().floor)}) + 1ns);
+  const DeviceTime earliest = std::max(call.now, std::max({after, ring.last_stamp, floor()}) + 1ns);
   record.stamp =
       earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
   memory_.record(call.lane, ring.written) = record;
@@ -45,8 +47,27 @@ uint64_t Staging::rejections() const {
   return sum;
 }
 
+// The floor only rises. If it has fallen, someone is writing an older copy over the memory, and no answer
+// from that memory can be trusted.
+DeviceTime Staging::floor() const {
+  const DeviceTime least = get(floor_set_);
+  const DeviceTime found = get(memory_.superblock().floor);
+  if (found >= least) [[likely]]
+    return found;
+  put(memory_.superblock().info.id, DeviceId{});
+  std::fputs("tenure: the device's memory was overwritten; it will start again as a new, empty device\n",
+             stderr);
+  std::_Exit(1);
+}
+
+void Staging::raise_floor(DeviceTime stamp) {
+  floor();
+  raise_to(memory_.superblock().floor, stamp);
+  raise_to(floor_set_, stamp);
+}
+
 DeviceTime Staging::newest_stamp() const {
-  DeviceTime newest = get(memory_.superblock().floor);
+  DeviceTime newest = floor();
   for (const Lane lane : rings_) newest = std::max(newest, get(memory_.ring(lane).last_stamp));
   return newest;
 }

@@ -52,13 +52,15 @@ class Staging {
   };
 
   DeviceTime newest_stamp() const;
-  void raise_floor(DeviceTime stamp) { raise_to(memory_.superblock().floor, stamp); }
+  DeviceTime floor() const;
+  void raise_floor(DeviceTime stamp);
   uint64_t first_above(Lane lane, DeviceTime stamp) const;
   void merge(std::vector<Cursor> cursors);
 
   Memory& memory_;
   Lanes& lanes_;
   std::vector<Lane> rings_;  // an earlier server's too, if it had more lanes
+  DeviceTime floor_set_{};   // this process's own copy, which is never above the memory's
   alignas(kLineBytes) std::vector<log::Record> merged_;
 };
 

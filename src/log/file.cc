@@ -20,6 +20,15 @@ constexpr uint64_t tip_offset(uint64_t serial) { return (1 + serial % 2) * kDisk
 
 uint64_t sum_of(ByteView sealed, std::array<uint64_t, 2> key) { return hash(sealed.subspan(8), key); }
 
+constexpr size_t kFirstPartBytes = offsetof(Tip, second_checksum);
+
+uint64_t first_sum_of(const Tip& tip, uint64_t salt) {
+  return sum_of(bytes_of(tip).first(kFirstPartBytes), {salt, 0});
+}
+uint64_t second_sum_of(const Tip& tip, uint64_t salt) {
+  return sum_of(bytes_of(tip).subspan(kFirstPartBytes), {salt, tip.checksum});
+}
+
 template <typename T>
 std::span<std::byte> room_of(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
@@ -39,6 +48,8 @@ uint64_t hash(ByteView bytes, std::array<uint64_t, 2> key) {
                              reinterpret_cast<const unsigned char*>(key.data()));
   return sum;
 }
+
+uint32_t this_boot() { return hash(bytes_of_all(boot_id())); }
 
 uint64_t Header::file_bytes() const {
   return kRingsOffset + std::accumulate(pages.begin(), pages.end(), uint64_t{0}) * kPageBytes;
@@ -101,28 +112,64 @@ Tip File::read_tip() const {
     for (uint64_t copy = 0; copy < 2; ++copy) {
       Tip tip;
       read_at(tip_offset(copy), room_of(tip));
-      const bool sound = tip.checksum == sum_of(bytes_of(tip), {header_.salt, 0}) &&
-                         std::ranges::max(tip.ends) < Position{1} << 60;
+      const bool sound =
+          tip.checksum == first_sum_of(tip, header_.salt) && std::ranges::max(tip.ends) < Position{1} << 60;
       if (sound && (!newest || tip.serial > newest->serial)) newest = tip;
     }
-    if (newest) return *newest;
+    if (!newest) continue;
+    if (newest->second_checksum != second_sum_of(*newest, header_.salt)) {
+      std::ranges::fill(room_of(*newest).subspan(kFirstPartBytes), std::byte{});
+      newest->synced = {newest->through, newest->ends};
+    }
+    return *newest;
   }
   throw std::runtime_error(path_.string() + " is damaged where it says how much it holds");
 }
 
 void File::commit(Tip& tip) const {
   ++tip.serial;
-  tip.checksum = sum_of(bytes_of(tip), {header_.salt, 0});
+  tip.checksum = first_sum_of(tip, header_.salt);
+  tip.second_checksum = second_sum_of(tip, header_.salt);
   write_at(tip_offset(tip.serial), bytes_of(tip));
 }
 
+void File::sync() const { checked(fdatasync(fd_.get()), "cannot sync " + path_.string()); }
+
+void File::sync_name() const {
+  const std::filesystem::path folder = std::filesystem::absolute(path_).parent_path();
+  for (const std::filesystem::path& parent : {folder, folder.parent_path()}) {
+    // A folder that cannot be opened has been moved or removed, or is not one that the device made.
+    const Fd opened(open(parent.c_str(), O_RDONLY | O_CLOEXEC));
+    if (opened) checked(fsync(opened.get()), "cannot sync " + parent.string());
+  }
+}
+
+uint64_t File::headroom(Ring ring) const { return std::max(header_.pages[raw(ring)] / 16, 1U) * kPageBytes; }
+
 Position File::start(Ring ring, const Tip& tip) const {
-  const uint64_t kept = (header_.pages[raw(ring)] - 2) * kPageBytes;
+  const uint64_t given_up = tip.is_extended() ? headroom(ring) : kPageBytes;
+  const uint64_t kept = (header_.pages[raw(ring)] - 1) * kPageBytes - given_up;
   return std::max(page_of(tip.ends[raw(ring)]), kept) - kept;
 }
 
 uint64_t File::checksum(Ring ring, Position position, ByteView chunk) const {
   return sum_of(chunk, {header_.salt + 1 + raw(ring), position});
+}
+
+std::optional<Chunk> File::verify(Ring ring, Position position, ByteView bytes) const {
+  if (bytes.size() < sizeof(Chunk)) return std::nullopt;
+  const auto chunk = read_as<Chunk>(bytes);
+  const bool sound = chunk.bytes <= bytes.size() - sizeof chunk && chunk.gap <= Break::kDamage &&
+                     chunk.checksum == checksum(ring, position, bytes.first(sizeof chunk + chunk.bytes));
+  return sound ? std::optional(chunk) : std::nullopt;
+}
+
+std::optional<Chunk> File::chunk_at(Ring ring, Position position) const {
+  Bytes bytes(sizeof(Chunk));
+  read(ring, position, bytes);
+  bytes.resize(std::min(sizeof(Chunk) + read_as<Chunk>(bytes).bytes, kPageBytes - position % kPageBytes));
+  read(ring, position, bytes);
+  return verify(ring, position, bytes);
 }
 
 void File::read(Ring ring, Position position, std::span<std::byte> bytes) const {

@@ -4,13 +4,16 @@
 //  1. A position counts the bytes ever written to a ring, and keys the checksum of the chunk there. So a
 //     chunk that is stale, moved or from another log is as bad as a damaged one.
 //  2. The tip is the only commit point. What lies past its ends does not exist, so a kill tears nothing.
-//  3. One commit moves an end by at most a page, and the page ahead of each end is given up beforehand.
-//     So nothing that a tip promises is overwritten while that tip is the newest.
+//  3. A few pages ahead of each end are given up beforehand, and the writer goes no further than that past
+//     the newest tip that is synced. So nothing that a tip promises is overwritten while a reader, or a power
+//     loss, can still find that tip the newest.
+//  4. A power loss can tear only what lies between the tip's synced extent and its ends.
 #pragma once
 
 #include <array>
 
 #include "base/system.h"
+#include "log/clock.h"
 #include "log/codec.h"
 #include "log/reader.h"
 
@@ -22,7 +25,15 @@ inline constexpr uint64_t kPageBytes = 256 << 10;
 inline constexpr uint32_t kFewestPages = 4;  // of a ring
 inline constexpr std::array kRings = {Ring::kTraffic, Ring::kRejections, Ring::kEvents};
 
+inline constexpr Duration kMostLost = 1s;  // to a power loss
+
 using Position = uint64_t;
+
+// How far a log reaches.
+struct Extent {
+  DeviceTime through{};
+  std::array<Position, kRings.size()> ends{};
+};
 
 // Written once.
 struct Header {
@@ -47,8 +58,22 @@ struct Tip {
   uint32_t boot = 0;    // a hash of the id of the boot that wrote it
   uint32_t closed = 0;  // not 0: its writer ended in good order
   std::array<Position, kRings.size()> ends{};
-  std::array<Position, kRings.size()> unsure_before{};  // power may have been lost with this much written
+  // Version 0.1 never synced, and lost power with this much written.
+  std::array<Position, kRings.size()> unsure_before{};
+
+  // Version 0.1 neither wrote nor reads the rest.
+  uint64_t second_checksum = 0;  // read as 0 if the rest is missing
+  DeviceClock clock;
+  Duration wall_lead{};
+  Extent synced;
+
+  bool is_extended() const { return second_checksum != 0; }
 };
+
+// Whether a power loss explains that the records between two stamps are missing.
+constexpr Break loss_between(DeviceTime kept, DeviceTime lost) {
+  return lost - kept <= kMostLost ? Break::kDiskLost : Break::kDamage;
+}
 
 // Precedes a chunk's records. A chunk lies within one page.
 struct Chunk {
@@ -60,7 +85,7 @@ struct Chunk {
   uint8_t fresh = 0;         // the codec is reset here, as it is at the start of every page
 };
 
-static_assert(sizeof(Header) == 64 && sizeof(Tip) == 88 && sizeof(Chunk) == 24);
+static_assert(sizeof(Header) == 64 && sizeof(Tip) == 144 && sizeof(Chunk) == 24);
 
 inline constexpr size_t kMaxChunkRecords = 4000;
 static_assert(2 * sizeof(Chunk) + (kMaxChunkRecords + 2) * kMaxRecordBytes <= kPageBytes);
@@ -91,11 +116,19 @@ class File {
 
   Tip read_tip() const;
   void commit(Tip& tip) const;
+  // These wait until the disk has the file's contents, and its name.
+  void sync() const;
+  void sync_name() const;
 
+  // How far past the page of a ring's synced end the writer may go, in bytes of whole pages.
+  uint64_t headroom(Ring ring) const;
   // The oldest page that `tip` promises.
   Position start(Ring ring, const Tip& tip) const;
   // Of a whole chunk, apart from its first field.
   uint64_t checksum(Ring ring, Position position, ByteView chunk) const;
+  // The chunk at the start of `bytes`, if it is the one that was written at `position`.
+  std::optional<Chunk> verify(Ring ring, Position position, ByteView bytes) const;
+  std::optional<Chunk> chunk_at(Ring ring, Position position) const;
   // REQUIRES: the bytes lie within one page. Those that the file lacks read as zeros.
   void read(Ring ring, Position position, std::span<std::byte> bytes) const;
   void write(Ring ring, Position position, ByteView bytes) const;
@@ -110,6 +143,9 @@ class File {
   Fd fd_;
   Header header_;
 };
+
+// What a tip's `boot` is until the machine next starts.
+uint32_t this_boot();
 
 // SipHash-2-4.
 uint64_t hash(ByteView bytes, std::array<uint64_t, 2> key = {});

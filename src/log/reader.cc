@@ -14,11 +14,15 @@ class Reader::Cursor {
   Cursor(std::filesystem::path folder, Ring ring)
       : folder_(std::move(folder)), ring_(ring), file_(folder_, O_RDONLY) {
     read_tip();
+    wall_lead_ = has_running_clock() ? tip_.clock.wall_lead(tip_.wall_lead) : tip_.wall_lead;
     position_ = start();
   }
 
   const DeviceInfo& device() const { return device_; }
-  DeviceTime through() const { return tip_.through; }
+  DeviceTime through() const { return tip_.through + wall_lead_; }
+  DeviceTime now() const {
+    return has_running_clock() ? tip_.clock.now() + wall_lead_ : std::chrono::system_clock::now();
+  }
   Position start() const { return file_.start(ring_, tip_); }
   Position end() const { return tip_.ends[raw(ring_)]; }
 
@@ -47,7 +51,7 @@ class Reader::Cursor {
     for (Position page = start(); page < end(); page += kPageBytes) {
       if (const auto stamp = stamp_of(page)) return *stamp;
     }
-    return tip_.through;
+    return through();
   }
 
   std::optional<Batch> next() {
@@ -88,24 +92,11 @@ class Reader::Cursor {
     device_ = {tip_.device, file_.header().first_block, file_.header().blocks};
   }
 
-  // The chunk at the start of `bytes`, if it is the one that was written at `position`.
-  std::optional<Chunk> verify(Position position, ByteView bytes) const {
-    if (bytes.size() < sizeof(Chunk)) return std::nullopt;
-    const auto chunk = read_as<Chunk>(bytes);
-    const bool sound =
-        chunk.bytes <= bytes.size() - sizeof chunk && chunk.gap <= Break::kDiskLost &&
-        chunk.checksum == file_.checksum(ring_, position, bytes.first(sizeof chunk + chunk.bytes));
-    return sound ? std::optional(chunk) : std::nullopt;
-  }
+  bool has_running_clock() const { return tip_.is_extended() && tip_.boot == this_boot(); }
 
   std::optional<DeviceTime> stamp_of(Position page) const {
-    if (page >= end()) return std::nullopt;
-    Bytes bytes(sizeof(Chunk));
-    file_.read(ring_, page, bytes);
-    bytes.resize(std::min(sizeof(Chunk) + read_as<Chunk>(bytes).bytes, kPageBytes));
-    file_.read(ring_, page, bytes);
-    const auto chunk = verify(page, bytes);
-    return chunk ? std::optional(chunk->stamp) : std::nullopt;
+    const auto chunk = page < end() ? file_.chunk_at(ring_, page) : std::nullopt;
+    return chunk ? std::optional(chunk->stamp + wall_lead_) : std::nullopt;
   }
 
   std::optional<Batch> read_chunk() {
@@ -113,12 +104,13 @@ class Reader::Cursor {
     const auto rest = std::span(page_).subspan(position_ % kPageBytes, until - position_);
     if (std::exchange(loaded_until_, until) != until) file_.read(ring_, position_, rest);
 
-    const auto chunk = verify(position_, rest);
+    const auto chunk = file_.verify(ring_, position_, rest);
     if (!chunk) return std::nullopt;
     if (chunk->fresh != 0) codec_.reset(chunk->stamp);
     if (records_.size() < chunk->records) records_.resize(chunk->records);
     const auto records = std::span(records_).first(chunk->records);
     if (!codec_.decode(rest.subspan(sizeof(Chunk), chunk->bytes), records)) return std::nullopt;
+    for (Record& record : records) record.stamp += wall_lead_;
     position_ = position_after(position_, *chunk);
     return Batch{records, chunk->gap};
   }
@@ -131,9 +123,12 @@ class Reader::Cursor {
       seek(oldest + page_of((latest.ends[raw(ring_)] - oldest) / 16));
       return Break::kOverrun;
     }
-    const bool explained = position_ < latest.unsure_before[raw(ring_)];
-    seek(page_of(position_) + kPageBytes);
-    return explained ? Break::kDiskLost : Break::kDamage;
+    const Position bad = position_;
+    seek(page_of(bad) + kPageBytes);
+    if (bad < latest.unsure_before[raw(ring_)]) return Break::kDiskLost;
+    // A writer marks what a power loss tore as soon as it starts.
+    const bool may_be_torn = bad >= latest.synced.ends[raw(ring_)] && !has_writer();
+    return may_be_torn ? loss_between(latest.synced.through, latest.through) : Break::kDamage;
   }
 
   std::filesystem::path folder_;
@@ -141,6 +136,7 @@ class Reader::Cursor {
   File file_;
   Tip tip_;
   DeviceInfo device_;
+  Duration wall_lead_{};  // fixed, so that the stamps that one reader gives always rise
   Position position_ = 0;
   Position loaded_until_ = 0;  // page_ has the bytes from position_ to here
   Bytes page_ = Bytes(kPageBytes + kMaxRecordBytes);
@@ -160,6 +156,7 @@ Reader::~Reader() = default;
 const DeviceInfo& Reader::device() const { return cursor_->device(); }
 std::optional<Batch> Reader::next() { return cursor_->next(); }
 DeviceTime Reader::through() const { return cursor_->through(); }
+DeviceTime Reader::now() const { return cursor_->now(); }
 DeviceTime Reader::retained_from() const { return cursor_->retained_from(); }
 void Reader::refresh() { cursor_->refresh(); }
 

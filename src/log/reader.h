@@ -1,4 +1,7 @@
 // Reads a device's log, also while the device writes it.
+//
+// Every time that a reader takes or gives is on the wall clock as it stood when the reader was made. So after
+// a step of that clock, each record is still as old as it truly is.
 #pragma once
 
 #include <filesystem>
@@ -16,7 +19,7 @@ enum class Ring : uint8_t { kTraffic, kRejections, kEvents };
 enum class Break : uint8_t {
   kNone,
   kNewMemory,  // the device starts empty: its first life, or a wipe
-  kDiskLost,   // power loss, or the log was removed while the memory lived on
+  kDiskLost,   // the last second before a power loss, or a log that was wiped while the memory lived on
   kOverrun,    // the ring was reused before this reader got there
   kDamage,     // nothing explains it
 };
@@ -41,6 +44,8 @@ class Reader {
   std::optional<Batch> next();
   // The stamp up to which next() gives every record.
   DeviceTime through() const;
+  // Every record made so far has an earlier stamp.
+  DeviceTime now() const;
   // The ring has every record of its kind from this stamp on.
   DeviceTime retained_from() const;
 

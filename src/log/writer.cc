@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "log/file.h"
+#include "log/syncer.h"
 
 namespace tenure::log {
 namespace {
@@ -59,25 +59,27 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   return locked(File::create(folder, wanted), folder);
 }
 
-uint32_t this_boot() { return hash(bytes_of_all(boot_id())); }
-
 class Writer final : public Sink {
  public:
-  Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes)
+  Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes, DeviceClock clock)
       : folder_(std::move(folder)),
         device_(device.id),
         file_(open_or_create(folder_, header_for(device, bytes))),
-        tip_(file_.read_tip()) {
-    if (tip_.boot != this_boot() || (is_new_device() && tip_.closed == 0)) distrust_the_past();
+        tip_(file_.read_tip()),
+        syncer_(std::in_place, file_, tip_) {
+    for (const Ring ring : kRings) mark_torn_chunks(ring);
+    if (!tip_.is_extended() && tip_.boot != this_boot()) distrust_the_past();
     tip_.boot = this_boot();
     tip_.closed = 0;
-    file_.commit(tip_);
+    tip_.clock = clock;
+    commit(tip_);
   }
 
   ~Writer() override {
     try {
+      syncer_->sync();
       tip_.closed = 1;
-      file_.commit(tip_);
+      commit(tip_);
     } catch (const std::system_error& error) {
       spdlog::warn("{}", error.what());
     }
@@ -94,6 +96,7 @@ class Writer final : public Sink {
     do {
       const auto slice = records.first(std::min(records.size(), kMaxChunkRecords));
       records = records.subspan(slice.size());
+      keep_within_headroom();
       Tip next = tip_;
       next.through = std::max(tip_.through, records.empty() ? through : slice.back().stamp);
       put(Ring::kTraffic, slice, next);
@@ -104,8 +107,8 @@ class Writer final : public Sink {
   }
 
   void lost_through(DeviceTime through) override {
-    distrust_the_past();
-    mark(Break::kDiskLost, through);
+    // A log that has never had this memory's records stands in for one that was wiped.
+    mark(is_new_device() ? Break::kDiskLost : loss_between(tip_.through, through), through);
   }
 
  private:
@@ -147,8 +150,34 @@ class Writer final : public Sink {
     end = position_after(end, chunk);
   }
 
-  // Nothing is synced, so after power loss any page may be torn. What follows starts on a page of its own,
-  // where a reader that skips a torn one finds it.
+  // Puts a break in place of whatever a power loss tore, so that any bad chunk found later is damage.
+  void mark_torn_chunks(Ring ring) {
+    Position& end = tip_.ends[raw(ring)];
+    Position position = std::max(tip_.synced.ends[raw(ring)], file_.start(ring, tip_));
+    const Chunk torn{
+        .stamp = tip_.through, .gap = loss_between(tip_.synced.through, tip_.through), .fresh = 1};
+    while (position < end) {
+      if (const auto chunk = file_.chunk_at(ring, position)) {
+        position = position_after(position, *chunk);
+        continue;
+      }
+      write(ring, torn, position);
+      if (position % kPageBytes != 0) write(ring, kRestUnused, position);
+      end = std::max(end, position);
+    }
+  }
+
+  // One commit moves an end by at most a page. This waits only if the log is small or its disk is far behind.
+  void keep_within_headroom() {
+    const Extent synced = syncer_->synced();
+    const auto is_spent = [&](Ring ring) {
+      return page_of(tip_.ends[raw(ring)]) - page_of(synced.ends[raw(ring)]) >= file_.headroom(ring);
+    };
+    if (std::ranges::any_of(kRings, is_spent)) syncer_->sync();
+  }
+
+  // Version 0.1 synced nothing, so after power loss any page may be torn. What follows starts on a page of
+  // its own, where a reader that skips a torn one finds it.
   void distrust_the_past() {
     for (const Ring ring : kRings) {
       Position& end = tip_.ends[raw(ring)];
@@ -158,6 +187,7 @@ class Writer final : public Sink {
   }
 
   void mark(Break gap, DeviceTime through) {
+    keep_within_headroom();
     Tip next = tip_;
     next.device = device_;
     next.through = through;
@@ -169,8 +199,11 @@ class Writer final : public Sink {
   }
 
   void commit(Tip& next) {
+    next.synced = syncer_->synced();
+    next.wall_lead = next.clock.wall_lead(next.wall_lead);
     file_.commit(next);
     tip_ = next;
+    syncer_->committed(tip_);
   }
 
   // If the log is removed under a running device, nobody could read what it goes on to write.
@@ -179,13 +212,15 @@ class Writer final : public Sink {
     next_look_ = now + 1s;
     if (!file_.is_displaced()) return;
     try {
-      file_ = locked(File::create(folder_, file_.header()), folder_);
+      File replacement = locked(File::create(folder_, file_.header()), folder_);
+      syncer_.reset();
+      file_ = std::move(replacement);
     } catch (const std::system_error& error) {
       spdlog::error("the log has been removed: {}", error.what());
       return;
     }
-    tip_ = {
-        .serial = file_.read_tip().serial, .device = tip_.device, .through = tip_.through, .boot = tip_.boot};
+    tip_.ends = tip_.unsure_before = tip_.synced.ends = {};
+    syncer_.emplace(file_, tip_);
     mark(Break::kDiskLost, tip_.through);
   }
 
@@ -193,6 +228,7 @@ class Writer final : public Sink {
   DeviceId device_;
   File file_;
   Tip tip_;
+  std::optional<Syncer> syncer_;  // of file_
   std::array<Stream, kRings.size()> streams_;
   Bytes page_ = Bytes(kPageBytes);
   std::vector<Record> selected_;
@@ -202,8 +238,20 @@ class Writer final : public Sink {
 }  // namespace
 
 std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
-                                  uint64_t bytes) {
-  return std::make_unique<Writer>(folder, device, bytes);
+                                  uint64_t bytes, DeviceClock clock) {
+  return std::make_unique<Writer>(folder, device, bytes, clock);
+}
+
+std::optional<LastWriter> last_writer(const std::filesystem::path& folder, PoolBlock first_block,
+                                      BlockCount blocks) try {
+  const File file(folder, O_RDONLY);
+  if (file.header().first_block != first_block || file.header().blocks != blocks) return std::nullopt;
+  const Tip tip = file.read_tip();
+  const bool same_boot = tip.boot == this_boot();
+  return LastWriter{tip.through, same_boot,
+                    same_boot && tip.is_extended() ? tip.clock : DeviceClock::behind_wall(tip.wall_lead)};
+} catch (const std::runtime_error&) {
+  return std::nullopt;  // the writer, which opens it next, says what is wrong with it
 }
 
 std::vector<std::string> logs_set_aside(const std::filesystem::path& folder) {

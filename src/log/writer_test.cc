@@ -13,6 +13,7 @@
 namespace tenure::log {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using testing::kDawn;
@@ -47,13 +48,16 @@ class Log : public ::testing::Test {
     return !records.empty() && std::ranges::equal(records, std::span(written_).last(records.size()));
   }
   // As a kill leaves it: the writer never closed it.
-  void abandon() {
+  void abandon(std::optional<Extent> synced = {}) {
     sink_.reset();
     const File file(folder_.path(), O_RDWR);
     Tip tip = file.read_tip();
     tip.closed = 0;
+    if (synced) tip.synced = *synced;
     file.commit(tip);
   }
+  Tip tip() const { return File(folder_.path(), O_RDONLY).read_tip(); }
+  Extent extent() const { return {tip().through, tip().ends}; }
 
   testing::Folder folder_;
   testing::Traffic traffic_;
@@ -276,18 +280,82 @@ TEST_F(Log, AChangedByteIsDamageAndCostsOnlyItsPage) {
   EXPECT_EQ(contents.records.back(), written_.back());
 }
 
-TEST_F(Log, PowerLossExplainsATornTail) {
+TEST_F(Log, IsSyncedWhileItRuns) {
   write(1000);
-  abandon();
-  folder_.spoil(kTrafficOffset + 500);
+  const Extent wanted = extent();
+  for (DeviceTime now = traffic_.now(); tip().synced.ends != wanted.ends; std::this_thread::sleep_for(1ms)) {
+    now = std::min(now + 100ms, wanted.through + kMostLost / 2);
+    sink_->append({}, now);
+  }
+  EXPECT_GE(tip().synced.through, wanted.through);
+}
+
+TEST_F(Log, PowerLossExplainsATornTailAndNothingBeforeIt) {
+  write(1000);
+  const Extent synced = extent();
+  const std::vector<Record> kept = written_;
+  write(1000);
+  abandon(synced);
+  folder_.spoil(kTrafficOffset + synced.ends[0] + 500);
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDiskLost));
+
   reopen(kWiped);
-  written_.clear();
+  written_ = kept;
   write(100);
   EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDiskLost, kNewMemory));
   EXPECT_EQ(read_log(folder_).records, written_);
 
-  folder_.spoil(kTrafficOffset + kPageBytes + 100);
-  EXPECT_EQ(read_log(folder_).gaps.back(), kDamage);
+  folder_.spoil(kTrafficOffset + 500);
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDamage, kNewMemory));
+}
+
+TEST_F(Log, ACrashAndAWipeExcuseNothingThatWasSynced) {
+  write(1000);
+  abandon();
+  folder_.spoil(kTrafficOffset + 500);
+  reopen(kWiped);
+  write(100);
+  EXPECT_THAT(read_log(folder_).gaps, Contains(kDamage));
+}
+
+TEST_F(Log, MoreThanASecondLostIsDamage) {
+  write(100);
+  const Extent synced = extent();
+  append(testing::Traffic(kDevice, 8, kDawn + 2s).take(100));
+  abandon(synced);
+  folder_.spoil(kTrafficOffset + synced.ends[0] + 100);
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDamage));
+  reopen();
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDamage));
+}
+
+TEST_F(Log, AnOlderCopyOfItIsDamage) {
+  write(100);
+  sink_->lost_through(traffic_.now() + 2s);
+  EXPECT_THAT(read_log(folder_).gaps, ElementsAre(kNewMemory, kDamage));
+}
+
+// The disk may get any of the pages that were written after the last sync, and keep the tip from before them.
+TEST_F(Log, WritesThatOutranTheSyncedTipSpoilNothingThatItPromises) {
+  reopen(kDevice, 16 << 20);
+  write(3 * kSeveralLaps);
+  const File file(folder_.path(), O_RDONLY);
+  for (int round = 0; round < 100; ++round) {
+    write(kMaxChunkRecords);
+    Tip on_disk = tip();
+    const Position end = std::exchange(on_disk.ends, on_disk.synced.ends)[0];
+    ASSERT_LE(end, file.start(Ring::kTraffic, on_disk) + file.header().pages[0] * kPageBytes);
+  }
+}
+
+TEST_F(Log, TimesFollowAStepOfTheWallClock) {
+  const DeviceClock clock = DeviceClock::behind_wall(1h);
+  sink_.reset();
+  sink_ = open_writer(folder_.path(), kDevice, kSmallLog, clock);
+  write(100);
+  for (Record& record : written_) record.stamp += 1h;
+  EXPECT_EQ(read_log(folder_).records, written_);
+  EXPECT_EQ(last_writer(folder_.path(), kDevice.first_block, kDevice.blocks)->clock.origin, clock.origin);
 }
 
 TEST_F(Log, ADiskThatLostRecordsSaysSo) {

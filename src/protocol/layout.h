@@ -34,6 +34,7 @@ struct Layout {
       next = Address{(raw(region.end()) + 4095) / 4096 * 4096};
     };
     place(header, 1);
+    backing = {header.end(), 1};
     place(heads, kMaxHeads);
     place(policy, kMaxHeads);
     place(slots, uint64_t{kMaxHeads} * kMaxSlots);
@@ -64,6 +65,7 @@ struct Layout {
       if (region.contains(address)) visit(name, region);
     };
     in("header", header);
+    in("backing", backing);
     in("heads", heads);
     in("policy", policy);
     in("slots", slots);
@@ -78,6 +80,7 @@ struct Layout {
 
   BlockCount blocks = 0;
   Region<ControlHeader> header;
+  Region<Backing> backing;  // straight after the header, so that one load can take both
   Region<HeadRecord> heads;
   Region<PolicyRecord> policy;
   Region<SlotRecord> slots;  // by slot_index

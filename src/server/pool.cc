@@ -41,9 +41,11 @@ void repeat(const char* job, const std::stop_token& stop, const std::function<Du
 }  // namespace
 
 Pool::Pool(const PoolOptions& options)
-    : server_(options.server),
+    : last_writer_(log::last_writer(options.log, options.device.first_block, options.device.blocks)),
+      clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
+      server_(options.server),
       device_(complete(options), device_now()),
-      log_(log::open_writer(options.log, device_.info(), options.log_bytes)),
+      log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
       scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {
   server_.start(*this);
@@ -58,6 +60,8 @@ device::Options Pool::complete(const PoolOptions& options) {
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
   device.clock = device_now;
+  device.clock_origin = clock_.origin;
+  if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;
   return device;
 }
 

@@ -3,13 +3,14 @@
 
 #include <thread>
 
+#include "server/clock.h"
 #include "server/server.h"
 
 namespace tenure::server {
 
 struct PoolOptions {
   Options server;
-  device::Options device;  // all but `lanes`, `id_if_new`, `ring` and `clock`
+  device::Options device;  // all but `lanes`, `id_if_new`, `ring` and those about time
   std::filesystem::path log;
   uint64_t log_bytes = 0;
 };
@@ -37,6 +38,8 @@ class Pool : private Backend {
   void save_log(const std::stop_token& stop);
   void scrub(const std::stop_token& stop);
 
+  const std::optional<log::LastWriter> last_writer_;
+  const log::DeviceClock clock_;
   Server server_;
   device::Device device_;
   const std::unique_ptr<log::Sink> log_;

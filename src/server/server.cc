@@ -22,12 +22,6 @@ size_t most_connections(const Limits& limits) {
 
 }  // namespace
 
-DeviceTime device_now() {
-  const auto steady = [] { return std::chrono::steady_clock::now().time_since_epoch(); };
-  static const DeviceTime kOrigin = std::chrono::system_clock::now() - steady();
-  return kOrigin + steady();
-}
-
 LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
   if (claims == 0) claims = std::clamp(cores / 4, 1U, 8U);

@@ -3,12 +3,10 @@
 #pragma once
 
 #include "server/backend.h"
+#include "server/clock.h"
 #include "server/limits.h"
 
 namespace tenure::server {
-
-// The system clock as it stood when the process began, carried on by the steady clock.
-DeviceTime device_now();
 
 struct LaneCounts {
   // `claims` of 0: to suit the cores that this process may use, and shares with `devices` - 1 like it.

@@ -86,8 +86,6 @@ def rejections_logged(case):
             continue
         if unsaved[device].touches(call.earliest, unhurried[device].after(call.latest, 1.0)):
             continue
-        if any(call.earliest < loss.end for loss in history.select("device", "power-loss", device=device)):
-            continue  # the log is never synced
         key = (call.head, call.op, call.block)
         logged[key] -= 1
         yield verdict(logged[key] >= 0, "the log has too few such rejections", call)

@@ -152,10 +152,6 @@ def events_list_fences(case):
     for fence, was_live in case.excuses.seen_fences():
         dump = dumps.get(fence.device)
         unsaved = spans(history.select("device", f"{WIPES} wipe-disk", device=fence.device))
-        if any(
-            fence.before < loss.end for loss in history.select("device", "power-loss", device=fence.device)
-        ):
-            continue  # the log is never synced
         if was_live and dump and fence.by < dump.earliest and not unsaved.touches(fence.before, fence.by + 1):
             moments = logged[fence.head, fence.device]
             right = any(fence.before - CLOCKS < moment < fence.by + CLOCKS for moment in moments)
