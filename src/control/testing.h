@@ -43,6 +43,7 @@ class TestPool : public Runtime {
   std::deque<device::Rig> rigs;
   std::vector<Site> sites;
   std::vector<bool> down;  // its traffic is dropped
+  Duration round_trip = kRoundTrip;
 
  private:
   class TestLink : public Link {
@@ -77,7 +78,7 @@ class TestPool : public Runtime {
 
    private:
     void later(const std::function<void(device::Rig&)>& step) {
-      timers_.push_back(pool_.after(kRoundTrip, [this, step] {
+      timers_.push_back(pool_.after(pool_.round_trip, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];
         if (!broken_) step(pool_.rigs[device_]);
