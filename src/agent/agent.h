@@ -3,13 +3,14 @@
 #pragma once
 
 #include "agent/state.h"
+#include "agent_link/stand_in.h"
 #include "control/site.h"
 #include "protocol/grant.h"
 #include "runtime/task.h"
 
 namespace tenure::agent {
 
-struct Options {
+struct AgentOptions {
   Head head{};
   uint32_t key_generation = 0;
   Key key{};           // the head's
@@ -18,9 +19,9 @@ struct Options {
 };
 
 // The world outside an agent, besides the devices. No call may call back into the agent.
-class Environment {
+class AgentEnvironment {
  public:
-  virtual ~Environment() = default;
+  virtual ~AgentEnvironment() = default;
   // Returns whether the agent's next start will find this state.
   virtual bool save(const State& state) = 0;
   // Whether the worker's process exists, even if it is paused. Once false, false for good.
@@ -34,20 +35,20 @@ class Environment {
   virtual void report(const std::string& /*event*/) {}
 };
 
-class Tenant;
+class DeviceAgent;
 struct Shared;
 
 class Agent {
  public:
-  static constexpr Duration kGrace = 60s;
-
   // `saved`: the last state saved since this host booted.
-  Agent(Runtime& runtime, Options options, Environment& environment, State saved);
+  Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved);
   ~Agent();
 
   enum class Admission : uint8_t { kJoined, kFull, kUnsaved };
+  // The first release's library neither stands in for a stopped agent nor keeps its claims under a new key.
+  enum class Library : uint8_t { kFirstRelease, kCurrent };
   // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
-  Admission join(const Member& member);
+  Admission join(Member member, Library library = Library::kCurrent);
 
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
@@ -55,7 +56,8 @@ class Agent {
   // Takes on the devices that it does not have yet.
   void extend(std::span<const control::Site> devices, uint32_t hosts);
 
-  // Before an orderly exit: if workers still run, asks for kGrace against being fenced for silence.
+  // Before an orderly exit: if workers still run, sees to it that the host is not fenced for silence within
+  // kGrace. Either they stand in for the agent, or it asks every device for the whole of that time.
   Task<> stop();
 
   const State& state() const;
@@ -64,13 +66,16 @@ class Agent {
 
  private:
   void members_changed();
+  bool can_all_stand_in() const;
   Task<> watch_workers();
   Task<> send_grants();
   std::optional<Slot> vacant_slot() const;
 
   std::unique_ptr<Shared> shared_;
-  std::vector<std::unique_ptr<Tenant>> tenants_;
+  std::vector<std::unique_ptr<DeviceAgent>> devices_;
   std::map<Use, Grant> sent_;
+  std::map<Use, Library> joined_;  // with this run of the agent
+  bool stopping_ = false;
   Task<> watch_task_;
   Task<> grant_task_;
 };

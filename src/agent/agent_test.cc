@@ -4,15 +4,15 @@
 
 #include <set>
 
-#include "agent/messages.h"
 #include "agent/run_folder.h"
+#include "agent_link/messages.h"
 #include "control/policy.h"
 #include "control/testing.h"
 
 namespace tenure::agent {
 namespace {
 
-struct Host : Environment {
+struct Host : AgentEnvironment {
   explicit Host(control::TestPool& on) : pool(on) { start(); }
 
   bool save(const State& state) override {
@@ -22,10 +22,10 @@ struct Host : Environment {
   bool lives(Use use) override { return living.contains(use); }
   void grant(Use use, const Grant& grant) override { grants[use] = decode_grant(encode_grant(grant)); }
 
-  void start() { agent.emplace(pool, Options{.devices = pool.sites}, *this, saved); }
+  void start() { agent.emplace(pool, AgentOptions{.key = key, .devices = pool.sites}, *this, saved); }
   Agent::Admission join(uint64_t use) {
     living.insert(Use{use});
-    const Agent::Admission admission = agent->join({Use{use}, "worker"});
+    const Agent::Admission admission = agent->join({Use{use}, "worker"}, library);
     pool.pass(20ms);
     return admission;
   }
@@ -36,6 +36,8 @@ struct Host : Environment {
 
   control::TestPool& pool;
   State saved;
+  Key key{};
+  Agent::Library library = Agent::Library::kCurrent;
   bool full = false;
   std::set<Use> living;
   std::map<Use, Grant> grants;
@@ -84,7 +86,7 @@ TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
   const device::Client stopped = rig.connect(
       {.device = host.worker(1).identity().device, .incarnation = Incarnation{1}, .role = Role::kAgent});
   const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
-  ASSERT_EQ(stopped.send_store(grace, bytes_of(device::kStart + Agent::kGrace)).status(), Status::kOk);
+  ASSERT_EQ(stopped.send_store(grace, bytes_of(device::kStart + kGrace)).status(), Status::kOk);
   pool.pass(1200ms);
   EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
 }
@@ -94,6 +96,70 @@ TEST_F(AgentTest, KeepsTheGraceThatItAskedFor) {
   pool.run(host.agent->stop());
   pool.pass(3s);
   EXPECT_NE(rig.record(0).grace_until, DeviceTime());
+}
+
+TEST_F(AgentTest, WorkersThatStandInGetAShortGraceAndRenewIt) {
+  host.join(1);
+  pool.run(host.agent->stop());
+  host.agent.reset();
+  const auto grace_left = [&] {
+    return rig.record(0).grace_until - device::kStart - pool.now().time_since_epoch();
+  };
+  EXPECT_LE(grace_left(), kGraceStep);
+  StandIn stand_in(pool);
+  stand_in.update(host.grants.at(Use{1}));
+  pool.pass(kGrace - 1s);
+  EXPECT_GT(grace_left(), 0s);
+  pool.pass(1s);
+  EXPECT_LE(grace_left(), 0s);
+}
+
+TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfAWorkerCannotStandIn) {
+  host.join(1);
+  host.library = Agent::Library::kFirstRelease;
+  host.join(2);
+  pool.down[0] = true;
+  const Runtime::Timer back = pool.after(10s, [this] { pool.down[0] = false; });
+  pool.run(host.agent->stop());
+  EXPECT_GE(rig.record(0).grace_until, device::kStart + 10s + kGrace);
+  EXPECT_FALSE(host.grants.at(Use{1}).agent_stops);
+}
+
+TEST_F(AgentTest, ANewKeyFencesOnlyAWorkerThatWouldTakeItForAFence) {
+  for (const uint64_t use : {1, 2}) {
+    host.join(use);
+    ASSERT_EQ(rig.claim(host.worker(use), use * 100, 100), Status::kOk);
+  }
+  host.key = Key{1};
+  host.start();
+  host.join(1);
+  host.library = Agent::Library::kFirstRelease;
+  host.join(2);
+  EXPECT_EQ(host.worker(1).identity().epoch, Epoch{1});
+  EXPECT_EQ(host.worker(2).identity().epoch, Epoch{2});
+  EXPECT_EQ(rig.record(0).owned, 100);
+}
+
+TEST_F(AgentTest, SweepsThoughItRebootsSoonerThanAnyWaitEnds) {
+  host.join(1);
+  ASSERT_EQ(rig.claim(host.worker(1), 0, 10), Status::kOk);
+  for (int boot = 0; boot < 2; ++boot) {
+    host.saved = {};
+    host.start();
+    pool.pass(50ms);
+  }
+  EXPECT_EQ(rig.header().free, 1100);
+}
+
+TEST_F(AgentTest, SweepsForAnotherHostThoughItRestartsSoonerThanAnyWaitEnds) {
+  const device::Client other = rig.worker(1);
+  ASSERT_EQ(rig.claim(other, 0, 10), Status::kOk);
+  rig.fence(other);
+  for (int run = 0; run < 16; ++run) {
+    host.start();
+    pool.pass(210ms);
+  }
+  EXPECT_EQ(rig.record(1).stale, 0);
 }
 
 TEST_F(AgentTest, UsesNothingThatItCouldNotSave) {
@@ -158,7 +224,7 @@ TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
 TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
   host.agent.reset();
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
-  host.agent.emplace(pool, Options{.hosts = kMaxHeads, .devices = pool.sites}, host, host.saved);
+  host.agent.emplace(pool, AgentOptions{.hosts = kMaxHeads, .devices = pool.sites}, host, host.saved);
   const Address tended = control::Board::at(rig.layout, offsetof(control::Board, tended));
   for (int word = 0; word < 8; ++word) {
     const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();

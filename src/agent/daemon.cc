@@ -34,7 +34,7 @@ Fd listen_at(const std::filesystem::path& path) {
 
 }  // namespace
 
-Daemon::Daemon(net::Loop& loop, Options options, const cluster::HostConfig& host)
+Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::HostConfig& host)
     : loop_(loop),
       head_(host.head),
       folder_(host.run, host.head),
@@ -111,8 +111,10 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
   } else if (letter.type == "join" && !peer.joined) {
-    join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
-                fit(fields.at("version"), sizeof(SlotLabel::version))});
+    join(peer,
+         {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
+          fit(fields.at("version"), sizeof(SlotLabel::version))},
+         fields.value("stands_in", false) ? Agent::Library::kCurrent : Agent::Library::kFirstRelease);
   } else if (letter.type == "answer") {
     if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
       question.mapped()(std::move(fields.at("answer")));
@@ -123,7 +125,7 @@ void Daemon::handle(Peer& peer, Letter& letter) {
 }
 
 // A worker becomes a member only once it holds its lock, so from then on a free lock means that it is gone.
-void Daemon::join(Peer& peer, const Member& member) {
+void Daemon::join(Peer& peer, const Member& member, Agent::Library library) {
   if (!folder_.is_locked(member.use)) {
     drop_unused_lock(peer);
     peer.use = Use{loop_.random() | 1};
@@ -132,7 +134,7 @@ void Daemon::join(Peer& peer, const Member& member) {
   }
   if (peer.use != member.use) drop_unused_lock(peer);
   peer.use = member.use;
-  const Agent::Admission admission = agent_.join(member);
+  const Agent::Admission admission = agent_.join(member, library);
   peer.joined = admission == Agent::Admission::kJoined;
   if (admission == Agent::Admission::kFull) {
     refuse(peer.socket,

@@ -4,15 +4,15 @@
 #include <list>
 
 #include "agent/agent.h"
-#include "agent/messages.h"
 #include "agent/run_folder.h"
+#include "agent_link/messages.h"
 #include "net/loop.h"
 
 namespace tenure::agent {
 
-class Daemon : private Environment {
+class Daemon : private AgentEnvironment {
  public:
-  Daemon(net::Loop& loop, Options options, const cluster::HostConfig& host);
+  Daemon(net::Loop& loop, AgentOptions options, const cluster::HostConfig& host);
 
   Agent& agent() { return agent_; }
 
@@ -41,7 +41,7 @@ class Daemon : private Environment {
   void accept();
   void receive(std::list<Peer>::iterator peer);
   void handle(Peer& peer, Letter& letter);
-  void join(Peer& peer, const Member& member);
+  void join(Peer& peer, const Member& member, Agent::Library library);
   void drop_unused_lock(const Peer& peer);
   Task<> answer(Peer& peer, std::string topic);
   Peer* peer_of(Use use);

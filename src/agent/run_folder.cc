@@ -5,7 +5,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "agent/messages.h"
+#include <set>
+
+#include "agent_link/messages.h"
 #include "cluster/config.h"
 
 namespace tenure::agent {
@@ -26,8 +28,8 @@ Unit below(const Json& number, uint64_t limit) {
 State state_of(const Json& file) {
   State state;
   for (const Json& worker : file.at("workers")) {
-    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {worker.at("use"), worker.at("name"),
-                                                                worker.at("version")};
+    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {
+        worker.at("use"), worker.at("name"), worker.at("version"), worker.value("key_mark", uint64_t{})};
   }
   for (const Json& device : file.at("devices")) {
     Attachment& attachment = state.attachments[below<DeviceIndex>(device.at("index"), kMaxDevices)];
@@ -55,6 +57,7 @@ std::string format_state(const State& state, Head head, std::string_view boot) {
   for (const auto& [slot, member] : state.members) {
     workers.push_back(
         {{"slot", slot}, {"use", member.use}, {"name", member.name}, {"version", member.version}});
+    if (member.key_mark != 0) workers.back()["key_mark"] = member.key_mark;
   }
   Json devices = Json::array();
   for (const auto& [index, attachment] : state.attachments) {
@@ -104,19 +107,33 @@ State RunFolder::load() {
     if (std::filesystem::exists(file)) state = parse_state(read_file(file), head_, boot_);
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
-        fmt::format("cannot resume from {}: {}. Removing it starts afresh, at the cost of this host's claims",
+        fmt::format("cannot resume from {}: {}. Remove it, and the agent goes by its workers' files",
                     file.string(), error.what()));
   }
-  std::map<std::filesystem::path, Use> members;
-  for (const auto& [slot, member] : state.members) members.emplace(lock_path(member.use), member.use);
+  std::set<Use> strangers;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder_)) {
-    if (const auto member = members.find(path); member != members.end()) {
-      locks_[member->second] = open_file(path, O_RDWR);
-    } else if (path.filename().string().starts_with(kLockPrefix)) {
-      std::filesystem::remove(path);
-    }
+    const std::string name = path.filename();
+    if (!name.starts_with(kLockPrefix)) continue;
+    const Use use{std::strtoull(name.c_str() + kLockPrefix.size(), nullptr, 16)};
+    if (path != lock_path(use)) continue;
+    locks_[use].file = open_file(path, O_RDWR);
+    strangers.insert(use);
+    if (is_locked(use)) state.merge(read_part(use));
   }
+  for (const auto& [slot, member] : state.members) strangers.erase(member.use);
+  for (const Use use : strangers) remove_lock(use);
   return state;
+}
+
+// The worker can write to the file too, so whatever is not its own part counts for nothing.
+State RunFolder::read_part(Use use) const {
+  try {
+    const State part = parse_state(read_file(lock_path(use)), head_, boot_);
+    const bool own = part.members.size() == 1 && part.members.begin()->second.use == use;
+    return own ? part : State();
+  } catch (const std::runtime_error&) {
+    return {};
+  }
 }
 
 // No fsync: the state need only outlive this process, and a wait for the disk would hold up the beats.
@@ -124,6 +141,16 @@ void RunFolder::save(const State& state) {
   const std::filesystem::path draft = folder_ / "state.new";
   write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), format_state(state, head_, boot_), draft);
   std::filesystem::rename(draft, folder_ / kStateFile);
+  for (const auto& [slot, member] : state.members) {
+    const auto lock = locks_.find(member.use);
+    State part = state.part_of(slot);
+    if (lock == locks_.end() || lock->second.part == part) continue;
+    const Fd& file = lock->second.file;
+    checked(ftruncate(file.get(), 0), "cannot empty a worker's file");
+    checked(lseek(file.get(), 0, SEEK_SET), "cannot rewind a worker's file");
+    write_all(file, format_state(part, head_, boot_), lock_path(member.use));
+    lock->second.part = std::move(part);
+  }
 }
 
 std::filesystem::path RunFolder::lock_path(Use use) const {
@@ -132,7 +159,7 @@ std::filesystem::path RunFolder::lock_path(Use use) const {
 
 const Fd& RunFolder::make_lock(Use use) {
   Fd file = open_file(lock_path(use), O_RDWR | O_CREAT | O_EXCL);
-  return locks_[use] = std::move(file);
+  return locks_[use].file = std::move(file);
 }
 
 // F_OFD_GETLK sees a POSIX lock whoever holds it, in whatever PID namespace.
@@ -142,7 +169,7 @@ bool RunFolder::is_locked(Use use) const {
   struct flock probe {
     .l_type = F_WRLCK, .l_whence = SEEK_SET
   };
-  checked(fcntl(file->second.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
+  checked(fcntl(file->second.file.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
   return probe.l_type != F_UNLCK;
 }
 

@@ -16,7 +16,7 @@ class RunFolder {
   // Makes it if need be, and locks it. Throws if another agent has it.
   RunFolder(std::filesystem::path folder, Head head);
 
-  // Removes the files of workers that are not members.
+  // The saved state, caught up with the files of living workers. Removes the files of all but members.
   State load();
   void save(const State& state);  // throws std::system_error
 
@@ -26,14 +26,20 @@ class RunFolder {
   void remove_lock(Use use);
 
  private:
+  struct WorkerFile {
+    Fd file;
+    State part;  // as last written there
+  };
+
   std::filesystem::path lock_path(Use use) const;
+  State read_part(Use use) const;
 
   const std::filesystem::path folder_;
   const Head head_;
   const std::string boot_;
   Fd own_lock_;
   // Kept open, so that neither a shortage of descriptors nor `rm` looks like a death.
-  std::map<Use, Fd> locks_;
+  std::map<Use, WorkerFile> locks_;
 };
 
 }  // namespace tenure::agent

@@ -9,8 +9,8 @@ namespace tenure::agent {
 
 struct Shared {
   Runtime& runtime;
-  Options options;
-  Environment& environment;
+  AgentOptions options;
+  AgentEnvironment& environment;
   State state;  // as saved, but for members that have died since
   Signal grants_due{runtime};
 

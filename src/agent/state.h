@@ -16,6 +16,7 @@ struct Member {
   Use use{};
   std::string name;
   std::string version;
+  uint64_t key_mark = 0;  // tells which of the head's keys its credentials came from; 0 if unknown
   bool operator==(const Member&) const = default;
 };
 
@@ -40,6 +41,11 @@ struct Attachment {
 struct State {
   std::map<Slot, Member> members;
   std::map<DeviceIndex, Attachment> attachments;
+
+  // What must be known for as long as the worker in `slot` lives. It is also kept in that worker's file.
+  State part_of(Slot slot) const;
+  // Catches up with a living worker's part, in case this state is older.
+  void merge(const State& part);
   bool operator==(const State&) const = default;
 };
 

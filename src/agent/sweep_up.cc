@@ -1,3 +1,5 @@
+// Every wait here is measured from what the head records say, never from the agent's own start. An agent may
+// live for less than any wait, and so may all that follow it.
 #include "agent/sweep_up.h"
 
 #include <fmt/core.h>
@@ -18,26 +20,29 @@ bool in_hand(BlockCount earlier, BlockCount now) {
   return earlier > now && now != 0 && (earlier - now) * (2s / kLook) >= now;
 }
 
-bool is_our_turn(const control::Heads& heads, Head own) {
+// Whether some head's blocks have waited long enough: the agent's own for `own_wait`, or another's for
+// kOverdue. Each fence overwrites the time of the last, so a head with two that are unswept is overdue.
+bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
   for (size_t head = 0; head < heads.records.size(); ++head) {
     const HeadRecord& record = heads.records[head];
-    if (control::needs_sweep(record) && (head == raw(own) || heads.now - record.fenced_at >= kOverdue)) {
-      return true;
-    }
+    if (!control::needs_sweep(record)) continue;
+    if (record.swept + 1 < record.tenancy.fenced_through()) return true;
+    if (heads.now - record.fenced_at >= (head == raw(own) ? own_wait : kOverdue)) return true;
   }
   return false;
 }
 
-// How many agents may be about to sweep as well. Hundreds would fill the device's link, and silence
-// heartbeats.
-uint64_t count_rivals(const control::Heads& first, const control::Heads& second, Head own) {
-  const bool succeeds = raw(own) < first.records.size() && control::needs_sweep(first.records[raw(own)]);
+// Draws lots among the agents that may be about to sweep as well: hundreds would fill the device's link, and
+// silence heartbeats. With no manager the dead stay live, so an `earlier` look tells better who is there.
+bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Heads* earlier, Head own) {
+  const bool succeeds = control::needs_sweep(heads.of(own));
   uint64_t rivals = 0;
-  for (size_t head = 0; head < std::min(first.records.size(), second.records.size()); ++head) {
-    const HeadRecord& record = first.records[head];
-    rivals += record.beat != second.records[head].beat && (!succeeds || control::needs_sweep(record)) ? 1 : 0;
+  for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+    const HeadRecord& record = heads.records[raw(head)];
+    const bool lives = earlier != nullptr ? record.beat != earlier->of(head).beat : record.tenancy.is_live();
+    rivals += lives && (!succeeds || control::needs_sweep(record)) ? 1 : 0;
   }
-  return rivals;
+  return rivals <= kMostSweepers || runtime.random() % rivals < kMostSweepers;
 }
 
 // Reading every head record is 128 KiB at 1,024 heads. A manager's word for it is 8 bytes.
@@ -47,13 +52,36 @@ Task<bool> is_tended(Channel& bulk, const Layout& layout) {
   co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < 1s;
 }
 
+// Returns whether nothing is left of what `heads` shows.
+Task<bool> sweep(const Shared& shared, const Layout& layout, Channel& bulk, const control::Heads& heads) {
+  const control::Swept swept =
+      co_await control::sweep_heads(bulk, layout, heads, control::random_start(shared.runtime));
+  if (swept.freed != 0) {
+    shared.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
+                                          raw(bulk.identity().device_index), swept.freed));
+  }
+  co_return heads.ok() && swept.status == Status::kOk;
+}
+
+// Does at once what the agent's earlier runs left overdue, since this one may not live for two looks either.
+Task<> catch_up(const Shared& shared, const Layout& layout, Channel& bulk) {
+  const bool tended = co_await is_tended(bulk, layout);
+  if (tended) co_return;
+  const control::Heads heads = co_await control::read_heads(bulk, layout);
+  const Head own = shared.options.head;
+  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(shared.runtime, heads, nullptr, own)) {
+    co_await sweep(shared, layout, bulk, heads);
+  }
+}
+
 }  // namespace
 
 Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool succeeds) {
   Runtime& runtime = shared.runtime;
-  // Agents that start together must not look together.
+  const Head own = shared.options.head;
+  co_await catch_up(shared, layout, bulk);
+  // Agents that start together must not go on looking together.
   Duration pause = succeeds ? kLook : Duration(runtime.random() % shared.scan_interval().count());
-  Duration waited{};  // a head that is fenced again and again never has an old fence
   uint64_t count = 0;
   int quick_looks = succeeds ? kQuickLooks : 0;
   for (;;) {
@@ -62,30 +90,20 @@ Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool 
     bool tended = false;
     if (pause != kLook || shared.is_large()) tended = co_await is_tended(bulk, layout);
     if (tended) {
-      waited = 0s;
       pause = quick_looks > 0 && --quick_looks > 0 ? kLook : shared.scan_interval();
       continue;
     }
     const control::Heads first = co_await control::read_heads(bulk, layout, count);
     count = std::max<uint64_t>(count, first.records.size());
-    waited = std::ranges::any_of(first.records, control::needs_sweep) ? waited + pause : 0s;
     pause = shared.scan_interval();
-    if (waited < kOverdue + pause && !is_our_turn(first, shared.options.head)) continue;
+    if (!is_our_turn(first, own, 0s)) continue;
 
     co_await sleep(runtime, kLook);
     const control::Heads second = co_await control::read_heads(bulk, layout, count);
-    const uint64_t rivals = count_rivals(first, second, shared.options.head);
-    if (rivals > kMostSweepers && runtime.random() % rivals >= kMostSweepers) continue;
-    if (in_hand(first.stale(), second.stale())) {
-      pause = kLook;
-      continue;
-    }
-    const control::Swept swept =
-        co_await control::sweep_heads(bulk, layout, second, control::random_start(runtime));
-    if (!second.ok() || swept.status != Status::kOk) pause = kLook;
-    if (swept.freed == 0) continue;
-    shared.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
-                                          raw(bulk.identity().device_index), swept.freed));
+    if (!wins_lot(runtime, second, &first, own)) continue;
+    bool done = false;
+    if (!in_hand(first.stale(), second.stale())) done = co_await sweep(shared, layout, bulk, second);
+    if (!done) pause = kLook;
   }
 }
 

@@ -51,7 +51,9 @@ TEST_F(ControlAreaTest, HeaderFieldsHaveTheirOwnWriters) {
 TEST_F(ControlAreaTest, HeadRecordFieldsHaveTheirOwnWriters) {
   for (size_t offset = 0; offset < sizeof(HeadRecord); offset += 8) {
     std::string expected = offset == offsetof(HeadRecord, swept) ? "/mawo" : "/";
-    if (offset == offsetof(HeadRecord, beat) || offset == offsetof(HeadRecord, grace_until)) expected = "a/a";
+    if (offset == offsetof(HeadRecord, beat) || offset == offsetof(HeadRecord, grace_until)) {
+      expected = "aw/aw";
+    }
     EXPECT_EQ(writers(layout.heads.at(0) + offset), expected) << offset;
   }
 }

@@ -78,9 +78,10 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers))) return true;
   const Address record = layout.heads.at(raw(caller.head));
   const uint64_t first_label = Layout::slot_index(caller.head, Slot{0});
+  // Workers beat for their host while its agent is stopped.
+  if (within(record + offsetof(HeadRecord, beat), record + offsetof(HeadRecord, swept))) return true;
   return caller.role == Role::kAgent &&
-         (within(record + offsetof(HeadRecord, beat), record + offsetof(HeadRecord, swept)) ||
-          within(layout.labels.at(first_label), layout.labels.at(first_label + kMaxSlots)));
+         within(layout.labels.at(first_label), layout.labels.at(first_label + kMaxSlots));
 }
 
 bool may_swap(const Caller& caller, const Layout& layout, Address address, uint64_t from, uint64_t to,

@@ -1,1 +1,1 @@
-tenure_component(library tenure_worker tenure_agent tenure_cluster tenure_net nlohmann_json::nlohmann_json)
+tenure_component(library tenure_worker tenure_agent_link tenure_cluster tenure_net nlohmann_json::nlohmann_json)

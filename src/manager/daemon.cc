@@ -9,7 +9,7 @@
 namespace tenure::manager {
 namespace {
 
-class Disk : public Environment {
+class Disk : public ManagerEnvironment {
  public:
   explicit Disk(const cluster::Path& folder) : file_(folder / "policy.json") {}
 
@@ -52,8 +52,8 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   cluster::make_runtime_folder(config);
   net::Loop loop;
   Disk disk(config.managers[index].state);
-  const Options options{index, static_cast<unsigned>(config.managers.size()), config.managers_key(),
-                        control::sites_of(config)};
+  const ManagerOptions options{index, static_cast<unsigned>(config.managers.size()), config.managers_key(),
+                               control::sites_of(config)};
   Manager manager(loop, options, disk, disk.load());
   const control::ConfigWatch watch(
       loop, config.dir, [&manager](const cluster::Config& now) { manager.extend(control::sites_of(now)); });

@@ -1,7 +1,7 @@
 #include "manager/manager.h"
 
 #include "control/shares.h"
-#include "manager/warden.h"
+#include "manager/device_manager.h"
 
 namespace tenure::manager {
 namespace {
@@ -12,7 +12,8 @@ constexpr Duration kSettleInterval = 1s;
 
 }  // namespace
 
-Manager::Manager(Runtime& runtime, const Options& options, Environment& environment, control::Policy saved)
+Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnvironment& environment,
+                 control::Policy saved)
     : runtime_(runtime),
       environment_(environment),
       sweep_start_(control::start_of(options.index, options.managers)),
@@ -28,16 +29,16 @@ Manager::~Manager() = default;
 
 void Manager::extend(std::span<const control::Site> devices) {
   replicas_.extend(devices);
-  while (wardens_.size() < replicas_.ports().size()) {
-    wardens_.push_back(std::make_unique<Warden>(replicas_.ports()[wardens_.size()], environment_, policy_due_,
-                                                sweep_start_));
+  while (devices_.size() < replicas_.ports().size()) {
+    devices_.push_back(std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_,
+                                                       policy_due_, sweep_start_));
   }
 }
 
 std::vector<control::Heads> Manager::polls() const {
   std::vector<control::Heads> polls;
-  polls.reserve(wardens_.size());
-  for (const auto& warden : wardens_) polls.push_back(warden->latest_poll());
+  polls.reserve(devices_.size());
+  for (const auto& device : devices_) polls.push_back(device->latest_poll());
   return polls;
 }
 

@@ -7,7 +7,7 @@
 
 namespace tenure::manager {
 
-struct Options {
+struct ManagerOptions {
   unsigned index = 0;
   unsigned managers = 1;  // in the cluster's configuration
   Key key{};              // the managers'
@@ -15,20 +15,21 @@ struct Options {
 };
 
 // The world outside a manager, besides the devices.
-class Environment {
+class ManagerEnvironment {
  public:
-  virtual ~Environment() = default;
+  virtual ~ManagerEnvironment() = default;
   // Returns whether the policy will now outlive a power loss.
   virtual bool save(const control::Policy& policy) = 0;
   virtual void report(const std::string& /*event*/) {}
 };
 
-class Warden;
+class DeviceManager;
 
 class Manager {
  public:
   // `saved`: what the disk holds, which may be old or empty.
-  Manager(Runtime& runtime, const Options& options, Environment& environment, control::Policy saved);
+  Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnvironment& environment,
+          control::Policy saved);
   ~Manager();
 
   // Takes on the devices that it does not have yet.
@@ -42,13 +43,13 @@ class Manager {
   Task<> keep_policy();
 
   Runtime& runtime_;
-  Environment& environment_;
+  ManagerEnvironment& environment_;
   const control::Start sweep_start_;
   control::Policy policy_;
   control::Policy on_disk_;
   control::Replicas replicas_;
   Signal policy_due_;
-  std::vector<std::unique_ptr<Warden>> wardens_;
+  std::vector<std::unique_ptr<DeviceManager>> devices_;
   Task<> policy_task_;
 };
 

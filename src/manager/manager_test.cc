@@ -13,7 +13,7 @@ namespace {
 
 constexpr Head kHead{5};
 
-struct Disk : Environment {
+struct Disk : ManagerEnvironment {
   bool save(const control::Policy& saved) override {
     if (!full) policy = saved;
     return !full;
@@ -29,7 +29,8 @@ class ManagerTest : public testing::Test {
     pool.add(1024);
   }
   std::unique_ptr<Manager> start(Disk& its) {
-    return std::make_unique<Manager>(pool, Options{.managers = 2, .devices = pool.sites}, its, its.policy);
+    return std::make_unique<Manager>(pool, ManagerOptions{.managers = 2, .devices = pool.sites}, its,
+                                     its.policy);
   }
   template <typename Change>
   control::Outcome command(Change change) {

@@ -5,13 +5,19 @@ namespace {
 
 constexpr int64_t kSuspectPolls = 500ms / kPollInterval;  // longer than any gap between healthy beats
 constexpr size_t kFewestForMass = 8;
-constexpr Duration kMassSilence = 30s;
+constexpr Duration kMostSilence = 30s;
 
 }  // namespace
 
+void Silence::start_over() {
+  for (Watched& watched : heads_) watched.quiet = 0;
+  interrupted_ = true;
+}
+
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
   const control::PoolPolicy policy = control::Board::of(poll.header).policy;
-  if (poll.now < policy.suspension_end()) start_over();
+  if (std::exchange(device_, poll.id) != poll.id || poll.now < policy.suspension_end()) heads_.clear();
+  const int64_t counts = std::exchange(interrupted_, false) ? 0 : 1;
 
   heads_.resize(poll.records.size());
   size_t live = 0;
@@ -21,7 +27,12 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     Watched& watched = heads_[head];
     const bool same =
         record.tenancy.is_live() && record.tenancy == watched.tenancy && record.beat == watched.beat;
-    watched = {record.tenancy, record.beat, same ? watched.quiet + 1 : 0};
+    if (same) {
+      watched.quiet += counts;
+      watched.quiet_in_all += counts;
+    } else {
+      watched = {record.tenancy, record.beat};
+    }
     live += record.tenancy.is_live() ? 1 : 0;
     suspects += watched.quiet >= kSuspectPolls && poll.now >= record.grace_until ? 1 : 0;
   }
@@ -30,11 +41,13 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
   const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live);
   if (was_mass && !mass_) start_over();
 
-  const Duration timeout = mass_ ? std::max(policy.silence(), kMassSilence) : policy.silence();
+  const Duration most = std::max(policy.silence(), kMostSilence);
   std::vector<Fence> fences;
   for (size_t head = 0; head < heads_.size(); ++head) {
     const Watched& watched = heads_[head];
-    if (watched.quiet * kPollInterval >= timeout && poll.now >= poll.records[head].grace_until) {
+    const bool overdue = (!mass_ && watched.quiet * kPollInterval >= policy.silence()) ||
+                         watched.quiet_in_all * kPollInterval >= most;
+    if (overdue && poll.now >= poll.records[head].grace_until) {
       fences.push_back(
           {watched.tenancy.number(), watched.beat, static_cast<Head>(head), FenceCause::kSilence});
     }

@@ -14,8 +14,9 @@ class Silence {
   // Returns the fences that are due. REQUIRES: `poll` was sent a full interval after the last one's reply.
   std::vector<Fence> observe(const control::Heads& poll);
 
-  // After a reconnect: hosts may have been cut off as well.
-  void start_over() { heads_.clear(); }
+  // After a reconnect, hosts may have been cut off as well, and get a new timeout. Their silence in all is
+  // still bounded, or a dead host would live for as long as links kept breaking.
+  void start_over();
 
   bool suspects_network() const { return mass_; }
 
@@ -23,10 +24,13 @@ class Silence {
   struct Watched {
     Tenancy<Incarnation> tenancy;
     uint64_t beat = 0;
-    int64_t quiet = 0;  // polls
+    int64_t quiet = 0;         // polls since its last beat, or since the count started over
+    int64_t quiet_in_all = 0;  // polls since its last beat
   };
 
+  DeviceId device_{};
   std::vector<Watched> heads_;
+  bool interrupted_ = false;  // the next poll may not come a full interval after the last
   bool mass_ = false;
 };
 

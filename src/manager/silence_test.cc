@@ -77,5 +77,24 @@ TEST_F(SilenceTest, StragglersAfterAMassSilenceGetAWholeTimeout) {
   EXPECT_EQ(polls_to_fence(1, 100), 32);
 }
 
+TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughMostOthersKeepStalling) {
+  attach(12);
+  int polls = 0;
+  for (; fences.empty() && polls < 1000; ++polls) polls_to_fence(polls % 25 < 20 ? 8 : 1, 1);
+  EXPECT_EQ(polls, 300);
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].head, Head{0});
+}
+
+TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughTheLinkKeepsBreaking) {
+  attach(2);
+  for (int link = 0; link < 14; ++link) {
+    silence.start_over();
+    ASSERT_EQ(polls_to_fence(1, 21), 0);
+  }
+  silence.start_over();
+  EXPECT_EQ(polls_to_fence(1, 21), 21);
+}
+
 }  // namespace
 }  // namespace tenure::manager

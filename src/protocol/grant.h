@@ -13,7 +13,8 @@ struct Ticket {
   Endpoint endpoint;
   PoolBlock first_block = 0;
   BlockCount blocks = 0;
-  // A credential that differs from the last one means that the last one is fenced. None means nothing new.
+  // A credential for another tenancy than the last one means that the last one is fenced. One for the same
+  // tenancy only brings a new key. None means nothing new.
   std::optional<Credential> credential;
   Status obstacle = Status::kOk;         // why there is no credential: kBanned, kBroken, ...
   FenceCause cause = FenceCause::kNone;  // of the last fence that the agent knows of
@@ -25,6 +26,7 @@ struct Grant {
   Slot slot{};
   uint32_t hosts = 1;           // in the cluster's configuration, for fair shares
   std::vector<Ticket> devices;  // by DeviceIndex; it only grows
+  bool agent_stops = false;     // so its workers must beat for the host until it is back
   bool operator==(const Grant&) const = default;
 };
 

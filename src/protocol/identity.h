@@ -17,9 +17,10 @@ enum class Role : uint8_t { kManager = 1, kAgent, kWorker };
 
 // What a connection carries. A device serves each purpose on threads of its own, so none waits for another.
 enum class Purpose : uint8_t {
-  kClaims,  // short requests that a caller is waiting for
-  kBulk,    // data and table scans
-  kWatch,   // heartbeats, polls and mailbox commands; only these connections get kRung
+  kClaims,   // short requests that a caller is waiting for
+  kBulk,     // data and table scans
+  kWatch,    // heartbeats, polls and mailbox commands; only these connections get kRung
+  kService,  // protocol/service.h
 };
 
 // A worker's connection replaces, and first drains, any earlier one with the same identity.
@@ -36,6 +37,11 @@ struct Identity {
   DeviceIndex device_index{};
   std::array<uint8_t, 6> zero{};
 
+  // Whether both name one stay in one slot of one incarnation, whatever the key and the purpose.
+  bool same_tenancy(const Identity& other) const {
+    return device == other.device && incarnation == other.incarnation && epoch == other.epoch &&
+           head == other.head && slot == other.slot;
+  }
   bool operator==(const Identity&) const = default;
 };
 static_assert(sizeof(Identity) == 40);

@@ -43,6 +43,9 @@ class Channel : private Link::Observer {
   // Answers all that is waiting, and all later requests, with `status`. Not from inside a handler.
   void shut(Status status, FenceCause cause);
 
+  // Later links use this key, which must be for the same tenancy. A link that is open stays open.
+  void rekey(const Credential& credential) { credential_ = credential.for_purpose(identity().purpose); }
+
   void on_ring(Runtime::Callback callback) { on_ring_ = std::move(callback); }
   // An open link has closed. No ring is heard until a request opens another.
   void on_break(Runtime::Callback callback) { on_break_ = std::move(callback); }
@@ -77,7 +80,7 @@ class Channel : private Link::Observer {
 
   Runtime& runtime_;
   const Endpoint endpoint_;
-  const Credential credential_;
+  Credential credential_;
   const Duration patience_;
 
   enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;

@@ -33,7 +33,12 @@ void Router::update(const Grant& grant) {
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     const Ticket& ticket = grant.devices[device];
     std::shared_ptr<Tenant>& tenant = tenants_[device];
-    if (!ticket.credential || (tenant && tenant->port.credential() == *ticket.credential)) continue;
+    if (!ticket.credential) continue;
+    if (tenant && tenant->port.identity().same_tenancy(ticket.credential->identity)) {
+      tenant->port.claims().rekey(*ticket.credential);
+      tenant->port.bulk().rekey(*ticket.credential);
+      continue;
+    }
     if (auto old = std::exchange(tenant, std::make_shared<Tenant>(runtime_, ticket))) {
       const bool same_memory = old->port.identity().device == tenant->port.identity().device;
       retire(std::move(old), same_memory ? ticket.cause : FenceCause::kDeviceLost);

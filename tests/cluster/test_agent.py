@@ -200,3 +200,70 @@ def test_nonsense_on_the_socket_costs_only_that_connection(configure):
     assert b"upgrade the agent" in reply
     assert claim.release()
     assert cluster.agents[0].running
+
+
+def test_blocks_come_back_soon_when_the_workers_die_after_their_agent_stopped(daemons):
+    worker = daemons.spawn_worker(head=0)
+    worker.claim(blocks=100)
+    assert daemons.agents[0].stop() == 0
+    worker.kill()
+    wait_until(lambda: daemons.status()["owned"] == 0, timeout=10)
+
+
+@pytest.mark.parametrize(("away", "back"), [("pause", "resume"), ("kill", "start")])
+def test_an_agent_that_stops_while_a_device_is_away_keeps_its_grace(daemons, away, back):
+    claim = daemons.connect(head=0).claim(blocks=1)
+    getattr(daemons.devices[0], away)()
+    assert daemons.agents[0].stop() == 0
+    getattr(daemons.devices[0], back)()
+    time.sleep(7)
+    assert (daemons.host(0)["state"], daemons.host(0)["in_grace"]) == ("live", True)
+    daemons.agents[0].start()
+    wait_until(lambda: not daemons.host(0)["in_grace"])
+    assert claim.release()
+
+
+def test_claims_outlive_a_change_to_another_clusters_keys(daemons, configure):
+    worker = daemons.connect(head=0)
+    claim = worker.claim(blocks=100)
+    claim.write(0, b"kept")
+    shutil.copytree(configure().dir / "keys", daemons.dir / "keys", dirs_exist_ok=True)
+    for daemon in daemons.devices + daemons.managers + daemons.agents:
+        daemon.restart()
+    assert claim.read(0, 4, timeout=30) == b"kept"
+    assert claim.release()
+    assert daemons.status()["owned"] == 0
+
+
+@pytest.mark.parametrize("fenced_since", [False, True])
+def test_an_older_state_file_costs_no_claim(daemons, fenced_since):
+    agent, state = daemons.agents[0], daemons.agents[0].memory / "state.json"
+    daemons.connect(head=0).close()
+    older = state.read_bytes()
+    if fenced_since:
+        daemons.tenure("fence", 0)
+    worker = daemons.spawn_worker(head=0)
+    claim = worker.claim(blocks=5)
+    worker.pause()
+    agent.kill()
+    state.write_bytes(older)
+    agent.start()
+    assert daemons.connect(head=0).claim(blocks=1).release()
+    worker.resume()
+    assert claim.release()
+
+
+def test_blocks_come_back_with_no_manager_while_every_host_keeps_rebooting(configure):
+    cluster = configure().start()
+    for head in (0, 1):
+        cluster.spawn_worker(head=head).claim(blocks=100)
+    cluster.managers[0].kill()
+
+    def reboot_all():
+        for head in (0, 1):
+            cluster.reboot(head)
+        time.sleep(0.2)
+        return cluster.status()["owned"] == 0
+
+    wait_until(reboot_all, timeout=10)
+    cluster.audit()

@@ -53,6 +53,7 @@ std::vector<Faults::Blow> Faults::process_blows() {
       {"fault: worker closed", [this] { with_any_worker(&Host::close_worker); }},
       {"fault: agent killed", [this] { any_host().kill_agent(outage_end()); }},
       {"fault: agent stopped", [this] { any_host().stop_agent(world_.outage()); }},
+      {"fault: agent's state file older", [this] { any_host().restore_old_state(outage_end()); }},
       {"fault: host rebooted", [this] { reboot(any_host()); }},
       {"fault: all hosts rebooted",
        [this] { std::ranges::for_each(cast_.hosts, [&](Host& host) { reboot(host); }); }},
@@ -163,7 +164,12 @@ void Faults::rolling_restart() {
     announce("fault: one daemon restarted or stalled");
     const Duration outage = world_.outage();
     const Time end = world_.end_of(outage);
-    const std::array<std::function<void()>, 6> restarts = {
+    const std::array<std::function<void()>, 8> restarts = {
+        [&] { any_host().restore_old_state(world_.end_of(std::min<Duration>(outage, 1s))); },
+        [&] {
+          chance_.one_in(2) ? any_server().pause_until(end) : world_.kill(any_server(), end, false);
+          any_host().stop_agent(outage + 5s);
+        },
         [&] { any_host().kill_agent(world_.end_of(std::min<Duration>(outage, 1s))); },
         [&] { any_host().stop_agent(outage); },
         [&] { chance_.pick(cast_.managers).kill(end); },
@@ -177,6 +183,24 @@ void Faults::rolling_restart() {
     chance_.pick(restarts)();
     world_.scheduler.at(end, [this] { rolling_restart(); });
   });
+}
+
+void Faults::flap(Duration period) {
+  if (world_.calm()) return;
+  announce("fault: all hosts rebooted, with no manager");
+  for (ManagerHost& manager : cast_.managers) manager.kill(world_.calm_at);
+  for (Host& host : cast_.hosts) host.power_off(world_.now());
+  world_.scheduler.after(period, [this, period] { flap(period); });
+}
+
+void Faults::stall_most() {
+  if (world_.calm()) return;
+  announce("fault: most hosts stalled, and one dead");
+  if (cast_.hosts.front().on()) cast_.hosts.front().power_off(world_.calm_at);
+  for (Process* process : world_.network.processes()) {
+    if (process->beats_for) pause(*process, world_.end_of(2s));
+  }
+  world_.scheduler.after(2500ms, [this] { stall_most(); });
 }
 
 void Faults::blackout() {

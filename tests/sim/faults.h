@@ -14,6 +14,10 @@ class Faults {
   void storm();
   // One daemon at a time restarts, or a manager or a device stalls. Nobody may be fenced.
   void rolling_restart();
+  // Every manager is dead, and every host reboots once in each `period`.
+  void flap(Duration period);
+  // The first host dies, while the others stall again and again, as if the network were at fault.
+  void stall_most();
   // Every host is cut off at once. Nobody may be fenced.
   void blackout();
 

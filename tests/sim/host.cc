@@ -35,17 +35,30 @@ void Host::power_off(std::optional<Time> boot_at) {
   on_ = false;
   ++boots_;
   daemon_.reset();
+  stand_ins_.clear();
   users_.clear();
   saved_ = {};
+  older_.clear();
+  parts_.clear();
   world_.alibis.impair(head, std::nullopt, boot_at.value_or(Time::max()));
   if (boot_at) while_on(*boot_at, [this] { boot(); });
 }
 
 void Host::start_agent() {
-  const agent::Options options{head, key_generation, head_key(world_.root, head, key_generation),
-                               world_.heads, world_.sites};
+  const agent::AgentOptions options{head, key_generation, head_key(world_.root, head, key_generation),
+                                    world_.heads, world_.sites};
+  bool caught_up = false;
+  for (const auto& [use, part] : parts_) {
+    if (lives(use)) saved_.merge(part);
+    caught_up |= lives(use);
+  }
+  // With no worker's file to go by, the agent may attach anew, or wait until its own incarnation is fenced.
+  if (std::exchange(restored_, false) && !caught_up) {
+    world_.alibis.booted(head);
+    world_.alibis.impair(head, std::nullopt, world_.now() + 1min);
+  }
   Daemon& daemon = daemon_.emplace(*this);
-  daemon.agent.emplace(daemon.process, options, static_cast<Environment&>(*this), saved_);
+  daemon.agent.emplace(daemon.process, options, static_cast<AgentEnvironment&>(*this), saved_);
   for (const auto& [use, user] : users_) join(use);
 }
 
@@ -56,23 +69,39 @@ void Host::kill_agent(Time restart_at) {
   while_on(restart_at, [this] { start_agent(); });
 }
 
+void Host::restore_old_state(Time restart_at) {
+  if (!daemon_ || older_.empty()) return;
+  kill_agent(restart_at);
+  saved_ = world_.chance.pick(older_);
+  restored_ = true;
+}
+
 void Host::stop_agent(Duration downtime) {
+  terminate([this, downtime] { kill_agent(world_.end_of(downtime)); });
+}
+
+void Host::shut_down() {
+  terminate([this] { power_off(std::nullopt); });
+}
+
+void Host::terminate(const std::function<void()>& then) {
   if (!daemon_) return;
-  daemon_->process.post(0s, [this, downtime] {
-    if (!daemon_->stopping.running()) daemon_->stopping = stop_then_restart(downtime).in_background();
+  daemon_->process.post(0s, [this, then] {
+    if (!daemon_->stopping.running()) daemon_->stopping = stop(then).in_background();
   });
 }
 
-Task<> Host::stop_then_restart(Duration downtime) {
+Task<> Host::stop(std::function<void()> then) {
   const Time began = world_.now();
   co_await daemon_->agent->stop();
   world_.alibis.impair(head, std::nullopt, world_.now() + (world_.now() - began));
-  while_on(world_.now(), [this, downtime] { kill_agent(world_.end_of(downtime)); });
+  while_on(world_.now(), then);
 }
 
 void Host::start_worker() {
   const agent::Use use{world_.chance.bits() | 1};
   users_[use] = std::make_unique<User>(world_, machine, head);
+  stand_ins_.try_emplace(use, users_[use]->process);
   users_[use]->process.crash = [this, use] { kill_worker(use); };
   join(use);
 }
@@ -92,6 +121,7 @@ void Host::join(agent::Use use) {
 }
 
 void Host::kill_worker(agent::Use use) {
+  stand_ins_.erase(use);
   if (users_.erase(use) == 0) return;
   // The agent sees the socket close, unless a child of the worker keeps it open.
   if (daemon_ && world_.chance.one_in(2)) {
@@ -118,14 +148,18 @@ void Host::fail_saves_until(Time end) {
 
 bool Host::save(const agent::State& state) {
   if (world_.now() < saves_fail_until_) return false;
-  saved_ = state;
+  older_.push_back(std::exchange(saved_, state));
+  for (const auto& [slot, member] : state.members) parts_[member.use] = state.part_of(slot);
   return true;
 }
 
 void Host::grant(agent::Use use, const Grant& grant) {
   if (!lives(use) || !daemon_->connected.contains(use)) return;
   User& user = *users_.at(use);
-  user.process.post(kSocketDelay, [&user, grant] { user.take(grant); });
+  user.process.post(kSocketDelay, [this, use, &user, grant] {
+    stand_ins_.at(use).update(grant);
+    user.take(grant);
+  });
 }
 
 void Host::ring(DeviceIndex device) {

@@ -7,7 +7,7 @@
 
 namespace tenure::sim {
 
-class Host final : private agent::Environment {
+class Host final : private agent::AgentEnvironment {
  public:
   Host(World& world, Head of, uint32_t generation = 0);
 
@@ -18,6 +18,10 @@ class Host final : private agent::Environment {
   void kill_agent(Time restart_at);
   // SIGTERM. It starts again `downtime` after it has exited.
   void stop_agent(Duration downtime);
+  // Kills the agent, and puts back a state file that it saved earlier.
+  void restore_old_state(Time restart_at);
+  // SIGTERM, and the power goes once the agent has exited.
+  void shut_down();
   void kill_worker(agent::Use use);
   void close_worker(agent::Use use);
   void fail_saves_until(Time end);
@@ -46,7 +50,9 @@ class Host final : private agent::Environment {
   void report(const std::string& event) override;
 
   void start_agent();
-  Task<> stop_then_restart(Duration downtime);
+  // `then` runs once the agent has exited.
+  void terminate(const std::function<void()>& then);
+  Task<> stop(std::function<void()> then);
   void start_worker();
   void join(agent::Use use);
   // Runs `event` at `when`, unless the host has lost power since.
@@ -56,8 +62,12 @@ class Host final : private agent::Environment {
   bool on_ = false;
   uint64_t boots_ = 0;
   agent::State saved_;
+  bool restored_ = false;
   Time saves_fail_until_{};
+  std::vector<agent::State> older_;           // what it saved before, since it booted
+  std::map<agent::Use, agent::State> parts_;  // in the workers' own files
   std::map<agent::Use, std::unique_ptr<User>> users_;
+  std::map<agent::Use, agent::StandIn> stand_ins_;
   std::optional<Daemon> daemon_;
 };
 

@@ -11,7 +11,7 @@ void ManagerHost::start() {
   Process& process = process_.emplace(world_.network, machine_, fmt::format("manager{}", options_.index));
   process.crash = [this] { kill(world_.end_of(world_.outage())); };
   options_.devices = world_.sites;
-  manager_.emplace(process, options_, static_cast<Environment&>(*this), disk());
+  manager_.emplace(process, options_, static_cast<ManagerEnvironment&>(*this), disk());
 }
 
 void ManagerHost::kill(std::optional<Time> restart_at) {

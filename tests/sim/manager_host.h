@@ -6,7 +6,7 @@
 
 namespace tenure::sim {
 
-class ManagerHost final : private manager::Environment {
+class ManagerHost final : private manager::ManagerEnvironment {
  public:
   ManagerHost(World& world, unsigned index, unsigned managers);
 
@@ -27,7 +27,7 @@ class ManagerHost final : private manager::Environment {
 
   World& world_;
   const Machine machine_;
-  manager::Options options_;
+  manager::ManagerOptions options_;
   Time saves_fail_until_{};
   std::vector<control::Policy> disks_{1};  // every state that it has had
   uint64_t deaths_ = 0;

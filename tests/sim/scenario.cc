@@ -11,19 +11,25 @@ namespace {
 constexpr Duration kSettling = 10s;      // promises 4, 5 and 9
 constexpr Duration kWorkerReclaim = 1s;  // promise 7
 constexpr Duration kSilence = 4s;        // the timeout, and a poll or two
+constexpr Duration kMostSilence = 31s;   // of one host in all, and a few polls
+constexpr Duration kShutdown = 7s;       // from SIGTERM to the fence, if the workers die too
 constexpr unsigned kRack = 8;            // the fewest heads whose common silence is blamed on the network
 
-enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout };
+enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls };
+
+Plot draw_plot(Chance& chance) {
+  if (chance.one_in(48)) return chance.one_in(4) ? Plot::kStalls : Plot::kBlackout;
+  if (chance.one_in(64)) return Plot::kFlapping;
+  return chance.one_in(12) ? Plot::kRollingRestart : Plot::kStorm;
+}
 
 class Scenario {
  public:
   explicit Scenario(Scheduler& scheduler)
       : scheduler_(scheduler),
         chance_(scheduler.chance),
-        plot_(chance_.one_in(64)   ? Plot::kBlackout
-              : chance_.one_in(12) ? Plot::kRollingRestart
-                                   : Plot::kStorm),
-        world_(scheduler, plot_ == Plot::kBlackout ? kRack : chance_.between(1, 4)),
+        plot_(draw_plot(chance_)),
+        world_(scheduler, plot_ == Plot::kBlackout || plot_ == Plot::kStalls ? kRack : chance_.between(1, 4)),
         cast_(world_, chance_.between(1, 2)),
         faults_(world_, cast_) {}
 
@@ -37,11 +43,48 @@ class Scenario {
  private:
   void storm() {
     world_.calm_at = plot_ == Plot::kBlackout ? 12s : chance_.one_in(16) ? 40s : 2s + chance_.up_to(10s);
+    if (plot_ == Plot::kFlapping) flap();
+    if (plot_ == Plot::kStalls) stall();
     if (plot_ == Plot::kStorm) faults_.storm();
     if (plot_ == Plot::kRollingRestart) faults_.rolling_restart();
     if (plot_ == Plot::kBlackout) faults_.blackout();
     if (world_.trading) cast_.admin.deal_in_extents(plot_ == Plot::kStorm);
     scheduler_.run_until(world_.calm_at);
+  }
+
+  // Promise 4 must hold while the faults go on.
+  void flap() {
+    world_.calm_at = 13s;
+    scheduler_.run_until(2s);
+    std::vector<std::tuple<const Server*, Block, uint64_t>> held;
+    for (const Server& server : world_.servers) {
+      for (Block block{}; raw(block) < server.site.blocks; block = block + 1) {
+        if (!server.witness.word(block).is_free())
+          held.emplace_back(&server, block, server.witness.last_change(block));
+      }
+    }
+    faults_.flap(chance_.spread(100ms, 600ms));
+    scheduler_.run_until(world_.now() + kSettling);
+    for (const auto& [server, block, change] : held) {
+      if (server->witness.last_change(block) != change) continue;
+      return scheduler_.fail("promise 4: block {} of d{} was never swept", raw(block), raw(server->index));
+    }
+  }
+
+  void stall() {
+    world_.calm_at = 2s + kMostSilence + 1s;
+    scheduler_.run_until(2s);
+    faults_.stall_most();
+    await_fence(Head{}, kMostSilence);
+  }
+
+  void await_fence(Head head, Duration limit) {
+    const auto fenced = [&] {
+      return std::ranges::none_of(world_.servers,
+                                  [&](auto& server) { return server.witness.live(head).has_value(); });
+    };
+    scheduler_.run_until(world_.now() + limit, fenced);
+    if (!fenced()) scheduler_.fail("promise 5: dead head {} was not fenced", raw(head));
   }
 
   void settle() {
@@ -52,7 +95,7 @@ class Scenario {
       (twin.key_generation == 0 && chance_.one_in(2) ? twin : cast_.hosts[raw(twin.head)])
           .power_off(std::nullopt);
       scheduler_.run_until(world_.now() + 1s);  // what it had sent may still arrive
-      if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::Agent::kGrace);
+      if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::kGrace);
     }
     if (world_.trading) clear_offers();
     scheduler_.run_until(world_.now() + kSettling);
@@ -139,17 +182,13 @@ class Scenario {
     if (plot_ != Plot::kStorm || !host.on()) return;
     const bool others =
         std::ranges::any_of(able_users(), [&](const User* user) { return user->head != host.head; });
-    host.power_off(std::nullopt);
-    if (others && chance_.one_in(2)) {
+    const bool orderly = chance_.one_in(3);
+    orderly ? host.shut_down() : host.power_off(std::nullopt);
+    if (!orderly && others && chance_.one_in(2)) {
       for (ManagerHost& manager : cast_.managers) manager.kill(std::nullopt);
       cast_.admin.fence(host.head);
     }
-    const auto fenced = [&] {
-      return std::ranges::none_of(world_.servers,
-                                  [&](auto& server) { return server.witness.live(host.head).has_value(); });
-    };
-    scheduler_.run_until(world_.now() + kSilence, fenced);
-    if (!fenced()) scheduler_.fail("promise 5: dead head {} was not fenced", raw(host.head));
+    await_fence(host.head, orderly ? kShutdown : kSilence);
     await_reclaim(kSettling);
     census(4);
   }

@@ -49,6 +49,7 @@ class Witness {
   Word word(Block block) const { return table_[raw(block)].word; }
   // The first block that is neither free nor known to a live worker as its own.
   std::optional<Block> first_leak() const;
+  uint64_t last_change(Block block) const { return table_[raw(block)].serial; }
   bool any_offered() const;
   uint64_t accesses_rejected() const { return accesses_rejected_; }
 

@@ -19,7 +19,7 @@ namespace {
 constexpr unsigned kHosts = 64;
 constexpr uint32_t kBlocksEach = 60'000;
 
-struct Host : agent::Environment {
+struct Host : agent::AgentEnvironment {
   Host(Runtime& runtime, const cluster::Config& config, Head head)
       : agent(runtime,
               {head, 0, config.head_key(head).key, static_cast<uint32_t>(config.hosts.size()),

@@ -1,4 +1,4 @@
-#include "manager/warden.h"
+#include "manager/device_manager.h"
 
 #include <fmt/core.h>
 
@@ -17,7 +17,8 @@ constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
 
-Warden::Warden(control::Port& port, Environment& environment, Signal& policy_due, control::Start sweep_start)
+DeviceManager::DeviceManager(control::Port& port, ManagerEnvironment& environment, Signal& policy_due,
+                             control::Start sweep_start)
     : runtime_(port.reader.runtime()),
       port_(port),
       environment_(environment),
@@ -36,7 +37,7 @@ Warden::Warden(control::Port& port, Environment& environment, Signal& policy_due
   duties_.push_back(offers::defragment(chores_, port.layout).in_background());
 }
 
-Task<> Warden::watch() {
+Task<> DeviceManager::watch() {
   uint64_t link = 0;
   for (;;) {
     control::Heads poll = co_await control::read_heads(polls_, port_.layout, latest_.records.size());
@@ -68,7 +69,7 @@ Task<> Warden::watch() {
   }
 }
 
-void Warden::take_in(control::Heads poll, bool reconnected) {
+void DeviceManager::take_in(control::Heads poll, bool reconnected) {
   if (poll.status != latest_.status) report(poll.ok() ? "connected" : std::string(explain(poll.status)));
   const control::Board before = control::Board::of(latest_.header);
   const BlockCount stale_before = latest_.stale();
@@ -88,7 +89,7 @@ void Warden::take_in(control::Heads poll, bool reconnected) {
   }
 }
 
-bool Warden::is_coping() const {
+bool DeviceManager::is_coping() const {
   const auto overdue = [this](const HeadRecord& record) {
     return control::needs_sweep(record) && latest_.now - record.fenced_at >= kHelpAfter;
   };
@@ -97,7 +98,7 @@ bool Warden::is_coping() const {
 
 // Hosts that fail together are fenced over several polls. A pass looks only for those that it began with, so
 // it starts over when the work has grown by a quarter. Whatever a pass leaves, the next poll finds.
-Task<> Warden::sweep() {
+Task<> DeviceManager::sweep() {
   Task<> pass;
   for (;;) {
     co_await sweep_due_.wait(1h);
@@ -107,7 +108,7 @@ Task<> Warden::sweep() {
   }
 }
 
-Task<> Warden::sweep_once() {
+Task<> DeviceManager::sweep_once() {
   const Instant began = runtime_.now();
   sought_ = latest_.stale();
   Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
@@ -121,7 +122,7 @@ Task<> Warden::sweep_once() {
   if (called_meanwhile_) sweep_due_.notify();
 }
 
-void Warden::report(const std::string& event) {
+void DeviceManager::report(const std::string& event) {
   environment_.report(fmt::format("device {}: {}", raw(polls_.identity().device_index), event));
 }
 

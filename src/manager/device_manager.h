@@ -8,10 +8,11 @@
 
 namespace tenure::manager {
 
-class Warden {
+class DeviceManager {
  public:
   // Notifies `policy_due` when the device may lack some of the policy, or have news of it.
-  Warden(control::Port& port, Environment& environment, Signal& policy_due, control::Start sweep_start);
+  DeviceManager(control::Port& port, ManagerEnvironment& environment, Signal& policy_due,
+                control::Start sweep_start);
 
   const control::Heads& latest_poll() const { return latest_; }
 
@@ -25,7 +26,7 @@ class Warden {
 
   Runtime& runtime_;
   control::Port& port_;
-  Environment& environment_;
+  ManagerEnvironment& environment_;
   Signal& policy_due_;
   const control::Start sweep_start_;
   Channel polls_;

@@ -6,15 +6,16 @@
 
 namespace tenure::agent {
 
-class Term {
+class IncarnationKeeper {
  public:
   // `record`: the head's, showing the incarnation of `credential` as live.
-  Term(Shared& shared, const control::Site& site, const Credential& credential, const HeadRecord& record);
+  IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
+                    const HeadRecord& record);
 
   // Beats until the device says that the incarnation is over, and returns that reply.
   Task<Reply> beat();
-  // Asks for grace, unless it has already. Returns whether the device has answered.
-  bool seek_grace();
+  // Asks for that much grace, unless it has already. Returns whether the device has answered.
+  bool seek_grace(Duration length);
 
   // Whether the device has answered a beat in the last few seconds.
   bool is_heard() const { return shared_.runtime.now() - heard_ < 3s; }
@@ -43,7 +44,8 @@ class Term {
   Channel bulk_;
   Slots slots_;
   offers::Janitor offers_;
-  std::optional<Task<>> grace_;
+  Duration grace_length_{};  // 0 until the agent stops
+  Task<> grace_;
   std::vector<Task<>> duties_;  // last, so that they end first
 };
 

@@ -1,17 +1,17 @@
-// An agent's standing on one device, which waits for no other device: it attaches, serves a term, and
-// attaches again.
+// An agent's standing on one device, which waits for no other device: it attaches, keeps that
+// incarnation until it is fenced, and attaches again.
 #pragma once
 
-#include "agent/term.h"
+#include "agent/incarnation_keeper.h"
 
 namespace tenure::agent {
 
-class Tenant {
+class DeviceAgent {
  public:
-  Tenant(Shared& shared, DeviceIndex index, control::Site site);
+  DeviceAgent(Shared& shared, DeviceIndex index, control::Site site);
 
   Ticket ticket(Slot slot, Use use) const;
-  Term* term() const { return term_.get(); }  // null while it is not attached
+  IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
   Status obstacle() const { return obstacle_; }
 
  private:
@@ -35,7 +35,7 @@ class Tenant {
   const Layout layout_;
   Status obstacle_ = Status::kOk;
   FenceCause cause_ = FenceCause::kNone;
-  std::unique_ptr<Term> term_;
+  std::unique_ptr<IncarnationKeeper> keeper_;
   Task<> task_;
 };
 

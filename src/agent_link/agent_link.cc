@@ -1,10 +1,11 @@
-#include "agent/client.h"
+#include "agent_link/agent_link.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include "agent/messages.h"
+#include "agent_link/messages.h"
+#include "agent_link/stand_in.h"
 #include "net/socket.h"
 
 namespace tenure::agent {
@@ -15,7 +16,7 @@ constexpr Duration kRetryIfRefused = 100ms;
 
 }  // namespace
 
-struct Client::Parts {
+struct AgentLink::Parts {
   void connect();
   void join();
   void receive();
@@ -28,6 +29,7 @@ struct Client::Parts {
   const Events events;
   const pid_t process = getpid();
 
+  std::unique_ptr<StandIn> stand_in = std::make_unique<StandIn>(loop);
   Fd socket;
   std::unique_ptr<net::Loop::Watch> watch;
   Runtime::Timer retry;
@@ -35,7 +37,7 @@ struct Client::Parts {
   Fd lock;  // closed before the socket, since the agent looks at the lock when the socket closes
 };
 
-void Client::Parts::connect() {
+void AgentLink::Parts::connect() {
   try {
     socket = net::connect_unix(path);
   } catch (const std::system_error& error) {
@@ -46,12 +48,12 @@ void Client::Parts::connect() {
 }
 
 // If it cannot be sent, the socket is about to report a hang-up.
-void Client::Parts::join() {
-  post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}});
+void AgentLink::Parts::join() {
+  post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}});
 }
 
 // The agent does not know the last use, if there was one, so its lock must not keep anything alive.
-void Client::Parts::take_lock(Letter& letter) {
+void AgentLink::Parts::take_lock(Letter& letter) {
   use = letter.fields.at("use");
   lock = std::move(letter.passed);
   struct flock whole {
@@ -63,7 +65,7 @@ void Client::Parts::take_lock(Letter& letter) {
   join();
 }
 
-void Client::Parts::receive() {
+void AgentLink::Parts::receive() {
   std::optional<Letter> letter = collect(socket);
   if (!letter) return;
   const Json& fields = letter->fields;
@@ -75,7 +77,9 @@ void Client::Parts::receive() {
     } else if (letter->type == "lock") {
       take_lock(*letter);
     } else if (letter->type == "grant") {
-      events.granted(decode_grant(fields));
+      const Grant grant = decode_grant(fields);
+      stand_in->update(grant);
+      events.granted(grant);
     } else if (letter->type == "ring" && events.rung) {
       events.rung(fields.at("device"));
     } else if (letter->type == "ask") {
@@ -87,21 +91,23 @@ void Client::Parts::receive() {
   }
 }
 
-void Client::Parts::hang_up(const std::string& why, bool lasting) {
+void AgentLink::Parts::hang_up(const std::string& why, bool lasting) {
   watch.reset();
   socket = {};
   retry = loop.after(lasting ? kRetryIfRefused : kRetry, [this] { connect(); });
   if (events.failed) events.failed(why, lasting);
 }
 
-Client::Client(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events)
+AgentLink::AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events)
     : parts_(new Parts{loop, std::move(socket), std::move(worker_name), std::move(events)}) {
   parts_->retry = loop.after(0s, [parts = parts_.get()] { parts->connect(); });
 }
 
-// A forked child shares the parent's epoll set, so it must not take the socket out of it.
-Client::~Client() {
-  if (getpid() != parts_->process) std::ignore = parts_->watch.release();
+// A forked child shares the parent's epoll set, so it must not take the sockets out of it.
+AgentLink::~AgentLink() {
+  if (getpid() == parts_->process) return;
+  std::ignore = parts_->watch.release();
+  std::ignore = parts_->stand_in.release();
 }
 
 }  // namespace tenure::agent

@@ -1,4 +1,4 @@
-#include "agent/tenant.h"
+#include "agent/device_agent.h"
 
 #include <fmt/core.h>
 
@@ -22,13 +22,13 @@ bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
 
 }  // namespace
 
-Tenant::Tenant(Shared& shared, DeviceIndex index, control::Site site)
+DeviceAgent::DeviceAgent(Shared& shared, DeviceIndex index, control::Site site)
     : shared_(shared), index_(index), site_(std::move(site)), layout_(site_.blocks) {
   shared_.state.attachments.try_emplace(index_);
   task_ = run().in_background();
 }
 
-Credential Tenant::credential(DeviceId device, Incarnation incarnation) const {
+Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
   return {{.device = device,
            .incarnation = incarnation,
            .key_generation = shared_.options.key_generation,
@@ -39,15 +39,15 @@ Credential Tenant::credential(DeviceId device, Incarnation incarnation) const {
           shared_.options.key};
 }
 
-Ticket Tenant::ticket(Slot slot, Use use) const {
+Ticket DeviceAgent::ticket(Slot slot, Use use) const {
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
-  if (!term_) return ticket;
-  const std::optional<Epoch> epoch = term_->slots().epoch_of(slot, use);
+  if (!keeper_) return ticket;
+  const std::optional<Epoch> epoch = keeper_->slots().epoch_of(slot, use);
   if (!epoch) {
-    ticket.obstacle = term_->slots().obstacle();
+    ticket.obstacle = keeper_->slots().obstacle();
     return ticket;
   }
-  Identity worker = term_->identity();
+  Identity worker = keeper_->identity();
   worker.role = Role::kWorker;
   worker.slot = slot;
   worker.epoch = *epoch;
@@ -56,24 +56,26 @@ Ticket Tenant::ticket(Slot slot, Use use) const {
   return ticket;
 }
 
-Task<> Tenant::run() {
+Task<> DeviceAgent::run() {
   for (;;) {
     const Look look = co_await attach();
     const Incarnation incarnation = look.record.tenancy.number();
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
-    term_ = std::make_unique<Term>(shared_, site_, credential(look.device, incarnation), look.record);
-    const Reply last = co_await term_->beat();
-    term_.reset();
-    cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost
-             : last.status == Status::kBadKey    ? FenceCause::kKeyRevoked
-                                                 : last.cause;
-    report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
+    keeper_ = std::make_unique<IncarnationKeeper>(shared_, site_, credential(look.device, incarnation),
+                                                  look.record);
+    const Reply last = co_await keeper_->beat();
+    keeper_.reset();
+    cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost : last.cause;
+    // A device with other keys has fenced nobody. The incarnation resumes once both have the same.
+    if (last.status != Status::kBadKey || cause_ != FenceCause::kNone) {
+      report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
+    }
     shared_.grants_due.notify();
   }
 }
 
-Task<Tenant::Look> Tenant::attach() {
+Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel channel(shared_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
   for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, shared_.beat_interval())) {
     const Look look = co_await try_to_attach(channel);
@@ -89,7 +91,7 @@ Task<Tenant::Look> Tenant::attach() {
 }
 
 // kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
-Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
+Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   const uint64_t head = raw(shared_.options.head);
   const std::array<Range, 3> ranges{{{layout_.header.start + offsetof(ControlHeader, admitting), 8},
                                      {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
@@ -123,7 +125,7 @@ Task<Tenant::Look> Tenant::try_to_attach(Channel& channel) {
 }
 
 // An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce.
-std::optional<Attach> Tenant::prepare(const Look& look) {
+std::optional<Attach> DeviceAgent::prepare(const Look& look) {
   State next = shared_.state;
   Attachment& attachment = next.attachments.at(index_);
   const Incarnation incarnation = look.record.tenancy.number() + 1;
@@ -134,13 +136,13 @@ std::optional<Attach> Tenant::prepare(const Look& look) {
   return shared_.commit(std::move(next)) ? std::optional(request) : std::nullopt;
 }
 
-void Tenant::set_obstacle(Status obstacle) {
+void DeviceAgent::set_obstacle(Status obstacle) {
   if (std::exchange(obstacle_, obstacle) == obstacle) return;
   shared_.grants_due.notify();
   if (obstacle != Status::kOk) report(fmt::format("cannot attach: {}", explain(obstacle)));
 }
 
-void Tenant::report(const std::string& event) const {
+void DeviceAgent::report(const std::string& event) const {
   shared_.environment.report(fmt::format("device {}: {}", raw(index_), event));
 }
 

@@ -1,4 +1,4 @@
-#include "agent/query.h"
+#include "agent_link/query.h"
 
 #include <fmt/core.h>
 

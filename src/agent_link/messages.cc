@@ -1,4 +1,4 @@
-#include "agent/messages.h"
+#include "agent_link/messages.h"
 
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -64,12 +64,16 @@ Json encode_grant(const Grant& grant) {
                             {"key_generation", identity.key_generation},
                             {"key", ticket.credential->key}};
   }
-  return {
-      {"head", grant.head}, {"slot", grant.slot}, {"hosts", grant.hosts}, {"devices", std::move(devices)}};
+  return {{"head", grant.head},
+          {"slot", grant.slot},
+          {"hosts", grant.hosts},
+          {"devices", std::move(devices)},
+          {"agent_stops", grant.agent_stops}};
 }
 
 Grant decode_grant(const Json& fields) {
   Grant grant{fields.at("head"), fields.at("slot"), fields.at("hosts")};
+  grant.agent_stops = fields.value("agent_stops", false);
   for (const Json& device : fields.at("devices")) {
     Ticket ticket{.endpoint = {device.at("address"), device.at("ring_socket")},
                   .first_block = device.at("first_block"),

@@ -1,4 +1,4 @@
-#include "agent/term.h"
+#include "agent/incarnation_keeper.h"
 
 #include "agent/sweep_up.h"
 
@@ -9,13 +9,14 @@ constexpr Duration kBeatPatience = 200ms;
 constexpr Duration kPatience = 2s;
 constexpr Duration kGraceLook = 1s;
 
-bool ends_term(Status status) {
+bool ends_incarnation(Status status) {
   return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
 }
 
 }  // namespace
 
-Term::Term(Shared& shared, const control::Site& site, const Credential& credential, const HeadRecord& record)
+IncarnationKeeper::IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
+                                     const HeadRecord& record)
     : shared_(shared),
       layout_(site.blocks),
       record_(layout_.heads.at(raw(shared.options.head))),
@@ -36,7 +37,7 @@ Term::Term(Shared& shared, const control::Site& site, const Credential& credenti
   duties_.push_back(look_for_late_grace().in_background());
 }
 
-Task<Reply> Term::beat() {
+Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
     const Instant began = shared_.runtime.now();
     ++beat_;
@@ -45,7 +46,7 @@ Task<Reply> Term::beat() {
       reply = co_await store_grace(DeviceTime());
       if (reply.ok()) owes_grace_ = false;
     }
-    if (ends_term(reply.status)) co_return reply;
+    if (ends_incarnation(reply.status)) co_return reply;
     if (reply.ok()) heard_ = shared_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
@@ -54,35 +55,38 @@ Task<Reply> Term::beat() {
 }
 
 // A link that is merely slow never gets through a handshake within the beats' patience.
-void Term::beat_patiently() {
+void IncarnationKeeper::beat_patiently() {
   ++beat_;  // a value stored twice could, by arriving late, look like no change
   commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
     if (reply.status == Status::kOk) heard_ = shared_.runtime.now();
-    if (ends_term(reply.status)) last_word_ = Reply{reply.status, reply.cause};
+    if (ends_incarnation(reply.status)) last_word_ = Reply{reply.status, reply.cause};
   });
 }
 
-Future<Reply> Term::store_grace(DeviceTime until) { return beats_.store(grace_address(), bytes_of(until)); }
+Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
+  return beats_.store(grace_address(), bytes_of(until));
+}
 
 // The last run's request may arrive after this one has begun, and would put off a fence if the host died.
-Task<> Term::look_for_late_grace() {
-  for (int64_t looks = Agent::kGrace / kGraceLook; looks > 0; --looks) {
+Task<> IncarnationKeeper::look_for_late_grace() {
+  for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
     co_await sleep(shared_.runtime, kGraceLook);
     const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
-    if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && !grace_) owes_grace_ = true;
+    if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && grace_length_ == 0s)
+      owes_grace_ = true;
   }
 }
 
-bool Term::seek_grace() {
-  if (!grace_) grace_ = ask_for_grace().in_background();
-  return !grace_->running();
+bool IncarnationKeeper::seek_grace(Duration length) {
+  if (std::exchange(grace_length_, length) != length) grace_ = ask_for_grace().in_background();
+  return !grace_.running();
 }
 
-Task<> Term::ask_for_grace() {
+Task<> IncarnationKeeper::ask_for_grace() {
   owes_grace_ = false;
   for (;;) {
     Reply reply = co_await beats_.load(record_, sizeof(uint64_t));  // for the device's time
-    if (reply.ok()) reply = co_await store_grace(reply.now + Agent::kGrace);
+    if (reply.ok()) reply = co_await store_grace(reply.now + grace_length_);
     if (reply.status != Status::kBroken) co_return;
   }
 }
