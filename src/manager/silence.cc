@@ -17,7 +17,7 @@ void Silence::start_over() {
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
   const control::PoolPolicy policy = control::Board::of(poll.header).policy;
   if (std::exchange(device_, poll.id) != poll.id || poll.now < policy.suspension_end()) heads_.clear();
-  const int64_t counts = std::exchange(interrupted_, false) ? 0 : 1;
+  const bool counts = !std::exchange(interrupted_, false);
 
   heads_.resize(poll.records.size());
   size_t live = 0;
@@ -28,8 +28,8 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     const bool same =
         record.tenancy.is_live() && record.tenancy == watched.tenancy && record.beat == watched.beat;
     if (same) {
-      watched.quiet += counts;
-      watched.quiet_in_all += counts;
+      watched.quiet += counts ? 1 : 0;
+      watched.quiet_in_all += counts ? 1 : 0;
     } else {
       watched = {record.tenancy, record.beat};
     }
@@ -39,7 +39,9 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
 
   // Hosts do not all come back in the same poll, so the stragglers get a whole timeout.
   const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live);
-  if (was_mass && !mass_) start_over();
+  if (was_mass && !mass_) {
+    for (Watched& watched : heads_) watched.quiet = -1;  // it begins with the next poll
+  }
 
   const Duration most = std::max(policy.silence(), kMostSilence);
   std::vector<Fence> fences;
