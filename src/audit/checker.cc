@@ -64,6 +64,7 @@ void Checker::Replay::feed(const Record& record) {
     case Op::kFenceSlot:
       return fence_slot(record);
     case Op::kRing:
+    case Op::kExpire:
       return;
   }
 }
@@ -72,7 +73,7 @@ bool Checker::Replay::is_possible(const Record& record) const {
   // A restarted device finishes a fence by itself.
   const bool has_caller = record.role >= Role::kManager && record.role <= Role::kWorker;
   return (has_caller || record.op == Op::kFence || record.op == Op::kFenceSlot) && record.op >= Op::kLoad &&
-         record.op <= Op::kRing && raw(record.head) < kMaxHeads && raw(record.slot) < kMaxSlots;
+         record.op <= Op::kExpire && raw(record.head) < kMaxHeads && raw(record.slot) < kMaxSlots;
 }
 
 void Checker::Replay::check_caller(const Record& record) {

@@ -101,6 +101,8 @@ std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload) {
       return needs_of_command<SlotCommand>(payload);
     case Op::kRing:
       return needs_of_command<Head>(payload);
+    case Op::kExpire:
+      break;
   }
   return std::nullopt;
 }

@@ -16,6 +16,7 @@ namespace tenure::log {
 //                       when it is complete, with `cause`, and `length` is the blocks lost. An attach over a
 //                       live incarnation logs that one's fence first
 //   open and fence slot `address` is the epoch, `after` names the slot, `length` is the blocks lost
+//   expire              `address` is the receiver's incarnation, `after.head()` its head, `length` the blocks
 struct Record {
   // Rises strictly through a device's log. It orders the accesses to each block, and each incarnation's and
   // slot's accesses against its fence.
@@ -52,9 +53,10 @@ constexpr bool is_rejection(const Record& record) {
   return record.result != Status::kOk && record.result != Status::kMismatch;
 }
 
-// An incarnation or a slot's epoch began or ended.
+// An incarnation or a slot's epoch began or ended, or an offer expired.
 constexpr bool is_event(const Record& record) {
-  return record.op >= Op::kAttach && record.op <= Op::kFenceSlot && record.result == Status::kOk;
+  const bool changes_tenancy = record.op >= Op::kAttach && record.op <= Op::kFenceSlot;
+  return (changes_tenancy || record.op == Op::kExpire) && record.result == Status::kOk;
 }
 
 // Where a device's records go: the files of log/writer.h, or a test's vector. Called by one thread at a time.

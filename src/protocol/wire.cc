@@ -18,6 +18,7 @@ constexpr auto kOps = std::to_array<Wording>({
     {"open-slot"},
     {"fence-slot"},
     {"ring"},
+    {"expire"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

@@ -3,6 +3,7 @@
 // A frame is a header and then `size` bytes. Requests are pipelined. Each gets one reply, in order.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -25,6 +26,7 @@ enum class Op : uint8_t {
   kOpenSlot,   // SlotCommand -> nothing
   kFenceSlot,  // SlotCommand -> the slot's SlotRecord, once that epoch is fenced, whether now or earlier
   kRing,       // Head -> nothing. Tells that head's agent to look at its offers and release requests
+  kExpire,     // never a request: the log's name for the CAS that ends an offer which nobody accepted in time
 };
 
 enum class Status : uint8_t {
@@ -79,6 +81,19 @@ struct Cas {
   uint64_t expect;
   uint64_t desired;
 };
+
+// A kCas request that begins with this entry is a chain, and misses are numbered from the entry after it.
+// A chain stops at its first miss. Adjacent entries that pass table words between the same two owners fit the
+// receiver's quota together, or the first of them misses. An older device answers kBadRequest.
+inline constexpr Cas kChainMark{};
+
+inline bool is_chain(ByteView request) {
+  return request.size() >= sizeof(Cas) &&
+         std::ranges::equal(request.first(sizeof(Cas)), bytes_of(kChainMark));
+}
+inline ByteView entries_of(ByteView cas_request) {
+  return cas_request.subspan(is_chain(cas_request) ? sizeof(Cas) : 0);
+}
 
 // A CAS that changed nothing. The compare comes before the guard, so the repeat of a winner is kMismatch.
 struct Miss {

@@ -69,6 +69,9 @@ class Word {
             static_cast<uint32_t>((generation() + uint64_t{1}) & ((uint64_t{1} << kGenerationBits) - 1))};
   }
   constexpr Word freed() const { return passed_to(Owner()); }
+  constexpr uint32_t previous_generation() const {
+    return (generation() - uint64_t{1}) & ((uint64_t{1} << kGenerationBits) - 1);
+  }
 
   constexpr uint64_t bits() const { return bits_; }
   constexpr bool operator==(const Word&) const = default;
