@@ -17,6 +17,7 @@ HERE = Path(__file__).resolve().parent
 QUICK = {
     "core": ["OPS=2 FAULTS=2", "OPS=4 FAULTS=0", "OPS=3 FAULTS=1 WRAP=1"],
     "offers": ["OFFERS=1 ACCEPTS=2 FAULTS=2", "OFFERS=2 ACCEPTS=1 FAULTS=1"],
+    "handover": ["FAULTS=5"],
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
@@ -25,6 +26,7 @@ LONG = {
         "OFFERS=2 ACCEPTS=2 FAULTS=2 BLOCKS=1",
         "OFFERS=1 ACCEPTS=3 FAULTS=3",
     ],
+    "handover": ["FAULTS=9"],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {

@@ -2,8 +2,9 @@
  *
  * A giver hands over its claim; two managers each offer free blocks. Two threads of one slot, and a second slot,
  * accept. A withdrawer takes back any record at any moment, which stands for every deadline, and a collector frees
- * orphans. Each step is one request, and any party may die between two steps. The answer to a CAS may be lost, and
- * is then got by sending it again. core.pml shows that a fence is a barrier, so here a dead slot is swept in one step.
+ * orphans. Each step is one CAS or load, and any party may die between two steps. That covers both a chain, which a
+ * killed device may cut anywhere, and the separate requests of version 0.1's library. The answer to a CAS may be lost,
+ * and is then got by sending it again. core.pml shows that a fence is a barrier, so a dead slot is swept in one step.
  */
 #ifndef OFFERS
 #define OFFERS 2       /* offers begun */
@@ -29,7 +30,7 @@ mtype = {
   serial_rises,        /* every change of a record raises its serial */
   party_is_unique,     /* no two offerers have the same Party, not even two managers */
   body_guarded,        /* only the party named may store to the body, and only while it is writing */
-  giver_frees_rest,    /* a giver whose CAS is refused frees the words that it still owns */
+  giver_frees_rest,    /* a giver that cannot finish does not forget the words that it still owns */
   one_acceptor,        /* an acceptor first wins the record by CAS */
   body_after_state,    /* an acceptor reads the state, then the body, and then CASes that state */
   exact_words,         /* an acceptor takes only the very words that are listed */
@@ -204,6 +205,7 @@ end: do
        :: list[b] && resent && tab[b] == NEXT(list[b], SLOT_OF(me)) -> won[b] = tab[b]
        :: else
        fi; resent = 0; b = 0; step++ }
+  :: d_step { AT(4) && list[0] && !won[0] -> printf("%d's chain stops at its miss\n", me); resent = 0; step = 5 }
   :: d_step { AT(5) -> step = 6; busy[0] = busy[0] & ~(1 << me); busy[1] = busy[1] & ~(1 << me);
        if
        :: (ON(all_or_nothing) -> (won[0] || !list[0]) && (won[1] || !list[1]) : won[0] || won[1]) ->

@@ -34,6 +34,7 @@ struct Holding;
 
 using Timeout = std::chrono::nanoseconds;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(10);
+inline constexpr Timeout kDefaultOfferLifetime = std::chrono::seconds(60);
 inline constexpr uint64_t kBlockSize = 2 << 20;
 
 template <typename T = std::monostate>
@@ -58,6 +59,8 @@ class Claim {
   uint64_t id() const;
   // Pool-wide block numbers, in the order that offsets run through them.
   std::vector<uint64_t> blocks() const;
+  // The same without those that release_blocks has taken, here or at a giver. Empty once the claim has ended.
+  std::vector<uint64_t> held_blocks() const;
   uint64_t block(size_t index) const;
   Permit permit(size_t index) const;
   size_t block_count() const;
@@ -71,9 +74,15 @@ class Claim {
   // Releases those of `blocks` that the claim holds, and returns how many. They stay in blocks(), so that
   // the others keep their offsets; an access to one is NotOwner.
   uint64_t release_blocks(std::span<const uint64_t> blocks, Timeout timeout = kDefaultTimeout);
-  // Offers the blocks, in order and with their contents, to a worker of `head` that accepts `tag` within 60
-  // s. The claim ends even if this fails with an Error.
-  void give(unsigned head, const std::string& tag, Timeout timeout = kDefaultTimeout);
+  // Offers the blocks, with their contents and offsets, to a worker of `head` that accepts `tag` within
+  // `lifetime`, at most 24 hours. If the give is refused or times out, the claim stays with the caller. Only
+  // if the device falls silent in the last step may a give that timed out still take effect; its error says
+  // so.
+  void give(unsigned head, const std::string& tag, Timeout timeout = kDefaultTimeout,
+            Timeout lifetime = kDefaultOfferLifetime);
+  // Undoes an accept whose caller no longer wants it: the claim ends, and in the background its blocks are
+  // offered to this host again, with the same tag and deadline.
+  void put_back();
 
   // The Claim object itself may be moved or dropped while these are under way.
   void write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done,
@@ -83,7 +92,8 @@ class Claim {
   void release_async(Callback<bool> done, Timeout timeout = kDefaultTimeout);
   void release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done,
                             Timeout timeout = kDefaultTimeout);
-  void give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout = kDefaultTimeout);
+  void give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout = kDefaultTimeout,
+                  Timeout lifetime = kDefaultOfferLifetime);
 
  private:
   friend class library::Engine;
@@ -102,7 +112,8 @@ struct ClaimRequest {
 
 struct AcceptRequest {
   std::string tag;  // 1 to 127 bytes
-  // The most to take, from the offer's start. The rest goes back; 0 declines it.
+  // The most to take. The rest of an extent goes back, so 0 declines it. A hand-over is taken whole: if it is
+  // larger, the accept is Unavailable and the offer stands.
   uint64_t blocks = UINT64_MAX;
 };
 
@@ -144,12 +155,14 @@ class Worker {
   void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
 
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
+  // However short its timeout, it takes an offer that is waiting, and it may run 100 ms late to do so.
   Claim accept(const AcceptRequest& request, Timeout timeout = kDefaultTimeout);
-  // Calling the result ends the wait as a timeout would.
+  // Calling the result ends the call at once. An offer that it was taking stands again.
   std::function<void()> accept_async(const AcceptRequest& request, Callback<Claim> done,
                                      Timeout timeout = kDefaultTimeout);
 
-  // `listener` hears once of each request that stands and concerns this worker. It runs as a callback does.
+  // `listener` hears of each request that stands and concerns this worker: once, and again for claims that it
+  // makes later. It runs as a callback does.
   void on_release_request(std::function<void(const ReleaseRequest&)> listener);
 
   // Raw accesses, of up to 8 MiB, which the device alone judges. An address is block * kBlockSize + offset.

@@ -55,7 +55,8 @@ tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_
 tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
                                   tenure_claim** claim);
 
-/* Waits for an offer under `tag`, and takes its first `most_blocks` (UINT64_MAX: all). The rest goes back. */
+/* Waits for an offer under `tag`, and takes at most `most_blocks` (UINT64_MAX: all). The rest of an extent
+ * goes back. A larger hand-over is TENURE_UNAVAILABLE, and stays on offer. */
 tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,
                                    int64_t timeout, tenure_claim** claim);
 
@@ -91,8 +92,12 @@ tenure_status tenure_claim_release(tenure_claim* claim, int64_t timeout, bool* r
 /* Releases those of `blocks` that the claim holds. The others keep their offsets. `released` may be NULL. */
 tenure_status tenure_claim_release_blocks(tenure_claim* claim, const uint64_t* blocks, size_t count,
                                           int64_t timeout, uint64_t* released);
-/* Offers the blocks, with their contents, to a worker of `head` that accepts `tag`. */
+/* Offers the blocks, with their contents, to a worker of `head` that accepts `tag` within 60 s.
+ * If that is refused, the claim stays with the caller. */
 tenure_status tenure_claim_give(tenure_claim* claim, unsigned head, const char* tag, int64_t timeout);
+/* The same, but the offer stands for `lifetime` nanoseconds, at most 24 hours. */
+tenure_status tenure_claim_give_for(tenure_claim* claim, unsigned head, const char* tag, int64_t lifetime,
+                                    int64_t timeout);
 /* Frees the handle. If it still holds blocks, they are released in the background. */
 void tenure_claim_free(tenure_claim* claim);
 

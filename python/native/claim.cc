@@ -6,6 +6,7 @@ namespace tenure::python {
 namespace {
 
 using namespace py::literals;
+using namespace std::chrono_literals;
 
 void write(BoundClaim& self, py::handle offset, py::handle data, double timeout) {
   const uint64_t start = to_unsigned(offset, "offset");
@@ -39,9 +40,10 @@ uint64_t release_blocks(BoundClaim& self, const py::iterable& numbers, double ti
   return without_gil([&] { return self.claim->release_blocks(blocks, to_timeout(timeout)); });
 }
 
-void give(BoundClaim& self, py::handle head, const std::string& tag, double timeout) {
+void give(BoundClaim& self, py::handle head, const std::string& tag, double timeout, double lifetime) {
   const auto receiver = to_unsigned<unsigned>(head, "head");
-  without_gil([&] { self.claim->give(receiver, tag, to_timeout(timeout)); });
+  without_gil(
+      [&] { self.claim->give(receiver, tag, to_timeout(timeout), to_timeout(lifetime, "lifetime")); });
 }
 
 std::tuple<uint64_t, uint64_t, uint64_t> permit(const BoundClaim& self, size_t index) {
@@ -66,6 +68,10 @@ void bind_claim(py::module_& module) {
           "blocks", [](const BoundClaim& self) { return without_gil([&] { return self.claim->blocks(); }); },
           "Pool-wide block numbers, in the order that offsets run through them.")
       .def_property_readonly(
+          "held_blocks",
+          [](const BoundClaim& self) { return without_gil([&] { return self.claim->held_blocks(); }); },
+          "`blocks`, without those that release_blocks has taken, here or at a giver.")
+      .def_property_readonly(
           "size", [](const BoundClaim& self) { return self.claim->size(); }, "In bytes.")
       .def("write", write, "offset"_a, "data"_a, timeout_argument(), "Stores any contiguous buffer.")
       .def("read", read, "offset"_a, "size"_a, timeout_argument(), "Returns `size` bytes.")
@@ -75,8 +81,14 @@ void bind_claim(py::module_& module) {
            "True if this call released it; False if it was released or given before, or fenced.")
       .def("release_blocks", release_blocks, "blocks"_a, timeout_argument(),
            "Releases those of `blocks` that it holds, and returns how many. The others keep their offsets.")
-      .def("give", give, "head"_a, "tag"_a, timeout_argument(),
-           "Offers the blocks, with their contents, to a worker of `head` that accepts `tag`.")
+      .def("give", give, "head"_a, "tag"_a, timeout_argument(), py::kw_only(),
+           "lifetime"_a = kDefaultOfferLifetime / 1.0s,
+           "Offers the blocks, with their contents, to a worker of `head` that accepts `tag` within "
+           "`lifetime` "
+           "seconds. If that is refused, the claim stays with the caller.")
+      .def(
+          "_put_back", [](BoundClaim& self) { without_gil([&] { self.claim->put_back(); }); },
+          "For tenure.aio: undoes an accept that was cancelled too late.")
       .def("_permit", permit, "index"_a, "For tenure.cache: the block, its table word and its era.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", leave)

@@ -144,10 +144,11 @@ uint64_t release_blocks(Completions& self, const BoundClaim& bound, const py::it
 }
 
 uint64_t give(Completions& self, const BoundClaim& bound, py::handle head, const std::string& tag,
-              double timeout) {
+              double timeout, double lifetime) {
   const auto receiver = to_unsigned<unsigned>(head, "head");
-  return self.start({bound.worker},
-                    [&](auto done) { bound.claim->give_async(receiver, tag, done, to_timeout(timeout)); });
+  return self.start({bound.worker}, [&](auto done) {
+    bound.claim->give_async(receiver, tag, done, to_timeout(timeout), to_timeout(lifetime, "lifetime"));
+  });
 }
 
 uint64_t write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
@@ -194,7 +195,7 @@ void bind_completions(py::module_& module) {
       .def("stop", &Completions::stop, "serial"_a, "Ends an accept now. Other calls run on.")
       .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)
       .def("release_blocks", release_blocks, "claim"_a, "blocks"_a, "timeout"_a)
-      .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a)
+      .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a, "lifetime"_a)
       .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
       .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)

@@ -42,7 +42,12 @@ BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, d
 
 BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
   const AcceptRequest request = to_accept_request(tag, blocks);
-  return {self, without_gil([&] { return self->accept(request, to_timeout(timeout)); })};
+  return {self, without_gil([&] {
+            Claim accepted = self->accept(request, to_timeout(timeout));
+            if (GilReleased::interrupted())
+              accepted.put_back();  // the caller gets the signal's exception instead
+            return accepted;
+          })};
 }
 
 void store(Worker& self, py::handle address, py::handle data, double timeout) {
@@ -95,7 +100,9 @@ WorkerClass bind_worker(py::module_& module) {
       .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(),
            "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused.")
       .def("accept", accept, "tag"_a, timeout_argument(), py::kw_only(), "blocks"_a = py::none(),
-           "Waits for an extent or a hand-over under that tag, and takes all of it or its first `blocks`.")
+           "Waits for an extent or a hand-over under that tag, and takes it. Of an extent it takes at most "
+           "the "
+           "first `blocks`; a hand-over that is larger raises Unavailable, and stays on offer.")
       .def("store", store, "address"_a, "data"_a, timeout_argument(),
            "A raw store of up to 8 MiB. An address is block * BLOCK_SIZE + offset.")
       .def("load", load, "address"_a, "size"_a, timeout_argument(), "A raw load of up to 8 MiB.")

@@ -3,8 +3,8 @@
     async with await tenure.aio.connect() as worker, await worker.claim(blocks=4) as claim:
         await claim.write(0, b"hello")
 
-A cancelled claim is released. A cancelled read or write first runs to its end or its timeout, so that the
-caller's buffer is never in use once the `await` is over.
+A cancelled claim is released, and a cancelled accept leaves its offer for the next. A cancelled read or write
+first runs to its end or its timeout, so that the caller's buffer is never in use once the `await` is over.
 """
 
 from __future__ import annotations
@@ -44,7 +44,9 @@ _calls: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[_Calls]
 )
 
 
-async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = False) -> Any:
+async def _call(
+    start: Callable[[Completions], int], *, lends_buffer: bool = False, accepts: bool = False
+) -> Any:
     loop = asyncio.get_running_loop()
     calls = _calls[loop]() if loop in _calls else None
     if calls is None:
@@ -54,12 +56,14 @@ async def _call(start: Callable[[Completions], int], *, lends_buffer: bool = Fal
     serial = start(calls.completions)
     calls.futures[serial] = future
     try:
-        box = await (asyncio.shield(future) if lends_buffer else future)
+        box = await (asyncio.shield(future) if lends_buffer or accepts else future)
     except asyncio.CancelledError:
         calls.completions.stop(serial)
         while not future.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.shield(future)
+        if accepts and isinstance(future.result()[0], _native.Claim):
+            future.result()[0]._put_back()
         if not future.cancelled():
             future.result().clear()  # the traceback keeps `future`, which must not keep a claim
         raise
@@ -104,6 +108,10 @@ class Claim(_Memory):
         return self.blocking.blocks
 
     @property
+    def held_blocks(self) -> list[int]:
+        return self.blocking.held_blocks
+
+    @property
     def size(self) -> int:
         return self.blocking.size
 
@@ -122,8 +130,10 @@ class Claim(_Memory):
     async def release_blocks(self, blocks: Iterable[int], timeout: float = DEFAULT_TIMEOUT) -> int:
         return int(await _call(lambda calls: calls.release_blocks(self.blocking, blocks, timeout)))
 
-    async def give(self, head: int, tag: str, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await _call(lambda calls: calls.give(self.blocking, head, tag, timeout))
+    async def give(
+        self, head: int, tag: str, timeout: float = DEFAULT_TIMEOUT, *, lifetime: float = 60.0
+    ) -> None:
+        await _call(lambda calls: calls.give(self.blocking, head, tag, timeout, lifetime))
 
     async def __aenter__(self) -> Claim:
         return self
@@ -154,7 +164,9 @@ class Worker(_Memory):
         return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout)))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
-        return Claim(await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout)))
+        return Claim(
+            await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), accepts=True)
+        )
 
     async def release_requests(self) -> AsyncIterator[_native.ReleaseRequest]:
         """Each request as it comes, without end."""

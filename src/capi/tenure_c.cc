@@ -185,7 +185,14 @@ tenure_status tenure_claim_release_blocks(tenure_claim* claim, const uint64_t* b
 }
 
 tenure_status tenure_claim_give(tenure_claim* claim, unsigned head, const char* tag, int64_t timeout) {
-  return guarded([&] { required(claim, "claim")->give(head, required(tag, "tag"), Timeout(timeout)); });
+  return tenure_claim_give_for(claim, head, tag, tenure::kDefaultOfferLifetime.count(), timeout);
+}
+
+tenure_status tenure_claim_give_for(tenure_claim* claim, unsigned head, const char* tag, int64_t lifetime,
+                                    int64_t timeout) {
+  return guarded([&] {
+    required(claim, "claim")->give(head, required(tag, "tag"), Timeout(timeout), Timeout(lifetime));
+  });
 }
 
 void tenure_claim_free(tenure_claim* claim) { delete claim; }

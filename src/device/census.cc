@@ -47,7 +47,7 @@ void Census::recount(DeviceTime now) {
   }
 }
 
-uint32_t Census::reserve(const Transfer& transfer, uint32_t words) {
+uint32_t Census::reserve(const Transfer& transfer, uint32_t words, bool whole) {
   if (transfer.to == Owner()) return words;
   const Head head = transfer.to.head();
   const BlockCount limit = get(memory_.policy(head).share).limit();
@@ -64,6 +64,7 @@ uint32_t Census::reserve(const Transfer& transfer, uint32_t words) {
   const BlockCount owned = get(record.owned);
   const BlockCount held = owned + std::max(offered, get(record.offered));
   const auto allowed = static_cast<uint32_t>(std::min<BlockCount>(words, limit - std::min(limit, held)));
+  if (whole && allowed < words) return 0;
   count_live(transfer.to, allowed);
   return allowed;
 }

@@ -16,8 +16,13 @@ class Census {
   void recount(DeviceTime now);
 
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
-  uint32_t reserve(const Transfer& transfer, uint32_t words);
-  // After it. REQUIRES: the segment's lock.
+  // If they are wanted `whole`, that is all or none.
+  uint32_t reserve(const Transfer& transfer, uint32_t words, bool whole = false);
+  // For words that were reserved and then did not pass.
+  void cancel(const Transfer& transfer, uint32_t words) {
+    if (transfer.to != Owner()) count_live(transfer.to, -int64_t{words});
+  }
+  // After a transfer. REQUIRES: the segment's lock.
   void complete(const Call& call, const Transfer& transfer, Segment segment, uint32_t words);
 
   // Counts the words of a head's drained incarnation as stale, and returns how many they are.

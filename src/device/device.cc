@@ -25,6 +25,7 @@ struct Device::Parts {
   Status load(const Call& call, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView batch, Answer& answer);
+  void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
   Verdict refuse_malformed(const Call& call, Op op);
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
@@ -44,6 +45,7 @@ struct Device::Parts {
 void Device::Parts::recover(DeviceTime now) {
   staging.recover([this](const log::Record& record) {
     if (record.result != Status::kOk) return true;
+    if (record.op == Op::kExpire) return true;  // it follows its CAS
     if (log::is_event(record)) return mailbox.is_committed(record);
     // Any other record that is not settled at once comes before an effect that has not begun.
     if (!log::is_table_cas(record, memory.layout())) return false;
@@ -92,13 +94,28 @@ Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
   }
   for (uint32_t index = 0; index < batch.size() / sizeof(Cas);) {
     const auto cas = read_as<Cas>(batch, index);
+    const size_t missed = answer.size();
     if (words.contains(cas.address)) {
-      index = table.swap(call, batch, index, answer);
+      index = call.chained ? table.swap_chained(call, batch, index, answer)
+                           : table.swap(call, batch, index, answer);
     } else {
       control.swap(call, cas, index++, answer);
+      if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);
     }
+    if (call.chained && answer.size() > 0) break;
   }
   return call.standing;
+}
+
+void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
+  const Head head = Head{} + memory.layout().offers.index_of(cas.address) / kOffersPerHead;
+  HeadRecord& receiver = memory.head(head);
+  const Incarnation incarnation = get(receiver.tenancy).number();
+  log::Record record =
+      call.record(Op::kExpire, Status::kOk, raw(incarnation), blocks_expired(OfferState(cas.desired)));
+  record.after = Owner::offeree(head, incarnation);
+  staging.note(call, record);
+  add(receiver.spare[0], 1);
 }
 
 // Once a change of policy is answered, the counts include all that an old share let in, and no load that
@@ -132,12 +149,14 @@ Admission Device::admit(Lane /*lane*/, const Identity& identity, DeviceTime /*no
 DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
                            DeviceTime now) {
   Parts& parts = *parts_;
+  const bool chained = op == Op::kCas && is_chain(payload);
+  if (chained) payload = entries_of(payload);
   const std::optional<Needs> needs = needs_of(parts.memory.layout(), op, payload);
   const auto [records, reply_bytes] = needs.value_or(Needs{});
   const std::span frame = reply.prepare(sizeof(ReplyHeader) + reply_bytes);
   parts.staging.await_room(lane, records);
 
-  Call call{lane, Caller::of(session.identity), now};
+  Call call{lane, Caller::of(session.identity), now, Status::kOk, chained};
   Answer answer(frame.subspan(sizeof(ReplyHeader)));
   Verdict verdict;
   if (!needs) {

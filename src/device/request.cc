@@ -54,13 +54,16 @@ std::optional<Needs> needs_of_store(const Layout& layout, ByteView payload) {
 std::optional<Needs> needs_of_cas(const Layout& layout, ByteView payload) {
   const auto entries = batch_size<Cas>(payload);
   if (!entries) return std::nullopt;
+  uint32_t expiries = 0;  // each is logged as an event too
   for (uint32_t i = 0; i < *entries; ++i) {
-    const Address address = read_as<Cas>(payload, i).address;
+    const auto cas = read_as<Cas>(payload, i);
+    const Address address = cas.address;
+    expiries += is_expiry(layout, cas) ? 1 : 0;
     if (raw(address) % sizeof(Word) != 0 || address < layout.header.start || address >= layout.table.end()) {
       return std::nullopt;
     }
   }
-  return Needs{*entries, *entries * sizeof(Miss)};
+  return Needs{*entries + expiries, *entries * sizeof(Miss)};
 }
 
 bool is_well_formed(const Attach&) { return true; }

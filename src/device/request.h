@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "protocol/expiry.h"
 #include "protocol/identity.h"
 #include "protocol/layout.h"
 #include "protocol/wire.h"
@@ -17,6 +18,10 @@ struct Needs {
 
 // None if the request is malformed.
 std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload);
+
+inline bool is_expiry(const Layout& layout, const Cas& cas) {
+  return layout.offers.contains(cas.address) && blocks_expired(OfferState(cas.desired)) > 0;
+}
 
 bool is_well_formed(const Identity& identity);
 

@@ -153,23 +153,58 @@ uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& m
       if (allowed == 0) run.status = Status::kQuota;
       if (allowed != 0) run.words = allowed;
     }
-
-    log::Record record = call.record(Op::kCas, run.status, raw(table.at(raw(run.first))), run.words);
-    record.before = run.transfer.from;
-    record.after = run.transfer.to;
-    segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
-    if (run.status == Status::kOk) {
-      apply(run.first, run.words, run.transfer.from, run.transfer.to);
-      census_.complete(call, run.transfer, segment_of(run.first), run.words);
-    } else {
-      for (uint32_t i = 0; i < run.words; ++i) {
-        misses.append(Miss{index + i, run.status, {}, memory_.word(run.first + i).bits()});
-      }
-    }
-    staging_.settle(call.lane);
+    carry_out(call, run, index, misses);
     index += run.words;
   } while (index < batch.size() / sizeof(Cas) && segment_at(index) == current);
   return index;
+}
+
+uint32_t Table::swap_chained(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
+  const Region<Word>& table = memory_.layout().table;
+  const auto leader = read_as<Cas>(batch, first);
+  const auto is_alike = [&](const Cas& cas) {
+    return table.contains(cas.address) && Word(cas.expect).owner() == Word(leader.expect).owner() &&
+           Word(cas.desired).owner() == Word(leader.desired).owner();
+  };
+  uint32_t end = first + 1;
+  while (end < batch.size() / sizeof(Cas) && is_alike(read_as<Cas>(batch, end))) ++end;
+
+  for (uint32_t index = first; index < end;) {
+    SegmentState& segment = state_of(Block{} + table.index_of(read_as<Cas>(batch, index).address));
+    const std::lock_guard locked(segment.lock);
+    Run run = await_run(call, batch.first(end * sizeof(Cas)), index, segment);
+    if (index == first && run.status == Status::kOk &&
+        census_.reserve(run.transfer, end - first, true) == 0) {
+      run.status = Status::kQuota;
+    }
+    if (run.status != Status::kOk) {
+      run.words = 1;
+      if (index > first) census_.cancel({.to = Word(leader.desired).owner()}, end - index);
+      end = index;
+    }
+    carry_out(call, run, index, misses);
+    index += run.words;
+  }
+  return end;
+}
+
+// `index` is the run's place in its request. REQUIRES: the segment's lock.
+void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses) {
+  const Region<Word>& table = memory_.layout().table;
+  SegmentState& segment = state_of(run.first);
+  log::Record record = call.record(Op::kCas, run.status, raw(table.at(raw(run.first))), run.words);
+  record.before = run.transfer.from;
+  record.after = run.transfer.to;
+  segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
+  if (run.status == Status::kOk) {
+    apply(run.first, run.words, run.transfer.from, run.transfer.to);
+    census_.complete(call, run.transfer, segment_of(run.first), run.words);
+  } else {
+    for (uint32_t i = 0; i < run.words; ++i) {
+      misses.append(Miss{index + i, run.status, {}, memory_.word(run.first + i).bits()});
+    }
+  }
+  staging_.settle(call.lane);
 }
 
 // The next run, once nothing that it would change is pinned.

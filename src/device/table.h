@@ -18,6 +18,10 @@ class Table {
   // Appends a Miss for each that fails.
   uint32_t swap(const Call& call, ByteView batch, uint32_t first, Answer& misses);
 
+  // The same for a chain: runs the CAS at `first` and those after it between the same two owners, up to the
+  // first miss.
+  uint32_t swap_chained(const Call& call, ByteView batch, uint32_t first, Answer& misses);
+
   // Starts fetching all that a CAS of that block will touch.
   void prefetch(Block block) const;
 
@@ -48,6 +52,7 @@ class Table {
 
   Run await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const;
   Run next_run(const Call& call, ByteView batch, uint32_t first) const;
+  void carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses);
   Transfer transfer_of(Owner from, Owner to) const;
   bool is_pinned(Block first, uint32_t blocks) const;
   void apply(Block first, uint32_t words, Owner from, Owner to);

@@ -183,6 +183,37 @@ TEST_F(TableTest, QuotaCountsOffersAndHandOvers) {
   EXPECT_EQ(claim(alice, 1), kQuota);
 }
 
+std::vector<Cas> chain_of(std::initializer_list<std::vector<Cas>> parts) {
+  std::vector<Cas> chain(1, kChainMark);
+  for (const std::vector<Cas>& part : parts) chain.insert(chain.end(), part.begin(), part.end());
+  return chain;
+}
+
+TEST_F(TableTest, ChainStopsAtItsFirstMiss) {
+  const std::vector<Cas> chain = chain_of({passing(alice.holder(), 510, 6), {{layout.homes.at(0), 0, 7}}});
+  ASSERT_EQ(claim(bob, 513, 2), kOk);
+  const std::vector<Miss> misses = alice.batch(chain).misses();
+  ASSERT_EQ(misses.size(), 1);
+  EXPECT_EQ(misses[0].index, 3);
+  EXPECT_EQ(record(0).owned, 3);
+  EXPECT_TRUE(word(515).is_free());
+  EXPECT_EQ(manager.read<uint64_t>(layout.homes.at(0)), 0);
+  EXPECT_EQ(disagreement(), "");
+}
+
+TEST_F(TableTest, ChainFitsAQuotaWholeOrNotAtAll) {
+  ASSERT_EQ(claim(bob, 0, 2), kOk);
+  ASSERT_EQ(claim(bob, 600, 2), kOk);
+  const std::vector<Cas> chain = chain_of({passing(alice.offeree(), 0, 2), passing(alice.offeree(), 600, 2)});
+  set_share(0, 3);
+  EXPECT_EQ(bob.swap(chain), kQuota);
+  EXPECT_EQ(record(0).offered, 0);
+  set_share(0, 4);
+  EXPECT_EQ(bob.swap(chain), kOk);
+  EXPECT_EQ(record(0).offered, 4);
+  EXPECT_EQ(disagreement(), "");
+}
+
 TEST_F(TableTest, LoweredQuotaTakesNothingAway) {
   ASSERT_EQ(pass(manager, alice.offeree(), 0, 2), kOk);
   set_share(0, 0);

@@ -2,8 +2,6 @@
 // Destroying one of its tasks at any step is a crash, which leaks nothing.
 #pragma once
 
-#include <set>
-
 #include "control/operator.h"
 #include "offers/request.h"
 #include "tenure/extent.h"
@@ -11,7 +9,7 @@
 
 namespace tenure::extents {
 
-inline constexpr Duration kLongestLifetime = 24h;  // of an offer or a release request
+using offers::kLongestLifetime;
 
 inline void extend(std::vector<BlockRange>& ranges, PoolBlock block) {
   if (ranges.empty() || ranges.back().first + ranges.back().count != block) ranges.push_back({block, 0});
@@ -68,7 +66,8 @@ class Desk {
   Task<std::optional<Failure>> pick(worker::Tenant& tenant, const AddOrder& order, worker::Entries& entries);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
-  Task<std::set<DeviceIndex>> withdraw_by_tag(Head head, std::string tag);
+  Task<bool> withdraw_by_tag(Head head, std::string tag);
+  Task<bool> await_listing(Head head, std::string tag, Duration patience);
   Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
 
   Runtime& runtime_;

@@ -2,10 +2,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 #include "control/sweep.h"
 #include "extents/desk.h"
 #include "worker/call.h"
+#include "worker/request_reader.h"
 
 namespace tenure::extents {
 namespace {
@@ -14,6 +16,10 @@ using offers::Request;
 using offers::Wish;
 
 constexpr Duration kLookAgain = 1ms;
+// Workers list the hand-overs that they hold only when they are asked for them. One that has missed the ring
+// takes the longer time, and those that have heard it answer within the shorter.
+constexpr Duration kListingPatience = worker::RequestReader::kPoll + 250ms;
+constexpr Duration kListingTime = 50ms;
 
 // Asks each slot for a part in proportion to what it holds.
 void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
@@ -43,9 +49,8 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
 
 }  // namespace
 
-// Returns the devices that had an offer or an extent with that tag. One that is being taken may yet be put
-// back, so it waits to see.
-Task<std::set<DeviceIndex>> Desk::withdraw_by_tag(Head head, std::string tag) {
+// Returns whether any record had that tag. An offer that is being taken is waited for.
+Task<bool> Desk::withdraw_by_tag(Head head, std::string tag) {
   std::set<std::pair<DeviceIndex, DeviceTime>> first_seen;  // later offers are not this call's concern
   for (bool first = true;; first = false) {
     bool unsettled = false;
@@ -64,13 +69,21 @@ Task<std::set<DeviceIndex>> Desk::withdraw_by_tag(Head head, std::string tag) {
     if (!unsettled) break;
     co_await sleep(runtime_, kLookAgain);
   }
-  if (first_seen.empty()) {
-    throw std::invalid_argument(fmt::format(
-        "head {} has no extent or offer with the tag \"{}\"; see `tenure extent list`", raw(head), tag));
+  co_return !first_seen.empty();
+}
+
+// Whether some worker holds blocks under that tag, or says so in time.
+Task<bool> Desk::await_listing(Head head, std::string tag, Duration patience) {
+  const auto is_listed = [&tag](const Found& found) {
+    return !found.offer.is_open() && found.offer.terms.tag.view() == tag;
+  };
+  for (const Instant end = runtime_.now() + patience;;) {
+    const bool last = runtime_.now() >= end;
+    const std::vector<Found> all = co_await offers_to(head);
+    if (std::ranges::any_of(all, is_listed)) co_return true;
+    if (last) co_return false;
+    co_await sleep(runtime_, kListingTime);
   }
-  std::set<DeviceIndex> devices;
-  for (const auto& [device, deadline] : first_seen) devices.insert(device);
-  co_return devices;
 }
 
 Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder& order) {
@@ -78,11 +91,9 @@ Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder
   if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
   std::vector<Request> by_device(devices_);
   if (order.blocks > 0) share_out(order.blocks, head, status, by_device);
-
-  if (!order.tag.empty()) {
+  for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
-    const std::set<DeviceIndex> devices = co_await withdraw_by_tag(head, order.tag);
-    for (const DeviceIndex device : devices) by_device[raw(device)] = {.wish = Wish::kTag, .tag = tag};
+    if (status.devices[device].heads.of(head).owned > 0) by_device[device] = {.wish = Wish::kTag, .tag = tag};
   }
 
   std::vector<Posted> planned;
@@ -115,6 +126,8 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
   if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
     throw std::invalid_argument("a release request lasts for up to 24 hours");
   }
+  bool known = order.tag.empty();
+  if (!known) known = co_await withdraw_by_tag(head, order.tag);
   std::vector<Posted> planned = co_await plan_release(head, order);
   for (Posted& posted : planned) {
     control::Port& on = pool_.port(posted.device);
@@ -125,7 +138,15 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
     }
     if (status != Status::kOk) unreachable(raw(posted.device));
   }
-  co_return planned;
+  if (!order.tag.empty() && !planned.empty()) {
+    if (!known) known = co_await await_listing(head, order.tag, std::min(kListingPatience, order.lifetime));
+    if (known) co_await sleep(runtime_, kListingTime);
+  }
+  if (known) co_return planned;
+  co_await outstanding(head, planned);  // which retracts them
+  throw std::invalid_argument(
+      fmt::format("head {} has no extent, hand-over or offer with the tag \"{}\"; see `tenure extent list`",
+                  raw(head), order.tag));
 }
 
 Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {

@@ -28,9 +28,9 @@ auto releasing(const Handle& handle, std::span<const uint64_t> blocks) {
   };
 }
 
-auto giving(const Handle& handle, unsigned head, const std::string& tag) {
+auto giving(const Handle& handle, unsigned head, const std::string& tag, Timeout lifetime) {
   return [=, &handle, &tag](Client& client, Timeout left, worker::Done<> done) {
-    client.extents().give(handle, head, tag, left, std::move(done));
+    client.extents().give(handle, head, tag, lifetime, left, std::move(done));
     return worker::Cancel();
   };
 }
@@ -81,6 +81,17 @@ std::vector<uint64_t> Claim::blocks() const {
   return blocks;
 }
 
+std::vector<uint64_t> Claim::held_blocks() const {
+  return engine().with_client([this](Client& /*client*/) {
+    std::vector<uint64_t> blocks;
+    if (holding_->let_go) return blocks;
+    holding_->for_each_held([&](const worker::Entry& entry) {
+      blocks.push_back(holding_->tenant->port.pool_block(entry.block));
+    });
+    return blocks;
+  });
+}
+
 Permit Claim::permit(size_t index) const {
   const Word word = entry_at(holding_, index).word;
   return {block(index), word.bits(), holding_->tenant->port.era()};
@@ -102,16 +113,26 @@ uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout
   return engine().block<uint64_t>(timeout, releasing(holding_, blocks)).value();
 }
 
-void Claim::give(unsigned head, const std::string& tag, Timeout timeout) {
-  engine().block<std::monostate>(timeout, giving(holding_, head, tag)).value();
+void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout lifetime) {
+  engine().block<std::monostate>(timeout, giving(holding_, head, tag, lifetime)).value();
+}
+
+void Claim::put_back() {
+  const auto begin = [this](Client& client, Timeout /*left*/, worker::Done<> done) {
+    client.extents().put_back(holding_);
+    done(std::monostate());
+    return worker::Cancel();
+  };
+  engine().start<std::monostate>(kDefaultTimeout, begin, [](const Result<>&) {});
 }
 
 void Claim::release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done, Timeout timeout) {
   engine().start<uint64_t>(timeout, releasing(holding_, blocks), std::move(done));
 }
 
-void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout) {
-  engine().start<std::monostate>(timeout, giving(holding_, head, tag), std::move(done));
+void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout,
+                       Timeout lifetime) {
+  engine().start<std::monostate>(timeout, giving(holding_, head, tag, lifetime), std::move(done));
 }
 
 void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done, Timeout timeout) {

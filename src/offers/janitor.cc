@@ -10,8 +10,6 @@ constexpr Duration kManagersRound = 250ms;
 constexpr Duration kAgentsRound = 1s;
 // Records that tie up no blocks can wait.
 constexpr uint64_t kRoundsPerFullCheck = 16;
-// Writing and taking are a few round trips. Cutting a slow one short is safe: it fails as a whole.
-constexpr Duration kStepLimit = 3s;
 constexpr BlockCount kScanBlocks = 32768;
 
 }  // namespace
@@ -45,7 +43,9 @@ Task<> Janitor::tend(Head head) {
   for (const Offer& offer : inbox->offers) {
     if (offer.is_open()) listed += offer.terms.count;
     const bool spent = co_await is_spent(*inbox, offer);
-    if (spent) co_await withdraw(channel_, layout_, offer);
+    const bool expired = offer.is_open() && offer.state.stage() != OfferStage::kWriting &&
+                         inbox->is_for_live_head(offer) && inbox->now >= offer.terms.deadline;
+    if (spent) co_await withdraw(channel_, layout_, offer, expired);
   }
   // The count and the records are not one snapshot, so a scan waits for a second sighting.
   if (inbox->head.offered <= listed) {
@@ -64,7 +64,10 @@ Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
     // A stall of the device counts as one round, since it held up the offer's parties as well.
     sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
     with_unfinished_.insert(static_cast<Head>(offer.index / kOffersPerHead));
-    co_return sighting.stuck >= kStepLimit;
+    if (sighting.stuck < kStepLimit) co_return false;
+    if (!inbox.is_for_live_head(offer) || inbox.now >= offer.terms.deadline) co_return true;
+    const bool at_work = co_await may_be_live_slot(Owner::from_bits(offer.state.party()));
+    co_return !at_work;
   }
   if (!inbox.is_for_live_head(offer)) co_return true;
   if (inbox.now < offer.terms.deadline) {
@@ -74,6 +77,19 @@ Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
   if (offer.is_open()) co_return true;
   const std::optional<BlockCount> held = co_await count_held(channel_, layout_, offer);
   co_return held == 0U;
+}
+
+Task<bool> Janitor::may_be_live_slot(Owner party) {
+  if (party.state() != BlockState::kOwned) co_return false;
+  std::vector<Range> ranges;
+  ranges.push_back({layout_.heads.at(raw(party.head())), sizeof(Tenancy<Incarnation>)});
+  ranges.push_back(
+      {layout_.slots.at(Layout::slot_index(party.head(), party.slot())), sizeof(Tenancy<Epoch>)});
+  const Reply reply = co_await channel_.load(ranges);
+  if (!reply.ok()) co_return true;
+  const auto host = read_as<Tenancy<Incarnation>>(reply.payload);
+  co_return host.is_live() && party.names(party.head(), host.number()) &&
+      read_as<Tenancy<Epoch>>(reply.payload, 1).is_live();
 }
 
 // The table is read before the records. A word's record is written before the word, so one that no record

@@ -19,6 +19,7 @@ class Janitor {
  private:
   Task<> tend(Head head);
   Task<bool> is_spent(const Inbox& inbox, const Offer& offer);
+  Task<bool> may_be_live_slot(Owner party);
   Task<> free_orphans(Head head, Incarnation incarnation);
 
   struct Sighting {

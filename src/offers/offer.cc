@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/expiry.h"
+
 namespace tenure::offers {
 namespace {
 
@@ -11,15 +13,6 @@ constexpr unsigned kMostReads = 4;
 // The serial that the record had at `writing`, which names this use of it.
 uint64_t use_of(OfferState state) {
   return state.serial() - (raw(state.stage()) - raw(OfferStage::kWriting));
-}
-
-// Of the two records of an offer that is being put back, the old one stands for it until the new is ready.
-bool stands_in_for(const Offer& one, const Offer& other) {
-  const bool twins = one.terms.deadline == other.terms.deadline && one.terms.count == other.terms.count &&
-                     one.terms.id.view() == other.terms.id.view() &&
-                     one.terms.tag.view() == other.terms.tag.view();
-  if (other.state.stage() == OfferStage::kWriting) return twins && one.state.stage() == OfferStage::kTaken;
-  return twins && other.state.stage() == OfferStage::kTaken && one.state.stage() == OfferStage::kReady;
 }
 
 }  // namespace
@@ -63,10 +56,8 @@ Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout,
     if (!inbox) co_return inbox;
     if (std::ranges::none_of(inbox->offers, ended)) break;
   }
-  const std::vector<Offer> all = inbox->offers;
   std::erase_if(inbox->offers, [&](const Offer& offer) {
-    const auto goes_before = [&offer](const Offer& other) { return stands_in_for(other, offer); };
-    return offer.terms.count == 0 || !inbox->is_for_live_head(offer) || std::ranges::any_of(all, goes_before);
+    return offer.terms.count == 0 || !inbox->is_for_live_head(offer);
   });
   co_return inbox;
 }
@@ -90,6 +81,24 @@ Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout
   co_return items;
 }
 
+Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& layout, Offer offer) {
+  const Address start =
+      layout.offer_bodies.at(offer.index) + sizeof(Terms) + offer.terms.count * sizeof(Item);
+  const Reply counted = co_await channel.load(start, sizeof(uint64_t));
+  if (!counted.ok()) co_return std::nullopt;
+  const auto count = read_as<uint64_t>(counted.payload);
+  std::vector<Gap> gaps;
+  if (count == 0) co_return gaps;
+  if (count > kMaxClaimBlocks - offer.terms.count) co_return std::nullopt;
+
+  const Reply listed = co_await channel.load(start + sizeof count, count * sizeof(Gap));
+  if (!listed.ok()) co_return std::nullopt;
+  gaps = read_all<Gap>(listed.payload);
+  const bool rising = std::ranges::adjacent_find(gaps, std::greater_equal(), &Gap::position) == gaps.end();
+  if (!rising || gaps.back().position >= offer.terms.count + count) co_return std::nullopt;
+  co_return gaps;
+}
+
 Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer) {
   const std::optional<std::vector<Item>> items = co_await read_items(channel, layout, offer);
   if (!items) co_return std::nullopt;
@@ -108,17 +117,16 @@ Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layou
   co_return held;
 }
 
-Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer) {
+Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool expired) {
   const std::optional<std::vector<Item>> items = co_await read_items(channel, layout, offer);
   if (!items) co_return false;
-  const Cas ending = offer.moved_to(layout, OfferStage::kUnused, 0);
+  const Cas ending = offer.moved_to(layout, OfferStage::kUnused, expired ? expiry_of(offer.terms.count) : 0);
   const Reply ended = co_await channel.cas(ending.address, ending.expect, ending.desired);
   if (!won(ended)) co_return false;
 
-  // An unfinished add may list words that it never won, and that a later add has offered since. What it did
+  // An unfinished offer may list words that it never won, and that a later one has offered since. What it did
   // win is now in no record, and so a janitor frees it.
-  const bool unproven = offer.state.stage() == OfferStage::kWriting && offer.terms.is_extent();
-  if (!offer.is_open() || unproven) co_return true;
+  if (!offer.is_open() || offer.state.stage() == OfferStage::kWriting) co_return true;
 
   std::vector<Cas> freeing;
   for (const Item& item : *items) {

@@ -34,6 +34,10 @@ using Tag = Text<127>;
 using Id = Text<63>;
 
 inline constexpr Duration kDefaultLifetime = 60s;
+inline constexpr Duration kLongestLifetime = 24h;  // of an offer or a release request
+// A record that has been `writing` or `taken` for this long is withdrawn, unless it has terms and a live slot
+// is still at work on it.
+inline constexpr Duration kStepLimit = 3s;
 
 // The start of a body. `count` Items follow.
 struct Terms {
@@ -52,7 +56,16 @@ struct Item {
   Block block;
   uint32_t generation;
 };
-static_assert(sizeof(Terms) == 216 && sizeof(Terms) + kMaxClaimBlocks * sizeof(Item) <= kOfferBodyBytes);
+
+// A place in a given claim whose block was released on its own. The receiver's claim has the same gap, so
+// that offsets mean what they meant to the giver. The Items are followed by a uint64_t count of these, and
+// then by the gaps in order.
+struct Gap {
+  uint32_t position;
+  Block block;
+};
+static_assert(sizeof(Terms) == 216 && sizeof(Gap) == sizeof(Item) &&
+              sizeof(Terms) + (kMaxClaimBlocks + 1) * sizeof(Item) <= kOfferBodyBytes);
 
 struct Offer {
   uint64_t index = 0;  // Layout::offer_index
@@ -81,17 +94,19 @@ struct Inbox {
 // Each of these gives nothing, or false, if the device did not answer.
 // Without `terms` it takes one round trip instead of two.
 Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms = true);
-// The same, with each of the live incarnation's offers once, though it has two records while it is put back.
+// The same, with only the live incarnation's offers whose terms are stored.
 Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout, Head head);
 // Whether its record has ended since it was read, so that what was read of its body is not its own.
 Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offer offer);
 Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer);
+// Also nothing if the gaps do not fit the offer.
+Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& layout, Offer offer);
 // How many of an accepted offer's blocks its acceptor still holds.
 Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer);
 
 // Ends the offer, unless its state has moved on, and frees the blocks that nobody took.
-// By a manager, or the receiver's live head.
-Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer);
+// By a manager, or the receiver's live head. The device logs and counts an offer that has `expired`.
+Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool expired = false);
 
 // Sends any number of CASes, and does not ask which won.
 Task<> cas_all(Channel& channel, std::vector<Cas> batch);

@@ -91,7 +91,7 @@ TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   unsigned cut_short = 0;
   constexpr unsigned kSteps = 20;
   for (unsigned step = 0; step < kSteps; ++step) {
-    client.extents().give(std::exchange(handle, nullptr), 0, "tag", 1s, [](const Result<>&) {});
+    client.extents().give(std::exchange(handle, nullptr), 0, "tag", 60s, 1s, [](const Result<>&) {});
     pool.pass(10ms);
     const Cancel accepting = client.extents().accept("tag", 3, 1s, keep);
     pool.pass(step * control::TestPool::kRoundTrip / 2);

@@ -4,96 +4,201 @@
 
 #include <algorithm>
 
-#include "worker/offering.h"
-
 namespace tenure::worker {
 namespace {
 
-// A ring usually comes first. These are for when it is lost.
+// A ring usually comes first. This is for when it is lost.
 constexpr Duration kAcceptPoll = 250ms;
-constexpr Duration kRequestPoll = 1s;
-// Nothing announces that a device has fallen silent, so an accept that waits for one looks again.
-constexpr Duration kMatchAgain = 25ms;
+// Nothing announces that a device has fallen silent or that an inbox has room, so whoever waits looks again.
+constexpr Duration kLookAgain = 25ms;
 // Two clocks' rates differ by less than one part in this many.
 constexpr int kClockDrift = 2000;
+constexpr std::string_view kOutcomeUnknown =
+    "timed out during a hand-over: once the device answers, the blocks are either on offer or the claim's "
+    "again";
 
-Task<bool> still_wanted(const Call<>& call) { co_return !call.answered(); }
+// The caller's last chance to call a give off.
+Task<bool> commit_unless_answered(const Call<>& call, bool& committing) {
+  committing = !call.answered();
+  co_return committing;
+}
 
-ReleaseRequest interpret(const offers::Request& request, const Tenant& tenant, const Ledger& ledger) {
-  using offers::Wish;
-  const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
-  const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
-  ReleaseRequest asked{.tag = std::string(request.tag.view()),
-                       .to_defragment = request.wish == Wish::kDefragment};
-  BlockCount held = 0;
-  for (const Handle& handle : ledger.handles()) {
-    if (handle->tenant.get() != &tenant) continue;
-    const bool by_tag = request.wish == Wish::kTag && handle->extras && handle->extras->tag == asked.tag;
-    const size_t before = asked.blocks.size();
-    handle->for_each_held([&](const Entry& entry) {
-      ++held;
-      if (by_tag || (by_place && in_range(entry.block))) {
-        asked.blocks.push_back(tenant.port.pool_block(entry.block));
-      }
-    });
-    if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
+std::vector<offers::Gap> gaps_of(const Holding& holding) {
+  std::vector<offers::Gap> gaps;
+  for (uint32_t index = 0; index < holding.entries.size(); ++index) {
+    if (!holding.holds(index)) gaps.push_back({index, holding.entries[index].block});
   }
-  const BlockCount keep = request.keep[raw(tenant.port.identity().slot)];
-  asked.amount = request.wish == Wish::kAmount ? held - std::min(held, keep) : asked.blocks.size();
-  return asked;
+  return gaps;
+}
+
+Handle hold(Ledger& ledger, std::shared_ptr<Tenant> tenant, const Taken& taken, const offers::Offer& offer) {
+  std::vector<bool> gaps(taken.entries.size() + taken.gaps.size());
+  Entries entries(gaps.size());
+  for (const offers::Gap& gap : taken.gaps) {
+    gaps[gap.position] = true;
+    entries[gap.position].block = gap.block;
+  }
+  auto next = taken.entries.begin();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!gaps[index]) entries[index] = *next++;
+  }
+  Handle handle = ledger.add(std::move(tenant), std::move(entries));
+  handle->need_extras().origin = std::make_shared<Origin>(Origin{offer, offer.terms.is_extent()});
+  if (!taken.gaps.empty()) handle->extras->gaps = std::move(gaps);
+  return handle;
 }
 
 }  // namespace
 
-void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout,
-                       Done<> done) {
+void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime,
+                       Duration timeout, Done<> done) {
   if (head >= kMaxHeads) {
     throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
   }
-  hand_over(handle, static_cast<Head>(head), offers::Tag::of(tag, "a tag"), timeout, std::move(done));
+  if (lifetime <= 0s || lifetime > offers::kLongestLifetime) {
+    throw std::invalid_argument("a hand-over's lifetime is above zero and at most 24 hours");
+  }
+  Proposal proposal{
+      .to = static_cast<Head>(head), .tag = offers::Tag::of(tag, "a tag"), .lifetime = lifetime};
+  hand_over(handle, std::move(proposal), timeout, std::move(done));
 }
 
-Job ExtentCalls::hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done) {
+Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done) {
   Call<> call(std::move(done));
   Port& port = handle->tenant->port;
-  if (!ledger_.remove(*handle) || port.lost()) {
+  Entries entries = handle->held();
+  if (port.lost() || handle->let_go || entries.empty()) {
     call.answer(port.lost() ? fenced(port.cause()) : not_held());
     co_return;
   }
-  call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
+  ledger_.remove(*handle);
+  handle->need_extras().let_go_twice = false;
+  const auto failed = [head = raw(proposal.to)](std::string_view fate, std::string_view why) {
+    return fmt::format("hand-over to head {} failed, and the claim {}: {}", head, fate, why);
+  };
+  constexpr std::string_view kStays = "stays with the giver";
+
+  bool committing = false;
+  Runtime::Timer deadline;
+  deadline = runtime_.after(timeout, [&] {
+    if (committing) {
+      deadline = runtime_.after(kOfferGrace, [&call] { call.answer(unavailable(kOutcomeUnknown)); });
+    } else {
+      take_back(handle);
+      call.answer(unavailable(failed(kStays, "timed out")));
+    }
+  });
+  proposal.gaps = gaps_of(*handle);
+  proposal.confirm = [&] { return commit_unless_answered(call, committing); };
   co_await handle->drained();
-  Proposal proposal{.to = head, .tag = tag, .confirm = [&call] { return still_wanted(call); }};
-  const Published outcome = co_await publish(*handle->tenant, handle->held(), std::move(proposal));
+  const Published outcome = co_await publish(*handle->tenant, std::move(entries), std::move(proposal));
+  if (call.answered() && !committing) co_return;  // the claim is the caller's again
+
+  if (leaves_blocks(outcome)) take_back(handle);
   if (outcome == Published::kReady) call.answer(std::monostate());
   if (port.lost()) call.answer(fenced(port.cause()));
-  const std::string why = fmt::format("hand-over to head {} failed, and the blocks are given up: {}",
-                                      raw(head), explain(outcome));
+  const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
   call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
+}
+
+void ExtentCalls::take_back(const Handle& handle) {
+  if (closed_ || handle->extras->let_go_twice) {
+    discard(handle);
+  } else {
+    ledger_.restore(handle);
+  }
+}
+
+Job ExtentCalls::discard(Handle handle) {
+  co_await handle->drained();
+  co_await give_back(*handle->tenant, handle->held());
+}
+
+Job ExtentCalls::discard(std::shared_ptr<Tenant> tenant, Entries entries) {
+  co_await give_back(*tenant, std::move(entries));
+}
+
+void ExtentCalls::put_back(const Handle& handle) {
+  if (!handle->extras || !handle->extras->origin) {
+    throw std::invalid_argument("only a claim that was accepted can be put back");
+  }
+  if (ledger_.remove(*handle)) offer_again(handle);
+}
+
+// Words that have been owned no longer match their old record, so the worker gives them to its own host.
+Job ExtentCalls::offer_again(Handle handle) {
+  Port& port = handle->tenant->port;
+  const offers::Offer old = handle->extras->origin->offer;
+  const Proposal proposal{.to = port.identity().head,
+                          .id = old.terms.id,
+                          .tag = old.terms.tag,
+                          .deadline = old.terms.deadline,
+                          .gaps = gaps_of(*handle)};
+  std::multiset<std::string>& returning = devices_[raw(port.identity().device_index)].returning;
+  const auto mark = returning.emplace(old.terms.tag.view());
+  co_await handle->drained();
+  while (!handle->held().empty()) {
+    const Published outcome = co_await publish(*handle->tenant, handle->held(), proposal);
+    if (!leaves_blocks(outcome)) break;
+    // With no room in the inbox, the blocks wait here.
+    if (pass_to_waiting_accept(handle)) break;
+    if (closed_ || port.claims().device_time() >= old.terms.deadline) {
+      discard(handle);
+      break;
+    }
+    co_await sleep(runtime_, kLookAgain);
+  }
+  if (old.terms.is_extent()) co_await end_record(port, old);
+  returning.erase(mark);
+  for (const std::shared_ptr<Accepting>& accepting : accepting_) accepting->serial = ++accepts_;
+  ring_all();
+}
+
+bool ExtentCalls::pass_to_waiting_accept(const Handle& handle) {
+  Origin& origin = *handle->extras->origin;
+  const auto waiting = std::ranges::find_if(accepting_, [&](const std::shared_ptr<Accepting>& accepting) {
+    return accepting->waits() && accepting->tag == origin.offer.terms.tag.view() &&
+           accepting->most >= handle->held().size();
+  });
+  if (waiting == accepting_.end()) return false;
+  Handle again = hold(ledger_, handle->tenant, {Status::kOk, handle->held(), gaps_of(*handle)}, origin.offer);
+  again->extras->origin->listed = false;
+  (*waiting)->call.answer(std::move(again));
+  return true;
+}
+
+void ExtentCalls::Accepting::time_out() {
+  call.answer(unavailable(fmt::format("timed out: no offer was taken under the tag \"{}\"", tag)));
 }
 
 Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
   offers::Tag::of(tag, "a tag");
   if (closed_) return fail(done, worker_closed());
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
-  accepting->deadline = runtime_.after(timeout, [self = accepting.get()] {
-    self->end(unavailable(fmt::format("timed out: no offer was taken under the tag \"{}\"", self->tag)));
+  accepting->deadline = runtime_.after(timeout, [this, self = accepting.get()] {
+    self->overdue = true;
+    self->deadline = runtime_.after(kOfferGrace, [self] { self->time_out(); });
+    match_offers();
   });
   accepting_.push_back(accepting);
-  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+  ring_all();
   return accepting;
 }
 
 void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
   listener_ = std::move(listener);
+  ring_all();
+}
+
+void ExtentCalls::ring_all() {
   for (size_t device = 0; device < router_.devices(); ++device) ring(device);
 }
 
 void ExtentCalls::ring(size_t device) {
   std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
-  if (closed_ || device >= router_.devices() || (accepting_.empty() && !listener_)) return;
-  Mailbox& mailbox = mailboxes_[device];
-  mailbox.rung = true;
-  if (!mailbox.reading) read_mail(device);
+  if (closed_ || device >= router_.devices() || (accepting_.empty() && !listener_ && !was_given_any_)) return;
+  devices_[device].rung = true;
+  if (!devices_[device].reading) read_device(device);
 }
 
 void ExtentCalls::close() {
@@ -101,46 +206,49 @@ void ExtentCalls::close() {
   for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
 }
 
-Job ExtentCalls::read_mail(size_t device) {
-  Mailbox& mailbox = mailboxes_[device];
-  mailbox.reading = true;
-  while (std::exchange(mailbox.rung, false) && router_.is_live(device)) {
+Job ExtentCalls::read_device(size_t device) {
+  PerDevice& here = devices_[device];
+  here.reading = true;
+  while (std::exchange(here.rung, false) && router_.is_live(device)) {
     const std::shared_ptr<Tenant> tenant = router_.tenant(device);
-    if (!accepting_.empty()) co_await read_offers(tenant, mailbox.shelf);
     // A device that it never used holds nothing to ask for, and needs no connection.
-    if (listener_ && tenant->port.cas_counts().sent > 0) co_await read_requests(*tenant, mailbox);
+    const bool may_be_asked = (listener_ || was_given_any_) && tenant->port.claims().requests_sent() > 0;
+    Task<> asking = may_be_asked ? here.requests.read(*tenant, ledger_, listener_) : Task<>();
+    if (!accepting_.empty()) co_await read_offers(tenant, here.ready);
+    if (may_be_asked) co_await asking;
   }
-  mailbox.reading = false;
-  mailbox.poll =
-      runtime_.after(accepting_.empty() ? kRequestPoll : kAcceptPoll, [this, device] { ring(device); });
+  here.reading = false;
+  here.poll = runtime_.after(accepting_.empty() ? RequestReader::kPoll : kAcceptPoll,
+                             [this, device] { ring(device); });
 }
 
-Task<> ExtentCalls::read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf) {
+Task<> ExtentCalls::read_offers(std::shared_ptr<Tenant> tenant, ReadyOffers& ready) {
   Port& port = tenant->port;
   Channel& channel = port.claims();
   const uint64_t accepts = accepts_;
   std::optional<offers::Inbox> inbox =
       co_await offers::read_inbox(channel, port.layout(), port.identity().head);
-  Shelf fresh{tenant, inbox ? channel.links_opened() : 0, accepts, runtime_.now(), channel.device_time()};
-  if (shelf.reader.lock() == tenant && shelf.link == fresh.link) {
+  ReadyOffers fresh{tenant, inbox ? channel.links_opened() : 0, accepts, runtime_.now(),
+                    channel.device_time()};
+  if (ready.reader.lock() == tenant && ready.link == fresh.link) {
     // A reply that was held up makes its device's offers seem newer. An earlier one may tell the time better.
-    const Duration since = fresh.read_at - shelf.read_at;
-    fresh.device_time = std::max(fresh.device_time, shelf.device_time + since - since / kClockDrift);
+    const Duration since = fresh.read_at - ready.read_at;
+    fresh.device_time = std::max(fresh.device_time, ready.device_time + since - since / kClockDrift);
   }
   if (inbox) fresh.offers = std::move(inbox->offers);
   std::erase_if(fresh.offers,
                 [](const offers::Offer& offer) { return offer.state.stage() != OfferStage::kReady; });
   std::ranges::stable_sort(fresh.offers, {}, [](const offers::Offer& offer) { return offer.terms.deadline; });
-  shelf = std::move(fresh);
+  ready = std::move(fresh);
   match_offers();
 }
 
 void ExtentCalls::match_offers() {
   bool held_back = false;
   for (const std::shared_ptr<Accepting>& accepting : accepting_) {
-    if (!accepting->taking && !accepting->call.answered()) held_back |= match(accepting);
+    if (accepting->waits()) held_back |= match(accepting);
   }
-  if (held_back) next_match_ = runtime_.after(kMatchAgain, [this] { match_offers(); });
+  if (held_back) next_match_ = runtime_.after(kLookAgain, [this] { match_offers(); });
 }
 
 // Starts on the offer that is due first, once every device that answers has been read since the accept began.
@@ -152,69 +260,65 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   bool all_read = true;
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.answers(device)) continue;
-    const Shelf& shelf = mailboxes_[device].shelf;
-    const Accepting* taker = mailboxes_[device].taker;
-    const bool putting_back = taker != nullptr && taker->call.answered();
-    if (putting_back || shelf.accepts < accepting->serial || shelf.reader.lock() != router_.tenant(device)) {
+    const ReadyOffers& ready = devices_[device].ready;
+    if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
+        ready.reader.lock() != router_.tenant(device)) {
       all_read = false;
       continue;
     }
-    const auto found = std::ranges::find_if(shelf.offers, [&](const offers::Offer& offer) {
-      return offer.terms.tag.view() == accepting->tag && shelf.due(offer) > now;
+    const auto found = std::ranges::find_if(ready.offers, [&](const offers::Offer& offer) {
+      return offer.terms.tag.view() == accepting->tag && ready.due(offer) > now;
     });
-    if (found == shelf.offers.end()) continue;
-    if (first == nullptr || shelf.due(*found) < mailboxes_[place].shelf.due(*first)) {
+    if (found == ready.offers.end()) continue;
+    if (first == nullptr || ready.due(*found) < devices_[place].ready.due(*first)) {
       first = &*found;
       place = device;
     }
   }
-  if (first == nullptr) return false;
-  if (!all_read || mailboxes_[place].taker != nullptr) return true;
-  take(accepting, place, *first);
+  if (first == nullptr) {
+    if (accepting->overdue && all_read) accepting->time_out();
+    return false;
+  }
+  if (!all_read || devices_[place].taking) return true;
+  if (!first->terms.is_extent() && first->terms.count > accepting->most) {
+    accepting->call.answer(unavailable(fmt::format(
+        "the hand-over under the tag \"{}\" has {} blocks and is taken whole, so accept that many or "
+        "more; it still stands",
+        accepting->tag, first->terms.count)));
+  } else {
+    take(accepting, place, *first);
+  }
   return false;
 }
 
 Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
   const std::shared_ptr<Tenant> tenant = router_.tenant(device);
-  Mailbox& mailbox = mailboxes_[device];
-  accepting->taking = true;
-  mailbox.taker = accepting.get();
-  Taker taker{accepting->most, [&] { return !accepting->call.answered(); },
-              [&](Entries entries) {
-                accepting->won = ledger_.add(tenant, std::move(entries));
-                accepting->won->need_extras().tag = accepting->tag;
-              }};
-  co_await take_offer(*tenant, offer, std::move(taker));
-  const bool may_stand_again = accepting->call.answered();
-  if (accepting->won) accepting->call.answer(std::move(accepting->won));
-  accepting->taking = false;
-  mailbox.taker = nullptr;
-  if (may_stand_again) {
-    mailbox.shelf.accepts = 0;
-    ring(device);
-  }
-  // Even if it failed, so that it is tried again only after another read.
-  std::erase_if(mailbox.shelf.offers, [&](const offers::Offer& listed) {
-    return listed.index == offer.index && listed.state == offer.state;
-  });
-  match_offers();
-}
+  PerDevice& here = devices_[device];
+  const OfferState listed_as = offer.state;
+  accepting->taking = here.taking = true;
+  const std::function<bool()> wanted = [&accepting] { return !accepting->call.answered(); };
+  Taken taken = co_await take_offer(*tenant, offer, wanted);
+  accepting->taking = here.taking = false;
 
-Task<> ExtentCalls::read_requests(Tenant& tenant, Mailbox& mailbox) {
-  Port& port = tenant.port;
-  const auto requests = co_await offers::read_requests(port.claims(), port.layout(), port.identity().head);
-  if (!requests || port.lost()) co_return;
-  const std::set<DeviceTime> heard = std::exchange(mailbox.heard, {});
-  for (const offers::Request& request : *requests) {
-    mailbox.heard.insert(request.until);
-    if (heard.contains(request.until) || !request.concerns(port.identity().incarnation)) continue;
-    const Duration period = request.until - port.claims().device_time();
-    for (uint32_t offset = 0; offset < request.count; offset += kSegmentBlocks) {
-      tenant.placement.spare(segment_of(request.first + offset), period);
-    }
-    ReleaseRequest asked = interpret(request, tenant, ledger_);
-    if (asked.amount > 0 && listener_) listener_(std::move(asked));
+  // An offer that could not be taken is tried again only after another read.
+  if (taken.status == Status::kOk || wanted()) {
+    std::erase_if(here.ready.offers, [&](const offers::Offer& listed) {
+      return listed.index == offer.index && listed.state == listed_as;
+    });
   }
+  if (taken.status == Status::kBadRequest)
+    accepting->call.answer(unavailable(explain(Published::kOldDevice)));
+  if (taken.status == Status::kOk) {
+    was_given_any_ |= !offer.terms.is_extent();
+    if (wanted() && taken.entries.size() > accepting->most) {
+      discard(tenant,
+              Entries(taken.entries.begin() + static_cast<ptrdiff_t>(accepting->most), taken.entries.end()));
+      taken.entries.resize(accepting->most);
+    }
+    Handle handle = hold(ledger_, tenant, taken, offer);
+    wanted() ? accepting->call.answer(std::move(handle)) : put_back(handle);
+  }
+  match_offers();
 }
 
 }  // namespace tenure::worker

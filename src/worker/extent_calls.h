@@ -3,22 +3,31 @@
 
 #include <list>
 
-#include "offers/request.h"
 #include "runtime/job.h"
-#include "tenure/request.h"
 #include "worker/call.h"
+#include "worker/offering.h"
+#include "worker/request_reader.h"
 #include "worker/router.h"
 
 namespace tenure::worker {
+
+// How far a give or an accept may outlast its timeout: to learn the outcome of a commit that it has sent, or
+// for an accept to look once at what is on offer.
+inline constexpr Duration kOfferGrace = 100ms;
 
 class ExtentCalls {
  public:
   ExtentCalls(Runtime& runtime, Router& router, Ledger& ledger, Jobs& jobs)
       : runtime_(runtime), router_(router), ledger_(ledger), jobs_(jobs) {}
 
-  // These two throw std::invalid_argument. Otherwise a given handle is dead, whatever the answer.
-  void give(const Handle& handle, unsigned head, std::string_view tag, Duration timeout, Done<> done);
+  // These three throw std::invalid_argument.
+  // The handle is dead while its give is under way, and lives again if the give is refused or comes too late.
+  void give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime, Duration timeout,
+            Done<> done);
   Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done);
+  // Offers an accepted claim to this host again, with its tag and its deadline.
+  void put_back(const Handle& handle);
+
   void on_release_request(std::function<void(ReleaseRequest)> listener);
   // There may be offers or release requests on that device.
   void ring(size_t device);
@@ -31,24 +40,24 @@ class ExtentCalls {
   struct Accepting final : Cancellable {
     Accepting(uint64_t nth, std::string_view under, BlockCount at_most, Done<Handle> done)
         : serial(nth), tag(under), most(at_most), call(std::move(done)) {}
-    // Blocks that are won need not wait for their offer's record to be closed.
-    void end(const Error& otherwise) { won ? call.answer(std::move(won)) : call.answer(otherwise); }
-    void cancel() override { end(interrupted()); }
+    void cancel() override { call.cancel(); }
+    bool waits() const { return !taking && !call.answered(); }
+    void time_out();
 
-    const uint64_t serial;
+    uint64_t serial;  // it believes only the reads that began after it got this
     const std::string tag;
     const BlockCount most;
     Call<Handle> call;
     Runtime::Timer deadline;
+    bool overdue = false;
     bool taking = false;
-    Handle won;
   };
 
   // One device's ready offers, as last read. A read that failed shows none.
-  struct Shelf {
+  struct ReadyOffers {
     std::weak_ptr<Tenant> reader;
     uint64_t link = 0;     // Channel::links_opened(), or 0 if it failed
-    uint64_t accepts = 0;  // how many had begun before the read did
+    uint64_t accepts = 0;  // the last serial given out before the read began
     Instant read_at;
     DeviceTime device_time{};           // at `read_at`
     std::vector<offers::Offer> offers;  // by deadline
@@ -56,23 +65,29 @@ class ExtentCalls {
     Instant due(const offers::Offer& offer) const { return read_at + (offer.terms.deadline - device_time); }
   };
 
-  // The reading of one device's offers and release requests.
-  struct Mailbox {
+  struct PerDevice {
     bool rung = false;
     bool reading = false;
-    const Accepting* taker = nullptr;  // one offer at a time, or two accepts could go for the same
-    Shelf shelf;
-    std::set<DeviceTime> heard;
+    bool taking = false;  // one offer at a time, or two accepts could go for the same
+    ReadyOffers ready;
+    std::multiset<std::string> returning;  // the tags of the offers that are being put back
+    RequestReader requests;
     Runtime::Timer poll;
   };
 
-  Job hand_over(Handle handle, Head head, offers::Tag tag, Duration timeout, Done<> done);
-  Job read_mail(size_t device);
-  Task<> read_offers(std::shared_ptr<Tenant> tenant, Shelf& shelf);
+  Job hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done);
+  void take_back(const Handle& handle);
+  Job discard(Handle handle);
+  Job discard(std::shared_ptr<Tenant> tenant, Entries entries);
+  Job offer_again(Handle handle);
+  bool pass_to_waiting_accept(const Handle& handle);
+
+  void ring_all();
+  Job read_device(size_t device);
+  Task<> read_offers(std::shared_ptr<Tenant> tenant, ReadyOffers& ready);
   void match_offers();
   bool match(const std::shared_ptr<Accepting>& accepting);
   Job take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer);
-  Task<> read_requests(Tenant& tenant, Mailbox& mailbox);
 
   Runtime& runtime_;
   Router& router_;
@@ -82,7 +97,8 @@ class ExtentCalls {
   uint64_t accepts_ = 0;
   Runtime::Timer next_match_;
   std::function<void(ReleaseRequest)> listener_;
-  std::array<Mailbox, kMaxDevices> mailboxes_;
+  bool was_given_any_ = false;  // if so, it reads release requests even with no listener
+  std::array<PerDevice, kMaxDevices> devices_;
   bool closed_ = false;
 };
 

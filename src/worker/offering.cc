@@ -6,69 +6,102 @@ namespace tenure::worker {
 namespace {
 
 using offers::Offer;
+using Chain = std::vector<Cas>;
 
-// For putting offers back, which takes a second record for a moment. A slot takes one offer at a time.
-constexpr size_t kReservedRecords = kMaxSlots;
+constexpr Duration kQuotaRetry = 100ms;
+// How many round trips an accept gives this slot's other calls to let go of an offer's blocks.
+constexpr unsigned kMostWaits = 4;
 
-// Whether the offer reached that stage through this call.
-Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party party) {
-  const Cas step = offer.moved_to(port.layout(), stage, party);
-  const std::optional<Reply> reply = co_await port.ask(Op::kCas, copy_of(bytes_of(step)));
-  if (!reply || !reply->ok()) co_return false;
-  const OfferState seen(won(*reply) ? step.desired : read_as<Miss>(reply->payload).seen);
-  const OfferState desired(step.desired);
-  // A receiver may take it between a `ready` that won unanswered and its repeat.
-  const bool taken_since = stage == OfferStage::kReady && seen.stage() > stage &&
-                           seen.serial() - desired.serial() == uint64_t{raw(seen.stage())} - raw(stage);
-  if (seen != desired && !taken_since) co_return false;
-  offer.state = desired;
-  co_return true;
-}
+// Where a chain stopped, and why. kBroken: from there on the outcome is unknown.
+struct Stop {
+  size_t index = 0;
+  Status status = Status::kOk;
+};
 
-// An extent that is put back has been this host's for a moment, so a stray store may have reached it. Each
-// word then goes by way of `free`, which blanks its block.
-bool needs_blanking(const Proposal& proposal) { return proposal.deadline && proposal.id.length > 0; }
-
-std::array<Word, 4> blanking_steps(Word owned, Owner offeree) {
-  const Word again = owned.freed().passed_to(owned.owner());
-  return {owned, owned.freed(), again, again.passed_to(offeree)};
-}
-
-// As Port::pass. The device runs a block's adjacent CASes under one lock, so nothing comes between them. If
-// they are sent again, those that won miss, and only the last one's outcome counts.
-Task<std::vector<Miss>> offer_blanked(Port& port, std::span<Entry> entries, Owner offeree) {
-  constexpr uint32_t kSteps = 3;
-  std::vector<Miss> misses;
-  for (uint32_t first = 0; first < entries.size(); first += kMaxBatch / kSteps) {
-    std::vector<Cas> batch;
-    for (Entry& entry :
-         entries.subspan(first, std::min<size_t>(kMaxBatch / kSteps, entries.size() - first))) {
-      const std::array<Word, 4> words = blanking_steps(entry.word, offeree);
-      for (size_t step = 0; step < kSteps; ++step) {
-        batch.push_back(
-            {port.layout().table.at(raw(entry.block)), words[step].bits(), words[step + 1].bits()});
-      }
-      entry.word = words.back();
+Task<Stop> run(Port& port, Chain chain) {
+  for (size_t first = 0; first < chain.size(); first += kMaxBatch) {
+    if (port.lost()) co_return Stop{first, Status::kBroken};
+    const auto part = std::span(chain).subspan(first, std::min<size_t>(kMaxBatch, chain.size() - first));
+    const Reply reply = co_await port.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(part));
+    if (reply.status == Status::kBadRequest) co_return Stop{first, reply.status};
+    if (!reply.ok()) {
+      port.should_retry(reply.status, reply.cause);
+      co_return Stop{first, Status::kBroken};
     }
-    std::optional<Reply> reply;
-    while (!port.lost() && !(reply && reply->ok()))
-      reply = co_await port.ask(Op::kCas, copy_of(bytes_of_all(batch)));
-    if (!reply) break;
-    for (Miss miss : read_all<Miss>(reply->payload)) {
-      const bool last = miss.index % kSteps == kSteps - 1;
-      miss.index = first + miss.index / kSteps;
-      if (!last || Word(miss.seen) == entries[miss.index].word) continue;
-      entries[miss.index].word = Word(miss.seen);
-      misses.push_back(miss);
+    if (!reply.payload.empty()) {
+      const auto miss = read_as<Miss>(reply.payload);
+      co_return Stop{first + miss.index, miss.status};
     }
   }
-  co_return misses;
+  co_return Stop{chain.size()};
 }
 
-// Wins a record in the receiver's inbox, and stores in it the words that the blocks are about to have.
-Task<Published> write_record(Port& port, const Entries& entries, const Proposal& proposal,
+Cas passing(const Port& port, const Entry& entry, Owner next) {
+  return {port.layout().table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next).bits()};
+}
+
+// Moves `offer` on, and returns the CAS that does the same to its record.
+Cas moving(const Port& port, Offer& offer, OfferStage stage, OfferState::Party party) {
+  const Cas step = offer.moved_to(port.layout(), stage, party);
+  offer.state = OfferState(step.desired);
+  return step;
+}
+
+struct Snapshot {
+  OfferState state;
+  Entries entries;
+};
+
+// How a record and its words stand after a chain. The device has drained the connection that carried the
+// chain, so no step of it is still to come. Nothing, if the port is lost.
+Task<std::optional<Snapshot>> look_again(Port& port, uint64_t record, Entries entries) {
+  for (size_t first = 0; first < entries.size(); first += kMaxBatch) {
+    const auto part = std::span(entries).subspan(first, std::min<size_t>(kMaxBatch, entries.size() - first));
+    std::vector<Range> ranges;
+    for (const Entry& entry : part)
+      ranges.push_back({port.layout().table.at(raw(entry.block)), sizeof(Word)});
+    const std::optional<Reply> words = co_await port.read(ranges);
+    if (!words) co_return std::nullopt;
+    for (size_t index = 0; index < part.size(); ++index)
+      part[index].word = read_as<Word>(words->payload, index);
+  }
+  const Range range{port.layout().offers.at(record), sizeof(OfferState)};
+  const std::optional<Reply> state = co_await port.read(std::span(&range, 1));
+  if (!state) co_return std::nullopt;
+  co_return Snapshot{read_as<OfferState>(state->payload), std::move(entries)};
+}
+
+// None of the entries is mine afterwards. Those that have a word of `owner` are freed.
+Task<> let_go(Tenant& tenant, Entries entries, Owner owner) {
+  Entries held;
+  for (const Entry& entry : entries) {
+    entry.word.owner() == owner ? held.push_back(entry) : tenant.placement.relinquish(entry);
+  }
+  co_await give_back(tenant, std::move(held));
+}
+
+// Whether the record reached that stage through this call.
+Task<bool> advance(Port& port, Offer& offer, OfferStage stage, OfferState::Party party) {
+  const Cas step = moving(port, offer, stage, party);
+  const std::optional<Reply> reply = co_await port.ask(Op::kCas, copy_of(bytes_of(step)));
+  co_return reply && reply->ok() && (won(*reply) || read_as<Miss>(reply->payload).seen == step.desired);
+}
+
+// The device weighs only one request against the quota, so an offer that needs several is weighed here first.
+Task<bool> exceeds_quota(Port& port, Head head, HeadRecord record, BlockCount blocks) {
+  if (blocks <= kMaxBatch || (port.identity().role == Role::kWorker && port.identity().head == head)) {
+    co_return false;
+  }
+  const Range range{port.layout().policy.at(raw(head)), sizeof(PolicyRecord)};
+  const std::optional<Reply> policy = co_await port.read(std::span(&range, 1));
+  co_return policy&& record.owned + record.offered + blocks >
+      read_as<PolicyRecord>(policy->payload).share.limit();
+}
+
+// Wins a record in the receiver's inbox, and stores the offer in it. It is kReady once both are done.
+Task<Published> write_record(Port& port, std::vector<offers::Item> items, const Proposal& proposal,
                              OfferState::Party party, Offer& offer) {
-  for (bool won = false; !won;) {
+  for (;;) {
     const std::optional<offers::Inbox> inbox =
         co_await offers::read_inbox(port.claims(), port.layout(), proposal.to, false);
     if (!inbox) {
@@ -77,74 +110,142 @@ Task<Published> write_record(Port& port, const Entries& entries, const Proposal&
       co_return Published::kLost;
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
-    const size_t reserved = proposal.deadline ? 0 : kReservedRecords;
-    if (inbox->unused.size() <= reserved) co_return Published::kInboxFull;
+    if (inbox->unused.empty()) co_return Published::kInboxFull;
+    const bool too_large = co_await exceeds_quota(port, proposal.to, inbox->head, items.size());
+    if (too_large) co_return Published::kQuota;
+
     // Among the first few, so that few bodies are ever backed by memory.
-    offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size() - reserved, 8)];
+    offer = inbox->unused[port.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
     offer.terms = {offer.state.serial() + 1,
                    proposal.deadline.value_or(inbox->now + proposal.lifetime),
                    Owner::offeree(proposal.to, inbox->head.tenancy.number()),
-                   static_cast<uint32_t>(entries.size()),
+                   static_cast<uint32_t>(items.size()),
                    proposal.id,
                    proposal.tag};
     // Two calls of one slot would send the same CAS, and each could take the other's for its own.
     if (!port.offers_in_hand().insert(offer.index).second) continue;
-    won = co_await advance(port, offer, OfferStage::kWriting, party);
+    const bool won = co_await advance(port, offer, OfferStage::kWriting, party);
     port.offers_in_hand().erase(offer.index);
-  }
+    if (!won) continue;
 
-  const Range body{port.layout().offer_bodies.at(offer.index),
-                   sizeof offer.terms + entries.size() * sizeof(offers::Item), Word(offer.state.bits())};
-  Bytes request = copy_of(bytes_of(body));
-  append(request, bytes_of(offer.terms));
-  for (const Entry& entry : entries) {
-    const Owner to = offer.terms.offeree;
-    const Word offered =
-        needs_blanking(proposal) ? blanking_steps(entry.word, to).back() : entry.word.passed_to(to);
-    append(request, bytes_of(offers::Item{entry.block, offered.generation()}));
+    Bytes body = copy_of(bytes_of(offer.terms));
+    append(body, bytes_of_all(items));
+    append(body, bytes_of(uint64_t{proposal.gaps.size()}));
+    append(body, bytes_of_all(proposal.gaps));
+    const Range range{port.layout().offer_bodies.at(offer.index), body.size(), Word(offer.state.bits())};
+    body.insert(body.begin(), bytes_of(range).begin(), bytes_of(range).end());
+    const std::optional<Reply> stored = co_await port.ask(Op::kStore, std::move(body));
+    if (!stored) co_return Published::kLost;
+    // A janitor that has seen the record without terms for kStepLimit may be about to end it.
+    if (stored->ok() && stored->now - inbox->now < offers::kStepLimit) co_return Published::kReady;
+    co_await end_record(port, offer);
+    if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
   }
-  const std::optional<Reply> stored = co_await port.ask(Op::kStore, std::move(request));
-  if (!stored) co_return Published::kLost;
-  if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
-  co_return stored->ok() ? Published::kReady : Published::kBeaten;
 }
 
-// Moves a ready offer's record to `taken`, and makes its blocks mine. Returns them, with their offered words.
-Task<std::optional<Entries>> win_record(Tenant& tenant, Offer& offer, const Taker& taker) {
+Published refusal_for(Status status) {
+  if (status == Status::kQuota) return Published::kQuota;
+  return status == Status::kBadRequest ? Published::kOldDevice : Published::kNoReceiver;
+}
+
+// Offers the words and marks the record ready. `entries` are left with their words as last known.
+Task<Published> commit_offer(Port& port, Entries& entries, Offer offer) {
+  const bool giver = port.identity().role == Role::kWorker;
+  const Owner to = offer.terms.offeree;
+  const Entries before = entries;
+  const Cas readying = offer.moved_to(port.layout(), OfferStage::kReady, offer.state.party());
+  for (size_t done = 0;;) {
+    Chain chain;
+    for (const Entry& entry : std::span(before).subspan(done)) chain.push_back(passing(port, entry, to));
+    chain.push_back(readying);
+    const Stop stop = co_await run(port, std::move(chain));
+    for (const size_t end = std::min(done + stop.index, before.size()); done < end; ++done) {
+      entries[done].word = before[done].word.passed_to(to);
+    }
+    if (stop.status == Status::kOk) co_return Published::kReady;
+    if (stop.status == Status::kMismatch) co_return Published::kBeaten;
+    if (stop.status != Status::kBroken && done == 0) co_return refusal_for(stop.status);
+    // Words that are offered cannot return to the giver, so it waits for room for the rest.
+    const bool awaits_room = giver && stop.status == Status::kQuota;
+    if (stop.status != Status::kBroken && !awaits_room) co_return Published::kBeaten;
+    if (awaits_room) co_await sleep(port.runtime(), kQuotaRetry);
+
+    const std::optional<Snapshot> now = co_await look_again(port, offer.index, before);
+    if (!now) co_return Published::kLost;
+    // Only a giver can change its own word, but a rival may have taken a manager's.
+    const auto has_passed = [&](size_t index) {
+      const Word seen = now->entries[index].word;
+      return giver ? seen != before[index].word : seen == before[index].word.passed_to(to);
+    };
+    for (; done < before.size() && has_passed(done); ++done)
+      entries[done].word = before[done].word.passed_to(to);
+    if (now->state == offer.state) continue;
+
+    // A record that is in use again, or long over, was ready only if all of a giver's words have passed.
+    const uint64_t steps = now->state.serial() - offer.state.serial();
+    const bool stands = raw(now->state.stage()) == raw(OfferStage::kWriting) + steps;
+    if (stands || (giver && steps > 1 && done == before.size())) {
+      for (; done < before.size(); ++done) entries[done].word = before[done].word.passed_to(to);
+      co_return Published::kReady;
+    }
+    co_return giver&& done == 0 ? Published::kCalledOff : Published::kBeaten;
+  }
+}
+
+// Makes the blocks mine, which keeps out this slot's other calls and a block that is listed twice. A claim
+// from stale stock may be trying for one: it will miss, and must not cost the offer its turn.
+Task<bool> make_mine(Tenant& tenant, const Entries& entries) {
   Port& port = tenant.port;
-  const std::optional<std::vector<offers::Item>> items =
-      co_await offers::read_items(port.claims(), port.layout(), offer);
-  const bool sound = items && items->size() == offer.terms.count &&
-                     offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
-  if (!sound) co_return std::nullopt;
-
-  // A claim from stale stock may be trying for one. It will miss, and must not cost the offer its turn.
-  bool contested = false;
-  for (const offers::Item& item : *items) {
-    tenant.placement.forget(segment_of(item.block));
-    contested |= port.is_mine(item.block);
+  const auto is_mine = [&port](const Entry& entry) { return port.is_mine(entry.block); };
+  for (const Entry& entry : entries) tenant.placement.forget(segment_of(entry.block));
+  for (unsigned waits = 0; waits < kMostWaits && std::ranges::any_of(entries, is_mine); ++waits) {
+    co_await port.reachable();
   }
-  if (contested) co_await port.reachable();
-
-  // Making them mine first keeps out this slot's other calls, and a block that is listed twice.
-  Entries entries;
-  for (const offers::Item& item : *items) {
-    if (port.is_mine(item.block)) break;
-    port.set_mine(item.block, true);
-    entries.push_back({item.block, offer.word_of(item)});
-  }
-  bool taken = entries.size() == items->size() && taker.waits();
-  if (taken) taken = co_await advance(port, offer, OfferStage::kTaken, port.owner().bits());
-  if (taken) co_return entries;
-  for (const Entry& entry : entries) port.set_mine(entry.block, false);
-  co_return std::nullopt;
+  size_t marked = 0;
+  while (marked < entries.size() && !is_mine(entries[marked])) port.set_mine(entries[marked++].block, true);
+  if (marked == entries.size()) co_return true;
+  while (marked > 0) port.set_mine(entries[--marked].block, false);
+  co_return false;
 }
 
-// Whether it won them all.
-Task<bool> own(Port& port, std::span<Entry> entries) {
-  Port::Pass owning = port.pass(entries, port.owner());
-  const std::vector<Miss> misses = co_await owning;
-  co_return misses.empty() && !port.lost();
+// Wins the record, owns the words and closes the record. `entries` are left with their words as last known.
+Task<Status> commit_accept(Port& port, Offer& offer, Entries& entries, const std::function<bool()>& wanted) {
+  const Entries offered = entries;
+  Entries owned = entries;
+  for (Entry& entry : owned) entry.word = entry.word.passed_to(port.owner());
+  const auto is_owned = [&](size_t index) { return entries[index].word == owned[index].word; };
+
+  const OfferState ready = offer.state;
+  const OfferState::Party me = port.owner().bits();
+  const Cas taking = moving(port, offer, OfferStage::kTaken, me);
+  const Offer taken = offer;
+  const Cas closing = offer.terms.is_extent() ? moving(port, offer, OfferStage::kAccepted, me)
+                                              : moving(port, offer, OfferStage::kUnused, 0);
+  for (OfferState state = ready; state == taken.state || (state == ready && wanted());) {
+    Chain chain;
+    if (state == ready) chain.push_back(taking);
+    for (size_t index = 0; index < offered.size(); ++index) {
+      if (!is_owned(index)) chain.push_back(passing(port, offered[index], port.owner()));
+    }
+    chain.push_back(closing);
+    const Stop stop = co_await run(port, std::move(chain));
+    if (stop.status == Status::kOk) {
+      entries = std::move(owned);
+      co_return Status::kOk;
+    }
+    if (state == ready && stop.index == 0 && stop.status != Status::kBroken) co_return stop.status;
+
+    std::optional<Snapshot> now = co_await look_again(port, offer.index, offered);
+    if (!now) co_return Status::kFenced;
+    entries = std::move(now->entries);
+    state = now->state;
+    if (state == taken.state && stop.status != Status::kBroken) {
+      co_await end_record(port, taken);  // it lists a word that is not on offer
+      break;
+    }
+  }
+  co_return std::ranges::equal(entries, owned, {}, &Entry::word, &Entry::word) ? Status::kOk
+                                                                               : Status::kMismatch;
 }
 
 }  // namespace
@@ -156,12 +257,14 @@ std::string_view explain(Published outcome) {
     case Published::kNoReceiver:
       return "the receiving host is not attached";
     case Published::kInboxFull:
-      static_assert(kOffersPerHead - kReservedRecords == 224);
-      return "the receiving host has 224 offers and extents on that device already";
+      static_assert(kOffersPerHead == 256);
+      return "the receiving host has 256 offers and extents on that device already";
     case Published::kQuota:
       return "the receiving host is at its quota";
     case Published::kNoMemory:
       return explain(Status::kNoMemory);
+    case Published::kOldDevice:
+      return "the device is older than this library; upgrade the devices first";
     case Published::kLost:
       return explain(Status::kBroken);
     default:
@@ -169,95 +272,81 @@ std::string_view explain(Published outcome) {
   }
 }
 
+Task<> end_record(Port& port, Offer offer) { co_await advance(port, offer, OfferStage::kUnused, 0); }
+
 Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
   Port& port = tenant.port;
   const bool giver = port.identity().role == Role::kWorker;
   const auto party =
       giver ? port.owner().bits() : static_cast<OfferState::Party>(port.runtime().random() << 2);
+  std::vector<offers::Item> items;
+  for (const Entry& entry : entries) items.push_back({entry.block, entry.word.freed().generation()});
   Offer offer;
-  Published outcome = co_await write_record(port, entries, proposal, party, offer);
-  if (outcome == Published::kReady && proposal.confirm) {
-    const bool confirmed = co_await proposal.confirm();
-    if (!confirmed) outcome = Published::kCalledOff;
-  }
-  Entries offered;  // by this call, if it missed others: a rival's offer may list the same words
+  Published outcome = co_await write_record(port, std::move(items), proposal, party, offer);
+  if (outcome != Published::kReady) co_return outcome;
+
+  bool confirmed = true;
+  if (proposal.confirm) confirmed = co_await proposal.confirm();
+  outcome = Published::kCalledOff;
+  if (confirmed) outcome = co_await commit_offer(port, entries, offer);
   if (outcome == Published::kReady) {
-    std::vector<Miss> misses;
-    if (needs_blanking(proposal)) {
-      misses = co_await offer_blanked(port, entries, offer.terms.offeree);
-    } else {
-      Port::Pass offering = port.pass(entries, offer.terms.offeree);
-      misses = co_await offering;
-    }
-    if (!misses.empty()) {
-      outcome = misses.front().status == Status::kQuota ? Published::kQuota : Published::kBeaten;
-      for (uint32_t index = 0; index < entries.size(); ++index) {
-        if (!std::ranges::binary_search(misses, index, {}, &Miss::index)) offered.push_back(entries[index]);
-      }
-    }
+    for (const Entry& entry : entries) tenant.placement.relinquish(entry);
+    port.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
+    co_return outcome;
   }
 
-  Entries still_owned;
-  for (const Entry& entry : entries) {
-    if (giver && entry.word.owner() == port.owner()) {
-      still_owned.push_back(entry);
-    } else {
-      tenant.placement.relinquish(entry);
-    }
-  }
-  co_await give_back(tenant, std::move(still_owned));
-
-  if (outcome == Published::kReady) {
-    const bool ready = co_await advance(port, offer, OfferStage::kReady, party);
-    if (ready) {
-      port.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
-      co_return outcome;
-    }
-    outcome = Published::kBeaten;
-  }
+  co_await end_record(port, offer);
   // A giver may not free offered words. With their record gone, a janitor does.
-  if (offer.state.stage() == OfferStage::kWriting) co_await advance(port, offer, OfferStage::kUnused, 0);
-  if (!giver) co_await give_back(tenant, std::move(offered));
+  if (outcome == Published::kBeaten)
+    co_await let_go(tenant, entries, giver ? port.owner() : offer.terms.offeree);
   co_return port.lost() ? Published::kLost : outcome;
 }
 
-Task<> take_offer(Tenant& tenant, Offer offer, Taker taker) {
+Task<Published> list_as_accepted(Port& port, Entries entries, Proposal proposal) {
+  std::vector<offers::Item> items;
+  for (const Entry& entry : entries) items.push_back({entry.block, entry.word.previous_generation()});
+  const OfferState::Party me = port.owner().bits();
+  Offer offer;
+  const Published outcome = co_await write_record(port, std::move(items), proposal, me, offer);
+  if (outcome != Published::kReady) co_return outcome;
+
+  Chain chain;
+  for (const OfferStage stage : {OfferStage::kReady, OfferStage::kTaken, OfferStage::kAccepted}) {
+    chain.push_back(moving(port, offer, stage, me));
+  }
+  for (;;) {
+    const Stop stop = co_await run(port, chain);
+    if (stop.status == Status::kOk) co_return Published::kReady;
+    const std::optional<Snapshot> now = co_await look_again(port, offer.index, Entries());
+    if (!now) co_return Published::kLost;
+    if (now->state == offer.state) co_return Published::kReady;
+    chain.erase(chain.begin(), std::ranges::find(chain, now->state.bits(), &Cas::expect));
+    if (chain.empty() || stop.status != Status::kBroken) co_return Published::kBeaten;
+  }
+}
+
+Task<Taken> take_offer(Tenant& tenant, Offer& offer, std::function<bool()> wanted) {
   Port& port = tenant.port;
-  const std::optional<Entries> offered = co_await win_record(tenant, offer, taker);
-  if (!offered) co_return;
+  auto reading = offers::read_items(port.claims(), port.layout(), offer);
+  std::optional<std::vector<offers::Gap>> gaps =
+      co_await offers::read_gaps(port.claims(), port.layout(), offer);
+  const std::optional<std::vector<offers::Item>> items = co_await reading;
+  const bool sound = items && gaps && !items->empty() && items->size() == offer.terms.count &&
+                     (gaps->empty() || !offer.terms.is_extent()) &&
+                     offer.terms.offeree == Owner::offeree(port.identity().head, port.identity().incarnation);
+  if (!sound) co_return Taken{};
 
-  Entries entries = *offered;
-  const auto kept = static_cast<ptrdiff_t>(std::min<BlockCount>(taker.most, entries.size()));
-  bool whole = co_await own(port, std::span(entries).first(kept));
-  const bool received = whole && taker.waits();
-  if (received) {
-    taker.receive({entries.begin(), entries.begin() + kept});
-  } else if (whole) {
-    whole = co_await own(port, std::span(entries).subspan(kept));
-  }
+  Entries entries;
+  for (const offers::Item& item : *items) entries.push_back({item.block, offer.word_of(item)});
+  const bool mine = co_await make_mine(tenant, entries);
+  if (!mine) co_return Taken{};
 
-  if (whole && !received) {
-    // Words that have been owned cannot return to the old record, so the worker gives them to its own host.
-    Proposal again{.to = port.identity().head,
-                   .id = offer.terms.id,
-                   .tag = offer.terms.tag,
-                   .deadline = offer.terms.deadline};
-    co_await publish(tenant, std::move(entries), std::move(again));
-  } else {
-    Entries unwanted;
-    for (size_t index = received ? kept : 0; index < entries.size(); ++index) {
-      const Word word = (*offered)[index].word;
-      if (entries[index].word == word || entries[index].word == word.passed_to(port.owner())) {
-        unwanted.push_back(entries[index]);
-      } else {
-        port.set_mine(entries[index].block, false);
-      }
-    }
-    co_await give_back(tenant, std::move(unwanted));
+  const Status status = co_await commit_accept(port, offer, entries, wanted);
+  if (status != Status::kOk) {
+    co_await let_go(tenant, std::move(entries), port.owner());
+    co_return Taken{status};
   }
-  const bool listed = received && offer.terms.is_extent();
-  co_await advance(port, offer, listed ? OfferStage::kAccepted : OfferStage::kUnused,
-                   listed ? port.owner().bits() : 0);
+  co_return Taken{status, std::move(entries), std::move(*gaps)};
 }
 
 }  // namespace tenure::worker

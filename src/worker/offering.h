@@ -1,4 +1,5 @@
-// The two ends of an offer on one device. A giver and a manager publish in the same way.
+// The two ends of an offer on one device. Each end commits with one chain of CASes, so a party that stalls or
+// gives up has done all of its step or none. A giver and a manager publish in the same way.
 #pragma once
 
 #include "offers/offer.h"
@@ -13,32 +14,51 @@ struct Proposal {
   Duration lifetime = offers::kDefaultLifetime;
   // Asked once the record is written and before any block is offered. False calls the offer off.
   std::function<Task<bool>()> confirm;
-  std::optional<DeviceTime> deadline;  // of an offer that is put back, in place of `lifetime`
+  std::optional<DeviceTime> deadline;  // in place of `lifetime`
+  std::vector<offers::Gap> gaps;
 };
 
 enum class Published : uint8_t {
   kReady,
+  // After each of these, a giver's blocks are still its own.
   kNoReceiver,
   kInboxFull,
   kQuota,
   kNoMemory,
+  kOldDevice,
   kCalledOff,
-  kBeaten,  // a block was taken first, or the record was withdrawn under it
+  // After each of these they are not.
+  kBeaten,  // a rival took a block first, or the receiver or the record ended part of the way through
   kLost,
 };
+inline bool leaves_blocks(Published outcome) {
+  return outcome > Published::kReady && outcome < Published::kBeaten;
+}
 std::string_view explain(Published outcome);
 
-// Offers the blocks, which are mine to begin with and not afterwards. Unless it is kReady they become free.
+// Offers blocks that are mine: a giver's own, or free ones that a manager has picked.
 Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal);
 
-struct Taker {
-  BlockCount most = 0;
-  std::function<bool()> waits;
-  std::function<void(Entries)> receive;
+// Writes an `accepted` record for blocks that this slot was given, so that operators can count them.
+Task<Published> list_as_accepted(Port& port, Entries entries, Proposal proposal);
+
+// What a claim remembers of the offer that it came from.
+struct Origin {
+  offers::Offer offer;
+  bool listed = false;  // an `accepted` record has its blocks
 };
 
-// The taker receives the first `most` blocks of a ready offer, or none if anything goes wrong. The rest
-// become free. If it stops waiting first, the whole offer stands again.
-Task<> take_offer(Tenant& tenant, offers::Offer offer, Taker taker);
+struct Taken {
+  Status status = Status::kMismatch;  // kOk, or kBadRequest from a device that is too old
+  Entries entries;
+  std::vector<offers::Gap> gaps;
+};
+
+// Takes all of a ready offer's blocks, or none: none if `wanted` turns false before the commit is sent.
+// `offer` is left with its record's last state.
+Task<Taken> take_offer(Tenant& tenant, offers::Offer& offer, std::function<bool()> wanted);
+
+// Ends a record that names this slot.
+Task<> end_record(Port& port, offers::Offer offer);
 
 }  // namespace tenure::worker

@@ -34,13 +34,11 @@ TEST_F(HandOver, IsTakenWhileTheReceiverTriesToClaimOneOfItsBlocks) {
       pool.run(offers::read_inbox(receiver.port.claims(), rig.layout, Head{1})).value_or(offers::Inbox());
   ASSERT_EQ(inbox.offers.size(), 1);
 
-  Entries taken;
-  Taker taker{1, [] { return true; }, [&taken](Entries entries) { taken = std::move(entries); }};
-  Task<> taking = take_offer(receiver, inbox.offers[0], std::move(taker));
+  offers::Offer offer = inbox.offers[0];
+  Task<Taken> taking = take_offer(receiver, offer, [] { return true; });
   pool.pass(control::TestPool::kRoundTrip / 2);
   const Task<Entries> doomed = try_to_claim(receiver, Block{7});
-  pool.run(std::move(taking));
-  EXPECT_EQ(taken.size(), 1);
+  EXPECT_EQ(pool.run(std::move(taking)).entries.size(), 1);
   EXPECT_TRUE(receiver.port.is_mine(Block{7}));
 }
 

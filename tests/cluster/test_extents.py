@@ -279,17 +279,6 @@ def test_a_silent_device_hardly_delays_an_accept_even_with_the_oldest_offer(conf
     assert max(waits) < 0.2
 
 
-def test_a_failed_hand_over_frees_the_blocks_and_a_bad_argument_keeps_them(cluster):
-    claim = cluster.connect(0).claim(4)
-    with pytest.raises(ValueError, match="tag"):
-        claim.give(1, "")
-    claim.write(0, b"x")
-    cluster.tenure("ban", 1)
-    with pytest.raises(tenure.Unavailable, match="not attached"):
-        claim.give(1, "t")
-    assert cluster.status()["owned"] == 0
-
-
 def test_hand_overs_are_whole_or_nothing_while_givers_and_receivers_are_killed(daemons):
     give = """
 while True:
@@ -391,9 +380,9 @@ def test_accepts_that_time_out_lose_no_hand_over_and_keep_the_order(configure, t
             claim.write(BLOCK, given[-1][1])
             claim.give(1, "kv")
             time.sleep(0.02 * (devices - 1))  # devices share no clock
-        for (blocks, text), most in zip(given, (2, 3), strict=True):
-            with poll_for(receiver, "kv", dice, blocks=most) as claim:
-                assert (claim.blocks, claim.read(BLOCK, 8)) == (blocks[:most], text)
+        for blocks, text in given:
+            with poll_for(receiver, "kv", dice) as claim:
+                assert (claim.blocks, claim.read(BLOCK, 8)) == (blocks, text)
     wait_until(lambda: cluster.status()["free"] == 2048)
     cluster.audit()
 
@@ -428,51 +417,9 @@ def test_a_released_extent_stays_off_the_list_while_its_worker_reuses_the_blocks
             )
 
 
-def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
-    fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
-    dice = random.Random(1)
-
-    def scribble(address, over):
-        while not over.is_set():
-            with contextlib.suppress(tenure.NotOwner):
-                stray.store(address, b"stray")
-
-    with concurrent.futures.ThreadPoolExecutor(1) as thread:
-        for _ in range(100):
-            [blocks] = fabric.add(1, "t", 1500 if dice.random() < 0.1 else 3, contiguous=True).ranges
-            over = threading.Event()
-            scribbling = thread.submit(scribble, blocks[-1] * BLOCK, over)
-            try:
-                claim = receiver.accept("t", 10 ** dice.uniform(-4.5, -3))
-            except tenure.Unavailable:
-                time.sleep(0.005)
-                claim = None
-            over.set()
-            scribbling.result()
-            if not claim:
-                claim = receiver.accept("t")
-                assert claim.read(claim.size - BLOCK, 5) == bytes(5)
-            assert claim.blocks == list(blocks)
-            assert claim.release()
-    cluster.audit()
-
-
-def test_an_offer_is_put_back_into_an_inbox_that_is_full(cluster):
-    giver, receiver = cluster.connect(0), cluster.connect(1)
-    for _ in range(223):
-        giver.claim().give(1, "other")
-    dice = random.Random(1)
-    for _ in range(50):
-        wait_until(lambda: len(listed(cluster)["extents"]) == 223)
-        giver.claim().give(1, "kv")
-        with pytest.raises(tenure.Unavailable, match="has 224 offers"):
-            giver.claim().give(1, "kv")
-        assert poll_for(receiver, "kv", dice).release()
-
-
 @contextlib.contextmanager
 def polling(worker, tag, seed):
-    """Keeps accepting, mostly too hastily to finish. Yields the claims that it gets."""
+    """Keeps accepting, with timeouts shorter than that takes. Yields the claims that it gets."""
     dice, over, claims = random.Random(seed), threading.Event(), []
 
     def poll():
@@ -489,7 +436,7 @@ def polling(worker, tag, seed):
     poller.result()
 
 
-def test_an_add_that_is_repeated_while_its_offer_is_put_back_is_the_same(cluster):
+def test_an_add_that_is_repeated_while_its_offer_is_taken_is_the_same(cluster):
     fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
     for number in range(60):
         first = fabric.add(1, "t", 300, id=str(number))
@@ -500,7 +447,7 @@ def test_an_add_that_is_repeated_while_its_offer_is_put_back_is_the_same(cluster
         assert claim.release()
 
 
-def test_a_release_by_tag_catches_an_offer_that_is_being_put_back(cluster):
+def test_a_release_by_tag_catches_an_offer_that_is_being_taken(cluster):
     fabric, receiver = tenure.Fabric(cluster.dir), cluster.connect(1)
     requests = receiver.release_requests()
     for number in range(20):

@@ -40,7 +40,7 @@ def raw_store_fits(stores, value, claim, giver, cell, read):
     return bool(
         owner
         and cell % cells.PER_BLOCK == cells.SCRATCH
-        and store.block == claim.blocks[cell // cells.PER_BLOCK]
+        and store.block == claim.layout[cell // cells.PER_BLOCK]
         and store.error != "NotOwner"
         and store.earliest < read.latest
         and not (store.ok and store.latest < (giver or claim).grant.earliest)
@@ -60,10 +60,8 @@ def readings(case):
                 kind, (writes, older) = "own", visible(own.get(cell, ()), read.start, read.end)
                 allowed = {cells.word(write.stamp, cell) for write in writes}
                 if older and giver:
-                    index, part = divmod(cell, cells.PER_BLOCK)
-                    was = giver.blocks.index(claim.blocks[index]) * cells.PER_BLOCK + part
-                    more, older = visible(given.get(was, ()), NEVER, NEVER)
-                    allowed |= {cells.word(write.stamp, was) for write in more}
+                    more, older = visible(given.get(cell, ()), NEVER, NEVER)
+                    allowed |= {cells.word(write.stamp, cell) for write in more}
                     kind, writes = "given", writes + more
                 elif older:
                     kind = "fresh"
@@ -101,7 +99,7 @@ def writes_stay(case):
 
 @promise
 def contents_handed_over(case):
-    """A hand-over keeps the contents, in order."""
+    """A hand-over keeps the contents, at the giver's offsets."""
     return judge_readings(case, "given", "the receiver saw other contents than the giver left")
 
 
@@ -113,7 +111,7 @@ def no_foreign_bytes(case):
         heads = {claim.head, *(end.to for end in claim.endings if end.op == "give")}
         for cell, writes in writes_by_cell(claim).items():
             if cell % cells.PER_BLOCK == cells.HEAD:
-                block = claim.blocks[cell // cells.PER_BLOCK]
+                block = claim.layout[cell // cells.PER_BLOCK]
                 written.update({(cells.word(write.stamp, cell), block): heads for write in writes})
     for call in case.history.calls("load"):
         if call.ok:

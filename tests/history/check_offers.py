@@ -9,6 +9,7 @@ from spans import Spans
 
 GIFT_TAGS = ("gift", "hasty")
 GIFT_LIFETIME = 60.0
+GRACE = 0.1  # how long an accept that has timed out waits for the answer to its last step
 LONG_WAIT = 0.5  # an accept that waits this long in vain shows that nothing was on offer
 Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
 # For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
@@ -44,6 +45,9 @@ def fits(offer, claim):
         return False
     if not offer.blocks:
         return len(grant.blocks) == min(call.count, grant.most or call.count)
+    if offer.giver:
+        whole = list(offer.blocks) == grant.blocks and offer.giver.layout == claim.layout
+        return whole and len(grant.blocks) <= (grant.most or len(grant.blocks))
     return list(offer.blocks[: grant.most]) == grant.blocks
 
 
@@ -107,18 +111,23 @@ def accepts_by_tag(case):
     return found
 
 
-def misses(case):
-    """By head and tag: the accepts that timed out or were cancelled."""
+def given_up(case):
+    """By head and tag: the accepts that ended without waiting to learn whether they had won an offer."""
+
+    def gave_up(accept):
+        overran = accept.timeout is not None and accept.end - accept.start >= accept.timeout + GRACE
+        return accept.cancelled or (accept.error == "Unavailable" and overran)
+
     pairs = case.derive(accepts_by_tag).items()
-    return defaultdict(list, {key: [a for a in each if a.error == "Unavailable"] for key, each in pairs})
+    return defaultdict(list, {key: list(filter(gave_up, each)) for key, each in pairs})
 
 
 def hiders(case, offer, accept):
-    """Other workers' failed accepts that may have been taking that offer, or putting it back, meanwhile."""
+    """Other workers' cancelled accepts that may have been putting that offer back meanwhile."""
     seconds = 2 * (accept.end - accept.start + offer.end - offer.start)  # the rest of an accept, and an offer
     return [
         miss
-        for miss in case.derive(misses)[accept.head, accept.tag]
+        for miss in case.derive(given_up)[accept.head, accept.tag]
         if offer.earliest < miss.latest
         and miss.earliest < accept.latest
         and miss.process is not accept.process
@@ -151,12 +160,13 @@ def passing_accepts(case, offer):
             )
         else:
             passes = accept.error == "Unavailable" and accept.end - accept.start >= LONG_WAIT
+            passes &= "taken whole" not in (accept.message or "")
         if passes and accept.process.name not in outcasts:
             yield accept
 
 
 def may_be_gone(case, offer, accept):
-    """Something other than a timeout may have taken the offer, or kept it from that accept."""
+    """Something that promise 11 allows may have taken the offer, or kept it from that accept."""
     history, excuses, call = case.history, case.excuses, offer.call
     start, end = call.earliest, accept.latest
     rivals = [
@@ -166,12 +176,11 @@ def may_be_gone(case, offer, accept):
     ]
     asks = (ask for ask in history.calls("ask_by_tag") if (ask.to, ask.tag) == (call.to, call.tag))
     return (
-        # One that is cancelled releases a claim that it had already won.
-        any(rival.cancelled or rival.error == "no return" for rival in rivals)
+        any(rival.error == "no return" for rival in rivals)
         or any(rival.ok and rival.blocks == list(offer.blocks[: rival.most]) for rival in rivals)
         or any(ask.earliest < end and start < ask.latest + ask.lifetime for ask in asks)
         or any(f.start < end and start < f.end for f in history.select("worker", head=call.to))
-        or any(excuses.stalls(rival.process).measure(start, end) > 0.25 for rival in rivals)
+        or excuses.stalls(accept.process).measure(accept.earliest, end) > 0.25
         or excuses.host_disturbed(call.to).touches(start, end)
         or history.may_lack_records(call)
     )
@@ -190,8 +199,21 @@ def judge_arrivals(case, op):
 
 @promise
 def hand_over_arrives(case):
-    """Once `give` has returned, a receiver gets the claim, even if the giver dies or accepts time out."""
+    """11. Once `give` has returned, a receiver gets the claim, whatever times out, is cancelled or stalls."""
     return judge_arrivals(case, "give")
+
+
+@promise
+def refused_give_keeps(case):
+    """11. A give that is refused or times out leaves the claim with the giver."""
+    excuses = case.excuses
+    for give in case.history.calls("give"):
+        if give.left_claim:
+            yield None  # `holder-keeps` and `writes-stay` judge what becomes of it
+        elif give.error in ("Refused", "Unavailable") and not give.cancelled:
+            cut_short = excuses.host_disturbed(give.head) | excuses.host_disturbed(give.to) | excuses.stalls()
+            if give.error == "Refused" or not cut_short.touches(give.earliest, give.latest):
+                yield verdict(False, "it does not say that the claim stays", give)
 
 
 @promise

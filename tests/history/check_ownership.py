@@ -119,7 +119,10 @@ def release_once(case):
             if not index or call.op == "drop":
                 continue
             earlier = claim.endings[:index]
-            spent = [end for end in earlier if end.end < call.start or proves_holding(end)]
+            # A give with no known outcome may have left the claim with its giver.
+            spent = [
+                end for end in earlier if (end.end < call.start and end.op != "give") or proves_holding(end)
+            ]
             left = set(claim.touched(call)).difference(*map(claim.touched, spent))
             taken = call.value if call.op == "release_blocks" else 1
             right = not proves_holding(call) or taken <= len(left)
@@ -128,7 +131,7 @@ def release_once(case):
 
 @promise
 def dead_handles(case):
-    """After a release or a give, even one that failed, the handle reaches nothing."""
+    """After a give, or a release even if it failed, the handle reaches nothing."""
     for claim in case.history.claims:
         for call in claim.calls if claim.endings else ():
             if call.op in ACCESSES and call.start > claim.endings[0].end:

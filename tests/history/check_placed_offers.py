@@ -57,7 +57,7 @@ def named_gifts(case):
 
 
 def may_be_hidden(case, rivals, older, accept):
-    """Other workers' accepts can have hidden that offer and all the rivals that stood before it, one each."""
+    """Others' cancelled accepts can have hidden that offer and the rivals before it, one each."""
     ahead = [
         give
         for give, its_accept in rivals

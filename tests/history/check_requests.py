@@ -97,12 +97,22 @@ def is_about(ask, note, block):
     return note.tag == ask.tag if ask.op == "ask_by_tag" else block is None
 
 
+def hearings(case, ask, note, grants):
+    """How often the request may have been heard by the time of that note."""
+    if note.blocks:
+        return 1
+    later = (grant for grant in grants if ask.earliest < grant.latest and grant.earliest < note.latest)
+    return len(case.history.devices) + sum(1 for _ in later)
+
+
 @promise
 def requests_heard_once(case):
-    """A worker hears only what was asked of its host: each block once, and a size once for each device."""
+    """A worker hears only what was asked of its host, and hears it again only for a later claim."""
     history, excuses = case.history, case.excuses
     asks = sorted(history.calls("ask", "ask_by_tag", "ask_by_size"), key=lambda ask: -ask.start)
+    named = dict(case.derive(named_claims))
     for process, notes in case.derive(notes_by_process).items():
+        grants = [call for call in process.calls if call.op in ("claim", "accept")]
         hindered = excuses.host_disturbed(process.head) | excuses.stalls(process)
         coming, standing, used = [ask for ask in asks if ask.to == process.head], [], Counter()
         for note in (note for note in notes if not note.to_defragment):
@@ -110,10 +120,16 @@ def requests_heard_once(case):
                 ask = coming.pop()
                 standing.append((hindered.after(ask.latest, ask.lifetime + 2), ask))
             standing = [(until, ask) for until, ask in standing if until > note.earliest]
-            right, most = True, 1 if note.blocks else len(history.devices)
+            right = True
             for block in note.blocks or [None]:
-                left = (ask for _, ask in standing if is_about(ask, note, block) and used[ask, block] < most)
-                used[(found := next(left, None)), block] += 1
+                claim = next((c for c in named[note] if c and block in c.blocks), tuple(note.claims))
+                left = (
+                    ask
+                    for _, ask in standing
+                    if is_about(ask, note, block)
+                    and used[ask, block, claim] < hearings(case, ask, note, grants)
+                )
+                used[(found := next(left, None)), block, claim] += 1
                 right &= bool(found)
             yield verdict(right, "no request was left to be heard", note, *(ask for _, ask in standing))
 

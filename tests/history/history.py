@@ -67,6 +67,11 @@ class Call:
         return self.message == "cancelled"
 
     @property
+    def left_claim(self):
+        """A give that says that it changed nothing."""
+        return self.op == "give" and "stays with the giver" in (self.message or "")
+
+    @property
     def head(self):
         return self.process.head
 
@@ -134,19 +139,26 @@ class Claim:
 
     def __init__(self, grant, calls, device):
         self.grant = grant
-        self.calls = calls
         self.device = device
         self.blocks = grant.blocks
+        # What offsets run through. A hand-over's includes the gaps that its giver left.
+        self.layout = getattr(grant, "layout", grant.blocks)
+        gaps = set(self.layout) - set(self.blocks)
+        self.calls = calls = [
+            call
+            for call in calls
+            if call.ok or call.op not in ACCESSES or gaps.isdisjoint(self.touched(call))
+        ]
         self.process = grant.process
         self.head = grant.head
-        self.endings = [call for call in calls if call.op in ENDINGS]
+        self.endings = [call for call in calls if call.op in ENDINGS and not call.left_claim]
         self.proofs = [call for call in calls if proves_holding(call)]
         # A call that worked shows that the claim had not been fenced when the call began.
         self.last_proof = self.proofs[-1] if self.proofs else grant
 
     def touched(self, call):
         if call.op in ACCESSES:
-            return self.blocks[
+            return self.layout[
                 call.first // cells.PER_BLOCK : (call.first + call.count - 1) // cells.PER_BLOCK + 1
             ]
         return call.blocks if call.op == "release_blocks" else self.blocks

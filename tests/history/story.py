@@ -40,8 +40,8 @@ class Teller:
             **({"count": 1, "contiguous": False, "timeout": 3.0} | fields),
         )
 
-    def accept(self, tag, *blocks):
-        return self.claim(*blocks, op="accept", tag=tag, most=None)
+    def accept(self, tag, *blocks, **fields):
+        return self.claim(*blocks, op="accept", tag=tag, **({"most": None} | fields))
 
     def write(self, claim, stamp, cell=0, **fields):
         self.call("write", claim=claim, first=cell, count=1, stamp=stamp, timeout=3.0, **fields)
@@ -56,8 +56,8 @@ class Teller:
     def release(self, claim, value=True, **fields):
         self.call("release", claim=claim, value=value, timeout=3.0, **fields)
 
-    def give(self, claim, to, tag="gift"):
-        self.call("give", claim=claim, to=to, tag=tag)
+    def give(self, claim, to, tag="gift", **fields):
+        self.call("give", claim=claim, to=to, tag=tag, **fields)
 
     def hear(self, claim=None, *blocks, **fields):
         named = {"claims": [claim] if claim else [], "blocks": list(blocks), "amount": len(blocks)}

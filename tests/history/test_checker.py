@@ -465,8 +465,36 @@ def lost_among_hasty_accepts(s, bad):
 def won_and_then_cancelled(s, bad):
     for block in (1, 2):
         s.a.give(s.a.claim(block), 1)
-    s.b.call("accept", tag="gift", error="Unavailable", message="timed out" if bad else "cancelled")
-    s.b.accept("gift", 2)
+    s.b.call("accept", tag="gift", error="Unavailable", message="cancelled")
+    for block in (1, 2)[bad:]:
+        s.b.accept("gift", block)
+
+
+@story("hand-over-whole")
+def accepted_up_to_a_limit(s, bad):
+    s.a.give(s.a.claim(1, 2), 1)
+    s.b.accept("gift", *[1, 2][: 2 - bad], most=2 - bad)
+
+
+@story("hand-over-whole")
+def gaps_are_closed(s, bad):
+    claim = s.a.claim(1, 2, 3)
+    s.a.call("release_blocks", claim=claim, blocks=[2], value=1)
+    s.a.give(claim, 1)
+    s.b.accept("gift", 1, 3, layout=[1, 3] if bad else [1, 2, 3])
+
+
+@story("refused-give-keeps")
+def given_to_an_absent_host(s, bad):
+    fate = "is lost" if bad else "stays with the giver"
+    s.a.give(s.a.claim(1), 1, error="Unavailable", message=f"the claim {fate}")
+
+
+@story("holder-keeps")
+def gone_after_a_refused_give(s, bad):
+    claim = s.a.claim(1)
+    s.a.give(claim, 1, error="Unavailable", message="the claim stays with the giver")
+    s.a.read(claim, **failing("NotOwner", bad))
 
 
 @story("extent-arrives")
@@ -903,18 +931,23 @@ def newest_first(s, bad):
     take_two_gifts(s, bad, [1, 2])
 
 
-def pass_over(s, blocks, missers, pause=0):
-    """After those workers' accepts have timed out, `b` takes the newest gift first."""
+def pass_over(s, blocks, missers, pause=0, message="cancelled"):
+    """After those workers' accepts have been cancelled, `b` takes the newest gift first."""
     take_two_gifts(s, False, [6, 7])
     for block in blocks:
         claim = s.a.claim(block)
         s.a.write(claim, block)
         s.a.give(claim, 1)
     for worker in missers:
-        worker.call("accept", takes=0.0001, tag="gift", error="Unavailable")
+        worker.call("accept", takes=0.0001, tag="gift", error="Unavailable", message=message)
     s.wait(pause)
     for block in (blocks[-1], *blocks[:-1]):
         s.b.read(s.b.accept("gift", block), block)
+
+
+@story("oldest-offer-first")
+def passed_over_after_a_timeout(s, bad):
+    pass_over(s, [1, 2], [s.process("other", "worker", 1)], message="timed out" if bad else "cancelled")
 
 
 @story("oldest-offer-first")
@@ -1043,6 +1076,17 @@ def heard_twice(s, bad):
         if asks:
             s.operator.call("ask", to=0, first=0, count=4, lifetime=3.0)
         s.a.hear(claim, 1)
+
+
+@story("requests-heard-once")
+def heard_again_for_a_later_claim(s, bad):
+    claim = s.a.claim(1)
+    s.operator.call("ask", to=0, first=0, count=4, lifetime=3.0)
+    s.a.hear(claim, 1)
+    if not bad:
+        s.a.release(claim)
+        claim = s.a.claim(1)
+    s.a.hear(claim, 1)
 
 
 @story("requests-heard-once")

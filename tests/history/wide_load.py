@@ -118,6 +118,7 @@ class AsyncClaim:
         self.claim = claim
         self.id = claim.id
         self.blocks = claim.blocks
+        self.held_blocks = claim.held_blocks
 
     def read_into(self, offset, buffer, timeout):
         return self.canceller.run("read_into", self.claim.read_into(offset, buffer, timeout))

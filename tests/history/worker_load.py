@@ -12,7 +12,6 @@ import tenure
 
 PATIENT = 3.0
 MIXERS = 3
-TURN = 0.4
 
 
 class Load:
@@ -49,6 +48,10 @@ def granted(claim):
     return {"claim": claim.id, "blocks": claim.blocks}
 
 
+def accepted(claim):
+    return {"claim": claim.id, "blocks": claim.held_blocks, "layout": claim.blocks}
+
+
 class User:
     """One thread."""
 
@@ -65,11 +68,6 @@ class User:
         if self.random.random() < 0.1:
             return 10 ** self.random.uniform(-5, -2)
         return self.random.choice([0.2, 0.2, 0.5, PATIENT])
-
-    def sits_out(self):
-        """Half of all turns, so that a host often has one hasty acceptor, whom no put-back excuses."""
-        turn = f"{self.load.options.seed} {self.load.tape.name} {time.monotonic() // TURN}"
-        return not self.phases.resting.is_set() and random.Random(turn).random() < 0.5
 
     # Threads.
 
@@ -103,8 +101,6 @@ class User:
 
     def receive(self, tag, timeout, pause, holds=0):
         while not self.phases.closing.wait(self.random.uniform(0, 2 * pause)):
-            if not timeout and self.sits_out():
-                continue
             most = self.random.choice([None, None, None, 1, 2])
             wait = timeout or (0.5 if self.phases.resting.is_set() else 10 ** self.random.uniform(-5, -1.5))
             claim, failure = self.accept(tag, most, wait)
@@ -221,7 +217,7 @@ class User:
 
     def accept(self, tag, most, timeout):
         fields = {"tag": tag, "most": most, "timeout": timeout}
-        return self.call("accept", lambda: self.worker.accept(tag, timeout, blocks=most), granted, **fields)
+        return self.call("accept", lambda: self.worker.accept(tag, timeout, blocks=most), accepted, **fields)
 
     def read(self, claim, first, count, timeout):
         buffer = bytearray(b"\xee") * cells.size(first, count)
@@ -263,7 +259,13 @@ class User:
             head = self.random.choice(self.load.options.heads or range(self.worker.pool_hosts))
             tag, timeout = self.random.choice(["gift", "gift", "hasty"]), self.timeout()
             fields = {"claim": claim.id, "to": head, "tag": tag, "timeout": timeout}
-            self.call("give", lambda: claim.give(head, tag, timeout), **fields)
+            _, failure = self.call("give", lambda: claim.give(head, tag, timeout), **fields)
+            if "stays with the giver" in str(failure):
+                self.read(claim, cells.HEAD, 1, 0.5)
+                self.held.append(claim)
+                return
+            if failure:
+                self.release(claim, 0.5)
         self.load.ending.append(claim)
 
     def fork(self, claim):

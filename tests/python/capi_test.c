@@ -60,6 +60,8 @@ static tenure_claim* handed_over(tenure_worker* giver, tenure_worker* receiver) 
   char text[3] = "";
   CHECK(tenure_worker_claim(giver, 2, false, WAIT, &claim) == TENURE_OK);
   CHECK(tenure_claim_write(claim, TENURE_BLOCK_SIZE, "kv", 2, WAIT) == TENURE_OK);
+  CHECK(tenure_claim_give_for(claim, 1, "kv-42", 0, WAIT) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_claim_give(claim, 9, "kv-42", WAIT) == TENURE_UNAVAILABLE);
   CHECK(tenure_claim_give(claim, 1, "kv-42", WAIT) == TENURE_OK);
   tenure_claim_free(claim);
   CHECK(tenure_worker_accept(receiver, "kv-42", UINT64_MAX, WAIT, &claim) == TENURE_OK);

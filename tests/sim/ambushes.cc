@@ -12,6 +12,7 @@ uint64_t commonness(const Connection& connection, const Message& request) {
   if (request.op == Op::kFence) return 1;
   if (request.op != Op::kCas) return request.op == Op::kLoad || request.op == Op::kStore ? 64 : 4;
   if (connection.credential.identity.role != Role::kWorker) return 2;
+  if (is_chain(request.payload)) return 2;
   return connection.server->layout.offers.contains(read_as<Cas>(request.payload).address) ? 2 : 16;
 }
 
@@ -61,7 +62,9 @@ std::vector<Faults::Ambush> Faults::ambushes() {
        }},
       {"fault: offer withdrawn in mid-step",
        [this](Connection& on, Message& request) {
-         const Address address = request.op == Op::kCas ? read_as<Cas>(request.payload).address : Address{};
+         const Address address = request.op == Op::kCas && !entries_of(request.payload).empty()
+                                     ? read_as<Cas>(entries_of(request.payload)).address
+                                     : Address{};
          if (!on.server->layout.offers.contains(address)) return;
          on.pipe(Way::kDown).held_until = world_.end_of(chance_.up_to(2ms));
          const uint64_t inbox = on.server->layout.offers.index_of(address) / kOffersPerHead;

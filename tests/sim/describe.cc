@@ -41,11 +41,11 @@ std::string arguments(const Layout& layout, Op op, ByteView request) {
     case Op::kStore:
       return list<Range>(request.first(sizeof(Range)), range);
     case Op::kCas:
-      return list<Cas>(request, [&](const Cas& cas) {
-        return fmt::format("{} {}->{}", place_of(layout, cas.address),
-                           value_at(layout, cas.address, cas.expect),
-                           value_at(layout, cas.address, cas.desired));
-      });
+      return (is_chain(request) ? " chain" : "") + list<Cas>(entries_of(request), [&](const Cas& cas) {
+               return fmt::format("{} {}->{}", place_of(layout, cas.address),
+                                  value_at(layout, cas.address, cas.expect),
+                                  value_at(layout, cas.address, cas.desired));
+             });
     case Op::kAttach:
       return fmt::format(" after inc {}", raw(read_as<Attach>(request).expect.number()));
     case Op::kFence: {
@@ -85,7 +85,7 @@ std::string describe(const Layout& layout, Op op, ByteView request, const ReplyV
       fmt::format("{}{}: {}", name_of(op), arguments(layout, op, request), name_of(reply.status));
   if (op != Op::kCas) return text;
   return text + list<Miss>(reply.payload, [&](const Miss& miss) {
-           const Address address = read_as<Cas>(request, miss.index).address;
+           const Address address = read_as<Cas>(entries_of(request), miss.index).address;
            return fmt::format("[{}] {} saw {}", miss.index, name_of(miss.status),
                               value_at(layout, address, miss.seen));
          });

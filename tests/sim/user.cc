@@ -100,6 +100,11 @@ User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr
   Server& server = world_.server_of(handle->tenant->port.pool_block(handle->entries.front().block));
   const auto claim = std::make_shared<Claim>(Claim{std::move(handle), &server, std::move(stamps)});
   for (const worker::Entry& entry : claim->handle->entries) {
+    claim->let_go.push_back(!claim->handle->holds(claim->wins.size()));
+    if (claim->let_go.back()) {
+      claim->wins.push_back({claim->handle->tenant->port.identity(), entry.block});
+      continue;
+    }
     const std::optional<Win> win = server.witness.acknowledge(process.pid, entry.block);
     if (!win || win->when < since) {
       world_.scheduler.fail("promise 1: {} was granted block {} of d{}, which no CAS of this call won",
@@ -108,7 +113,6 @@ User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr
     }
     claim->wins.push_back(*win);
   }
-  claim->let_go.resize(claim->wins.size());
   return held_.emplace_back(claim);
 }
 

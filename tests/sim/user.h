@@ -20,7 +20,7 @@ class User {
   void claim_surely(BlockCount blocks, bool contiguous) { claim(blocks, contiguous, kPatient, true); }
   // Returns the tag, if it had a claim to give.
   std::optional<std::string> give_surely(Head to);
-  void accept_hastily(const std::string& tag) { accept(tag, chance_.up_to(1500us), false); }
+  void accept_hastily(const std::string& tag);
   void accept_surely(const std::string& tag) { accept(tag, kPatient, true); }
   void accept_all();
   void read_every_claim();
@@ -60,7 +60,7 @@ class User {
   void perhaps_cancel(worker::Cancel call);
   // Wraps a callback, to check that it comes by its deadline.
   template <typename T = std::monostate, typename Then>
-  worker::Done<T> answer(std::string_view call, Duration timeout, Then then);
+  worker::Done<T> answer(std::string_view call, Duration timeout, Then then, Duration grace = 0s);
 
   // user_data.cc
   void access(const ClaimRef& claim, bool writes, Duration timeout);
@@ -71,7 +71,8 @@ class User {
   // user_trade.cc
   void trade_at_random();
   std::string give(const ClaimRef& claim, Head to, Duration timeout, bool surely);
-  void accept(const std::string& tag, Duration timeout, bool surely);
+  void abandon(const ClaimRef& claim);
+  worker::Cancel accept(const std::string& tag, Duration timeout, bool surely);
   void judge_accepted(const std::string& tag, BlockCount most, const Claim& claim);
   void comply(const ReleaseRequest& request);
   std::vector<std::string> tags_awaited() const;
@@ -89,13 +90,14 @@ class User {
 };
 
 template <typename T, typename Then>
-worker::Done<T> User::answer(std::string_view call, Duration timeout, Then then) {
+worker::Done<T> User::answer(std::string_view call, Duration timeout, Then then, Duration grace) {
   ++calls_open_;
-  return [this, call, deadline = world_.now() + timeout, then = std::move(then)](Result<T> result) mutable {
+  return [this, call, grace, deadline = world_.now() + timeout,
+          then = std::move(then)](Result<T> result) mutable {
     if (dying_) return;
     --calls_open_;
     world_.scheduler.trace("{} {}: {}", process.name, call, result.ok() ? "ok" : result.error().what());
-    if (world_.now() > std::max(deadline, process.paused_until()) + 1ms) {
+    if (world_.now() > std::max(deadline, process.paused_until()) + grace + 1ms) {
       world_.scheduler.fail("{}'s {} outlasted its timeout", process.name, call);
     }
     if (!result.ok() && result.error().failure() == Failure::kUnavailable) {

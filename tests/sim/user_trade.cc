@@ -5,6 +5,14 @@
 #include "user.h"
 
 namespace tenure::sim {
+namespace {
+
+bool stays(const Error& error) {
+  return error.failure() == Failure::kQuota ||
+         std::string_view(error.what()).find("stays with") != std::string::npos;
+}
+
+}  // namespace
 
 void User::trade_at_random() {
   const std::vector<std::string> tags = tags_awaited();
@@ -14,7 +22,8 @@ void User::trade_at_random() {
     give(claim, to, some_timeout(), false);
   } else if (!tags.empty()) {
     const std::string& tag = chance_.pick(tags);
-    accept(tag, chance_.one_in(4) ? kPatient : chance_.spread(20us, 500ms), false);
+    if (chance_.one_in(4)) return accept_hastily(tag);
+    perhaps_cancel(accept(tag, chance_.one_in(4) ? kPatient : chance_.spread(20us, 500ms), false));
   }
 }
 
@@ -33,23 +42,41 @@ std::optional<std::string> User::give_surely(Head to) {
 }
 
 std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool surely) {
-  const std::vector<Win> had = let_go(claim);
-  Parcel parcel{.to = to, .size = had.size(), .stamps = claim->stamps, .is_gift = true};
-  for (const Win& win : had) parcel.blocks.push_back(claim->pool_block(win));
+  Parcel parcel{.to = to, .gaps = claim->let_go, .stamps = claim->stamps, .is_gift = true};
+  std::erase(held_, claim);
+  const std::vector<Win> had = let_go_if(*claim, [](const Win&) { return true; });
+  parcel.size = had.size();
+  for (const Win& win : claim->wins) parcel.blocks.push_back(claim->pool_block(win));
   std::string tag = world_.post(std::move(parcel));
   world_.scheduler.trace("{} gives claim {} to head {} as {}", process.name, claim->handle->id, raw(to), tag);
 
+  const Duration lifetime = surely || chance_.one_in(2) ? offers::kDefaultLifetime : chance_.spread(1ms, 10s);
+  const bool abandons = !surely && chance_.one_in(8);
   const auto judge = [=, this, since = world_.now()](Result<>& result) {
     if (result.ok()) {
-      for (const Win& win : had) claim->server->witness.promise(win, since);
-    } else if (surely) {
-      world_.scheduler.fail("hand-over: {} was told: {}", process.name, result.error().what());
-    } else if (result.error().failure() != Failure::kUnavailable) {
-      world_.parcels.at(tag).awaited = chance_.one_in(8);
+      for (const Win& win : had) claim->server->witness.promise(win, since, lifetime);
+      let_go(claim);
+      return;
     }
+    if (surely) world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
+    if (result.error().failure() != Failure::kUnavailable) world_.parcels.at(tag).awaited = chance_.one_in(8);
+    if (abandons || closing_ || !stays(result.error())) return abandon(claim);
+    // Nothing was offered, so the claim must work as it did before.
+    world_.scheduler.count("claims that stayed with their giver");
+    world_.parcels.at(tag).awaited = false;
+    for (const Win& win : had) claim->server->witness.keep(win);
+    claim->let_go = world_.parcels.at(tag).gaps;
+    held_.push_back(claim);
   };
-  client_.extents().give(claim->handle, raw(to), tag, timeout, answer("give", timeout, judge));
+  client_.extents().give(claim->handle, raw(to), tag, lifetime, timeout,
+                         answer("give", timeout, judge, worker::kOfferGrace));
+  if (abandons) abandon(claim);
   return tag;
+}
+
+// As dropping a claim does, whatever becomes of its give.
+void User::abandon(const ClaimRef& claim) {
+  process.post(0s, [this, claim] { client_.release(claim->handle, kPatient, [](const Result<bool>&) {}); });
 }
 
 void User::accept_all() {
@@ -58,9 +85,17 @@ void User::accept_all() {
   }
 }
 
-void User::accept(const std::string& tag, Duration timeout, bool surely) {
+void User::accept_hastily(const std::string& tag) {
+  const worker::Cancel call = accept(tag, chance_.up_to(1500us), false);
+  process.post(chance_.up_to(1500us), [call] {
+    if (const auto open = call.lock()) open->cancel();
+  });
+}
+
+worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surely) {
   const BlockCount size = world_.parcels.at(tag).size;
-  const BlockCount most = chance_.one_in(4) ? chance_.between(1, size) : kMaxClaimBlocks;
+  const bool needs_all = surely && world_.parcels.at(tag).is_gift;
+  const BlockCount most = !needs_all && chance_.one_in(4) ? chance_.between(1, size) : kMaxClaimBlocks;
   world_.scheduler.trace("{} accepts up to {} of {}", process.name, most, tag);
   const auto judge = [=, this, since = world_.now()](Result<worker::Handle>& result) {
     Parcel& parcel = world_.parcels.at(tag);
@@ -71,22 +106,23 @@ void User::accept(const std::string& tag, Duration timeout, bool surely) {
         judge_accepted(tag, most, *claim);
       }
     } else if (surely) {
-      world_.scheduler.fail("hand-over: {} was told: {}", process.name, result.error().what());
+      world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     }
   };
-  perhaps_cancel(
-      client_.extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge)));
+  return client_.extents().accept(tag, most, timeout,
+                                  answer<worker::Handle>("accept", timeout, judge, worker::kOfferGrace));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {
   Parcel& parcel = world_.parcels.at(tag);
   world_.scheduler.count(parcel.is_gift ? "hand-overs accepted" : "extents accepted");
-  bool whole = claim.wins.size() == std::min(most, parcel.size);
+  bool whole = parcel.is_gift ? claim.let_go == parcel.gaps && parcel.size <= most
+                              : claim.wins.size() == std::min(most, parcel.size);
   for (size_t index = 0; whole && index < std::min(claim.wins.size(), parcel.blocks.size()); ++index) {
     whole = claim.pool_block(claim.wins[index]) == parcel.blocks[index];
   }
   if (!whole) {
-    world_.scheduler.fail("hand-over: {} got other blocks than were offered as {}", process.name, tag);
+    world_.scheduler.fail("promise 11: {} got other blocks than were offered as {}", process.name, tag);
   }
 
   // An add tries again if the host that it had served is fenced.
@@ -94,7 +130,7 @@ void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& 
   if (!earlier) return;
   const bool either_fenced =
       claim.fenced() || world_.servers[raw(earlier->device_index)].witness.is_fenced(*earlier);
-  if (parcel.is_gift || !either_fenced) world_.scheduler.fail("hand-over: {} was accepted twice", tag);
+  if (parcel.is_gift || !either_fenced) world_.scheduler.fail("promise 11: {} was accepted twice", tag);
 }
 
 void User::comply(const ReleaseRequest& request) {

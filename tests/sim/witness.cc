@@ -7,8 +7,6 @@
 namespace tenure::sim {
 namespace {
 
-constexpr Duration kOfferLifetime = 60s;
-
 uint64_t key_of(Pid pid, Block block) { return uint64_t{raw(pid)} << 32 | raw(block); }
 
 }  // namespace
@@ -86,8 +84,10 @@ void Witness::access(const Caller& caller, const Range& range) {
 }
 
 void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
+  const bool chained = is_chain(request);
+  request = entries_of(request);
   size_t next_miss = 0;
-  for (uint32_t index = 0; index < request.size() / sizeof(Cas); ++index) {
+  for (uint32_t index = 0; index < request.size() / sizeof(Cas) && !(chained && next_miss > 0); ++index) {
     const auto cas = read_as<Cas>(request, index);
     if (next_miss < misses.size() / sizeof(Miss) && read_as<Miss>(misses, next_miss).index == index) {
       const auto miss = read_as<Miss>(misses, next_miss++);
@@ -103,8 +103,11 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
       values_[cas.address] = cas.desired;
       if (layout_.policy.contains(cas.address))
         note_revocation(Head{} + layout_.policy.index_of(cas.address));
-      if (layout_.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kTaken) {
-        heads_[caller.identity.head].last_take = scheduler_.now();
+      if (layout_.offers.contains(cas.address) && caller.identity.role == Role::kManager &&
+          caller.identity.head == kOperator && OfferState(cas.desired).stage() == OfferStage::kUnused &&
+          OfferState(cas.expect).stage() != OfferStage::kReady) {
+        heads_[Head{} + layout_.offers.index_of(cas.address) / kOffersPerHead].offers_spoilt =
+            scheduler_.now();
       }
     }
   }
@@ -129,11 +132,15 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
   if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
   if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
   Tenancy* loser = tenancy_named(before.owner());
-  if (cell.promised && loser != nullptr && loser->last_take < *cell.promised &&
-      scheduler_.now() < *cell.promised + kOfferLifetime) {
-    scheduler_.fail("hand-over: {} took back block {} before its time", describe(who), raw(block));
+  if (cell.promised && after.is_free() && loser != nullptr && loser->offers_spoilt < cell.promised->since &&
+      scheduler_.now() < cell.promised->until) {
+    scheduler_.fail("promise 11: {} freed block {} of a hand-over before its time", describe(who),
+                    raw(block));
   }
-  cell = {after, ++changes_, cell.serial};
+  if (cell.promised && before.owner().state() == BlockState::kOwned && !after.is_free()) {
+    scheduler_.count("blocks that were put back on offer");
+  }
+  cell = {after, ++changes_, cell.serial, std::nullopt, after.is_free() ? std::nullopt : cell.promised};
   if (after.owner().state() == BlockState::kOwned) {
     wins_[key_of(caller.pid, block)] = {who, block, changes_, scheduler_.now()};
   }
@@ -179,6 +186,7 @@ void Witness::fence_slot(Identity who, const SlotCommand& command) {
   if (is_fenced(who)) return;
   alibis_.judge_slot_fence(who);
   scheduler_.count("fences of slots");
+  heads_[who.head].offers_spoilt = scheduler_.now();
   heads_[who.head].fenced_epochs[raw(who.slot)] = who.epoch;
 }
 
@@ -188,6 +196,7 @@ std::optional<Win> Witness::acknowledge(Pid pid, Block block) {
   const Win& win = found.mapped();
   if (stands(win)) {
     table_[raw(block)].holder = win.identity;
+    table_[raw(block)].promised.reset();
   } else if (!is_fenced(win.identity)) {
     scheduler_.fail("promise 2: {} was granted block {}, which is {}", describe(win.identity), raw(block),
                     describe(word(block)));
@@ -199,16 +208,24 @@ void Witness::disown(const Win& win) {
   if (stands(win)) table_[raw(win.block)].holder.reset();
 }
 
-void Witness::promise(const Win& given, Time since) {
+void Witness::keep(const Win& win) {
+  if (stands(win)) {
+    table_[raw(win.block)].holder = win.identity;
+  } else if (!is_fenced(win.identity)) {
+    scheduler_.fail("promise 11: {} lost block {} by a give that was refused", describe(win.identity),
+                    raw(win.block));
+  }
+}
+
+void Witness::promise(const Win& given, Time since, Duration lifetime) {
   Cell& cell = table_[raw(given.block)];
   if (stands(given)) {
     scheduler_.fail("hand-over: {} still has block {}", describe(given.identity), raw(given.block));
   }
-  // A narrow generation may wrap while an earlier offer that failed still lists the same word, and
-  // withdrawing that one then spoils this one.
+  // A narrow generation may wrap while a withdrawer still means to free the same word of an earlier offer.
   if (kGenerationBits < 32) return;
   if (cell.previous == given.serial && cell.word.owner().state() == BlockState::kOffered) {
-    cell.promised = since;
+    cell.promised = {since, since + lifetime};
   }
 }
 

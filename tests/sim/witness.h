@@ -34,8 +34,11 @@ class Witness {
   std::optional<Win> acknowledge(Pid pid, Block block);
   // It has let go, or died.
   void disown(const Win& win);
-  // A hand-over begun at `since` was acknowledged, so the block stays on offer unless its receiver acts.
-  void promise(const Win& given, Time since);
+  // It holds the block again, since its give was refused.
+  void keep(const Win& win);
+  // A hand-over begun at `since` was acknowledged, so the block is not freed until some worker has been told
+  // that it holds it.
+  void promise(const Win& given, Time since, Duration lifetime);
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
 
   bool is_fenced(const Identity& who) const;
@@ -57,12 +60,16 @@ class Witness {
   std::function<void(Head head, bool grew)> on_gain;
 
  private:
+  struct Promise {
+    Time since{};
+    Time until{};
+  };
   struct Cell {
     Word word;
     uint64_t serial = 0;
     uint64_t previous = 0;
     std::optional<Identity> holder;  // acknowledged, and not let go
-    std::optional<Time> promised;
+    std::optional<Promise> promised;
   };
   struct Tenancy {
     Incarnation incarnation{};
@@ -73,7 +80,7 @@ class Witness {
     uint64_t beat = 0;
     Pid beaten_by{};
     Time revoked = Time::max();  // when its key was
-    Time last_take{};            // of any offer
+    Time offers_spoilt{};        // when a slot last ended, or the operator last cut an offer short
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };

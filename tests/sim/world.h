@@ -14,6 +14,7 @@ struct Parcel {
   Head to{};
   BlockCount size = 0;
   std::vector<PoolBlock> blocks;  // empty if any will do
+  std::vector<bool> gaps;         // of a gift, by block
   std::shared_ptr<Stamps> stamps = std::make_shared<Stamps>();
   bool is_gift = false;
   bool awaited = true;  // until it is accepted, or its receivers tire of waiting

@@ -1,0 +1,29 @@
+// Reads the release requests that stand on one device, and works out what each asks of this worker.
+#pragma once
+
+#include <map>
+
+#include "offers/request.h"
+#include "tenure/request.h"
+#include "worker/holding.h"
+
+namespace tenure::worker {
+
+class RequestReader {
+ public:
+  // A ring usually comes first. This is for when it is lost, and for claims that are newer than a request.
+  static constexpr Duration kPoll = 1s;
+
+  // Tells `listener`, if there is one, of each request once, and again if it concerns claims made since.
+  Task<> read(Tenant& tenant, const Ledger& ledger, const std::function<void(ReleaseRequest)>& listener);
+
+ private:
+  struct Told {
+    uint64_t newest_claim = 0;  // the highest id that the worker held then
+    Instant at;
+  };
+
+  std::map<DeviceTime, Told> told_;  // by Request::until
+};
+
+}  // namespace tenure::worker
