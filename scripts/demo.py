@@ -104,7 +104,7 @@ def run(demo: Demo) -> None:
     paused = time.monotonic()
     for pid in (agent_pid, sleeper_pid):
         os.kill(pid, signal.SIGSTOP)
-    demo.wait_until(lambda status: status["hosts"][SLEEPER]["state"] != "live")
+    demo.wait_until(lambda status: status["hosts"][SLEEPER]["state"] == "fenced")
     print(f"A manager fenced it {time.monotonic() - paused:.1f} s later.")
     for load in loads:
         load.send("stop")

@@ -10,6 +10,7 @@ namespace tenure::agent {
 namespace {
 
 constexpr Duration kAnswerLimit = 2s;
+constexpr Duration kRestoreInterval = 250ms;
 
 // Cuts between characters.
 std::string fit(std::string text, size_t bytes) {
@@ -34,13 +35,55 @@ Fd listen_at(const std::filesystem::path& path) {
 
 }  // namespace
 
-Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::HostConfig& host)
+Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& config)
     : loop_(loop),
-      head_(host.head),
-      folder_(host.run, host.head),
-      listener_(listen_at(host.socket)),
-      agent_(loop, std::move(options), *this, folder_.load()) {
+      head_(options.head),
+      places_{.dir = config.dir, .runtime = config.runtime},
+      socket_(config.host(head_).socket),
+      folder_(config.host(head_).run, head_),
+      listener_(listen_at(socket_)),
+      services_(
+          loop,
+          {{.key_generation = options.key_generation, .head = head_, .role = Role::kAgent}, options.key},
+          options.devices),
+      agent_(loop, std::move(options), *this, folder_.load()),
+      answerer_(services_, [this] { return ask_workers("holdings"); }),
+      notices_(services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); }) {
   listen();
+  restore_files();
+}
+
+void Daemon::extend(const cluster::Config& config) {
+  services_.extend(control::sites_of(config));
+  agent_.extend(control::sites_of(config), config.hosts.size());
+}
+
+std::string Daemon::problem() const {
+  if (std::error_code unreadable; !is_socket(socket_, unreadable)) {
+    return fmt::format("no worker can join, because {} was removed; read the agent's output",
+                       socket_.string());
+  }
+  return folder_.problem(agent_.state());
+}
+
+// A logout can empty /dev/shm under a running agent.
+void Daemon::restore_files() {
+  restore_timer_ = loop_.after(kRestoreInterval, [this] { restore_files(); });
+  try {
+    if (!folder_.is_gone() && exists(socket_)) return;
+    cluster::make_runtime_folder(places_);
+    if (folder_.is_gone()) folder_.restore(agent_.state());
+    if (!exists(socket_)) {
+      Fd listener = listen_at(socket_);
+      listening_.reset();
+      listener_ = std::move(listener);
+      listen();
+    }
+    spdlog::warn("its socket or run folder was removed, and has been made again");
+    restore_failed_ = false;
+  } catch (const std::runtime_error& error) {
+    if (!std::exchange(restore_failed_, true)) spdlog::error("{}; trying again", error.what());
+  }
 }
 
 bool Daemon::save(const State& state) {
@@ -48,7 +91,8 @@ bool Daemon::save(const State& state) {
     folder_.save(state);
     return true;
   } catch (const std::system_error& error) {
-    spdlog::error("{}", error.what());
+    save_error_ = error.what();
+    spdlog::error("{}", save_error_);
     return false;
   }
 }
@@ -67,6 +111,7 @@ void Daemon::grant(Use use, const Grant& grant) {
 }
 
 void Daemon::ring(DeviceIndex device) {
+  answerer_.look(device);
   for (const Peer& peer : peers_) {
     if (peer.joined) post(peer.socket, "ring", {{"device", device}});
   }
@@ -142,7 +187,7 @@ void Daemon::join(Peer& peer, const Member& member, Agent::Library library) {
                        raw(head_), kMaxSlots),
            true);
   } else if (admission == Agent::Admission::kUnsaved) {
-    refuse(peer.socket, "the agent cannot write to its run folder; see its log", false);
+    refuse(peer.socket, "the agent " + save_error_, false);
   }
 }
 
@@ -181,14 +226,11 @@ void run_daemon(const cluster::Config& config, Head head, const Companion& compa
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   const cluster::HeadKey key = config.head_key(head);
-  const auto hosts_in = [](const cluster::Config& now) { return static_cast<uint32_t>(now.hosts.size()); };
+  const auto hosts = static_cast<uint32_t>(config.hosts.size());
   net::Loop loop;
-  Daemon daemon(loop, {head, key.generation, key.key, hosts_in(config), control::sites_of(config)},
-                config.host(head));
-  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
-    daemon.agent().extend(control::sites_of(now), hosts_in(now));
-  });
-  const std::shared_ptr<void> beside = companion(loop, daemon.agent());
+  Daemon daemon(loop, {head, key.generation, key.key, hosts, control::sites_of(config)}, config);
+  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) { daemon.extend(now); });
+  const std::shared_ptr<void> beside = companion(loop, daemon);
   spdlog::info("the agent of head {}, version {}, is running", raw(head), TENURE_VERSION);
   loop.run_until_stopped();
   loop.run(daemon.agent().stop());

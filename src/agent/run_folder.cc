@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <set>
@@ -39,6 +41,11 @@ State state_of(const Json& file) {
     }
   }
   return state;
+}
+
+bool is_unlinked(const Fd& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
 }
 
 Fd lock_folder(const std::filesystem::path& folder) {
@@ -151,6 +158,35 @@ void RunFolder::save(const State& state) {
     write_all(file, format_state(part, head_, boot_), lock_path(member.use));
     lock->second.part = std::move(part);
   }
+}
+
+bool RunFolder::is_gone() const { return is_unlinked(own_lock_); }
+
+void RunFolder::restore(const State& state) {
+  own_lock_ = lock_folder(folder_);
+  save(state);
+}
+
+std::string RunFolder::problem(const State& state) const {
+  // A join writes the worker's file and a new copy of the state.
+  constexpr uint64_t kNeeded = 4;
+  const std::string folder = folder_.string();
+  if (is_gone())
+    return fmt::format("no worker can join, because {} was removed; read the agent's output", folder);
+  if (struct statvfs room{};
+      fstatvfs(own_lock_.get(), &room) == 0 &&
+      ((room.f_blocks != 0 && room.f_bavail < kNeeded) || (room.f_files != 0 && room.f_favail < kNeeded))) {
+    return fmt::format("no worker can join, because the file system of {} is full; make room there", folder);
+  }
+  const auto exposed = std::ranges::count_if(state.members, [this](const auto& entry) {
+    const auto lock = locks_.find(entry.second.use);
+    return lock != locks_.end() && is_unlinked(lock->second.file);
+  });
+  if (exposed == 0) return "";
+  return fmt::format(
+      "the file of each of {} workers was removed from {}, so a restart of the agent would cost them their "
+      "claims; restart those workers before the agent",
+      exposed, folder);
 }
 
 std::filesystem::path RunFolder::lock_path(Use use) const {

@@ -20,6 +20,14 @@ class RunFolder {
   State load();
   void save(const State& state);  // throws std::system_error
 
+  // Whether the folder has been removed, as a logout can do to /dev/shm.
+  bool is_gone() const;
+  // Makes it again, with `state`. The workers' files cannot be put back, since their locks are on the old
+  // ones.
+  void restore(const State& state);
+  // What keeps workers from joining, or from outliving a restart of the agent. Empty if nothing does.
+  std::string problem(const State& state) const;
+
   // The file that the worker must lock to show that it lives.
   const Fd& make_lock(Use use);
   bool is_locked(Use use) const;

@@ -7,8 +7,8 @@ namespace {
 
 class Audit {
  public:
-  explicit Audit(const std::filesystem::path& folder)
-      : reader_(folder), device_(reader_.device()), checker_(device_, Start::kUnknown) {}
+  explicit Audit(const log::Place& place)
+      : reader_(place), device_(reader_.device()), checker_(device_, Start::kUnknown) {}
 
   // Returns false at the end of what the reader knows of.
   bool step() {
@@ -67,11 +67,11 @@ class Audit {
 
 }  // namespace
 
-Report audit_log(const std::filesystem::path& folder) { return Audit(folder).finish(); }
+Report audit_log(const log::Place& place) { return Audit(place).finish(); }
 
-Report follow_log(const std::filesystem::path& folder, const std::stop_token& stop,
+Report follow_log(const log::Place& place, const std::stop_token& stop,
                   const std::function<void(const Report&)>& progress) {
-  Audit audit(folder);
+  Audit audit(place);
   for (Instant next_call{}; !stop.stop_requested();) {
     if (!audit.step()) {
       std::this_thread::sleep_for(10ms);

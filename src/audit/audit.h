@@ -26,12 +26,12 @@ struct Report {
   bool held() const { return findings.violation_count == 0; }
 };
 
-// Audits what the log has now. Throws if `folder` has no readable log.
-Report audit_log(const std::filesystem::path& folder);
+// Audits what the log has now. Throws if `place` has no readable log.
+Report audit_log(const log::Place& place);
 
 // The same, but it goes on with what the device writes, across its restarts, until `stop` is requested and it
 // has caught up with that moment. `progress` is called on this thread, about ten times a second.
-Report follow_log(const std::filesystem::path& folder, const std::stop_token& stop,
+Report follow_log(const log::Place& place, const std::stop_token& stop,
                   const std::function<void(const Report&)>& progress = {});
 
 }  // namespace tenure::audit

@@ -43,6 +43,7 @@ void Checker::Replay::feed(const Record& record) {
     ++findings_.rejections;
     return;
   }
+  if (log::describes_worker(record)) return;
   // A CAS that lost was still served, and shows what it saw.
   if (record.result != Status::kOk && record.op != Op::kCas) return;
   if (!is_possible(record)) return fail(Rule::kLogIntact, record, "cannot have been allowed as recorded");
@@ -65,6 +66,8 @@ void Checker::Replay::feed(const Record& record) {
       return fence_slot(record);
     case Op::kRing:
     case Op::kExpire:
+    case Op::kWorkerName:
+    case Op::kWorkerLoss:
       return;
   }
 }

@@ -27,8 +27,8 @@ const Command kAgent("agent", "Run a host's agent", [](CLI::App& app) -> Action 
   return [host, given](const Common& common) {
     const cluster::Config config = cluster::load_config(common.dir);
     const Head head = given->empty() ? only_head(config) : config.host(*host).head;
-    agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Agent& agent) {
-      return monitor::monitor_agent(loop, config, head, agent);
+    agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Daemon& daemon) {
+      return monitor::monitor_agent(loop, config, head, daemon);
     });
     return 0;
   };

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
+#include "cli/log_place.h"
 #include "cli/log_search.h"
 #include "cli/options.h"
 #include "log/text.h"
@@ -40,15 +41,17 @@ void show_violations(Result& result, const audit::Findings& findings) {
 }
 
 Result audit_device(const Common& common, const Options& options, DeviceIndex device,
-                    const cluster::Path& folder, const std::stop_token& stop) {
-  Result result{.device = device, .set_aside = log::logs_set_aside(folder)};
+                    const cluster::Config& config, const std::stop_token& stop) {
+  Result result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
   const auto progress = [&](const audit::Report& so_far) {
     if (!common.json) show_violations(result, so_far.findings);
   };
   try {
-    result.report = options.follow ? audit::follow_log(folder, stop, progress) : audit::audit_log(folder);
+    // A follower waits for a device that restarts.
+    const log::Place place = options.follow ? find_log(config, device, 60s) : find_log(config, device);
+    result.report = options.follow ? audit::follow_log(place, stop, progress) : audit::audit_log(place);
   } catch (const std::runtime_error& error) {
-    result.error = explain_unread(device, error);
+    result.error = error.what();
   }
   return result;
 }
@@ -61,8 +64,8 @@ std::vector<Result> audit_pool(const Common& common, const Options& options) {
   std::stop_source stop;
   std::vector<std::future<Result>> audits;
   for (const DeviceIndex device : devices_of(config, options.device)) {
-    audits.push_back(std::async(std::launch::async, audit_device, common, options, device,
-                                config.devices[raw(device)].log, stop.get_token()));
+    audits.push_back(std::async(std::launch::async, audit_device, common, options, device, std::cref(config),
+                                stop.get_token()));
   }
   if (stops) {
     fmt::print(stderr, "Following the log. Ctrl-C ends the audit and prints its result.\n");

@@ -8,11 +8,19 @@
 
 namespace tenure::cli {
 
-Console::Console(const Common& common) : config(cluster::load_config(common.dir)), pool(loop, config) {}
+Console::Console(const Common& common)
+    : config(cluster::load_config(common.dir)),
+      pool(loop, config),
+      services(loop, control::operator_credential(config.managers_key()), control::sites_of(config)) {}
 
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
-  if (status.unreached.size() < status.devices.size()) return status;
+  require_a_device(status);
+  return status;
+}
+
+void Console::require_a_device(const control::PoolStatus& status) const {
+  if (status.unreached.size() < status.devices.size()) return;
   const Status why = status.unreached[0].why;
   throw std::runtime_error(fmt::format(
       "cannot reach any device; at {}, {}", config.devices[0].address,
@@ -50,6 +58,23 @@ std::string describe(const cluster::HostConfig& host) {
   return fmt::format("{} (head {})", host.name, raw(host.head));
 }
 
+std::string explain_shortfall(const cluster::Path& dir, control::Outcome outcome) {
+  if (outcome.saved || !outcome.recorded) return outcome.shortfall();
+  Console console({.dir = dir});
+  const std::vector<control::DeviceReport> reports =
+      console.loop.run(control::read_reports(console.services));
+  std::string causes;
+  for (size_t index = 0; index < console.config.managers.size(); ++index) {
+    const std::string problem = control::last_heard(reports, Role::kManager, Head{} + index).problem;
+    if (!problem.empty()) causes += fmt::format(" Manager {} is running, but {}.", index, printable(problem));
+  }
+  if (causes.empty()) return outcome.shortfall();
+  outcome.saved = true;
+  return std::string(
+      trimmed(fmt::format("{} No manager has saved it, so it would not outlive the devices' memory.{}",
+                          outcome.shortfall(), causes)));
+}
+
 int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,
              nlohmann::json facts) {
   if (common.json) {
@@ -61,7 +86,8 @@ int conclude(const Common& common, const control::Outcome& outcome, const std::s
   } else if (outcome.complete()) {
     fmt::print("{}\n", done);
   }
-  if (!outcome.complete()) throw std::runtime_error("not complete. " + outcome.shortfall());
+  if (!outcome.complete())
+    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
   return 0;
 }
 

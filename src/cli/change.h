@@ -18,9 +18,13 @@ struct Console {
   // Throws if no device answers.
   control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
 
+  // Throws if `status` reached no device.
+  void require_a_device(const control::PoolStatus& status) const;
+
   const cluster::Config config;
   net::Loop loop;
   control::Operator pool;
+  control::ServiceLinks services;
 };
 
 struct ChangeOptions {
@@ -41,6 +45,9 @@ CLI::Option* add_time(CLI::App& app, const std::string& name, Time& time, const 
 
 // "gpu-7 (head 3)"
 std::string describe(const cluster::HostConfig& host);
+
+// Why a change is not complete. If no manager saved it, this asks the devices what the managers say.
+std::string explain_shortfall(const cluster::Path& dir, control::Outcome outcome);
 
 // Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
 int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,

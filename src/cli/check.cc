@@ -23,7 +23,7 @@ Credential credential_for(const cluster::Config& config, std::optional<Head> onl
     return {{.key_generation = key.generation, .head = *only, .role = Role::kAgent}, key.key};
   }
   try {
-    return {{.head = kOperator, .role = Role::kManager}, config.managers_key()};
+    return control::operator_credential(config.managers_key());
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(fmt::format("{}\nOn a host, check that host with --head HOST.", error.what()));
   }
@@ -67,9 +67,8 @@ std::string to_text(const cluster::Config& config, const monitor::Findings& find
   for (const monitor::Unasked& unasked : findings.unasked) {
     text += fmt::format("Could not ask {}, blocks: {}: {}\n  {}\n",
                         describe(config, unasked.head, unasked.slot), unasked.blocks, unasked.why,
-                        unasked.slot
-                            ? "See whether it is paused, or has stopped polling."
-                            : fmt::format("Run `tenure check --head {}` on that host.", raw(unasked.head)));
+                        unasked.slot ? "See whether it is paused, or has stopped polling."
+                                     : "Start its agent, and see whether the agent reaches the devices.");
   }
   for (const auto& [device, why] : findings.unreached) {
     text += fmt::format("Could not read device {}: {}\n", raw(device), tenure::explain(why));
@@ -102,7 +101,7 @@ Json to_json(const cluster::Config& config, const monitor::Findings& findings) {
 
 int check(const Common& common, const std::optional<std::string>& host) {
   const cluster::Config config = cluster::load_config(common.dir);
-  monitor::CheckOptions options{.ask = [&config](Head head) { return monitor::ask_host(config, head); }};
+  monitor::CheckOptions options;
   if (host) options.only = config.host(*host).head;
   const monitor::Findings findings = monitor::check(config, credential_for(config, options.only), options);
   report(common, to_json(config, findings), to_text(config, findings));

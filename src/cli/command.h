@@ -14,7 +14,8 @@ struct Common {
   bool json = false;
 };
 
-// Returns the exit code. An exception becomes "tenure: WHAT" on stderr, and exit code 1.
+// Returns the exit code. An exception becomes "tenure: WHAT" on stderr. Its exit code is 2 if it is a
+// std::invalid_argument, which means a bad value on the command line or in cluster.toml, and otherwise 1.
 using Action = std::function<int(const Common&)>;
 
 struct Command {

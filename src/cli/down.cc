@@ -17,7 +17,7 @@ cluster::Config what_is_known(const cluster::Path& dir) {
   try {
     return cluster::load_config(dir);
   } catch (const std::exception&) {
-    if (!exists(cluster::default_runtime_folder(dir))) throw;
+    if (!exists(cluster::default_runtime_folder(dir)) && cluster::read_pids(dir).processes.empty()) throw;
     return {.dir = dir};
   }
 }

@@ -1,4 +1,5 @@
 // `tenure init`: the folders for a cluster on separate machines.
+#include <arpa/inet.h>
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -15,6 +16,20 @@ struct Flags {
   std::string size;
   std::optional<std::string> latency;
 };
+
+// Empty turns the metrics off.
+std::string parse_http_host(const std::string& typed) {
+  const bool bracketed = typed.starts_with('[') && typed.ends_with(']');
+  const std::string host = bracketed ? typed.substr(1, typed.size() - 2) : typed;
+  std::array<char, sizeof(in6_addr)> number{};
+  const bool is_ip = inet_pton(AF_INET, host.c_str(), number.data()) == 1 ||
+                     inet_pton(AF_INET6, host.c_str(), number.data()) == 1;
+  if (is_ip || host.empty() || host == "localhost") return host;
+  throw std::invalid_argument(
+      fmt::format("--http-host \"{}\" is not an IP address. Give one with no port, such as 0.0.0.0: each "
+                  "daemon has a port of its own, which is `http` in cluster.toml",
+                  typed));
+}
 
 int init(const Common& common, Flags flags) {
   flags.spec.blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
@@ -58,8 +73,8 @@ Action declare(CLI::App& app) {
       ->type_name("MACHINE[:PORT]");
   machines("--manager", flags->spec.managers, "The machine of each manager");
   machines("--host", flags->spec.hosts, "The name of each host; heads count from 0 in this order");
-  app.add_option("--http-host", flags->spec.http_host,
-                 "Where daemons serve their metrics, to anyone who can connect (default: 127.0.0.1)")
+  add_parsed(app, "--http-host", flags->spec.http_host, parse_http_host,
+             "Where daemons serve their metrics, to anyone who can connect (default: 127.0.0.1)")
       ->type_name("IP");
   add_choice(app, "--latency", flags->latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
              "The hardware to model");

@@ -1,4 +1,6 @@
 // `tenure log` and `tenure events`: the devices' access logs, a record a line.
+#include <fmt/core.h>
+
 #include "base/text.h"
 #include "cli/log_search.h"
 #include "cli/options.h"
@@ -35,14 +37,20 @@ int print(const Common& common, const Options& options, log::Ring ring, bool (*k
   if (options.host) query.head = head_of(config, *options.host);
   std::vector<DeviceIndex> devices = devices_of(config, options.device);
   if (options.block) {
-    std::erase_if(devices, [home = device_with(config, *options.block)](DeviceIndex d) { return d != home; });
+    const DeviceIndex home = device_with(config, *options.block);
+    if (std::ranges::count(devices, home) == 0) {
+      throw std::invalid_argument(fmt::format("block {} is on device {}, not on device {}", *options.block,
+                                              raw(home), *options.device));
+    }
+    devices = {home};
   }
   return print_records(common, config, devices, query, keep);
 }
 
 // A slot is fenced whenever its worker leaves, which is news only if it still held blocks.
 bool is_notable(const log::Record& event) {
-  return event.op == Op::kFence || (event.op == Op::kFenceSlot && event.length != 0);
+  return event.op == Op::kFence || event.op == Op::kExpire ||
+         (event.op == Op::kFenceSlot && event.length != 0);
 }
 
 const Command kLog("log", "Print the access log", [](CLI::App& app) {
@@ -55,7 +63,7 @@ const Command kLog("log", "Print the access log", [](CLI::App& app) {
 });
 
 const Command kEvents(
-    "events", "List fences, each with its time, actor, cause and blocks lost", [](CLI::App& app) {
+    "events", "List fences and losses of a device's memory, with what each cost", [](CLI::App& app) {
       const auto options = add_filters(app);
       app.add_flag("--all", options->all, "Also hosts attaching, and workers joining and leaving");
       return [options](const Common& common) {

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "base/system.h"
+#include "cli/log_place.h"
 #include "cli/options.h"
 #include "log/line.h"
 #include "log/text.h"
@@ -23,6 +24,12 @@ bool flush(fmt::memory_buffer& lines) {
 
 void note(DeviceIndex device, std::string_view what) {
   fmt::print(stderr, "tenure: device {}: {}\n", raw(device), what);
+}
+
+std::vector<std::string> names_by_head(const cluster::Config& config) {
+  std::vector<std::string> names(kMaxHeads);
+  for (const cluster::HostConfig& host : config.hosts) names[raw(host.head)] = host.name;
+  return names;
 }
 
 }  // namespace
@@ -65,28 +72,28 @@ DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
       fmt::format("there is no block {}; this pool's are 0 to {}", block, config.blocks() - 1));
 }
 
-std::string explain_unread(DeviceIndex device, const std::exception& error, bool implied) {
-  const auto* failure = dynamic_cast<const std::system_error*>(&error);
-  if (failure == nullptr || failure->code() != std::errc::no_such_file_or_directory) return error.what();
-  return fmt::format("{}. Either the device has never run, or it is on another machine: run this there{}",
-                     error.what(), implied ? "" : fmt::format(", with --device {}", raw(device)));
-}
-
-bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices, const log::Query& query,
-                 const std::function<bool(const log::Search::Hit&)>& visit) {
-  bool whole = true;
-  log::Search search(query);
+Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices,
+                     const log::Query& query, const std::function<bool(const log::Search::Hit&)>& visit) {
+  Searched searched;
+  log::Search search(query, names_by_head(config));
   for (const DeviceIndex device : devices) {
     for (const std::string& folder : log::logs_set_aside(config.devices[raw(device)].log)) {
       note(device, "not searched: the earlier log in " + folder);
     }
     try {
-      if (!search.add(device, config.devices[raw(device)].log)) {
-        note(device, "it seems to be stalled, so its newest records may be missing");
+      const log::Search::Coverage coverage = search.add(device, find_log(config, device));
+      if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
+      if (coverage.kept_from) {
+        note(device,
+             fmt::format(
+                 "its log has wrapped, so records from before {} are missing; a larger `log_size` keeps more",
+                 log::format_time(*coverage.kept_from)));
+        searched.kept_from = std::max(searched.kept_from, coverage.kept_from);
+        searched.whole &= query.since == DeviceTime();
       }
     } catch (const std::runtime_error& error) {
-      note(device, explain_unread(device, error, query.block.has_value()));
-      whole = false;
+      note(device, error.what());
+      searched.whole = false;
     }
   }
   while (const auto hit = search.next()) {
@@ -96,11 +103,11 @@ bool search_logs(const cluster::Config& config, std::span<const DeviceIndex> dev
     }
     if (hit->gap == log::Break::kDamage) {
       note(hit->source->index, "a damaged part of its log was skipped");
-      whole = false;
+      searched.whole = false;
     }
     if (!visit(*hit)) break;
   }
-  return whole;
+  return searched;
 }
 
 int print_records(const Common& common, const cluster::Config& config, std::span<const DeviceIndex> devices,
@@ -109,14 +116,21 @@ int print_records(const Common& common, const cluster::Config& config, std::span
   const auto append = common.json ? log::append_json : log::append_text;
   const size_t enough = isatty(STDOUT_FILENO) != 0 ? 0 : 1 << 16;
   fmt::memory_buffer lines;
-  const bool whole = search_logs(config, devices, query, [&](const log::Search::Hit& hit) {
+  const Searched searched = search_logs(config, devices, query, [&](const log::Search::Hit& hit) {
     if (hit.record != nullptr && (keep == nullptr || keep(*hit.record))) {
       append(lines, *hit.record, *hit.source);
+    }
+    if (hit.gap == log::Break::kNewMemory && !hit.begins_log) {
+      if (query.ring == log::Ring::kEvents) {
+        log::append_memory_loss(lines, hit.gap_at, hit.source->index, common.json);
+      } else {
+        note(hit.source->index, "it came back with empty memory at " + log::format_time(hit.gap_at));
+      }
     }
     return lines.size() <= enough || flush(lines);
   });
   flush(lines);
-  return whole ? 0 : 1;
+  return searched.whole ? 0 : 1;
 }
 
 }  // namespace tenure::cli

@@ -40,7 +40,12 @@ CLI::App& add_command(CLI::App& root, const std::string& path, const std::string
 
 void add_common(CLI::App& app, Common& common) {
   app.add_option_function<std::string>(
-         "--dir", [&common](const std::string& dir) { common.dir = dir; },
+         "--dir",
+         [&common](const std::string& dir) {
+           // As from a shell variable that is not set.
+           if (dir.empty()) throw CLI::ValidationError("--dir", "the path is empty; use . for this folder");
+           common.dir = dir;
+         },
          "The cluster's folder (default: $TENURE_DIR, or the current folder)")
       ->type_name("DIR");
   app.add_flag_callback(
@@ -104,6 +109,9 @@ Command::Command(std::string path, std::string summary, std::function<Action(CLI
 int main(int argc, char** argv) {
   try {
     return tenure::cli::run(argc, argv);
+  } catch (const std::invalid_argument& error) {
+    std::fprintf(stderr, "tenure: %s\n", error.what());
+    return tenure::cli::kBadUsage;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "tenure: %s\n", error.what());
     return tenure::cli::kFailed;

@@ -17,8 +17,8 @@ const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action
       throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
     }
     const unsigned chosen = index->value_or(0);
-    manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager) {
-      return monitor::monitor_manager(loop, config, chosen, manager);
+    manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager, auto problem) {
+      return monitor::monitor_manager(loop, config, chosen, manager, problem);
     });
     return 0;
   };

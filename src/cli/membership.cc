@@ -32,7 +32,7 @@ struct Flags {
 // One head, as the running pool sees it.
 class Member {
  public:
-  Member(const Config& config, Head head) : head_(head), pool_(loop_, config) { look(); }
+  Member(const Config& config, Head head) : dir_(config.dir), head_(head), pool_(loop_, config) { look(); }
 
   void look() { status_ = loop_.run(pool_.status()); }
   bool all_reached() const { return status_.unreached.empty(); }
@@ -67,10 +67,11 @@ class Member {
  private:
   void change(Task<control::Outcome> task) {
     const control::Outcome outcome = loop_.run(std::move(task));
-    if (!outcome.complete()) shortfall_ = outcome.shortfall();
+    if (!outcome.complete()) shortfall_ = explain_shortfall(dir_, outcome);
     if (!outcome.recorded) conclude();
   }
 
+  cluster::Path dir_;
   Head head_;
   net::Loop loop_;
   control::Operator pool_;

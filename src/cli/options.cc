@@ -41,6 +41,12 @@ void report(const Common& common, const nlohmann::json& json, std::string_view t
   std::fflush(stdout);
 }
 
+std::string printable(const nlohmann::json& value) {
+  if (value.is_null()) return "-";
+  const std::string text = agent::dump(value);
+  return value.is_string() ? text.substr(1, text.size() - 2) : text;
+}
+
 std::string to_line(const nlohmann::json& value) { return agent::dump(value) + "\n"; }
 
 }  // namespace tenure::cli

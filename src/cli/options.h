@@ -28,6 +28,9 @@ CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<st
 // One line of JSON. Bytes that are not UTF-8, as in some paths, become U+FFFD.
 std::string to_line(const nlohmann::json& value);
 
+// A value without its quotes, but with JSON's escapes, so that a name cannot drive the terminal. Null is "-".
+std::string printable(const nlohmann::json& value);
+
 // Prints a result: one or the other, as --json says.
 void report(const Common& common, const nlohmann::json& json, std::string_view text);
 

@@ -1,6 +1,8 @@
 // `tenure status`: who holds how much, as the devices tell it.
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "cli/change.h"
 #include "cli/options.h"
 #include "cluster/pids.h"
@@ -19,63 +21,101 @@ void add_pids(Json& status, const cluster::Pids& pids) {
 std::string size_of(const Json& blocks) { return cluster::format_blocks(blocks.get<BlockCount>()); }
 std::string free_in(const Json& space) { return cluster::format_part(space["free"], space["total"]); }
 
-// Without its quotes, but with JSON's escapes, so that a worker's name cannot drive the terminal.
-std::string text_of(const Json& value) {
-  if (value.is_null()) return "-";
-  const std::string line = to_line(value);
-  return value.is_string() ? line.substr(1, line.size() - 3) : line.substr(0, line.size() - 1);
+std::string seconds(const Json& time) { return fmt::format("{:.0f} s", time.get<double>()); }
+
+std::string problem_of(const Json& daemon) {
+  return daemon["problem"].is_null() ? "" : ". Not ready: " + printable(daemon["problem"]);
 }
 
 std::string notes_on(const Json& host) {
   std::vector<std::string> notes;
+  if (host["state"] == "stalled") notes.push_back("not heard for " + seconds(host["silent_s"]));
+  if (!host["pending_on"].empty()) {
+    notes.push_back(fmt::format("may still use device {}",
+                                fmt::join(host["pending_on"].get<std::vector<unsigned>>(), ", ")));
+  }
+  if (!host["problem"].is_null()) notes.push_back("not ready: " + printable(host["problem"]));
   if (!host["quota"].is_null()) notes.push_back("quota " + size_of(host["quota"]));
   if (host["offered"] != 0) notes.push_back(size_of(host["offered"]) + " offered");
   if (host["awaiting_sweep"] != 0) notes.push_back(size_of(host["awaiting_sweep"]) + " awaiting a sweep");
   if (host["in_grace"] == true) notes.emplace_back("its agent is restarting");
-  if (!host["last_fence"].is_null()) notes.push_back("last fence: " + text_of(host["last_fence"]));
+  if (!host["last_fence"].is_null()) notes.push_back("last fence: " + printable(host["last_fence"]));
   return notes.empty() ? "" : fmt::format("  {}", fmt::join(notes, ", "));
 }
 
 void print_hosts(const Json& hosts) {
   size_t width = 4;
-  for (const Json& host : hosts) width = std::max(width, text_of(host["name"]).size());
+  for (const Json& host : hosts) width = std::max(width, printable(host["name"]).size());
   fmt::print("\nHEAD  {:{}}  STATE    INCARNATION  {:>10}\n", "NAME", width, "HOLDS");
   for (const Json& host : hosts) {
-    fmt::print("{:>4}  {:{}}  {:7}  {:>11}  {:>10}{}\n", text_of(host["head"]), text_of(host["name"]), width,
-               text_of(host["state"]), text_of(host["incarnation"]), size_of(host["blocks"]), notes_on(host));
+    fmt::print("{:>4}  {:{}}  {:7}  {:>11}  {:>10}{}\n", printable(host["head"]), printable(host["name"]),
+               width, printable(host["state"]), printable(host["incarnation"]), size_of(host["blocks"]),
+               notes_on(host));
     for (const Json& worker : host["workers"]) {
-      fmt::print("        {:{}}  {:>10}  {} (version {}{})\n", "slot " + text_of(worker["slot"]), width + 20,
-                 size_of(worker["blocks"]), text_of(worker["name"]), text_of(worker["version"]),
-                 worker["state"] == "live" ? "" : ", gone");
+      fmt::print("        {:{}}  {:>10}  {} (version {}{})\n", "slot " + printable(worker["slot"]),
+                 width + 20, size_of(worker["blocks"]), printable(worker["name"]),
+                 printable(worker["version"]), worker["state"] == "live" ? "" : ", gone");
     }
   }
 }
 
-void print(const Json& status, const control::PoolStatus& pool) {
-  fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", size_of(status["total"]), pool.total,
-             free_in(status), size_of(status["owned"]), size_of(status["offered"]));
-  if (pool.suspension() > 0s) {
-    fmt::print("Nobody is fenced for silence for another {} s.\n", pool.suspension() / 1s);
+void print_device(const Json& device) {
+  std::string state = "unreachable, and left out of these figures";
+  if (device["state"] == "serving") {
+    state = fmt::format("{} of {} free", free_in(device), size_of(device["total"]));
+    if (device["backing_budget"] != 0) {
+      state += fmt::format("; {} of {} backing memory used", cluster::format_size(device["backing_used"]),
+                           cluster::format_size(device["backing_budget"]));
+    }
   }
-  for (const Json& device : status["devices"]) {
-    const control::Heads& heads = pool.devices[device["index"]].heads;
-    std::string state = "unreachable, and left out of these figures";
-    if (heads.ok()) state = fmt::format("{} of {} free", free_in(device), size_of(device["total"]));
-    if (device["state"] == "new") state = explain(Status::kNotReady);
-    fmt::print("Device {} at {}: {}\n", text_of(device["index"]), text_of(device["address"]), state);
+  if (device["state"] == "new") state = explain(Status::kNotReady);
+  if (!device["memory_lost_s_ago"].is_null()) {
+    state += fmt::format("; it lost its memory {} ago", seconds(device["memory_lost_s_ago"]));
   }
+  fmt::print("Device {} at {}: {}{}\n", printable(device["index"]), printable(device["address"]), state,
+             problem_of(device));
+}
+
+void print_manager(const Json& manager) {
+  fmt::print(
+      "Manager {}: {}{}{}\n", printable(manager["index"]), printable(manager["state"]),
+      manager["state"] == "stalled" ? " or stopped, not heard for " + seconds(manager["silent_s"]) : "",
+      problem_of(manager));
+}
+
+void print(const Json& status) {
+  fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", size_of(status["total"]),
+             printable(status["total"]), free_in(status), size_of(status["owned"]),
+             size_of(status["offered"]));
+  if (status["suspended_s"] > 0) {
+    fmt::print("Nobody is fenced for silence for another {}.\n", seconds(status["suspended_s"]));
+  }
+  std::ranges::for_each(status["devices"], print_device);
+  std::ranges::for_each(status["managers"], print_manager);
   print_hosts(status["hosts"]);
+}
+
+Json read(Console& console) {
+  control::PoolStatus pool;
+  Json status = console.loop.run(control::read_summary(console.config, console.pool, console.services,
+                                                       control::Operator::kTimeout, &pool));
+  console.require_a_device(pool);
+  return status;
 }
 
 int status(const Common& common) {
   Console console(common);
-  const control::PoolStatus pool = console.status();
-  Json status = control::summarize(console.config, pool);
+  Json status = read(console);
+  // When a device has just come back, it has not yet heard the hosts that were waiting for it.
+  if (std::ranges::any_of(status["hosts"], [](const Json& host) { return host["state"] == "stalled"; })) {
+    std::this_thread::sleep_for(500ms);
+    status = read(console);
+  }
   add_pids(status, cluster::read_pids(console.config.dir));
   if (common.json) {
     fmt::print("{}", to_line(status));
   } else {
-    print(status, pool);
+    print(status);
   }
   return 0;
 }

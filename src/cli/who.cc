@@ -26,12 +26,14 @@ struct Spell {
   std::optional<DeviceTime> from;   // none: before the log that was read
   std::optional<DeviceTime> until;  // none: the log does not say
   std::string end;                  // empty: it goes on
+  std::optional<std::string> worker;
 };
 
-struct History {
+struct BlockHistory {
   std::deque<Spell> spells;
   uint64_t omitted = 0;
-  bool whole = false;
+  Searched searched;
+  bool has_gaps = false;
 };
 
 struct Present {
@@ -51,26 +53,32 @@ std::string how_it_ended(const log::Record& change) {
          log::format_caller(change);
 }
 
-History history_of(const cluster::Config& config, DeviceIndex device, const Options& options) {
-  History history;
+BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const Options& options) {
+  BlockHistory history;
   std::deque<Spell>& spells = history.spells;
   const auto goes_on = [&spells] { return !spells.empty() && spells.back().end.empty(); };
   const log::Query query{.block = options.block, .since = options.since};
-  history.whole = search_logs(config, {&device, 1}, query, [&](const log::Search::Hit& hit) {
+  history.searched = search_logs(config, {&device, 1}, query, [&](const log::Search::Hit& hit) {
     const log::Record* change = hit.record;
+    const auto begin = [&](Owner owner, std::optional<DeviceTime> from) {
+      const std::string* name = hit.source->workers.name_of(owner, change->stamp);
+      spells.push_back(
+          {.owner = owner, .from = from, .worker = name != nullptr ? std::optional(*name) : std::nullopt});
+    };
     if (change == nullptr) {
+      history.has_gaps |= hit.gap != log::Break::kNewMemory;
       if (goes_on()) {
         spells.back().end =
             hit.gap == log::Break::kNewMemory ? "the device lost its memory" : "the log has a gap";
       }
     } else if (log::is_table_cas(*change, hit.source->layout) && change->result == Status::kOk) {
       if (change->before != Owner()) {
-        if (!goes_on()) spells.push_back({change->before});
+        if (!goes_on()) begin(change->before, std::nullopt);
         spells.back().until = change->stamp;
         spells.back().end = how_it_ended(*change);
       }
-      if (change->after != Owner()) spells.push_back({change->after, change->stamp});
-      for (; spells.size() > std::max(*options.last, 1U); ++history.omitted) spells.pop_front();
+      if (change->after != Owner()) begin(change->after, change->stamp);
+      for (; spells.size() > *options.last; ++history.omitted) spells.pop_front();
     }
     return true;
   });
@@ -111,7 +119,7 @@ nlohmann::json to_json(const cluster::Config& config, Owner owner) {
   return json;
 }
 
-nlohmann::json to_json(const cluster::Config& config, const Present& present, const History& history) {
+nlohmann::json to_json(const cluster::Config& config, const Present& present, const BlockHistory& history) {
   nlohmann::json json = {{"state", "unknown"}, {"error", explain(present.status)}};
   if (present.status == Status::kOk) json = to_json(config, present.owner);
   if (json.contains("head")) json.update({{"fenced", present.fenced}, {"worker", present.worker}});
@@ -120,9 +128,12 @@ nlohmann::json to_json(const cluster::Config& config, const Present& present, co
     nlohmann::json& entry = json["history"].emplace_back(to_json(config, spell.owner));
     entry["from"] = spell.from ? nlohmann::json(log::format_time(*spell.from)) : nullptr;
     entry["until"] = spell.until ? nlohmann::json(log::format_time(*spell.until)) : nullptr;
+    entry["worker"] = spell.worker ? nlohmann::json(*spell.worker) : nullptr;
     entry["end"] = spell.end.empty() ? nullptr : nlohmann::json(spell.end);
   }
   json["omitted"] = history.omitted;
+  const std::optional<DeviceTime> kept_from = history.searched.kept_from;
+  json["log_kept_from"] = kept_from ? nlohmann::json(log::format_time(*kept_from)) : nullptr;
   return json;
 }
 
@@ -131,7 +142,7 @@ std::string describe(const cluster::Config& config, Owner owner) {
   return log::format_owner(owner) + (owner == Owner() || name.empty() ? "" : " (" + name + ")");
 }
 
-void print_text(const cluster::Config& config, const Present& present, const History& history) {
+void print_text(const cluster::Config& config, const Present& present, const BlockHistory& history) {
   if (present.status != Status::kOk) {
     fmt::print("unknown: {}", explain(present.status));
   } else {
@@ -141,27 +152,33 @@ void print_text(const cluster::Config& config, const Present& present, const His
     if (present.fenced) fmt::print(", which is fenced: it awaits a sweep");
   }
   fmt::print(".\n");
+  if (history.searched.kept_from) {
+    fmt::print("Its owners before {} are unknown, because the log has wrapped.\n",
+               log::format_time(*history.searched.kept_from));
+  }
   if (!history.spells.empty()) {
     fmt::print("{:<30}  {:<30}  OWNER\n", "FROM", "UNTIL");
-  } else if (history.whole) {
+  } else if (history.searched.whole && !history.searched.kept_from && !history.has_gaps) {
     fmt::print("The log has no change of its owner.\n");
   }
   if (history.omitted != 0) fmt::print("({} earlier; --last N shows more)\n", history.omitted);
   for (const Spell& spell : history.spells) {
-    fmt::print("{:<30}  {:<30}  {}{}\n", spell.from ? log::format_time(*spell.from) : "earlier",
+    fmt::print("{:<30}  {:<30}  {}{}{}\n", spell.from ? log::format_time(*spell.from) : "earlier",
                spell.until         ? log::format_time(*spell.until)
                : spell.end.empty() ? "now"
                                    : "unknown",
-               describe(config, spell.owner), spell.end.empty() ? "" : "; " + spell.end);
+               describe(config, spell.owner), spell.worker ? fmt::format(", worker {:?}", *spell.worker) : "",
+               spell.end.empty() ? "" : "; " + spell.end);
   }
 }
 
 int who(const Common& common, const Options& options) {
+  if (*options.last == 0) throw std::invalid_argument("--last must be 1 or more");
   const cluster::Config config = cluster::load_config(common.dir);
   const PoolBlock block = *options.block;
   const DeviceIndex device = device_with(config, block);
   const Present present = present_of(config, device, block);
-  const History history = history_of(config, device, options);
+  const BlockHistory history = history_of(config, device, options);
   if (common.json) {
     nlohmann::json json = to_json(config, present, history);
     json.update({{"block", block}, {"device", raw(device)}});
@@ -170,7 +187,7 @@ int who(const Common& common, const Options& options) {
     fmt::print("Block {}, on device {}, is ", block, raw(device));
     print_text(config, present, history);
   }
-  return present.status == Status::kOk && history.whole ? 0 : 1;
+  return present.status == Status::kOk && history.searched.whole ? 0 : 1;
 }
 
 const Command kWho("who", "Say who holds a block, and who held it when", [](CLI::App& app) {

@@ -1,5 +1,6 @@
 #include "cluster/config.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <strings.h>
 
@@ -17,6 +18,30 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 63;
 constexpr unsigned kMaxThreads = 24;
+
+// One spelling for each machine, as far as that can be told with no look-up.
+std::string machine_at(const std::string& address) {
+  const HostPort place = parse_address(address);
+  std::string host = lower_case(place.host);
+  if (host.ends_with('.')) host.pop_back();
+  if (host == "localhost") return "127.0.0.1";
+  std::array<char, INET6_ADDRSTRLEN> text{};
+  if (in_addr four{}; inet_aton(host.c_str(), &four) != 0) {
+    const std::string meant = inet_ntop(AF_INET, &four, text.data(), text.size());
+    if (meant == host) return host;
+    // The resolver takes 010 for eight, and 10.1 for 10.0.0.1.
+    throw std::invalid_argument(
+        fmt::format("{} would be read as {}; write four decimal numbers with no leading zeros", host, meant));
+  }
+  in6_addr six{};
+  if (inet_pton(AF_INET6, host.c_str(), &six) != 1) return host;
+  if (IN6_IS_ADDR_V4MAPPED(&six)) return inet_ntop(AF_INET, &six.s6_addr[12], text.data(), text.size());
+  return inet_ntop(AF_INET6, &six, text.data(), text.size());
+}
+
+std::string spelling_of(const std::string& address) {
+  return format_address({machine_at(address), parse_address(address).port});
+}
 
 class Reader {
  public:
@@ -53,7 +78,12 @@ class Reader {
     const std::string stem = fmt::format("device-{}", config_.devices.size());
     DeviceConfig device;
     device.address = address(entry["address"], std::nullopt);
-    take(entry["address"], "address", device.address);
+    take(entry["address"], "address", spelling_of(device.address));
+    if (const std::string host = machine_at(device.address); host == "0.0.0.0" || host == "::") {
+      entry["address"].fail(
+          "no host could reach the device there; put that in `listen`, and the machine's name or address "
+          "here");
+    }
     device.listen = address(entry["listen"], device.address);
     device.http = address(entry["http"], "");
     device.first_block = config_.blocks();
@@ -70,6 +100,13 @@ class Reader {
     device.log_bytes = space(entry["log_size"]);
     device.memory_budget = space(entry["memory_budget"]);
     device.threads = entry["threads"].integer(0, kMaxThreads, 0);
+    // Devices on different machines may have the same paths.
+    const std::string machine = is_loopback(parse_address(device.address)) ? "" : machine_at(device.address);
+    take(entry["memory"], "file on " + machine, device.memory);
+    take(entry["log"], "file on " + machine, (device.log / "").parent_path());
+    take(entry["ring_socket"], "file on " + machine, ring_socket);
+    take(entry["listen"], "port on " + machine, spelling_of(device.listen));
+    if (!device.http.empty()) take(entry["http"], "port on " + machine, spelling_of(device.http));
     config_.devices.push_back(device);
   }
 
@@ -114,14 +151,19 @@ class Reader {
   static std::string address(const Toml& value, std::optional<std::string> fallback) {
     std::string text = value.text(fallback);
     if (text == fallback) return text;
-    return value.blame([&text] { return format_address(parse_address(text)); });
+    return value.blame([&text] {
+      machine_at(text);
+      return format_address(parse_address(text));
+    });
   }
 
   // Relative to the cluster's folder.
   Path path(const Toml& value, const Path& fallback) const {
     const std::string text = value.text(fallback);
     if (text.empty()) value.fail("the path is empty; leave the key out for the default");
-    if (text.starts_with('~')) value.fail("~ is not expanded here; write the whole path");
+    if (value && (text.starts_with('~') || text.starts_with('$'))) {
+      value.fail(fmt::format("{} is not expanded here; write the whole path", text[0]));
+    }
     return (config_.dir / text).lexically_normal();
   }
 

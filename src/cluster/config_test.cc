@@ -83,11 +83,35 @@ TEST(Config, ErrorsNameTheFileTheLineAndTheCause) {
       {kLeast + "[[host]]\nhead = 1\nname = \"Host-0\"", ":10: host.name: host-0 is already used on line 6"},
       {kLeast + "name = \"7\"", ":8: host.name: \"7\" cannot name a host"},
       {kLeast + "name = \"../x\"", ":8: host.name: \"../x\" cannot name a host"},
+      {kLeast + "run = \"$HOME/run\"", ":8: host.run: $ is not expanded"},
+      {with("10.0.0.5", "010.0.0.5"), ":3: device.address: 010.0.0.5 would be read as 8.0.0.5"},
+      {with("10.0.0.5", "10.5"), ":3: device.address: 10.5 would be read as 10.0.0.5"},
+      {with("10.0.0.5", "0.0.0.0"), ":3: device.address: no host could reach the device there"},
+      {with("[[manager]]", "http = \"10.0.0.5:7400\"\n[[manager]]"),
+       ":5: device.http: 10.0.0.5:7400 is already used"},
       {kLeast + "run = \"~/run\"", ":8: host.run: ~ is not expanded"},
       {kLeast + "[[device]]\naddress = \"b:1\"\nsize = \"128T\"", ":10: device.size: 135266304 MiB is more"},
   };
   for (const auto& [text, complaint] : cases) {
     EXPECT_THAT([text = text] { parse(text); }, complains("/srv/pool/cluster.toml" + complaint));
+  }
+}
+
+TEST(Config, RefusesOneDeviceNamedTwice) {
+  const auto two = [](const std::string& first, const std::string& second, const std::string& both = "") {
+    const auto device = [&](const std::string& at) {
+      return "[[device]]\naddress = \"" + at + "\"\nsize = \"1GiB\"\n" + both + "\n";
+    };
+    return [text = "version = 1\n[[manager]]\n" + device(first) + device(second)] { parse(text); };
+  };
+  EXPECT_THAT(two("pool-a:1", "POOL-A.:1"), complains("already used"));
+  EXPECT_THAT(two("localhost:1", "127.0.0.1:1"), complains("already used"));
+  EXPECT_THAT(two("[fd00::1]:1", "[FD00:0::0:1]:1"), complains("already used"));
+  EXPECT_THAT(two("10.0.0.5:1", "[::ffff:10.0.0.5]:1"), complains("already used"));
+  for (const char* path :
+       {"memory = \"/m\"", "log = \"/l/\"", "ring_socket = \"/s\"", "listen = \"0.0.0.0:1\""}) {
+    EXPECT_THAT(two("a:1", "a:2", path), complains("already used")) << path;
+    EXPECT_NO_THROW(two("a:1", "b:1", path)()) << path;
   }
 }
 

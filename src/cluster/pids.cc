@@ -1,6 +1,8 @@
 #include "cluster/pids.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <iterator>
@@ -14,9 +16,18 @@ namespace tenure::cluster {
 namespace {
 
 constexpr std::string_view kFormat = "tenure-pids-1";
+constexpr std::string_view kSparePrefix = ".pids-";
 
 // On tmpfs, so that a boot clears it, and under a name that `down` can tell with cluster.toml gone.
 Path pids_file(const Path& dir) { return default_runtime_folder(canonical_folder(dir)) / "pids"; }
+
+// A logout can empty /dev/shm under a running cluster, so the cluster's folder has the list as well. Its name
+// ties it to this boot and this very folder: a copy of the folder must not stop the original's daemons.
+Path spare_file(const Path& dir) {
+  struct stat folder {};
+  stat(dir.c_str(), &folder);
+  return dir / fmt::format("{}{}-{}-{}", kSparePrefix, boot_id().substr(0, 8), folder.st_dev, folder.st_ino);
+}
 
 }  // namespace
 
@@ -44,6 +55,7 @@ std::optional<pid_t> Pids::find(Daemon daemon) const {
 
 Pids read_pids(const Path& dir) {
   std::ifstream file(pids_file(dir));
+  if (!file) file.open(spare_file(dir));
   if (std::string format; file >> format && format != kFormat) {
     throw std::runtime_error(
         fmt::format("{} is not in the format {}: stop the cluster with the version that started it",
@@ -65,6 +77,22 @@ void publish_pids(const Path& dir, const Pids& pids) {
     text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
   }
   replace_file(pids_file(dir), text);
+  try {
+    // Not synced, because a slow disk must not hold up a restart, and the list means nothing after a boot.
+    const Path draft = dir / fmt::format("{}new", kSparePrefix);
+    write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), text, draft);
+    rename(draft, spare_file(dir));
+  } catch (const std::system_error&) {  // the cluster must run on with a full disk
+  }
+}
+
+bool are_pids_published(const Path& dir) { return exists(pids_file(dir)); }
+
+void remove_spare_pids(const Path& dir) {
+  std::error_code harmless;
+  for (const Path& file : std::filesystem::directory_iterator(dir, harmless)) {
+    if (file.filename().string().starts_with(kSparePrefix)) remove(file, harmless);
+  }
 }
 
 }  // namespace tenure::cluster

@@ -12,6 +12,7 @@
 
 #include "base/text.h"
 #include "cluster/address.h"
+#include "cluster/pids.h"
 
 namespace tenure::cluster {
 namespace {
@@ -143,6 +144,7 @@ void release_memory(const Config& config) {
   remove_all(default_runtime_folder(config.dir));
   std::error_code harmless;
   remove(config.dir / kRuntimeNote, harmless);
+  remove_spare_pids(config.dir);
 }
 
 PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {

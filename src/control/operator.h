@@ -37,6 +37,8 @@ struct WorkerStatus {
 struct DeviceStatus {
   Heads heads;                        // heads.status says whether it was reached
   std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
+  Backing backing{};
+  Policy policy;  // this device's own copy
 };
 
 struct PoolStatus {

@@ -37,9 +37,14 @@ Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
 
 Task<DeviceStatus> read_device(Port& port, Policy& policy) {
   Replica copy = co_await read_replica(port.reader, port.layout);
-  if (copy.ok()) policy.merge(copy.policy());
+  Policy own = copy.ok() ? copy.policy() : Policy();
+  policy.merge(own);
   Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
-  DeviceStatus device{std::move(copy.heads), std::move(workers.records)};
+  DeviceStatus device{std::move(copy.heads), std::move(workers.records), {}, std::move(own)};
+  if (device.heads.ok() && workers.ok()) {
+    const Loaded<Backing> backing = co_await read_region(port.reader, port.layout.backing, 1);
+    if (backing.ok()) device.backing = backing.records[0];
+  }
   if (!workers.ok()) device.heads = Heads{workers.status};
   co_return device;
 }

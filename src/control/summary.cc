@@ -27,65 +27,138 @@ auto workers_by_head(const PoolStatus& pool) {
   return heads;
 }
 
-Json summarize_host(Head head, const PoolStatus& pool) {
-  Json incarnations = Json::array();
+Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+bool is_banned(const Policy& policy, Head head) {
+  const auto found = policy.heads.find(head);
+  return found != policy.heads.end() && found->second.banned.value() != 0;
+}
+
+// One head, over the devices.
+struct HostFacts {
   HeadRecord sum{};
   size_t live = 0;
+  uint64_t offers_expired = 0;
   bool in_grace = false;
-  for (const DeviceStatus& device : pool.devices) {
-    const HeadRecord record = device.heads.of(head);
-    incarnations.push_back(device.heads.ok() ? Json(record.tenancy.number()) : Json());
-    live += record.tenancy.is_live() ? 1 : 0;
-    in_grace |= record.tenancy.is_live() && record.grace_until > device.heads.now;
+  Duration silence{};          // the longest, where it is live and has no grace
+  Duration sweep_wait{};       // the longest
+  std::vector<size_t> usable;  // devices that are not known to keep it out
+
+  HostFacts(Head head, const PoolStatus& pool) {
+    const bool banned = is_banned(pool.policy, head);
+    for (size_t index = 0; index < pool.devices.size(); ++index) {
+      const DeviceStatus& device = pool.devices[index];
+      const HeadRecord record = device.heads.of(head);
+      add(record, device.heads.now);
+      const bool missed_ban = banned && device.heads.header.admitting != 0 && !is_banned(device.policy, head);
+      if (!device.heads.ok() || record.tenancy.in_use() || missed_ban) usable.push_back(index);
+    }
+  }
+
+  void add(const HeadRecord& record, DeviceTime now) {
+    if (record.tenancy.is_live()) {
+      ++live;
+      in_grace |= record.grace_until > now;
+      // A device from before version 0.2.0 does not date the beats.
+      if (record.grace_until <= now && record.heard_at != DeviceTime()) {
+        silence = std::max(silence, now - record.heard_at);
+      }
+    }
+    if (record.stale != 0) sweep_wait = std::max(sweep_wait, now - record.fenced_at);
     sum.owned += record.owned;
     sum.offered += record.offered;
     sum.stale += record.stale;
+    offers_expired += record.spare[0];
     if (record.fenced_at > sum.fenced_at) {
       std::tie(sum.fenced_at, sum.cause) = std::tie(record.fenced_at, record.cause);
     }
   }
+};
 
+// "banned" and "fenced" promise that the host can write nowhere, so they need every device's word.
+std::string_view state_of(const HostFacts& host, bool banned, size_t devices_reached) {
+  if (devices_reached == 0) return "unknown";
+  if (banned) return host.usable.empty() ? "banned" : "banning";
+  if (host.live == devices_reached) return host.silence < kStalledAfter ? "live" : "stalled";
+  if (host.live != 0) return "partial";
+  if (host.sum.fenced_at == DeviceTime()) return "absent";
+  return host.usable.empty() ? "fenced" : "fencing";
+}
+
+Json summarize_host(Head head, const PoolStatus& pool, std::span<const DeviceReport> reports) {
+  Json incarnations = Json::array();
+  for (const DeviceStatus& device : pool.devices) {
+    incarnations.push_back(device.heads.ok() ? Json(device.heads.of(head).tenancy.number()) : Json());
+  }
+  const HostFacts facts(head, pool);
   const auto found = pool.policy.heads.find(head);
   const HeadPolicy policy = found == pool.policy.heads.end() ? HeadPolicy() : found->second;
-  const size_t reached = pool.devices.size() - pool.unreached.size();
-  const bool was_fenced = sum.fenced_at != DeviceTime();
-  std::string_view state = was_fenced ? "fenced" : "absent";
-  if (live != 0) state = live == reached ? "live" : "partial";
-  if (policy.banned.value() != 0) state = "banned";
-  if (reached == 0) state = "unknown";
+  const std::string_view state =
+      state_of(facts, is_banned(pool.policy, head), pool.devices.size() - pool.unreached.size());
+  const bool was_fenced = facts.sum.fenced_at != DeviceTime();
   return {{"head", head},
           {"incarnation", incarnations[0]},
           {"incarnations", incarnations},
           {"state", state},
-          {"blocks", sum.owned},
-          {"offered", sum.offered},
-          {"awaiting_sweep", sum.stale},
+          {"pending_on", state == "banning" || state == "fencing" ? Json(facts.usable) : Json::array()},
+          {"silent_s", in_seconds(facts.silence)},
+          {"problem", text_or_null(last_heard(reports, Role::kAgent, head).problem)},
+          {"blocks", facts.sum.owned},
+          {"offered", facts.sum.offered},
+          {"offers_expired", facts.offers_expired},
+          {"awaiting_sweep", facts.sum.stale},
+          {"sweep_wait_s", in_seconds(facts.sweep_wait)},
           {"quota", or_null(policy.limit())},
-          {"in_grace", in_grace},
-          {"last_fence", was_fenced ? Json(name_of(static_cast<FenceCause>(sum.cause))) : Json()}};
+          {"in_grace", facts.in_grace},
+          {"last_fence", was_fenced ? Json(name_of(static_cast<FenceCause>(facts.sum.cause))) : Json()}};
 }
 
-Json summarize_device(size_t index, const cluster::DeviceConfig& config, const Heads& heads) {
-  Json device = {{"index", index}, {"address", config.address}, {"total", config.blocks}};
-  if (heads.ok()) {
-    device.update({{"state", heads.header.admitting != 0 ? "serving" : "new"},
-                   {"id", fmt::format("{:016x}", raw(heads.id))},
-                   {"free", heads.header.free},
-                   {"rejections", heads.header.rejections}});
-  } else {
+Json summarize_device(size_t index, const cluster::DeviceConfig& config, const DeviceStatus& status,
+                      const DeviceReport& report) {
+  const Heads& heads = status.heads;
+  Json device = {{"index", index},
+                 {"address", config.address},
+                 {"total", config.blocks},
+                 {"version", text_or_null(report.version)},
+                 {"problem", text_or_null(report.problem)},
+                 {"memory_lost_s_ago", nullptr}};
+  if (!heads.ok()) {
     device.update({{"state", "unreachable"}, {"why", name_of(heads.status)}});
+    return device;
   }
+  device.update({{"state", heads.header.admitting != 0 ? "serving" : "new"},
+                 {"id", fmt::format("{:016x}", raw(heads.id))},
+                 {"free", heads.header.free},
+                 {"backing_used", status.backing.used},
+                 {"backing_budget", status.backing.budget},
+                 {"rejections", heads.header.rejections}});
+  if (report.memory_lost_at) device["memory_lost_s_ago"] = in_seconds(heads.now - *report.memory_lost_at);
   return device;
+}
+
+Json summarize_manager(size_t index, std::span<const DeviceReport> reports) {
+  const LastHeard heard = last_heard(reports, Role::kManager, Head{} + index);
+  Json manager = {{"index", index},
+                  {"state", "unknown"},
+                  {"silent_s", nullptr},
+                  {"problem", text_or_null(heard.problem)}};
+  if (heard.silence) {
+    manager.update({{"state", *heard.silence < kStalledAfter ? "running" : "stalled"},
+                    {"silent_s", in_seconds(*heard.silence)}});
+  }
+  return manager;
 }
 
 }  // namespace
 
-Json summarize(const cluster::Config& config, const PoolStatus& pool) {
+Json summarize(const cluster::Config& config, const PoolStatus& pool, std::span<const DeviceReport> reports) {
   std::map<Head, Json> names;
   for (const cluster::HostConfig& host : config.hosts) names[host.head] = host.name;
   Json devices = Json::array();
   for (const DeviceStatus& device : pool.devices) {
-    devices.push_back(summarize_device(devices.size(), config.devices[devices.size()], device.heads));
+    const size_t index = devices.size();
+    devices.push_back(summarize_device(index, config.devices[index], device,
+                                       index < reports.size() ? reports[index] : DeviceReport()));
     // A head that cluster.toml lacks is shown for as long as it matters.
     for (size_t head = 0; head < device.heads.records.size(); ++head) {
       const HeadRecord& record = device.heads.records[head];
@@ -96,13 +169,15 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool) {
   auto workers = workers_by_head(pool);
   Json hosts = Json::array();
   for (const auto& [head, name] : names) {
-    Json& host = hosts.emplace_back(summarize_host(head, pool));
+    Json& host = hosts.emplace_back(summarize_host(head, pool, reports));
     host["name"] = name;
     host["workers"] = Json::array();
     for (const auto& [key, worker] : workers[head]) host["workers"].push_back(worker);
   }
   Json managers = Json::array();
-  for (size_t index = 0; index < config.managers.size(); ++index) managers.push_back({{"index", index}});
+  for (size_t index = 0; index < config.managers.size(); ++index) {
+    managers.push_back(summarize_manager(index, reports));
+  }
   Json unreachable = Json::array();
   for (const Unreached& device : pool.unreached) unreachable.push_back(device.device);
 
@@ -117,6 +192,15 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool) {
           {"devices", std::move(devices)},
           {"managers", std::move(managers)},
           {"unreachable", std::move(unreachable)}};
+}
+
+Task<Json> read_summary(const cluster::Config& config, Operator& pool, ServiceLinks& services,
+                        Duration timeout, PoolStatus* status) {
+  Task<std::vector<DeviceReport>> reporting = read_reports(services);
+  const PoolStatus reading = co_await pool.status(timeout);
+  const std::vector<DeviceReport> reports = co_await reporting;
+  if (status != nullptr) *status = reading;
+  co_return summarize(config, reading, reports);
 }
 
 }  // namespace tenure::control

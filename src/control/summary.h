@@ -4,10 +4,17 @@
 #include <nlohmann/json.hpp>
 
 #include "control/operator.h"
+#include "control/reports.h"
 
 namespace tenure::control {
 
-nlohmann::json summarize(const cluster::Config& config, const PoolStatus& pool);
+// `reports` is by device, or empty.
+nlohmann::json summarize(const cluster::Config& config, const PoolStatus& pool,
+                         std::span<const DeviceReport> reports = {});
+
+// Reads the pool and the devices' reports at once, and summarizes them. `status`, if given, gets the reading.
+Task<nlohmann::json> read_summary(const cluster::Config& config, Operator& pool, ServiceLinks& services,
+                                  Duration timeout = Operator::kTimeout, PoolStatus* status = nullptr);
 
 template <typename T>
 nlohmann::json or_null(const std::optional<T>& value) {

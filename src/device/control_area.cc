@@ -86,7 +86,11 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   if (memory_.layout().offer_bodies.contains(range.address)) return store_body(call, range, bytes);
   Status status = call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length));
   if (status == Status::kOk && !memory_.back(range.address, range.length)) status = Status::kNoMemory;
-  if (log(call, Op::kStore, status, range) == Status::kOk) copy_in(range.address, bytes);
+  if (log(call, Op::kStore, status, range) != Status::kOk) return status;
+  copy_in(range.address, bytes);
+  if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
+    put(memory_.head(call.caller.head).heard_at, call.now);
+  }
   return status;
 }
 

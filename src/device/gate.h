@@ -27,7 +27,7 @@ class Gate {
   Verdict check_tenancy(const Identity& identity) const;
 
  private:
-  static constexpr size_t kPurposes = raw(Purpose::kWatch) + 1;
+  static constexpr size_t kPurposes = raw(Purpose::kService) + 1;
   uint64_t& newest_serial(const Identity& worker) const {
     return serials_[Layout::slot_index(worker.head, worker.slot) * kPurposes + raw(worker.purpose)];
   }

@@ -156,7 +156,34 @@ void Mailbox::fence_head(Call call, Head head, FenceCause cause) {
   shut_out(call, head, memory_.head(head).tenancy);
   // The head's requests may have succeeded since this one arrived.
   if (clock_) call.now = clock_();
+  note_losses(call, head);
   finish_head_fence(call, head);
+}
+
+// The name is repeated because that of a long-lived worker may have left the log.
+void Mailbox::note_losses(const Call& call, Head head) {
+  const Incarnation incarnation = get(memory_.head(head).tenancy).number();
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    const SlotRecord& record = memory_.slot(head, slot);
+    if (!get(record.tenancy).is_live() || get(record.owned) == 0) continue;
+    log::Record entry = call.record(Op::kWorkerLoss, Status::kOk, 0, get(record.owned));
+    entry.after = Owner::holder(head, incarnation, slot);
+    entry.epoch = raw(get(record.tenancy).number());
+    note_name(call, entry.after, entry.epoch);
+    note(call, entry, Status::kOk);
+  }
+}
+
+void Mailbox::note_name(const Call& call, Owner worker, uint32_t epoch) {
+  const Address label = memory_.layout().labels.at(Layout::slot_index(worker.head(), worker.slot()));
+  for (uint32_t offset = 0; offset < sizeof(SlotLabel::name); offset += sizeof(uint64_t)) {
+    const uint64_t piece = get(memory_.at<uint64_t>(label + offset));
+    if (piece == 0) return;
+    log::Record entry = call.record(Op::kWorkerName, Status::kOk, piece, offset);
+    entry.after = worker;
+    entry.epoch = epoch;
+    note(call, entry, Status::kOk);
+  }
 }
 
 void Mailbox::finish_head_fence(const Call& call, Head head) {
@@ -184,6 +211,7 @@ Status Mailbox::open_slot(const Call& call, const SlotCommand& command) {
     return before == Tenancy(command.epoch, Standing::kLive) ? Status::kOk : Status::kMismatch;
   }
   if (get(slot.owned) != 0) return note(call, entry, Status::kUnswept);
+  note_name(call, entry.after, raw(command.epoch));
   commit(call, entry, slot.tenancy, Standing::kLive);
   return Status::kOk;
 }

@@ -30,6 +30,8 @@ class Mailbox {
   bool reuses_unswept_bits(Head head);
   Status fence(const Call& call, const Fence& command);
   void fence_head(Call call, Head head, FenceCause cause);
+  void note_losses(const Call& call, Head head);
+  void note_name(const Call& call, Owner worker, uint32_t epoch);
   void finish_head_fence(const Call& call, Head head);
   Status open_slot(const Call& call, const SlotCommand& command);
   Status fence_slot(const Call& call, const SlotCommand& command, Answer& answer);

@@ -82,7 +82,9 @@ bool is_well_formed(const SlotCommand& command) {
 template <typename Command>
 std::optional<Needs> needs_of_command(ByteView payload) {
   if (payload.size() != sizeof(Command) || !is_well_formed(read_as<Command>(payload))) return std::nullopt;
-  return Needs{2, sizeof(SlotRecord)};  // an attach may log a fence too
+  // An attach may log a fence too, and a fence the name and the loss of each worker.
+  constexpr uint32_t kForOneWorker = sizeof(SlotLabel::name) / sizeof(uint64_t) + 1;
+  return Needs{2 + kMaxSlots * kForOneWorker, sizeof(SlotRecord)};
 }
 
 }  // namespace
@@ -105,6 +107,8 @@ std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload) {
     case Op::kRing:
       return needs_of_command<Head>(payload);
     case Op::kExpire:
+    case Op::kWorkerName:
+    case Op::kWorkerLoss:
       break;
   }
   return std::nullopt;

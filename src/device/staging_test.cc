@@ -56,8 +56,9 @@ TEST_F(StagingTest, RejectionsAreLoggedAndCounted) {
   fence(alice);
   alice.store(block(0), "late");
   release(alice, 0, 3);
-  EXPECT_THAT(drain_as_text(), ElementsAre("cas 0+2 ok", "load 4194304+9 not-owner", "fence 1+2 ok",
-                                           "store 0+4 fenced", "cas 0+2 fenced", "cas 2+1 fenced"));
+  EXPECT_THAT(drain_as_text(),
+              ElementsAre("cas 0+2 ok", "load 4194304+9 not-owner", "worker-loss 0+2 ok", "fence 1+2 ok",
+                          "store 0+4 fenced", "cas 0+2 fenced", "cas 2+1 fenced"));
   EXPECT_EQ(header().rejections, 5);
 }
 
@@ -77,8 +78,8 @@ TEST_F(StagingTest, OrderHoldsWhenLanesDisagreeOnTheTime) {
   ASSERT_EQ(claim(alice.on(1).at(kStart + 9s), 600), kOk);
   ASSERT_EQ(fence(alice), kOk);
   ASSERT_EQ(release(manager.on(2), 0), kOk);
-  EXPECT_THAT(drain_as_text(),
-              ElementsAre("cas 0+1 ok", "store 0+1 ok", "cas 600+1 ok", "fence 1+2 ok", "cas 0+1 ok"));
+  EXPECT_THAT(drain_as_text(), ElementsAre("worker-loss 0+2 ok", "cas 0+1 ok", "store 0+1 ok", "cas 600+1 ok",
+                                           "fence 1+2 ok", "cas 0+1 ok"));
   EXPECT_TRUE(stamps_rise(sink.records));
 }
 

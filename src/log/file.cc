@@ -60,6 +60,17 @@ File::File(std::filesystem::path path, Fd fd, const Header& header)
 
 File::File(const std::filesystem::path& folder, int flags)
     : path_(folder / kFileName), fd_(open_file(path_, flags)) {
+  read_header();
+}
+
+File::File(const Place& place)
+    : path_(place.folder / kFileName),
+      fd_(place.remote ? Fd() : open_file(path_, O_RDONLY)),
+      remote_(place.remote) {
+  read_header();
+}
+
+void File::read_header() {
   read_at(0, room_of(header_));
   const auto refuse = [this](std::string_view why) {
     throw std::runtime_error(fmt::format("{} {}", path_.string(), why));
@@ -70,7 +81,8 @@ File::File(const std::filesystem::path& folder, int flags)
                        header_.version, kFormatVersion));
   }
   if (!is_sound(header_)) refuse("has a damaged header");
-  if (static_cast<uint64_t>(checked(lseek(fd_.get(), 0, SEEK_END), path_.native())) < header_.file_bytes()) {
+  const uint64_t size = remote_ ? remote_->size() : checked(lseek(fd_.get(), 0, SEEK_END), path_.native());
+  if (size < header_.file_bytes()) {
     refuse("has been cut short");
   }
 }
@@ -95,7 +107,15 @@ File File::create(const std::filesystem::path& folder, Header header) {
   return file;
 }
 
+bool File::has_writer() const {
+  if (remote_) return true;
+  struct flock whole = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
+  checked(fcntl(fd_.get(), F_OFD_GETLK, &whole), path_.native());
+  return whole.l_type != F_UNLCK;
+}
+
 bool File::is_displaced() const {
+  if (remote_) return false;  // a read would have failed
   struct stat mine {};
   struct stat named {};
   checked(fstat(fd_.get(), &mine), path_.native());
@@ -187,6 +207,7 @@ uint64_t File::offset_of(Ring ring, Position position) const {
 }
 
 void File::read_at(uint64_t offset, std::span<std::byte> bytes) const {
+  if (remote_) return remote_->read(offset, bytes);
   const ssize_t got = pread(fd_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
   if (got < 0) throw_errno("cannot read " + path_.string());
   std::ranges::fill(bytes.subspan(got), std::byte{});

@@ -106,6 +106,7 @@ class File {
  public:
   // Throws std::system_error if it cannot open the log, and std::runtime_error if that is not one it knows.
   File(const std::filesystem::path& folder, int flags);
+  explicit File(const Place& place);  // for reading
   // Makes a log in place of any other, with all of its space.
   static File create(const std::filesystem::path& folder, Header header);
 
@@ -113,6 +114,8 @@ class File {
   const Fd& fd() const { return fd_; }
   // Its name now leads to another file, or to none.
   bool is_displaced() const;
+  // Whether a device has it open.
+  bool has_writer() const;
 
   Tip read_tip() const;
   void commit(Tip& tip) const;
@@ -135,12 +138,14 @@ class File {
 
  private:
   File(std::filesystem::path path, Fd fd, const Header& header);
+  void read_header();
   uint64_t offset_of(Ring ring, Position position) const;
   void read_at(uint64_t offset, std::span<std::byte> bytes) const;
   void write_at(uint64_t offset, ByteView bytes) const;
 
   std::filesystem::path path_;
   Fd fd_;
+  std::shared_ptr<RemoteFile> remote_;  // in place of fd_
   Header header_;
 };
 

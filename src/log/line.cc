@@ -2,10 +2,12 @@
 
 #include <fmt/compile.h>
 
+#include <nlohmann/json.hpp>
+
 #include "log/text.h"
 
-// A log has hundreds of millions of records, and none of them holds a user's text. So the JSON is written
-// straight out, with formats that are compiled.
+// A log has hundreds of millions of records, so all of a line but its names is written straight out, with
+// formats that are compiled.
 #define APPEND(format, ...) (out = fmt::format_to(out, FMT_COMPILE(format) __VA_OPT__(, ) __VA_ARGS__))
 
 namespace tenure::log {
@@ -78,7 +80,7 @@ void put_text(char*& out, const Record& record, const Source& source) {
     APPEND(" head {} inc {}", raw(party->head), raw(party->incarnation));
   }
   if (is_fence(record)) APPEND(", cause: {}, blocks lost: {}", name_of(record.cause), record.length);
-  *out++ = '\n';
+  if (record.op == Op::kExpire) APPEND(", an offer of {} blocks that nobody accepted in time", record.length);
 }
 
 void put_json(char*& out, const Record& record, const Source& source) {
@@ -110,7 +112,7 @@ void put_json(char*& out, const Record& record, const Source& source) {
     }
   }
   if (is_fence(record)) APPEND(R"(,"cause":"{}","blocks_lost":{})", name_of(record.cause), record.length);
-  APPEND("}}\n");
+  if (record.op == Op::kExpire) APPEND(R"(,"cause":"deadline","blocks_lost":{})", record.length);
 }
 
 // Numbers and fixed names bound a line, at about 500 characters.
@@ -121,14 +123,83 @@ void append(fmt::memory_buffer& lines, auto put, const Record& record, const Sou
   lines.append(line.data(), end);
 }
 
+// In JSON's quotes, which also keep a name from driving a terminal.
+std::string quoted(const std::string* name) {
+  if (name == nullptr) return "null";
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  if (std::ranges::all_of(*name, is_plain)) return '"' + *name + '"';
+  return nlohmann::json(*name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+// The host and the worker that a record is about. Each is null if there is none, or its name is unknown.
+struct Names {
+  Names(const Record& record, const Source& source) {
+    const auto party = party_of(record);
+    if (party && raw(party->head) < source.hosts.size() && !source.hosts[raw(party->head)].empty()) {
+      host = &source.hosts[raw(party->head)];
+    }
+    if (is_slot_command(record)) {
+      worker = source.workers.name_of(record.after, record.stamp, static_cast<uint32_t>(record.address));
+    } else if (record.role == Role::kWorker) {
+      worker = source.workers.name_of(Owner::holder(record.head, record.incarnation, record.slot),
+                                      record.stamp, record.epoch);
+    }
+  }
+
+  const std::string* host = nullptr;
+  const std::string* worker = nullptr;
+};
+
+bool is_fence_of_host(const Record& record) { return is_event(record) && record.op == Op::kFence; }
+
 }  // namespace
 
 void append_text(fmt::memory_buffer& out, const Record& record, const Source& source) {
   append(out, put_text, record, source);
+  const auto end = std::back_inserter(out);
+  const Names names(record, source);
+  if (names.host != nullptr) fmt::format_to(end, FMT_COMPILE("; host {}"), *names.host);
+  if (names.worker != nullptr) fmt::format_to(end, FMT_COMPILE("; worker {}"), quoted(names.worker));
+  if (is_fence_of_host(record)) {
+    for (const WorkerDirectory::Loss& loss : source.workers.losses_in(record)) {
+      const std::string* name = source.workers.name_of(loss.worker, loss.stamp, loss.epoch);
+      fmt::format_to(end, "; worker {} in slot {} lost {}", quoted(name), raw(loss.worker.slot()),
+                     loss.blocks);
+    }
+  }
+  out.push_back('\n');
 }
 
 void append_json(fmt::memory_buffer& out, const Record& record, const Source& source) {
   append(out, put_json, record, source);
+  const auto end = std::back_inserter(out);
+  const Names names(record, source);
+  if (names.host != nullptr) fmt::format_to(end, FMT_COMPILE(R"(,"host":"{}")"), *names.host);
+  if (names.worker != nullptr) fmt::format_to(end, FMT_COMPILE(R"(,"worker":{})"), quoted(names.worker));
+  if (is_fence_of_host(record)) {
+    std::vector<std::string> workers;
+    for (const WorkerDirectory::Loss& loss : source.workers.losses_in(record)) {
+      const std::string* name = source.workers.name_of(loss.worker, loss.stamp, loss.epoch);
+      workers.push_back(fmt::format(R"({{"slot":{},"name":{},"blocks_lost":{}}})", raw(loss.worker.slot()),
+                                    quoted(name), loss.blocks));
+    }
+    fmt::format_to(end, R"(,"workers":[{}])", fmt::join(workers, ","));
+  }
+  out.append(std::string_view("}\n"));
+}
+
+void append_memory_loss(fmt::memory_buffer& out, DeviceTime at, DeviceIndex device, bool as_json) {
+  if (as_json) {
+    fmt::format_to(std::back_inserter(out),
+                   R"({{"time":"{}","device":{},"actor":"the device","role":"device","head":null,)"
+                   R"("incarnation":null,"op":"memory-lost","result":"ok","cause":"device-lost"}})"
+                   "\n",
+                   format_time(at), raw(device));
+  } else {
+    fmt::format_to(std::back_inserter(out),
+                   "{} device {:<2} memory-lost: it came back empty, so every claim on it was lost\n",
+                   format_time(at), raw(device));
+  }
 }
 
 }  // namespace tenure::log

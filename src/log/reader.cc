@@ -1,7 +1,5 @@
 #include "log/reader.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -11,8 +9,7 @@ namespace tenure::log {
 
 class Reader::Cursor {
  public:
-  Cursor(std::filesystem::path folder, Ring ring)
-      : folder_(std::move(folder)), ring_(ring), file_(folder_, O_RDONLY) {
+  Cursor(Place place, Ring ring) : place_(std::move(place)), ring_(ring), file_(place_) {
     read_tip();
     wall_lead_ = has_running_clock() ? tip_.clock.wall_lead(tip_.wall_lead) : tip_.wall_lead;
     position_ = start();
@@ -21,6 +18,7 @@ class Reader::Cursor {
   const DeviceInfo& device() const { return device_; }
   DeviceTime through() const { return tip_.through + wall_lead_; }
   DeviceTime now() const {
+    if (place_.remote) return place_.remote->device_now() + wall_lead_;
     return has_running_clock() ? tip_.clock.now() + wall_lead_ : std::chrono::system_clock::now();
   }
   Position start() const { return file_.start(ring_, tip_); }
@@ -74,17 +72,15 @@ class Reader::Cursor {
   void refresh() {
     read_tip();
     loaded_until_ = 0;
-    if (position_ < end() || !file_.is_displaced() || !std::filesystem::exists(folder_ / kFileName)) return;
-    file_ = File(folder_, O_RDONLY);
+    if (position_ < end() || !file_.is_displaced() || !std::filesystem::exists(place_.folder / kFileName))
+      return;
+    file_ = File(place_);
     read_tip();
     position_ = 0;
   }
 
-  bool has_writer() const {
-    struct flock whole = {.l_type = F_RDLCK, .l_whence = SEEK_SET};
-    checked(fcntl(file_.fd().get(), F_OFD_GETLK, &whole), folder_.native());
-    return whole.l_type != F_UNLCK;
-  }
+  bool has_writer() const { return file_.has_writer(); }
+  Duration wall_lead() const { return wall_lead_; }
 
  private:
   void read_tip() {
@@ -92,7 +88,7 @@ class Reader::Cursor {
     device_ = {tip_.device, file_.header().first_block, file_.header().blocks};
   }
 
-  bool has_running_clock() const { return tip_.is_extended() && tip_.boot == this_boot(); }
+  bool has_running_clock() const { return !place_.remote && tip_.is_extended() && tip_.boot == this_boot(); }
 
   std::optional<DeviceTime> stamp_of(Position page) const {
     const auto chunk = page < end() ? file_.chunk_at(ring_, page) : std::nullopt;
@@ -111,8 +107,10 @@ class Reader::Cursor {
     const auto records = std::span(records_).first(chunk->records);
     if (!codec_.decode(rest.subspan(sizeof(Chunk), chunk->bytes), records)) return std::nullopt;
     for (Record& record : records) record.stamp += wall_lead_;
-    position_ = position_after(position_, *chunk);
-    return Batch{records, chunk->gap};
+    const bool first = std::exchange(position_, position_after(position_, *chunk)) == 0;
+    if (chunk->gap == Break::kNone) return Batch{records};
+    return Batch{records, chunk->gap, chunk->stamp == DeviceTime() ? DeviceTime() : chunk->stamp + wall_lead_,
+                 first};
   }
 
   // Moves to the next place where reading can start, and says why this one could not be read.
@@ -131,7 +129,7 @@ class Reader::Cursor {
     return may_be_torn ? loss_between(latest.synced.through, latest.through) : Break::kDamage;
   }
 
-  std::filesystem::path folder_;
+  Place place_;
   Ring ring_;
   File file_;
   Tip tip_;
@@ -147,8 +145,8 @@ class Reader::Cursor {
   Break last_gap_ = Break::kNone;
 };
 
-Reader::Reader(const std::filesystem::path& folder, Ring ring, DeviceTime since)
-    : cursor_(std::make_unique<Cursor>(folder, ring)) {
+Reader::Reader(const Place& place, Ring ring, DeviceTime since)
+    : cursor_(std::make_unique<Cursor>(place, ring)) {
   if (since != DeviceTime{}) cursor_->seek(since);
 }
 Reader::~Reader() = default;
@@ -158,6 +156,9 @@ std::optional<Batch> Reader::next() { return cursor_->next(); }
 DeviceTime Reader::through() const { return cursor_->through(); }
 DeviceTime Reader::now() const { return cursor_->now(); }
 DeviceTime Reader::retained_from() const { return cursor_->retained_from(); }
+bool Reader::has_wrapped() const { return cursor_->start() != 0; }
+bool Reader::has_writer() const { return cursor_->has_writer(); }
+Duration Reader::wall_lead() const { return cursor_->wall_lead(); }
 void Reader::refresh() { cursor_->refresh(); }
 
 bool Reader::seek_back(uint64_t pages) {

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "log/place.h"
 #include "log/record.h"
 
 namespace tenure::log {
@@ -30,12 +31,16 @@ std::string_view name_of(Break kind);  // "disk-lost"
 struct Batch {
   std::span<const Record> records;
   Break gap = Break::kNone;
+  DeviceTime gap_at;        // when the break ended, if the writer marked it
+  bool begins_log = false;  // the break is the first thing that was ever written
+
+  bool is_loss_of_memory() const { return gap == Break::kNewMemory && !begins_log; }
 };
 
 class Reader {
  public:
-  // Starts at the oldest record kept, or a little before `since`. Throws if `folder` has no readable log.
-  explicit Reader(const std::filesystem::path& folder, Ring ring = Ring::kTraffic, DeviceTime since = {});
+  // Starts at the oldest record kept, or a little before `since`. Throws if `place` has no readable log.
+  explicit Reader(const Place& place, Ring ring = Ring::kTraffic, DeviceTime since = {});
   ~Reader();
 
   const DeviceInfo& device() const;
@@ -48,6 +53,12 @@ class Reader {
   DeviceTime now() const;
   // The ring has every record of its kind from this stamp on.
   DeviceTime retained_from() const;
+  // Whether the ring has overwritten any records.
+  bool has_wrapped() const;
+  // Whether a device has the log open.
+  bool has_writer() const;
+  // What the reader adds to a time on the device's clock.
+  Duration wall_lead() const;
 
   // Goes to so many pages before the end. Returns whether that is the start.
   bool seek_back(uint64_t pages);

@@ -17,6 +17,10 @@ namespace tenure::log {
 //                       live incarnation logs that one's fence first
 //   open and fence slot `address` is the epoch, `after` names the slot, `length` is the blocks lost
 //   expire              `address` is the receiver's incarnation, `after.head()` its head, `length` the blocks
+//   worker name         `after` and `epoch` are the worker's, `address` holds 8 bytes of its name, and
+//   `length`
+//                       is their place in it. These come before the slot's opening, and before a loss
+//   worker loss         likewise, but `length` is the blocks that it held. These come before its host's fence
 struct Record {
   // Rises strictly through a device's log. It orders the accesses to each block, and each incarnation's and
   // slot's accesses against its fence.
@@ -57,6 +61,11 @@ constexpr bool is_rejection(const Record& record) {
 constexpr bool is_event(const Record& record) {
   const bool changes_tenancy = record.op >= Op::kAttach && record.op <= Op::kFenceSlot;
   return (changes_tenancy || record.op == Op::kExpire) && record.result == Status::kOk;
+}
+
+// No access, but a note for operators, which is kept with the events.
+constexpr bool describes_worker(const Record& record) {
+  return record.op == Op::kWorkerName || record.op == Op::kWorkerLoss;
 }
 
 // Where a device's records go: the files of log/writer.h, or a test's vector. Called by one thread at a time.

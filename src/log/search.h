@@ -4,6 +4,7 @@
 #include <list>
 
 #include "log/reader.h"
+#include "log/workers.h"
 #include "protocol/layout.h"
 
 namespace tenure::log {
@@ -20,6 +21,8 @@ struct Source {
   DeviceIndex index{};
   PoolBlock first_block = 0;
   Layout layout;
+  WorkerDirectory workers;
+  std::vector<std::string> hosts;  // their names, by head; empty where there is none
 };
 
 // The host that a record is about: the subject of an attach or a fence, or else a caller that is no manager.
@@ -43,22 +46,32 @@ class Search {
     const Source* source = nullptr;
     const Record* record = nullptr;
     Break gap = Break::kNone;
+    DeviceTime gap_at;        // where the log says
+    bool begins_log = false;  // nothing came before this break
   };
 
-  explicit Search(const Query& query) : query_(query) {}
+  // How much of what the query asks for a log can give.
+  struct Coverage {
+    bool caught_up = false;               // it had, or soon got, all that came before this moment
+    std::optional<DeviceTime> kept_from;  // earlier records that the query wants have been overwritten
+  };
 
-  // Returns whether the log had, or soon got, all that came before. Throws if it cannot be read.
-  bool add(DeviceIndex index, const std::filesystem::path& folder);
+  explicit Search(const Query& query, std::vector<std::string> hosts = {})
+      : query_(query), hosts_(std::move(hosts)) {}
+
+  // Throws if the log cannot be read.
+  Coverage add(DeviceIndex index, const Place& place);
 
   // Valid until the next call.
   std::optional<Hit> next();
 
  private:
   struct Stream {
-    Stream(DeviceIndex index, const std::filesystem::path& folder, Ring ring, DeviceTime since);
+    Stream(const Source& source, const Place& place, Ring ring, DeviceTime since)
+        : reader(place, ring, since), source(source) {}
 
     Reader reader;
-    Source source;
+    const Source& source;
     DeviceTime until = DeviceTime::max();
     Batch batch;
   };
@@ -67,7 +80,8 @@ class Search {
   bool advance(Stream& stream) const;
 
   Query query_;
-  DeviceTime began_ = std::chrono::system_clock::now();
+  std::vector<std::string> hosts_;
+  std::list<Source> sources_;
   std::list<Stream> streams_;
 };
 

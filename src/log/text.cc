@@ -111,10 +111,17 @@ std::string_view name_of(Role role) {
 
 DeviceTime parse_time(std::string_view text, DeviceTime now) {
   constexpr size_t kLongest = 64;
+  constexpr Duration kMostClockError = 15min;  // a time may be copied from another machine's output
   const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
   if (typed.size() <= kLongest) {
     const auto age = parse_age(typed);
     const auto time = age ? absl::FromChrono(now) - *age : parse_moment(typed, absl::FromChrono(now));
+    if (time && *time > absl::FromChrono(now + kMostClockError)) {
+      throw std::invalid_argument(fmt::format("\"{}\" is in the future; {}", text,
+                                              typed.starts_with('@')
+                                                  ? "@ takes seconds since 1970, not milliseconds"
+                                                  : "check the date and the zone"));
+    }
     if (time) return absl::ToChronoTime(std::max(*time, absl::UnixEpoch()));
   }
   throw std::invalid_argument(fmt::format(

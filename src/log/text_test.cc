@@ -30,7 +30,8 @@ TEST(Time, WhatIsPrintedCanBeTypedBack) {
 }
 
 TEST(Time, AnythingElseIsRefused) {
-  for (const char* text : {"", "10", "m", "10 months", "10m later", "2027-13-01", "25:00", "soon"}) {
+  for (const char* text : {"", "10", "m", "10 months", "10m later", "2027-13-01", "25:00", "soon",
+                           "@1799994600000", "@1799994600000000000", "2027-01-16T08:00Z", "2072-01-15"}) {
     EXPECT_THROW(parse_time(text, kNow), std::invalid_argument) << text;
   }
 }

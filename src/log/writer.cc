@@ -89,7 +89,9 @@ class Writer final : public Sink {
 
   void append(std::span<const Record> records, DeviceTime through) override {
     // Not before now: memory that is new to this log may yet say that it has had another.
-    if (is_new_device()) mark(Break::kNewMemory, DeviceTime{});
+    if (is_new_device()) {
+      mark(Break::kNewMemory, DeviceTime{}, records.empty() ? through : records.front().stamp);
+    }
     maybe_replace_file(through);
     // An append that threw may have committed its first slices.
     records = {std::ranges::upper_bound(records, tip_.through, {}, &Record::stamp), records.end()};
@@ -101,7 +103,9 @@ class Writer final : public Sink {
       next.through = std::max(tip_.through, records.empty() ? through : slice.back().stamp);
       put(Ring::kTraffic, slice, next);
       put(Ring::kRejections, select(slice, is_rejection), next);
-      put(Ring::kEvents, select(slice, is_event), next);
+      put(Ring::kEvents,
+          select(slice, [](const Record& record) { return is_event(record) || describes_worker(record); }),
+          next);
       commit(next);
     } while (!records.empty());
   }
@@ -186,14 +190,16 @@ class Writer final : public Sink {
     tip_.unsure_before = tip_.ends;
   }
 
-  void mark(Break gap, DeviceTime through) {
+  // `ended` is when the break did, if that is later than `through`.
+  void mark(Break gap, DeviceTime through, DeviceTime ended = {}) {
     keep_within_headroom();
     Tip next = tip_;
     next.device = device_;
     next.through = through;
     for (const Ring ring : kRings) {
       streams_[raw(ring)].resumes_at.reset();
-      write(ring, {.stamp = std::max(tip_.through, through), .gap = gap, .fresh = 1}, next.ends[raw(ring)]);
+      write(ring, {.stamp = std::max({tip_.through, through, ended}), .gap = gap, .fresh = 1},
+            next.ends[raw(ring)]);
     }
     commit(next);
   }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/config_watch.h"
+#include "control/service_links.h"
 #include "manager/manager.h"
 #include "net/loop.h"
 
@@ -13,10 +14,10 @@ class Disk : public ManagerEnvironment {
  public:
   explicit Disk(const cluster::Path& folder) : file_(folder / "policy.json") {}
 
-  control::Policy load() const {
+  control::Policy load() {
     if (!std::filesystem::exists(file_)) return {};
     try {
-      return control::parse_policy(read_file(file_));
+      return saved_.emplace(control::parse_policy(read_file(file_)));
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(
           fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the devices",
@@ -28,17 +29,34 @@ class Disk : public ManagerEnvironment {
     try {
       std::filesystem::create_directories(file_.parent_path());
       replace_file(file_, control::format_policy(policy));
+      saved_ = policy;
+      problem_.clear();
       return true;
     } catch (const std::system_error& error) {
-      spdlog::error("cannot save the policy: {}", error.what());
+      const std::string before = std::exchange(
+          problem_,
+          fmt::format("it cannot save the policy: {}; make room on its disk, or mend it", error.what()));
+      if (problem_ != before) spdlog::error("{}", problem_);
       return false;
     }
   }
+
+  // Writes the file again if it is removed.
+  Task<> keep(Runtime& runtime) {
+    for (;;) {
+      co_await sleep(runtime, 1s);
+      if (std::error_code unreadable; saved_ && !exists(file_, unreadable)) save(control::Policy(*saved_));
+    }
+  }
+
+  const std::string& problem() const { return problem_; }
 
   void report(const std::string& event) override { spdlog::info("{}", event); }
 
  private:
   const cluster::Path file_;
+  std::optional<control::Policy> saved_;
+  std::string problem_;
 };
 
 }  // namespace
@@ -55,9 +73,16 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   const ManagerOptions options{index, static_cast<unsigned>(config.managers.size()), config.managers_key(),
                                control::sites_of(config)};
   Manager manager(loop, options, disk, disk.load());
-  const control::ConfigWatch watch(
-      loop, config.dir, [&manager](const cluster::Config& now) { manager.extend(control::sites_of(now)); });
-  const std::shared_ptr<void> beside = companion(loop, manager);
+  const Task<> keeping = disk.keep(loop).in_background();
+  const auto problem = [&disk] { return disk.problem(); };
+  control::ServiceLinks services(
+      loop, {{.head = static_cast<Head>(index), .role = Role::kManager}, options.key}, options.devices);
+  control::NoticeSender notices(services, control::NoticeSender::When::kAlways, problem);
+  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
+    manager.extend(control::sites_of(now));
+    services.extend(control::sites_of(now));
+  });
+  const std::shared_ptr<void> beside = companion(loop, manager, problem);
   spdlog::info("manager {} of version {} is running", index, TENURE_VERSION);
   loop.run_until_stopped();
 }

@@ -1,4 +1,4 @@
-pkg_check_modules(web REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib prometheus-cpp-core)
+pkg_check_modules(web REQUIRED IMPORTED_TARGET GLOBAL libmicrohttpd prometheus-cpp-core)
 tenure_component(monitor tenure_agent tenure_manager tenure_server tenure_log PkgConfig::web)
 
 # The live page's files become string constants.
@@ -10,4 +10,4 @@ configure_file(page/page.h.in page.h @ONLY)
 target_include_directories(tenure_monitor PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
 
 include(GNUInstallDirs)
-install(FILES alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)
+install(FILES alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/tenure)

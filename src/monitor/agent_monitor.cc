@@ -1,9 +1,8 @@
 // An agent's metrics and probes, and its workers' answers. It asks for those over the agent's own socket.
 #include <fmt/core.h>
 
-#include "agent/agent.h"
+#include "agent/daemon.h"
 #include "agent/query.h"
-#include "monitor/holdings.h"
 #include "monitor/metrics.h"
 #include "monitor/mirror.h"
 #include "monitor/monitor.h"
@@ -12,7 +11,11 @@ namespace tenure::monitor {
 namespace {
 
 using agent::Json;
-using Standings = std::vector<Status>;
+
+struct AgentView {
+  std::vector<Status> standings;  // by device
+  std::string problem;
+};
 
 constexpr Duration kMirrorPeriod = 500ms;
 constexpr Duration kRest = 200ms;
@@ -64,25 +67,26 @@ void add_worker(Metrics& metrics, const Labels& host, const Json& worker) {
                 labels + Labels::value_type{"version", worker.at("version")}, answered);
 }
 
-std::string obstacle(const Standings& standings) {
+std::string obstacle(const AgentView& view) {
+  const std::vector<Status>& standings = view.standings;
   for (size_t device = 0; device < standings.size(); ++device) {
     if (standings[device] != Status::kOk) {
       return fmt::format("device {}: {}", device, explain(standings[device]));
     }
   }
-  return "";
+  return view.problem;
 }
 
 class AgentMonitor {
  public:
-  AgentMonitor(net::Loop& loop, const cluster::Config& config, Head head, const agent::Agent& agent)
+  AgentMonitor(net::Loop& loop, const cluster::Config& config, Head head, const agent::Daemon& daemon)
       : host_(config.host(head)),
-        pool_(name_of_pool(config)),
-        standings_(loop, kMirrorPeriod, [&agent](Standings& standings) { standings = agent.standings(); }),
+        view_(loop, kMirrorPeriod,
+              [&daemon](AgentView& view) {
+                view = {daemon.agent().standings(), daemon.problem()};
+              }),
         server_(host_.http, [this](net::Loop& web) {
-          return standings_.with_probes({{"/metrics", {[this, &web] { return scrape(web); }, kRest}},
-                                         {"/holdings", {[this, &web] { return holdings(web); }, kRest}}},
-                                        obstacle);
+          return view_.with_probes({{"/metrics", {[this, &web] { return scrape(web); }, kRest}}}, obstacle);
         }) {}
 
  private:
@@ -91,7 +95,7 @@ class AgentMonitor {
     const Json answers = co_await asking;
     Metrics metrics("agent");
     const Labels host(1, {"host", host_.name});
-    const Standings standings = standings_.get();
+    const std::vector<Status> standings = view_.get().standings;
     for (size_t device = 0; device < standings.size(); ++device) {
       metrics.gauge({"agent_attached", "Whether the host is attached to the device, and hears from it."},
                     host + Labels::value_type{"device", std::to_string(device)},
@@ -102,24 +106,17 @@ class AgentMonitor {
     co_return metrics.page();
   }
 
-  Task<Page> holdings(net::Loop& web) const {
-    Task<Json> asking = agent::query(web, host_.socket, "holdings");
-    Json answers = co_await asking;
-    answers["pool"] = pool_;
-    co_return json_page(answers);
-  }
-
   const cluster::HostConfig host_;
-  const std::string pool_;
-  Mirror<Standings> standings_;
+  Mirror<AgentView> view_;
   WebServer server_;
 };
 
 }  // namespace
 
-Monitor monitor_agent(net::Loop& loop, const cluster::Config& config, Head head, const agent::Agent& agent) {
+Monitor monitor_agent(net::Loop& loop, const cluster::Config& config, Head head,
+                      const agent::Daemon& daemon) {
   if (config.host(head).http.empty()) return nullptr;
-  return std::make_shared<AgentMonitor>(loop, config, head, agent);
+  return std::make_shared<AgentMonitor>(loop, config, head, daemon);
 }
 
 }  // namespace tenure::monitor

@@ -16,7 +16,7 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "No manager can ask {{ $labels.host }} about {{ $value }} blocks"
-          description: A worker is paused, or the managers cannot reach the agent's `http` address. Run `tenure check`.
+          description: A worker is paused, or its agent is stopped. Run `tenure check`.
 
       - alert: TenureReclaimStuck
         expr: max without (instance) (tenure_sweep_wait_seconds) > 10
@@ -41,7 +41,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Device {{ $labels.device }} has rejected accesses"
-          description: Run `tenure log --rejected --since 10m` on its machine. A fenced host's late accesses are expected.
+          description: Run `tenure log --rejected --since 10m`. A fenced host's late accesses are expected.
 
       - alert: TenureDeviceUnreachable
         expr: max without (instance) (tenure_device_reachable) == 0
@@ -50,3 +50,88 @@ groups:
         annotations:
           summary: "No manager reaches device {{ $labels.device }}"
           description: Restart it. Its claims are intact for as long as its memory is.
+
+      - alert: TenureDeviceLostItsMemory
+        expr: >-
+          max without (instance) (tenure_device_memory_lost_age_seconds) < 900
+          or max without (instance) (increase(tenure_device_memory_losses_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Device {{ $labels.device }} came back with empty memory, so all claims on it were lost"
+          description: Workers claim again by themselves. `tenure events --since 20m` says when it happened.
+
+      - alert: TenureBackingMemoryShort
+        expr: tenure_device_backing_used_bytes > 0.9 * tenure_device_backing_budget_bytes
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "Device {{ $labels.device }} has used over 90% of its backing memory"
+          description: Writes fail once it is used up. Raise `memory_budget`, make room on its tmpfs, or release blocks.
+
+      - alert: TenurePoolFull
+        expr: sum by (job) (increase(tenure_worker_refusals_total{reason="full"}[1m])) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: The pool is full, and is refusing claims
+          description: See who holds it with `tenure status`. Ask for some back with `tenure extent release`, or add a device.
+
+      - alert: TenureHostFenced
+        expr: max without (instance, device) (increase(tenure_fences_total{cause=~"silence|reattached"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A host was fenced ({{ $labels.cause }}), and lost its blocks"
+          description: "`tenure events --since 10m` names the host, and what each of its workers lost."
+
+      - alert: TenureHostDown
+        expr: max without (instance, state) (tenure_host_state{state!~"live|banned|unknown"}) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.host }} is stalled, fenced or not attached to every device"
+          description: Run `tenure health`, which says which, and the next step.
+
+      - alert: TenureManagerStalled
+        expr: min without (instance) (tenure_manager_silent_seconds) > 15
+        labels: {severity: warning}
+        annotations:
+          summary: "Manager {{ $labels.manager }} has not been heard for {{ $value | humanizeDuration }}"
+          description: Start or restart it. The others do its work meanwhile.
+
+      # Devices say this, because a manager that is stalled or dead says nothing.
+      - alert: TenureNoManager
+        expr: min by (job) (tenure_device_managers_silent_seconds) > 15
+        labels: {severity: critical}
+        annotations:
+          summary: "No manager has been heard for {{ $value | humanizeDuration }}"
+          description: Start a manager. Claims go on, but a host that dies keeps its blocks.
+
+      - alert: TenureDaemonNotReady
+        expr: max without (instance) (tenure_problem{kind=~"not-ready|device-new"}) > 0
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }} is running, but is not ready"
+          description: Run `tenure health`, which gives the cause and the next step.
+
+      # 1 for each of Tenure's targets, also while it is down: those that have answered, or whose job says so.
+      - record: tenure:target
+        expr: >-
+          group by (job, instance) (tenure_build_info or up{job=~"(?i).*tenure.*"})
+          or (tenure:target and on (job, instance) up)
+
+      - alert: TenureDaemonDown
+        expr: up == 0 and on (job, instance) tenure:target
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon at {{ $labels.instance }} does not answer"
+          description: Run `tenure health`, and start whatever it names.
+
+      - alert: TenurePoolDown
+        expr: max by (job) (up and on (job, instance) tenure:target) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "No daemon of {{ $labels.job }} answers"
+          description: Start the devices, then the managers and agents. Claims last for as long as the devices' memory does.

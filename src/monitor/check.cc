@@ -1,8 +1,6 @@
 #include "monitor/check.h"
 
-#include <atomic>
 #include <set>
-#include <thread>
 
 #include "monitor/scan.h"
 #include "net/loop.h"
@@ -10,7 +8,7 @@
 namespace tenure::monitor {
 namespace {
 
-constexpr size_t kHostsAtOnce = 16;
+constexpr size_t kHostsAtOnce = 64;
 constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 // A generation that wraps, as the narrow build's does, can make a busy word look unchanged in one round.
@@ -23,13 +21,18 @@ struct Suspect {
 
 class Inquiry {
  public:
-  Inquiry(std::deque<control::Port>& ports, CheckOptions options)
-      : ports_(ports), options_(std::move(options)), heads_(ports.size()), suspects_(ports.size()) {}
+  Inquiry(std::deque<control::Port>& ports, control::ServiceLinks& services, CheckOptions options)
+      : ports_(ports),
+        services_(services),
+        options_(std::move(options)),
+        heads_(ports.size()),
+        suspects_(ports.size()) {}
 
   Task<Findings> run() {
     Runtime& runtime = ports_[0].reader.runtime();
     co_await read_heads();
-    ask(holders());
+    std::set<Head> hosts = holders();
+    co_await ask(hosts);
     for (size_t device = 0; device < ports_.size(); ++device) co_await find_suspects(device);
     const Instant deadline = runtime.now() + options_.patience;
     for (Duration pause = kFirstPause; has_suspects() && !options_.stop.stop_requested();) {
@@ -37,7 +40,8 @@ class Inquiry {
       pause = std::min(2 * pause, kLongestPause);
       const bool out_of_patience = runtime.now() >= deadline;
       ++rounds_;
-      ask(suspected());
+      hosts = suspected();
+      co_await ask(hosts);
       co_await read_heads();
       for (size_t device = 0; device < ports_.size(); ++device) {
         co_await drop_changed(device);
@@ -87,17 +91,25 @@ class Inquiry {
     return heads;
   }
 
-  void ask(const std::set<Head>& heads) {
-    const std::vector<Head> queue(heads.begin(), heads.end());
+  Task<> ask(const std::set<Head>& heads) {
+    std::vector<Head> queue(heads.begin(), heads.end());
     for (std::optional<HostHoldings>& answer : answers_) answer.reset();
-    std::atomic<size_t> next = 0;
-    std::vector<std::jthread> askers;
-    while (askers.size() < std::min(kHostsAtOnce, queue.size())) {
-      askers.emplace_back([&] {
-        for (size_t at = next++; at < queue.size() && !options_.stop.stop_requested(); at = next++) {
-          answers_[raw(queue[at])] = options_.ask(queue[at]);
-        }
-      });
+    std::vector<Task<>> askers;
+    while (askers.size() < kHostsAtOnce && !queue.empty()) askers.push_back(ask_in_turn(queue));
+    for (Task<>& asker : askers) co_await asker;
+  }
+
+  Task<> ask_in_turn(std::vector<Head>& queue) {
+    while (!queue.empty() && !options_.stop.stop_requested()) {
+      const Head head = queue.back();
+      queue.pop_back();
+      std::vector<DeviceIndex> attached;
+      for (size_t device = 0; device < heads_.size(); ++device) {
+        if (heads_[device].of(head).tenancy.is_live()) attached.push_back(DeviceIndex{} + device);
+      }
+      Task<HostHoldings> asking = ask_host(services_, attached, head);
+      HostHoldings answer = co_await asking;
+      answers_[raw(head)] = std::move(answer);
     }
   }
 
@@ -210,6 +222,7 @@ class Inquiry {
   }
 
   std::deque<control::Port>& ports_;
+  control::ServiceLinks& services_;
   const CheckOptions options_;
   std::vector<control::Heads> heads_;           // by device
   std::vector<std::vector<Suspect>> suspects_;  // by device, in order
@@ -222,12 +235,6 @@ class Inquiry {
 
 }  // namespace
 
-Task<Findings> check(std::deque<control::Port>& ports, CheckOptions options) {
-  Inquiry inquiry(ports, std::move(options));
-  Findings findings = co_await inquiry.run();
-  co_return findings;
-}
-
 Findings check(const cluster::Config& config, Credential credential, CheckOptions options) {
   net::Loop loop;
   std::deque<control::Port> ports;
@@ -235,7 +242,9 @@ Findings check(const cluster::Config& config, Credential credential, CheckOption
     credential.identity.device_index = DeviceIndex{} + ports.size();
     ports.emplace_back(loop, site, credential);
   }
-  return loop.run(check(ports, std::move(options)));
+  control::ServiceLinks services(loop, credential, control::sites_of(config));
+  Inquiry inquiry(ports, services, std::move(options));
+  return loop.run(inquiry.run());
 }
 
 }  // namespace tenure::monitor

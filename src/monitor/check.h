@@ -46,15 +46,12 @@ struct Findings {
 };
 
 struct CheckOptions {
-  std::function<HostHoldings(Head)> ask;  // called on several threads at once
   std::optional<Head> only;
   Duration patience = 10s;  // the promised time from a fence to free
   std::stop_token stop;     // ends it early, with findings that mean nothing
 };
 
-Task<Findings> check(std::deque<control::Port>& ports, CheckOptions options);
-
-// The same on a loop of its own, with a manager's credential or a host's.
+// Runs on a loop of its own. A host's credential will do if `options.only` is that host.
 Findings check(const cluster::Config& config, Credential credential, CheckOptions options);
 
 }  // namespace tenure::monitor

@@ -1,5 +1,6 @@
 // A device's metrics and probes. It reads itself as any client would, so the probes test its lanes.
 #include "control/operator.h"
+#include "control/reports.h"
 #include "log/reader.h"
 #include "monitor/metrics.h"
 #include "monitor/monitor.h"
@@ -11,7 +12,7 @@ namespace {
 
 constexpr Duration kReadLimit = 3s;
 constexpr Duration kRest = 100ms;
-constexpr std::array kPurposes = {"claims", "bulk", "watch"};
+constexpr std::array kPurposes = {"claims", "bulk", "watch", "service"};
 
 class DeviceSite {
  public:
@@ -20,7 +21,9 @@ class DeviceSite {
       : config_(config.devices[index]),
         index_(static_cast<DeviceIndex>(index)),
         server_(server),
-        pool_(loop, std::vector(index + 1, control::Site{server.endpoint(), 0, config_.blocks}), key) {}
+        sites_(index + 1, control::Site{server.endpoint(), 0, config_.blocks}),
+        pool_(loop, sites_, key),
+        services_(loop, control::operator_credential(key), sites_) {}
 
   Task<Page> probe(bool must_admit) {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
@@ -28,13 +31,23 @@ class DeviceSite {
     if (must_admit && heads.header.admitting == 0) {
       co_return error_page(kUnavailable, std::string(explain(Status::kNotReady)));
     }
+    if (must_admit) {
+      const control::DeviceReport report = co_await control::read_report(services_, index_);
+      if (!report.problem.empty()) co_return error_page(kUnavailable, report.problem);
+    }
     co_return Page{"ok\n"};
   }
 
   Task<Page> scrape() {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
+    control::Port& port = pool_.port(index_);
+    const control::Loaded<Backing> backing =
+        co_await control::read_region(port.reader, port.layout.backing, 1);
+    const control::DeviceReport report = co_await control::read_report(services_, index_);
     Metrics metrics("device");
     if (heads.ok()) add_memory(metrics, heads);
+    if (backing.ok()) add_backing(metrics, backing.records[0]);
+    if (!report.version.empty()) add_managers(metrics, report);
     add_traffic(metrics, server_.counters());
     add_log(metrics);
     co_return metrics.page();
@@ -53,6 +66,24 @@ class DeviceSite {
                     heads.header.rejections);
   }
 
+  void add_backing(Metrics& metrics, const Backing& backing) const {
+    metrics.gauge({"device_backing_used_bytes", "Memory behind what the present owners have written."},
+                  labels(), backing.used);
+    metrics.gauge({"device_backing_resident_bytes", "That, and what is kept ready for the next stores."},
+                  labels(), backing.resident);
+    metrics.gauge({"device_backing_budget_bytes", "The most backing memory that the device can use."},
+                  labels(), backing.budget);
+  }
+
+  void add_managers(Metrics& metrics, const control::DeviceReport& report) const {
+    Duration silence = report.uptime;
+    for (const control::DeviceReport::Notice& notice : report.notices) {
+      if (notice.role == Role::kManager) silence = std::min(silence, notice.age);
+    }
+    metrics.gauge({"device_managers_silent_seconds", "How long ago the device last heard from any manager."},
+                  labels(), in_seconds(silence));
+  }
+
   void add_traffic(Metrics& metrics, const server::Counters& counters) const {
     for (Op op = Op::kLoad; op <= Op::kRing; op = op + 1) {
       metrics.counter({"device_requests_total", "Requests served. A batch of CASes is one."},
@@ -66,6 +97,10 @@ class DeviceSite {
                     counters.failed_handshakes);
     metrics.counter({"device_malformed_frames_total", "Connections closed for a malformed frame."}, labels(),
                     counters.malformed_frames);
+    metrics.counter({"device_evictions_total", "Connections closed to keep within the limits."}, labels(),
+                    counters.evictions);
+    metrics.gauge({"device_buffer_bytes", "Memory lent for large requests and replies."}, labels(),
+                  counters.buffer_bytes);
   }
 
   void add_log(Metrics& metrics) const {
@@ -81,7 +116,9 @@ class DeviceSite {
   const cluster::DeviceConfig config_;
   const DeviceIndex index_;
   const server::Server& server_;
+  const std::vector<control::Site> sites_;  // only the last, this device, is ever called
   control::Operator pool_;
+  control::ServiceLinks services_;
 };
 
 }  // namespace

@@ -25,7 +25,13 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
   Device& device = devices[raw(index)];
   SeenDevice& seen = seen_[raw(index)];
   const bool is_news = seen.id != DeviceId{};
+  if (is_news && seen.id != poll.id) {
+    ++device.memory_losses;
+    keep(losses, {index, seen.in_use, poll.now});
+  }
   if (seen.id != poll.id) seen = {poll.id};
+  seen.in_use = 0;
+  for (const HeadRecord& record : poll.records) seen.in_use += record.owned + record.offered;
   const uint64_t before = std::exchange(seen.rejections, poll.header.rejections);
   if (is_news && seen.rejections > before) add_rejections(index, seen.rejections - before, poll.now);
 

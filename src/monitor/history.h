@@ -29,7 +29,15 @@ class History {
     DeviceTime at;
   };
 
+  // A device came back with other memory.
+  struct LossEvent {
+    DeviceIndex device{};
+    BlockCount lost = 0;  // the blocks in use when it was last seen
+    DeviceTime at;
+  };
+
   struct Device {
+    uint64_t memory_losses = 0;
     Status status = Status::kBroken;
     bool admitting = false;
     std::map<FenceCause, uint64_t> fences;
@@ -38,9 +46,11 @@ class History {
 
   void observe(std::span<const control::Heads> polls);
 
+  std::string problem;  // the manager's own, as it stands
   std::vector<Device> devices;
   std::deque<FenceEvent> fences;  // in the order seen
   std::deque<RejectionEvent> rejections;
+  std::deque<LossEvent> losses;
   Histogram fence_to_free{
       {{0.01, 0}, {0.03, 0}, {0.1, 0}, {0.3, 0}, {1, 0}, {3, 0}, {10, 0}, {30, 0}, {HUGE_VAL, 0}}};
 
@@ -52,6 +62,7 @@ class History {
   };
   struct SeenDevice {
     DeviceId id{};
+    BlockCount in_use = 0;
     uint64_t rejections = 0;
     std::vector<SeenHead> heads;
   };

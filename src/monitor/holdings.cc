@@ -1,17 +1,16 @@
 #include "monitor/holdings.h"
 
-#include <fmt/core.h>
-#include <unistd.h>
-
+#include <nlohmann/json.hpp>
 #include <sstream>
-
-#include "agent/query.h"
-#include "monitor/http.h"
 
 namespace tenure::monitor {
 namespace {
 
-using agent::Json;
+using Json = nlohmann::json;
+
+constexpr Duration kAnswerLimit = 5s;  // the agent waits 2 s for its workers
+constexpr Duration kFirstPause = 2ms;
+constexpr Duration kLongestPause = 100ms;
 
 void parse_runs(const std::string& text, std::vector<Run>& runs) {
   std::istringstream numbers(text);
@@ -35,26 +34,15 @@ WorkerHoldings parse_worker(const Json& worker) {
   return holdings;
 }
 
-Json ask_by_http(const cluster::Config& config, const cluster::HostConfig& host) {
-  if (host.http.empty()) {
-    throw std::runtime_error("its agent is not on this machine, and has no `http` address");
+HostHoldings parse_holdings(const std::string& answer) {
+  try {
+    const Json json = Json::parse(answer);
+    HostHoldings host;
+    for (const Json& worker : json.at("workers")) host.workers[worker.at("slot")] = parse_worker(worker);
+    return host;
+  } catch (const Json::exception&) {
+    return {.failure = "its agent's answer makes no sense"};
   }
-  cluster::HostPort address = cluster::parse_address(host.http);
-  if (address.host == "0.0.0.0" || address.host == "::") address.host = host.name;
-  Json answers = Json::parse(fetch(address, "/holdings"));
-  if (answers.at("pool") != name_of_pool(config) || answers.at("head") != host.head) {
-    throw std::runtime_error(fmt::format("{} is another host's agent", cluster::format_address(address)));
-  }
-  return answers;
-}
-
-Json ask_agent(const cluster::Config& config, const cluster::HostConfig& host) {
-  // Hosts on different machines have the same socket's name, but not the same run folder's.
-  const bool is_here = access(host.run.c_str(), F_OK) == 0 && access(host.socket.c_str(), W_OK) == 0;
-  if (!is_here) return ask_by_http(config, host);
-  net::Loop loop;
-  Json answers = loop.run(agent::query(loop, host.socket, "holdings"));
-  return answers.at("head") == host.head ? answers : ask_by_http(config, host);
 }
 
 }  // namespace
@@ -64,20 +52,31 @@ bool WorkerHoldings::holds(PoolBlock block) const {
   return after != runs.begin() && block - std::prev(after)->first < std::prev(after)->count;
 }
 
-HostHoldings parse_holdings(const Json& answers) {
-  HostHoldings host;
-  for (const Json& worker : answers.at("workers")) host.workers[worker.at("slot")] = parse_worker(worker);
-  return host;
-}
-
-HostHoldings ask_host(const cluster::Config& config, Head head) {
-  try {
-    return parse_holdings(ask_agent(config, config.host(head)));
-  } catch (const Json::exception&) {
-    return {.failure = "what answers at its address is not an agent"};
-  } catch (const std::exception& error) {
-    return {.failure = error.what()};
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head) {
+  Runtime& runtime = services.runtime();
+  HostHoldings unanswered{.failure = "it is attached to no device that answers"};
+  for (const DeviceIndex device : devices) {
+    ServiceRequest question{.id = runtime.random(), .head = head, .call = ServiceCall::kAsk};
+    std::string answer;
+    const Instant deadline = runtime.now() + kAnswerLimit;
+    for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+      question.offset = answer.size();
+      const Reply reply = co_await services.call(device, question);
+      if (reply.ok() && reply.payload.size() > sizeof(uint64_t)) {
+        answer += control::text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
+        if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return parse_holdings(answer);
+      } else if (reply.status != Status::kNotReady) {
+        unanswered.failure = control::explain_failed_call(reply);
+        break;
+      } else if (runtime.now() >= deadline) {
+        unanswered.failure = "its agent did not answer within 5 s";
+        co_return unanswered;
+      } else {
+        co_await sleep(runtime, pause);
+      }
+    }
   }
+  co_return unanswered;
 }
 
 }  // namespace tenure::monitor

@@ -2,9 +2,8 @@
 #pragma once
 
 #include <map>
-#include <nlohmann/json_fwd.hpp>
 
-#include "cluster/config.h"
+#include "control/service_links.h"
 
 namespace tenure::monitor {
 
@@ -29,14 +28,7 @@ struct HostHoldings {
   std::map<Slot, WorkerHoldings> workers;
 };
 
-// From an agent's answer to the topic "holdings".
-HostHoldings parse_holdings(const nlohmann::json& answers);
-
-// Waits for the answer, which is newer than the call. It goes through the agent's socket if the agent runs on
-// this machine, and otherwise to its HTTP address.
-HostHoldings ask_host(const cluster::Config& config, Head head);
-
-// Tells an agent of this pool from another's that has the same address.
-inline std::string name_of_pool(const cluster::Config& config) { return config.devices[0].address; }
+// Asks the host's agent by way of one of `devices`, and waits for an answer that is newer than the call.
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head);
 
 }  // namespace tenure::monitor

@@ -10,7 +10,7 @@ constexpr Duration kInterval = 5min;  // since a worker makes no claims while it
 }  // namespace
 
 std::shared_ptr<const Findings> Inspector::latest(const cluster::Config& config) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (Instant::clock::now() >= next_) {
     next_ = Instant::max();
     thread_ = std::jthread([this, config](const std::stop_token& stop) { inspect(config, stop); });
@@ -21,13 +21,11 @@ std::shared_ptr<const Findings> Inspector::latest(const cluster::Config& config)
 void Inspector::inspect(const cluster::Config& config, const std::stop_token& stop) {
   std::shared_ptr<const Findings> findings;
   try {
-    findings = std::make_shared<Findings>(
-        check(config, {{.head = kOperator, .role = Role::kManager}, key_},
-              {.ask = [&config](Head head) { return ask_host(config, head); }, .stop = stop}));
+    findings = std::make_shared<Findings>(check(config, control::operator_credential(key_), {.stop = stop}));
   } catch (const std::system_error& error) {
     spdlog::warn("cannot look for leaks: {}", error.what());
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   latest_ = std::move(findings);
   next_ = Instant::clock::now() + kInterval;
 }

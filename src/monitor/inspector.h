@@ -1,9 +1,9 @@
 // Runs the search for leaks now and then, for a manager's metrics.
 #pragma once
 
-#include <mutex>
 #include <thread>
 
+#include "base/mutex.h"
 #include "monitor/check.h"
 
 namespace tenure::monitor {
@@ -19,9 +19,9 @@ class Inspector {
   void inspect(const cluster::Config& config, const std::stop_token& stop);
 
   const Key key_;
-  std::mutex mutex_;
-  std::shared_ptr<const Findings> latest_;
-  Instant next_;
+  Mutex mutex_;
+  std::shared_ptr<const Findings> latest_ ABSL_GUARDED_BY(mutex_);
+  Instant next_ ABSL_GUARDED_BY(mutex_);
   std::jthread thread_;
 };
 

@@ -20,10 +20,14 @@ constexpr Duration kRest = 200ms;
 // Made anew when cluster.toml changes.
 struct View {
   View(Runtime& runtime, cluster::Config now, const Key& key)
-      : config(std::move(now)), pool(runtime, control::sites_of(config), key), surveyor(pool, config) {}
+      : config(std::move(now)),
+        pool(runtime, control::sites_of(config), key),
+        services(runtime, control::operator_credential(key), control::sites_of(config)),
+        surveyor(pool, config) {}
 
   const cluster::Config config;
   control::Operator pool;
+  control::ServiceLinks services;
   Surveyor surveyor;
 };
 
@@ -51,23 +55,30 @@ class ManagerSite {
  private:
   Task<Picture> look() {
     const std::shared_ptr<View> view = view_;
-    const control::PoolStatus status = co_await view->pool.status(kStatusLimit);
+    const DeviceTime began = std::chrono::system_clock::now();
+    control::PoolStatus status;
     Picture picture;
+    picture.status =
+        co_await control::read_summary(view->config, view->pool, view->services, kStatusLimit, &status);
     std::vector<control::Heads> heads;
     for (const control::DeviceStatus& device : status.devices) {
       heads.push_back(device.heads);
-      picture.now = std::max(picture.now, device.heads.now);
     }
-    if (picture.now == DeviceTime()) picture.now = std::chrono::system_clock::now();
+    picture.now = std::chrono::system_clock::now();
+    clock_offsets_.resize(heads.size());
+    for (size_t device = 0; device < heads.size(); ++device) {
+      if (heads[device].ok()) clock_offsets_[device] = began - heads[device].now;
+    }
+    picture.clock_offsets = clock_offsets_;
     auto surveying = view->surveyor.latest(std::move(heads));
     picture.survey = co_await surveying;
-    picture.status = control::summarize(view->config, status);
     picture.history = history_.get();
     co_return picture;
   }
 
   const Mirror<History>& history_;
   std::shared_ptr<View> view_;
+  std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
   Inspector inspector_;
   control::ConfigWatch watch_;
 };
@@ -79,7 +90,7 @@ std::string obstacle(const History& history) {
         device.status == Status::kOk && !device.admitting ? Status::kNotReady : device.status;
     if (status != Status::kOk) return fmt::format("device {}: {}", index, explain(status));
   }
-  return "";
+  return history.problem;
 }
 
 Route file(const char* text, const std::string& type) {
@@ -89,8 +100,12 @@ Route file(const char* text, const std::string& type) {
 class ManagerMonitor {
  public:
   ManagerMonitor(net::Loop& loop, const cluster::Config& config, unsigned index,
-                 const manager::Manager& manager)
-      : history_(loop, kMirrorPeriod, [&manager](History& history) { history.observe(manager.polls()); }),
+                 const manager::Manager& manager, std::function<std::string()> problem)
+      : history_(loop, kMirrorPeriod,
+                 [&manager, problem = std::move(problem)](History& history) {
+                   history.observe(manager.polls());
+                   history.problem = problem();
+                 }),
         server_(config.managers[index].http, [this, &config, key = config.managers_key()](net::Loop& web) {
           const auto site = std::make_shared<ManagerSite>(web, config, key, history_);
           return history_.with_probes({{"/metrics", {[site] { return site->scrape(); }, kRest}},
@@ -109,9 +124,9 @@ class ManagerMonitor {
 }  // namespace
 
 Monitor monitor_manager(net::Loop& loop, const cluster::Config& config, unsigned index,
-                        const manager::Manager& manager) {
+                        const manager::Manager& manager, std::function<std::string()> problem) {
   if (config.managers[index].http.empty()) return nullptr;
-  return std::make_shared<ManagerMonitor>(loop, config, index, manager);
+  return std::make_shared<ManagerMonitor>(loop, config, index, manager, std::move(problem));
 }
 
 }  // namespace tenure::monitor

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "monitor/http.h"
+#include "monitor/http_page.h"
 
 namespace tenure::monitor {
 

@@ -1,8 +1,7 @@
 // How a daemon's loop shows its state to the HTTP thread without ever waiting for it.
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "monitor/web_server.h"
 
 namespace tenure::monitor {
@@ -17,7 +16,7 @@ class Mirror {
   }
 
   State get() const {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return state_;
   }
 
@@ -34,7 +33,9 @@ class Mirror {
   void turn() {
     timer_ = loop_.after(period_, [this] { turn(); });
     turned_ = Instant::clock::now();
-    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) update_(state_);
+    if (!mutex_.try_lock()) return;
+    const MutexLock lock(mutex_, std::adopt_lock);
+    update_(state_);
   }
 
   Page probe(const std::string& obstacle) const {
@@ -49,8 +50,8 @@ class Mirror {
   const std::function<void(State&)> update_;
   Runtime::Timer timer_;
   std::atomic<Instant> turned_;
-  mutable std::mutex mutex_;
-  State state_;
+  mutable Mutex mutex_;
+  State state_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenure::monitor

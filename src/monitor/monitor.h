@@ -6,7 +6,7 @@
 #include "net/loop.h"
 
 namespace tenure::agent {
-class Agent;
+class Daemon;
 }
 namespace tenure::manager {
 class Manager;
@@ -21,7 +21,7 @@ using Monitor = std::shared_ptr<void>;
 
 Monitor monitor_device(const cluster::Config& config, unsigned index, const server::Server& server);
 Monitor monitor_manager(net::Loop& loop, const cluster::Config& config, unsigned index,
-                        const manager::Manager& manager);
-Monitor monitor_agent(net::Loop& loop, const cluster::Config& config, Head head, const agent::Agent& agent);
+                        const manager::Manager& manager, std::function<std::string()> problem);
+Monitor monitor_agent(net::Loop& loop, const cluster::Config& config, Head head, const agent::Daemon& daemon);
 
 }  // namespace tenure::monitor

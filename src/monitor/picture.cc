@@ -1,5 +1,7 @@
 #include "monitor/picture.h"
 
+#include "agent_link/messages.h"
+#include "control/health.h"
 #include "control/summary.h"
 
 namespace tenure::monitor {
@@ -34,6 +36,10 @@ void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
   }
   metrics.gauge({"host_live", "Whether the host is live on every device that answers."}, labels,
                 host["state"] == "live");
+  metrics.gauge({"host_state", "1, with the state that `tenure status` gives the host."},
+                {labels[0], {"state", host["state"]}}, 1);
+  metrics.counter({"offers_expired_total", "Offers to the host that nobody accepted in time."}, labels,
+                  host["offers_expired"]);
   if (!host["quota"].is_null()) {
     metrics.gauge({"host_quota_blocks", "The host's quota, if it has one."}, labels,
                   host["quota"].get<BlockCount>());
@@ -51,6 +57,24 @@ void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
                 total(findings->unasked));
 }
 
+void add_daemons(Metrics& metrics, const Json& status) {
+  for (const Json& device : status["devices"]) {
+    if (device["memory_lost_s_ago"].is_null()) continue;
+    metrics.gauge(
+        {"device_memory_lost_age_seconds", "How long ago the device last lost its memory, by its log."},
+        {{"device", device["index"].dump()}}, device["memory_lost_s_ago"].get<double>());
+  }
+  for (const Json& manager : status["managers"]) {
+    if (manager["silent_s"].is_null()) continue;
+    metrics.gauge({"manager_silent_seconds", "How long ago a device last heard from the manager."},
+                  {{"manager", manager["index"].dump()}}, manager["silent_s"].get<double>());
+  }
+  for (const Json& problem : control::find_problems(status)) {
+    metrics.gauge({"problem", "1 for each thing that `tenure health` lists."},
+                  {{"kind", problem["kind"]}, {"subject", problem["subject"]}}, 1);
+  }
+}
+
 void add_history(Metrics& metrics, const History& history) {
   for (size_t index = 0; index < history.devices.size(); ++index) {
     const History::Device& device = history.devices[index];
@@ -59,6 +83,9 @@ void add_history(Metrics& metrics, const History& history) {
                   device.status == Status::kOk);
     metrics.gauge({"sweep_wait_seconds", "The age of the oldest fence whose blocks are not all free."},
                   labels, device.longest_wait / 1.0s);
+    metrics.counter(
+        {"device_memory_losses_total", "Times that this manager has seen the device lose its memory."},
+        labels, device.memory_losses);
     for (const FenceCause cause : kCauses) {
       const auto count = device.fences.find(cause);
       metrics.counter({"fences_total", "Fences of hosts that this manager has seen, whoever made them."},
@@ -90,6 +117,7 @@ Page to_metrics(const Picture& picture) {
   Metrics metrics("manager");
   add_pool(metrics, picture.status);
   for (const Json& host : picture.status["hosts"]) add_host(metrics, host, picture.findings.get());
+  add_daemons(metrics, picture.status);
   add_history(metrics, picture.history);
   if (picture.survey) {
     metrics.gauge({"largest_free_extent_blocks", "The longest run of free blocks on any device."}, {},
@@ -99,25 +127,37 @@ Page to_metrics(const Picture& picture) {
 }
 
 Page to_page_data(const Picture& picture) {
+  const auto wall = [&picture](DeviceIndex device, DeviceTime time) {
+    return seconds(raw(device) < picture.clock_offsets.size() ? time + picture.clock_offsets[raw(device)]
+                                                              : time);
+  };
   Json fences = Json::array();
   for (const History::FenceEvent& fence : picture.history.fences) {
-    fences.push_back({{"at", seconds(fence.at)},
+    fences.push_back({{"at", wall(fence.device, fence.at)},
                       {"device", fence.device},
                       {"head", fence.head},
                       {"cause", name_of(fence.cause)},
                       {"lost", fence.lost},
-                      {"freed_at", fence.freed_at ? Json(seconds(*fence.freed_at)) : Json()}});
+                      {"freed_at", fence.freed_at ? Json(wall(fence.device, *fence.freed_at)) : Json()}});
   }
   Json rejections = Json::array();
   for (const History::RejectionEvent& event : picture.history.rejections) {
-    rejections.push_back({{"at", seconds(event.at)}, {"device", event.device}, {"count", event.count}});
+    rejections.push_back(
+        {{"at", wall(event.device, event.at)}, {"device", event.device}, {"count", event.count}});
   }
-  return json_page({{"version", TENURE_VERSION},
-                    {"now", seconds(picture.now)},
-                    {"status", picture.status},
-                    {"map", picture.survey ? map_of(*picture.survey) : Json()},
-                    {"fences", std::move(fences)},
-                    {"rejections", std::move(rejections)}});
+  Json losses = Json::array();
+  for (const History::LossEvent& loss : picture.history.losses) {
+    losses.push_back({{"at", wall(loss.device, loss.at)}, {"device", loss.device}, {"lost", loss.lost}});
+  }
+  const Json data = {{"version", TENURE_VERSION},
+                     {"now", seconds(picture.now)},
+                     {"status", picture.status},
+                     {"map", picture.survey ? map_of(*picture.survey) : Json()},
+                     {"problems", control::find_problems(picture.status)},
+                     {"losses", std::move(losses)},
+                     {"fences", std::move(fences)},
+                     {"rejections", std::move(rejections)}};
+  return {agent::dump(data), "application/json"};
 }
 
 }  // namespace tenure::monitor

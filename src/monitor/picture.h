@@ -14,7 +14,8 @@ struct Picture {
   History history;
   std::shared_ptr<const Survey> survey;      // may be null
   std::shared_ptr<const Findings> findings;  // likewise
-  DeviceTime now;
+  DeviceTime now;                            // on the wall clock
+  std::vector<Duration> clock_offsets;       // by device: what turns its time into the wall clock's
 };
 
 Page to_metrics(const Picture& picture);

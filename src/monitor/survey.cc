@@ -72,9 +72,9 @@ Task<> Surveyor::survey(std::vector<control::Heads> heads) {
   Runtime& runtime = pool_.runtime();
   const Instant began = runtime.now();
   const auto survey = std::make_shared<Survey>(config_.blocks());
+  survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
     if (!heads[device].ok()) continue;
-    survey->began = std::max(survey->began, heads[device].now);
     const Visit visit = [&](PoolBlock first, BlockCount count, std::span<const Word> words) {
       survey->add(first, count, words, heads[device]);
     };

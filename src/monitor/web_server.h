@@ -5,7 +5,7 @@
 #include <atomic>
 #include <thread>
 
-#include "monitor/http.h"
+#include "monitor/http_page.h"
 #include "net/loop.h"
 
 namespace tenure::monitor {

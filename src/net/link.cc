@@ -13,7 +13,7 @@ constexpr size_t kWorthAPacket = 16 << 10;
 }  // namespace
 
 PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
-    : hub_(hub), observer_(observer), urgent_(credential.identity.purpose != Purpose::kWatch) {
+    : hub_(hub), observer_(observer), urgent_(credential.identity.purpose < Purpose::kWatch) {
   dialler_.emplace(
       hub.runtime, hub.poller, hub.resolver, endpoint, credential,
       [this](Outcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });

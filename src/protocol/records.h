@@ -92,7 +92,8 @@ struct HeadRecord {
   DeviceTime fenced_at;    // device: when the last fence's barrier stood, before any sweep
   DeviceTime cleared_at;   // device: when `stale` last came to 0
   uint64_t fences;         // device: how many there have been
-  std::array<uint64_t, 3> spare;
+  std::array<uint64_t, 2> spare;  // device: the first counts the offers to this head that expired
+  DeviceTime heard_at;  // device: when its agent last stored `beat`, for operators; no rule depends on it
 };
 
 // The device writes these. Attach makes all of a head's slots vacant.

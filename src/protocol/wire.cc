@@ -19,6 +19,8 @@ constexpr auto kOps = std::to_array<Wording>({
     {"fence-slot"},
     {"ring"},
     {"expire"},
+    {"worker-name"},
+    {"worker-loss"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

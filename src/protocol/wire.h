@@ -27,6 +27,8 @@ enum class Op : uint8_t {
   kFenceSlot,  // SlotCommand -> the slot's SlotRecord, once that epoch is fenced, whether now or earlier
   kRing,       // Head -> nothing. Tells that head's agent to look at its offers and release requests
   kExpire,     // never a request: the log's name for the CAS that ends an offer which nobody accepted in time
+  kWorkerName,  // never a request: the log's record of a worker's name
+  kWorkerLoss,  // never a request: the log's record of what a worker held when its host was fenced
 };
 
 enum class Status : uint8_t {

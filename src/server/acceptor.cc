@@ -10,6 +10,7 @@ namespace {
 
 constexpr unsigned kAcceptsPerRound = 64;
 constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kRestoreInterval = 500ms;
 constexpr Duration kTidyInterval = 100ms;
 
 size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 << 10 : 32 << 10; }
@@ -31,8 +32,7 @@ Acceptor::Acceptor(const Options& options, Backend& backend, device::Lane lane, 
       failures_(failures),
       admitted_(std::move(admitted)) {
   tcp_.socket = net::listen_tcp(options.listen);
-  // Open to every user, as the port is: the key is what lets a worker in.
-  if (!options.ring_socket.empty()) rings_.socket = net::listen_unix(options.ring_socket, 0666, SOCK_STREAM);
+  if (!options.ring_socket.empty()) listen_for_rings();
   thread_ = std::thread([this] { run(); });
 }
 
@@ -46,6 +46,25 @@ Acceptor::~Acceptor() {
 
 uint16_t Acceptor::port() const { return net::port_of(tcp_.socket); }
 
+// The socket is open to every user, as the port is: the key is what lets a worker in.
+void Acceptor::listen_for_rings() {
+  Fd socket = net::listen_unix(options_.ring_socket, 0666, SOCK_STREAM);
+  rings_.entry.reset();
+  rings_.socket = std::move(socket);
+}
+
+// A logout can empty /dev/shm. For as long as this fails, the device says that it is not ready.
+void Acceptor::restore_ring_socket(Instant now) {
+  if (!rings_.socket || now < next_restore_) return;
+  next_restore_ = now + kRestoreInterval;
+  try {
+    if (exists(options_.ring_socket)) return;
+    listen_for_rings();
+    spdlog::warn("{} was removed; listening there again", options_.ring_socket.string());
+  } catch (const std::system_error&) {
+  }
+}
+
 void Acceptor::run() {
   pthread_setname_np(pthread_self(), "handshakes");
   while (!stopping_) {
@@ -57,6 +76,7 @@ void Acceptor::run() {
 // Does what no socket will prompt, and returns how soon to do so again.
 Duration Acceptor::tidy() {
   const Instant now = net::steady_now();
+  restore_ring_socket(now);
   for (Listener* listener : {&tcp_, &rings_}) {
     if (!listener->socket || listener->entry || now < resume_at_) continue;
     listener->entry.emplace(poller_, listener->socket.get(), EPOLLIN,
@@ -72,7 +92,7 @@ Duration Acceptor::tidy() {
       callers_.erase(caller);
     }
   }
-  if (callers_.empty()) return now < resume_at_ ? kAcceptPause : Duration::max();
+  if (callers_.empty()) return now < resume_at_ ? kAcceptPause : kRestoreInterval;
   return cuts_ != nullptr ? kCutInterval : kTidyInterval;
 }
 

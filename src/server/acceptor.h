@@ -41,6 +41,8 @@ class Acceptor {
   };
   using Place = std::list<Caller>::iterator;
 
+  void listen_for_rings();
+  void restore_ring_socket(Instant now);
   void run();
   Duration tidy();
   void accept(Listener& listener);
@@ -59,6 +61,7 @@ class Acceptor {
   net::Poller poller_;
   Listener tcp_;
   Listener rings_;
+  Instant next_restore_;
   Instant resume_at_{};        // of listeners that ran out of descriptors
   std::list<Caller> callers_;  // oldest first
   std::atomic<bool> stopping_ = false;

@@ -19,7 +19,7 @@ constexpr Duration kSocketInterval = 20us;
 constexpr Duration kShortestSleep = 50us;
 constexpr Duration kTidyInterval = 500ms;
 
-constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch"});
+constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service"});
 
 }  // namespace
 

@@ -1,7 +1,9 @@
 #include "server/pool.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <condition_variable>
 
@@ -19,20 +21,20 @@ Duration rest_after_saving(size_t records) {
 }
 
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
-void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step) {
+void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step,
+            std::atomic<bool>& failing) {
   pthread_setname_np(pthread_self(), job);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stopped;
-  bool failing = false;
   for (bool last = false; !last;) {
     last = stop.stop_requested();
     Duration rest = kRetryInterval;
     try {
       rest = step();
-      if (std::exchange(failing, false)) spdlog::info("{}: working again", job);
+      if (failing.exchange(false)) spdlog::info("{}: working again", job);
     } catch (const std::exception& error) {
-      if (!std::exchange(failing, true)) spdlog::error("{}: {}; trying again", job, error.what());
+      if (!failing.exchange(true)) spdlog::error("{}: {}; trying again", job, error.what());
     }
     stopped.wait_for(lock, stop, rest, [] { return false; });
   }
@@ -46,6 +48,12 @@ Pool::Pool(const PoolOptions& options)
       server_(options.server),
       device_(complete(options), device_now()),
       log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
+      memory_path_(options.device.memory),
+      ring_path_(options.server.ring_socket),
+      memory_file_(open_file(memory_path_, O_PATH)),
+      service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
+                [this] { return problem(); }},
+               device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
       scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {
   server_.start(*this);
@@ -53,6 +61,36 @@ Pool::Pool(const PoolOptions& options)
 
 // The log's thread outlasts the lanes, which may be waiting for it.
 Pool::~Pool() { server_.stop(); }
+
+DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
+                         device::ReplyBuffer& reply, DeviceTime now) {
+  const Identity& caller = session.identity;
+  if (caller.purpose != Purpose::kService) [[likely]] {
+    return device_.execute(lane, session, op, payload, reply, now);
+  }
+  // An agent's key may have been revoked since it connected.
+  const Status standing = caller.role == Role::kWorker ? Status::kDenied : admit(lane, caller, now).status;
+  service_.execute(caller, standing, op, payload, reply, now);
+  return now;
+}
+
+std::string Pool::problem() const {
+  if (log_is_failing_)
+    return "it cannot write its log, so requests will wait; read its output, and mend its disk";
+  if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
+    return fmt::format(
+        "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
+        "spared",
+        memory_path_.string());
+  }
+  if (std::error_code unreadable; !ring_path_.empty() && !is_socket(ring_path_, unreadable)) {
+    return fmt::format(
+        "workers cannot connect, because {} is gone and cannot be made; make room for it, or remove what is "
+        "in its place",
+        ring_path_.string());
+  }
+  return "";
+}
 
 device::Options Pool::complete(const PoolOptions& options) {
   device::Options device = options.device;
@@ -66,17 +104,22 @@ device::Options Pool::complete(const PoolOptions& options) {
 }
 
 void Pool::save_log(const std::stop_token& stop) {
-  repeat("log", stop, [&] {
-    size_t saved = 0;
-    do {
-      saved = device_.drain_log(*log_, device_now());
-    } while (saved > 0 && stop.stop_requested());
-    return rest_after_saving(saved);
-  });
+  repeat(
+      "log", stop,
+      [&] {
+        size_t saved = 0;
+        do {
+          saved = device_.drain_log(*log_, device_now());
+        } while (saved > 0 && stop.stop_requested());
+        return rest_after_saving(saved);
+      },
+      log_is_failing_);
 }
 
 void Pool::scrub(const std::stop_token& stop) {
-  repeat("scrub", stop, [&] { return device_.scrub() ? 0s : kScrubInterval; });
+  std::atomic<bool> failing = false;
+  repeat(
+      "scrub", stop, [&] { return device_.scrub() ? 0s : kScrubInterval; }, failing);
 }
 
 }  // namespace tenure::server

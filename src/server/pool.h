@@ -3,8 +3,10 @@
 
 #include <thread>
 
+#include "base/system.h"
 #include "server/clock.h"
 #include "server/server.h"
+#include "server/service.h"
 
 namespace tenure::server {
 
@@ -30,10 +32,9 @@ class Pool : private Backend {
     return device_.admit(lane, identity, now);
   }
   DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
-                     device::ReplyBuffer& reply, DeviceTime now) override {
-    return device_.execute(lane, session, op, payload, reply, now);
-  }
+                     device::ReplyBuffer& reply, DeviceTime now) override;
 
+  std::string problem() const;
   device::Options complete(const PoolOptions& options);
   void save_log(const std::stop_token& stop);
   void scrub(const std::stop_token& stop);
@@ -43,6 +44,11 @@ class Pool : private Backend {
   Server server_;
   device::Device device_;
   const std::unique_ptr<log::Sink> log_;
+  const std::filesystem::path memory_path_;
+  const std::filesystem::path ring_path_;
+  const Fd memory_file_;  // only to see whether it still has a name
+  std::atomic<bool> log_is_failing_ = false;
+  Service service_;
   std::jthread saver_;
   std::jthread scrubber_;
 };

@@ -26,7 +26,7 @@ LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
   if (claims == 0) claims = std::clamp(cores / 4, 1U, 8U);
   const LaneCounts counts{.claims = claims, .bulk = std::clamp(claims / 2, 1U, 4U)};
-  if (const unsigned most = device::kMaxLanes - 2 - counts.bulk; counts.claims > most) {
+  if (const unsigned most = device::kMaxLanes - 3 - counts.bulk; counts.claims > most) {
     throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
   }
   return counts;
@@ -56,6 +56,7 @@ Server::Parts::Parts(Options given)
   add(Purpose::kWatch, 1);
   add(Purpose::kClaims, options.lanes.claims);
   add(Purpose::kBulk, options.lanes.bulk);
+  add(Purpose::kService, 1);
 }
 
 void Server::Parts::assign(Arrival arrival) {

@@ -11,7 +11,9 @@ namespace tenure::server {
 struct LaneCounts {
   // `claims` of 0: to suit the cores that this process may use, and shares with `devices` - 1 like it.
   static LaneCounts to_suit(unsigned claims = 0, unsigned devices = 1);
-  unsigned total() const { return claims + bulk + 2; }  // with those for watching and for handshakes
+  unsigned total() const {
+    return claims + bulk + 3;
+  }  // with one each for watching, the service and handshakes
 
   unsigned claims = 1;
   unsigned bulk = 1;
@@ -31,8 +33,8 @@ struct Options {
 
 // Since the server began.
 struct Counters {
-  std::array<uint64_t, raw(Op::kRing) + 1> requests{};           // by Op
-  std::array<uint64_t, raw(Purpose::kWatch) + 1> connections{};  // open now, by Purpose
+  std::array<uint64_t, raw(Op::kRing) + 1> requests{};             // by Op
+  std::array<uint64_t, raw(Purpose::kService) + 1> connections{};  // open now, by Purpose
   uint64_t malformed_frames = 0;
   uint64_t failed_handshakes = 0;
   uint64_t evictions = 0;     // connections closed to keep within the limits

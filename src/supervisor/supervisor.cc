@@ -25,6 +25,7 @@ constexpr Duration kFirstBackoff = 20ms;
 constexpr Duration kLongestBackoff = 2s;
 constexpr Duration kDaemonPatience = 5s;
 constexpr Duration kSupervisorPatience = 20s;
+constexpr Duration kLookInterval = 500ms;
 constexpr int kSignalled = 128;
 
 struct Spelling {
@@ -117,14 +118,14 @@ void Supervisor::adopt_config() {
   cluster::PortPicker().reserve(config_);
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
   const std::set<Daemon> wanted = daemons_of(config_);
-  for (const Daemon daemon : wanted) wards_.try_emplace(daemon);
-  for (auto& [daemon, ward] : wards_) {
+  for (const Daemon daemon : wanted) supervised_.try_emplace(daemon);
+  for (auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
-    if (ward.child) ward.child->stop(kDaemonPatience);
+    if (entry.child) entry.child->stop(kDaemonPatience);
     pids_.processes.erase(daemon);
   }
-  std::erase_if(wards_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
+  std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
   cluster::publish_pids(config_.dir, pids_);
 }
 
@@ -149,47 +150,63 @@ void Supervisor::follow_config() {
   }
 }
 
-void Supervisor::tend(Instant now) {
-  follow_config();
-  for (auto& [daemon, ward] : wards_) {
-    if (const auto status = ward.child ? ward.child->poll() : std::nullopt) ended(daemon, ward, *status, now);
-    if (!ward.child && now >= ward.start) launch(daemon, ward, now);
+void Supervisor::restore_runtime_folder(Instant now) {
+  if (now < next_look_) return;
+  next_look_ = now + kLookInterval;
+  try {
+    if (cluster::are_pids_published(config_.dir) || !exists(config_.dir)) return;
+    spdlog::warn("{} was removed; making it again", default_runtime_.string());
+    cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
+    cluster::tie_runtime_folder(config_.dir, default_runtime_);
+    adopt_config();
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
   }
 }
 
-void Supervisor::launch(Daemon daemon, Ward& ward, Instant now) {
+void Supervisor::tend(Instant now) {
+  follow_config();
+  restore_runtime_folder(now);
+  for (auto& [daemon, entry] : supervised_) {
+    if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
+      ended(daemon, entry, *status, now);
+    if (!entry.child && now >= entry.start) launch(daemon, entry, now);
+  }
+}
+
+void Supervisor::launch(Daemon daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
-  ward.start = now;
+  entry.start = now;
   try {
     const Path output = output_file(config_.dir, daemon);
     create_directory(output.parent_path());
-    ward.child = cluster::Child({cluster::own_executable(), std::string(spelling.command), "--dir",
-                                 config_.dir, std::string(spelling.option), std::to_string(daemon.index)},
-                                {.output = output, .own_session = true, .die_with_parent = false});
-    pids_.processes[daemon] = cluster::Process::of(ward.child->pid());
+    entry.child = cluster::Child({cluster::own_executable(), std::string(spelling.command), "--dir",
+                                  config_.dir, std::string(spelling.option), std::to_string(daemon.index)},
+                                 {.output = output, .own_session = true, .die_with_parent = false});
+    pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
     cluster::publish_pids(config_.dir, pids_);
   } catch (const std::system_error& error) {
     if (!started_) throw;
     spdlog::error("{}: {}", name_of(daemon), error.what());
-    if (!ward.child) postpone(ward, now);
+    if (!entry.child) postpone(entry, now);
   }
 }
 
-void Supervisor::ended(Daemon daemon, Ward& ward, int status, Instant now) {
-  ward.child.reset();
+void Supervisor::ended(Daemon daemon, Supervised& entry, int status, Instant now) {
+  entry.child.reset();
   if (!started_ && status != 0 && status < kSignalled) {
     const Path output = output_file(config_.dir, daemon);
     throw std::runtime_error(
         fmt::format("{} could not start; {} ends:\n{}", name_of(daemon), output.string(), last_line(output)));
   }
   spdlog::warn("{} ended with status {}; restarting it", name_of(daemon), status);
-  postpone(ward, now);
+  postpone(entry, now);
 }
 
-void Supervisor::postpone(Ward& ward, Instant now) {
-  ward.backoff =
-      now - ward.start >= kSteady ? 0s : std::clamp(2 * ward.backoff, kFirstBackoff, kLongestBackoff);
-  ward.start = now + ward.backoff;
+void Supervisor::postpone(Supervised& entry, Instant now) {
+  entry.backoff =
+      now - entry.start >= kSteady ? 0s : std::clamp(2 * entry.backoff, kFirstBackoff, kLongestBackoff);
+  entry.start = now + entry.backoff;
 }
 
 }  // namespace tenure::supervisor

@@ -22,7 +22,7 @@ class Supervisor {
   const cluster::Config& config() const { return config_; }
 
  private:
-  struct Ward {
+  struct Supervised {
     std::optional<cluster::Child> child;
     Instant start{};  // of the child, or if there is none of the next
     Duration backoff{};
@@ -30,16 +30,18 @@ class Supervisor {
 
   void adopt_config();
   void follow_config();
-  void launch(cluster::Daemon daemon, Ward& ward, Instant now);
-  void ended(cluster::Daemon daemon, Ward& ward, int status, Instant now);
-  static void postpone(Ward& ward, Instant now);
+  void restore_runtime_folder(Instant now);
+  void launch(cluster::Daemon daemon, Supervised& entry, Instant now);
+  void ended(cluster::Daemon daemon, Supervised& entry, int status, Instant now);
+  static void postpone(Supervised& entry, Instant now);
 
   cluster::Config config_;
   Fd folder_;  // tells where the folder is, once it has been moved
   const cluster::Path default_runtime_;
   std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
-  std::map<cluster::Daemon, Ward> wards_;
+  std::map<cluster::Daemon, Supervised> supervised_;
   cluster::Pids pids_;
+  Instant next_look_;
   bool started_ = false;
 };
 

@@ -3,11 +3,12 @@
 import contextlib
 import json
 import mmap
+import shutil
 import struct
 import urllib.error
 import urllib.request
 
-from harness import wait_until
+from harness import TENURE, run, wait_until
 
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 HOSTILE = '<img src=x onerror="document.title=1">\\ "é\n'
@@ -35,6 +36,14 @@ def wait_ready(where):
 
 def get_json(where, path):
     return json.loads(get(where, path)[1])
+
+
+def elsewhere(cluster, folder, key):
+    """Runs commands as on another machine, which has the addresses and one key, but no socket and no log."""
+    (folder / "keys").mkdir(parents=True)
+    shutil.copy(cluster.dir / "cluster.toml", folder)
+    shutil.copy(cluster.dir / "keys" / key, folder / "keys")
+    return lambda *arguments: run(TENURE, *arguments, "--dir", folder, check=False)
 
 
 def leak(cluster, claim, blocks):

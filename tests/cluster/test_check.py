@@ -1,11 +1,11 @@
 """`tenure check`."""
 
-import shutil
+import re
 
 import pytest
 
-from harness import TENURE, run, wait_until
-from monitoring import address, beside, leak, wait_ready
+from harness import wait_until
+from monitoring import address, beside, elsewhere, get, leak, wait_ready
 
 CHURN = """
 import os, random, threading
@@ -23,15 +23,6 @@ threads = [threading.Thread(target=churn) for _ in range(3)]
 
 def check(cluster, *arguments):
     return cluster.json("check", *arguments, check=False)
-
-
-def elsewhere(cluster, folder, keys, edit=lambda text: text):
-    """The cluster's folder as another machine has it: the same addresses, but none of its sockets."""
-    (folder / "keys").mkdir(parents=True)
-    (folder / "cluster.toml").write_text(edit((cluster.dir / "cluster.toml").read_text()))
-    for key in keys:
-        shutil.copy(cluster.dir / "keys" / key, folder / "keys")
-    return lambda *arguments: run(TENURE, "check", "--dir", folder, *arguments, check=False)
 
 
 def test_blocks_that_are_held_or_offered_are_no_leak(configure):
@@ -115,32 +106,36 @@ def test_it_says_whom_it_could_not_ask(configure):
     assert "No leaks" not in done.stdout
 
 
-def test_hosts_on_other_machines_are_asked_over_http(configure, tmp_path):
-    cluster = configure().start()
-    claim = cluster.spawn_worker(1).claim(blocks=4, contiguous=True)
+def test_hosts_that_serve_no_http_are_checked_from_another_machine(configure, tmp_path):
+    cluster = configure()
+    file = cluster.dir / "cluster.toml"
+    daemons, _, hosts = file.read_text().partition("[[host]]")
+    file.write_text(daemons + "[[host]]" + re.sub(r"http = .*\n", "", hosts))
+    claim = cluster.start().spawn_worker(1).claim(blocks=4, contiguous=True)
     leak(cluster, claim, beside(claim, 0))
-    zero, one = (wait_ready(address(cluster, "host", head)) for head in (0, 1))
-    assert (
-        "LEAK on host-1 (head 1) slot 0, blocks: 1"
-        in elsewhere(cluster, tmp_path / "a", ["managers.key"])().stdout
-    )
+    admin = elsewhere(cluster, tmp_path / "admin", "managers.key")
+    assert "LEAK on host-1 (head 1) slot 0, blocks: 1" in admin("check").stdout
 
-    swapped = elsewhere(
-        cluster,
-        tmp_path / "b",
-        ["managers.key"],
-        lambda text: text.replace(zero, "@").replace(one, zero).replace("@", one),
-    )().stdout
-    assert f"{zero} is another host's agent\n  Run `tenure check --head 1` on that host." in swapped
-    assert "LEAK" not in swapped
+    cluster.managers[0].stop()
+    cluster.managers[0].argv[3] = tmp_path / "admin"
+    cluster.managers[0].start()
+    manager = wait_ready(address(cluster, "manager"))
+    wait_until(lambda: 'tenure_host_leaked_blocks{host="host-1"} 1' in get(manager, "/metrics")[1])
+
+
+def test_a_list_that_takes_many_requests_arrives_whole(configure):
+    cluster = configure(size="1TiB").start()
+    worker = cluster.connect(0)
+    claims = [worker.claim(blocks=1) for _ in range(40_000)]
+    found = check(cluster)
+    assert (found["confirmed"], found["complete"], found["leaks"]) == (len(claims), True, [])
 
 
 def test_a_host_checks_itself_with_its_own_key(configure, tmp_path):
     cluster = configure().start()
     claim = cluster.spawn_worker(1).claim(blocks=4, contiguous=True)
     leak(cluster, claim, beside(claim, 0))
-    wait_ready(address(cluster, "host", 1))
-    on_host = elsewhere(cluster, tmp_path / "host", ["head-1.key"])
-    assert "--head HOST" in on_host().stderr
-    assert "LEAK on host-1" in on_host("--head", 1).stdout
+    on_host = elsewhere(cluster, tmp_path / "host", "head-1.key")
+    assert "--head HOST" in on_host("check").stderr
+    assert "LEAK on host-1" in on_host("check", "--head", 1).stdout
     assert cluster.status()["devices"][0]["rejections"] == 0

@@ -1,7 +1,7 @@
 """`tenure log`, `events`, `who` and `audit`, on a running cluster."""
 
 import json
-import shutil
+import re
 import signal
 import subprocess
 import time
@@ -9,7 +9,8 @@ import time
 import pytest
 
 import tenure
-from harness import BLOCK, TENURE, native_env, run, wait_until
+from harness import BLOCK, TENURE, native_env, wait_until
+from monitoring import HOSTILE, address, elsewhere, get, wait_ready
 
 
 @pytest.fixture
@@ -187,19 +188,97 @@ def test_bad_input_is_named(configure, arguments, message):
     assert message in done.stdout + done.stderr
 
 
-def test_who_needs_only_a_devices_key_and_says_nothing_of_a_log_that_is_elsewhere(pool, tmp_path):
-    claim = pool.connect(0).claim(blocks=1)
-    shutil.copytree(pool.dir, tmp_path / "admin", ignore=shutil.ignore_patterns("device-0"))
-    done = run(TENURE, "who", claim.blocks[0], "--dir", tmp_path / "admin", check=False)
-    assert done.returncode == 1
-    assert "held by head 0" in done.stdout
-    assert "no change" not in done.stdout
-    assert done.stderr.endswith("run this there\n")
+def test_an_incident_is_read_from_another_machine_with_its_names(pool, tmp_path):
+    admin = elsewhere(pool, tmp_path / "admin", "managers.key")
+    claims = [pool.connect(1, name=name).claim(blocks=n) for name, n in ((HOSTILE, 5), ("decode", 2))]
+    pool.connect(1, name="idle")
+    block = claims[1].blocks[0]
+    pool.tenure("fence", 1)
+    with pytest.raises(tenure.NotOwner):
+        pool.connect(0, name="stray").store(block * BLOCK, b"x")
+    wait_until(lambda: pool.status()["owned"] == 0)
 
-    for key in (pool.dir / "keys").iterdir():
-        if key.name != "root.key":
-            key.unlink()
-    assert "UNTIL" in pool.tenure("who", claim.blocks[0]).stdout
+    (fence,) = lines(admin("events", "--json"))
+    assert (fence["host"], fence["blocks_lost"]) == ("host-1", 7)
+    assert [(each["name"], each["blocks_lost"]) for each in fence["workers"]] == [(HOSTILE, 5), ("decode", 2)]
+    (text,) = admin("events").stdout.splitlines()
+    assert text.endswith('worker "decode" in slot 1 lost 2')
+    assert 'host host-0; worker "stray"' in admin("log", "--rejected").stdout
+    assert '(host-1), worker "decode"; swept by' in admin("who", block).stdout
+    assert lines(admin("log", "--block", block, "--json")) == pool.log("--block", block)
+    done = admin("audit", "--json")
+    assert (done.returncode, json.loads(done.stdout)["devices"][0]["fences"]) == (0, 1)
+
+    worker = pool.spawn_worker(0, name="crashes")
+    worker.claim(blocks=3)
+    worker.kill()
+    (gone,) = wait_until(lambda: lines(admin("events", "--json", "--head", 0)))
+    assert (gone["worker"], gone["blocks_lost"]) == ("crashes", 3)
+
+    pool.devices[0].stop()
+    done = admin("who", block)
+    assert (done.returncode, "no change" in done.stdout, "cannot read its log" in done.stderr) == (
+        1,
+        False,
+        True,
+    )
+
+
+def test_only_the_managers_key_reads_the_log_from_afar(pool, tmp_path):
+    done = elsewhere(pool, tmp_path / "host", "head-0.key")("log")
+    assert (done.returncode, done.stdout, "managers.key" in done.stderr) == (1, "", True)
+    assert "attach" in elsewhere(pool, tmp_path / "device", "root.key")("log").stdout
+
+
+def test_an_audit_from_another_machine_follows_across_a_restart(pool, tmp_path):
+    elsewhere(pool, tmp_path / "admin", "managers.key")
+    argv = [TENURE, "audit", "--follow", "--json", "--dir", tmp_path / "admin"]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
+        try:
+            assert b"Following" in follower.stderr.readline()
+            device = wait_ready(address(pool, "device"))
+            connections = re.compile(r'tenure_device_connections{purpose="service".*} 3')  # with its own
+            wait_until(lambda: connections.search(get(device, "/metrics")[1]))
+            pool.devices[0].restart()
+            churn(pool.connect(), 200)
+        finally:
+            follower.send_signal(signal.SIGINT)
+        report = json.loads(follower.communicate(timeout=60)[0])
+    assert (follower.returncode, report["devices"][0]["gaps"]) == (0, [])
+    assert report["devices"][0]["records"] > 400
+
+
+def test_a_loss_of_memory_is_an_event(pool):
+    pool.connect().claim(blocks=3)
+    assert pool.tenure("events").stdout == ""
+    pool.devices[0].kill()
+    pool.devices[0].wipe_memory()
+    came_back = f"@{int(time.time()) + 1}"
+    time.sleep(1)
+    pool.devices[0].start()
+    pool.wait_attached()
+    (loss,) = [e for e in lines(pool.tenure("events", "--json", "--since", came_back)) if e["head"] is None]
+    assert (loss["op"], loss["device"]) == ("memory-lost", 0)
+    assert "every claim on it was lost" in pool.tenure("events", "--head", 0).stdout
+    assert "memory-lost" not in pool.tenure("events", "--since", "now").stdout
+    assert 0 <= pool.status()["devices"][0]["memory_lost_s_ago"] < 120
+
+
+def test_after_the_log_has_wrapped_the_commands_say_what_is_missing(configure):
+    pool = configure()
+    pool.set_config("device", 0, log_size="4MiB")
+    worker = pool.start().connect()
+    first, busy = worker.claim(blocks=1), worker.claim(blocks=1)
+    assert pool.tenure("log", "--since", "1h", "--block", first.blocks[0]).stderr == ""
+    wrapped = lambda: pool.json("who", first.blocks[0])["log_kept_from"]  # noqa: E731
+    wait_until(lambda: [busy.read(n, 1) for n in range(20_000)] and wrapped(), timeout=240)
+
+    answer = pool.tenure("who", first.blocks[0]).stdout
+    assert ("no change" in answer, "unknown, because the log has wrapped" in answer) == (False, True)
+    done = pool.tenure("log", "--since", "1h", "--block", first.blocks[0], check=False)
+    assert (done.returncode, done.stdout, "has wrapped" in done.stderr) == (1, "", True)
+    assert pool.tenure("log", "--since", "now").stderr == ""
+    assert pool.tenure("events", "--all", "--since", "1h").stderr == ""  # they have a ring of their own
 
 
 def test_a_log_that_was_set_aside_is_named(pool):

@@ -210,6 +210,6 @@ def test_a_change_that_is_refused_changes_nothing(configure):
         (["device", "add", "--size", "128TiB"], "128 TiB"),
     ]:
         done = cluster.tenure(*arguments, check=False)
-        assert done.returncode == 1
+        assert done.returncode == (1 if complaint in ("device 0", "does not answer") else 2)
         assert complaint in done.stderr
     assert files_of(cluster.dir) == before

@@ -14,6 +14,7 @@ from monitoring import HOSTILE, address, beside, get, get_json, leak, wait_ready
 from tenure.cache import Cache
 
 RULES = ROOT / "src/monitor/alerts.yml"
+DASHBOARD = RULES.with_name("dashboard.json")
 SECTIONS = ("device", "manager", "host")
 
 
@@ -27,7 +28,7 @@ def endpoint(where):
 
 
 class Prometheus:
-    def __init__(self, cluster):
+    def __init__(self, cluster, job="tenure"):
         with socket.create_server(("127.0.0.1", 0)) as free:
             self.address = f"127.0.0.1:{free.getsockname()[1]}"
         targets = [wait_ready(where) for where in addresses(cluster)]
@@ -37,7 +38,7 @@ class Prometheus:
                 {
                     "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
                     "rule_files": [str(RULES)],
-                    "scrape_configs": [{"job_name": "tenure", "static_configs": [{"targets": targets}]}],
+                    "scrape_configs": [{"job_name": job, "static_configs": [{"targets": targets}]}],
                 }
             )
         )
@@ -63,6 +64,10 @@ class Prometheus:
             return [float(series["value"][1]) for series in self.query(expression)]
 
         wait_until(lambda: values() == [value], timeout=60, what=f"{expression} is {value}, not {values()}")
+
+    def fires(self, *alerts):
+        for alert in alerts:
+            self.expect(f'group(ALERTS{{alertname="Tenure{alert}", alertstate="firing"}})', 1)
 
     def alerts(self):
         return {series["metric"]["alertname"] for series in self.query("ALERTS")}
@@ -131,6 +136,64 @@ def test_a_slow_reclaim_raises_its_alert(configure):
     prometheus.expect('ALERTS{alertname="TenureReclaimSlow", alertstate="firing"}', 1)
 
 
+def test_a_full_pool_short_memory_and_a_dead_host_raise_their_alerts(configure):
+    cluster = configure(size="64MiB")
+    cluster.set_config("device", 0, memory_budget="16MiB")
+    worker = cluster.start().connect(0)
+    prometheus = Prometheus(cluster)
+    prometheus.expect('tenure_worker_refusals_total{reason="full"}', 0)
+    claim = worker.claim(blocks=32)
+    with pytest.raises(tenure.Refused):
+        worker.claim(blocks=1)
+    with contextlib.suppress(tenure.Unavailable):
+        for block in range(32):
+            claim.write(block * BLOCK, b"x" * BLOCK)
+    cluster.agents[1].kill()
+    prometheus.fires("PoolFull", "HostFenced", "HostDown", "DaemonDown")
+    assert not prometheus.alerts() & {"TenureNoManager", "TenurePoolDown", "TenureManagerStalled"}
+
+
+def test_stalled_managers_raise_their_alerts(configure):
+    cluster = configure(managers=2).start()
+    prometheus = Prometheus(cluster)
+    cluster.managers[0].pause()
+    prometheus.fires("ManagerStalled")
+    assert "TenureNoManager" not in prometheus.alerts()
+    cluster.managers[1].pause()
+    prometheus.fires("NoManager")
+
+
+def test_a_loss_of_memory_and_then_of_every_daemon_raise_their_alerts(configure):
+    cluster = configure().start()
+    prometheus = Prometheus(cluster, job="rack-7")
+    cluster.devices[0].kill()
+    cluster.devices[0].wipe_memory()
+    cluster.devices[0].start()
+    prometheus.expect("tenure_device_memory_losses_total", 1)
+    prometheus.expect("tenure_device_memory_lost_age_seconds < bool 100", 1)
+    prometheus.fires("DeviceLostItsMemory")
+    for daemon in cluster.devices + cluster.managers + cluster.agents:
+        daemon.kill()
+    prometheus.fires("PoolDown")
+
+
+def test_every_query_of_the_dashboard_has_an_answer(configure):
+    cluster = configure(managers=2).start()
+    worker = cluster.connect(0)
+    prometheus = Prometheus(cluster)
+    panels = json.loads(DASHBOARD.read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"]]
+    assert len(queries) >= len(panels) > 10
+
+    def has_answer(query):
+        worker.claim(blocks=1).release()
+        answer = prometheus.query(query.replace("$pool", "tenure").replace("$__rate_interval", "1m"))
+        return answer and all(float(series["value"][1]) >= 0 for series in answer)
+
+    for query in queries:
+        wait_until(lambda query=query: has_answer(query), timeout=60, what=query)
+
+
 def test_each_rule_fires_when_it_should():
     run("promtool", "check", "rules", RULES)
     run("promtool", "test", "rules", RULES.with_name("alerts_test.yml"))
@@ -138,10 +201,17 @@ def test_each_rule_fires_when_it_should():
 
 def test_every_metric_is_well_named_and_documented(configure):
     cluster = configure().start()
+    cluster.audit()
+    cluster.devices[0].stop()
+    cluster.devices[0].wipe_memory()
+    cluster.agents[1].kill()
+    cluster.devices[0].start()
+    cluster.wait_attached(0)
     cluster.connect(0).count("tokens")
     cluster.tenure("quota", 0, "1GiB")
     manager = wait_ready(address(cluster, "manager"))
-    wait_until(lambda: "leaked_blocks" in get(manager, "/metrics")[1])
+    rare = ("leaked_blocks", "memory_lost_age", "tenure_problem", "manager_silent")
+    wait_until(lambda: all(name in get(manager, "/metrics")[1] for name in rare))
     exported = set()
     for section in SECTIONS:
         text = get(wait_ready(address(cluster, section)), "/metrics")[1]
@@ -218,7 +288,7 @@ def test_idle_clients_and_bad_requests_keep_nobody_out(configure, section):
         assert get(where, "/metrics")[0] == 200
         assert b" 405 " in answer(b"POST /metrics HTTP/1.1\r\n\r\n")
         assert b" 400 " in answer(b"\xff\x00 nonsense\r\n\r\n")
-        assert b" 400 " in answer(b"GET / HTTP/1.1\r\nA: ".ljust(8192, b"a"))
+        assert b" 431 " in answer(b"GET / HTTP/1.1\r\nA: ".ljust(32768, b"a"))
         assert b" 200 " in answer(b"GET /healthz HTTP/1.1\r\nRange: bytes=" + b"0-," * 2000 + b"0-\r\n\r\n")
         status, body = get(where, "/metric")
         assert status == 404
@@ -231,7 +301,7 @@ def test_workers_link_none_of_it():
     for library in [BUILD / "lib/libtenure.so", *BUILD.glob("python/tenure/*.so")]:
         needs = run("readelf", "--dynamic", library).stdout
         assert "libsodium" in needs
-        assert "httplib" not in needs
+        assert "microhttpd" not in needs
         assert "prometheus" not in needs
 
 
@@ -239,3 +309,4 @@ def test_workers_link_none_of_it():
 def test_the_rules_are_installed(tmp_path):
     run("cmake", "--install", BUILD, "--prefix", tmp_path)
     assert (tmp_path / "share/tenure/alerts.yml").read_text() == RULES.read_text()
+    assert (tmp_path / "share/tenure/dashboard.json").read_text() == DASHBOARD.read_text()

@@ -1,5 +1,6 @@
 """The live page, in a real browser."""
 
+import itertools
 import time
 
 import pytest
@@ -84,6 +85,47 @@ def test_the_page_follows_the_pool(configure, browser):
     cluster.managers[0].start()
     shows(browser, "#notice", "live")
     shows(browser, "#events", "host-1 fenced (ban)")  # from the device's records alone
+
+
+LABELS = """
+const pen = CanvasRenderingContext2D.prototype, fillText = pen.fillText, boxes = [];
+pen.fillText = function (text, x, y) {
+  const width = this.measureText(text).width;
+  const left = x - { left: 0, center: width / 2, right: width }[this.textAlign];
+  boxes.push([left, left + width]);
+  fillText.call(this, text, x, y);
+};
+draw();
+return boxes;
+"""
+
+
+def test_the_page_shows_an_outage_and_fits_a_phone(configure, browser):
+    cluster = configure(managers=2).start()
+    cluster.tenure("silence", "10m")
+    screen = {"width": 320, "height": 1500, "deviceScaleFactor": 1, "mobile": False}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+    claim = cluster.connect(0, name="llama").claim(blocks=512)
+    shows(browser, "#daemons", "Device 0serving", "3 GiB of 4 GiB free", "Manager 1running")
+    assert text(browser, "#problems") == ""
+
+    cluster.devices[0].kill()
+    cluster.devices[0].wipe_memory()
+    cluster.devices[0].start()
+    shows(browser, "#events", "Device 0 lost its memory, and 1 GiB of claims")
+    cluster.wait_attached()
+    cluster.managers[1].pause()
+    cluster.agents[1].pause()
+    shows(browser, "#daemons", "lost its memory", "Manager 1stalled")
+    shows(browser, "#hosts [data-head='1']", "stalled")
+    shows(browser, "#problems", "Manager 1 has not been heard", "Host host-1 has not been heard")
+
+    labels = browser.execute_script(LABELS)
+    assert len(labels) >= 2
+    assert all(one[1] < other[0] for one, other in itertools.pairwise(labels))
+    assert browser.execute_script("return document.documentElement.scrollWidth") <= screen["width"]
+    assert not claim.release()
 
 
 def test_the_table_is_read_only_for_a_viewer_and_at_a_bounded_rate(configure):

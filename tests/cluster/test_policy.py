@@ -128,6 +128,22 @@ def test_a_ban_that_missed_a_device_is_finished_when_it_returns(configure):
     wait_for_host(cluster, 0, state="banned", incarnations=[1, 1])
 
 
+def test_a_host_is_not_called_banned_while_a_device_that_missed_the_ban_lets_it_write(configure):
+    cluster = configure(devices=2, size="64MiB").start()
+    worker = cluster.connect(head=0)
+    claim = max((worker.claim(blocks=16) for _ in range(2)), key=lambda each: each.blocks[0])
+    cluster.managers[0].kill()
+    cluster.devices[1].kill()
+    cluster.tenure("ban", 0, "--timeout", "3s", check=False)
+    wait_for_host(cluster, 0, state="banning", pending_on=[1])
+    cluster.devices[1].start()
+    claim.write(0, b"still here", timeout=30)
+    assert (cluster.host(0)["state"], cluster.host(0)["pending_on"]) == ("banning", [1])
+    assert "may still use device 1" in cluster.tenure("status").stdout
+    cluster.managers[0].start()
+    wait_for_host(cluster, 0, state="banned", pending_on=[])
+
+
 def test_with_no_manager_a_fence_is_complete_and_a_ban_is_not(configure):
     cluster = configure().start()
     claim = cluster.connect(head=1).claim(blocks=7)
@@ -258,7 +274,7 @@ def test_the_silence_timeout_can_be_changed_and_suspended(configure):
     assert cluster.json("silence", "1500ms")["silence_s"] == 1.5
     cluster.agents[0].kill()
     time.sleep(4)
-    assert cluster.host(0)["state"] == "live"
+    assert (cluster.host(0)["state"], cluster.host(0)["last_fence"]) == ("stalled", None)
     assert cluster.json("silence", "--resume")["suspended_s"] == 0
     wait_for_host(cluster, 0, state="fenced", last_fence="silence")
 

@@ -69,7 +69,7 @@ def test_4_a_paused_host_is_fenced_its_blocks_are_reissued_and_its_late_write_fa
     old = sleeper.claim(POOL)
     sleeper.pause()
     daemons.agents[0].pause()
-    wait_until(lambda: daemons.host(0)["state"] != "live")
+    wait_until(lambda: daemons.host(0)["state"] == "fenced")
     wait_until(lambda: daemons.status()["free"] == POOL, timeout=10)
     new = daemons.connect(1).claim(POOL)
     new.write(0, b"new")

@@ -52,7 +52,7 @@ void measure(const DeviceInfo& device, std::span<const Record> records) {
 int main(int argc, char** argv) try {
   using namespace tenure::log;  // NOLINT(google-build-using-namespace)
   if (argc > 1) {
-    measure(Reader(argv[1]).device(), recent(argv[1], Ring::kTraffic, kRecords));
+    measure(Reader(std::filesystem::path(argv[1])).device(), recent(argv[1], Ring::kTraffic, kRecords));
   } else {
     const tenure::DeviceInfo device{.id = testing::kDevice.id, .blocks = 1 << 22};
     measure(device, testing::Traffic(device, 64).take(kRecords));

@@ -13,6 +13,11 @@ const nameOf = (head) => data.status.hosts.find((host) => host.head === head)?.n
 const clock = (time) => new Date(time * 1000).toISOString().slice(11, 19);
 const lapse = (seconds) => (seconds < 1 ? `${(seconds * 1000).toPrecision(3)} ms` : `${seconds.toFixed(1)} s`);
 
+function age(seconds) {
+  const [count, unit] = [[seconds / 86400, "days"], [seconds / 3600, "h"], [seconds / 60, "min"]].find(([n]) => n >= 2) ?? [seconds, "s"];
+  return `${Math.round(count)} ${unit}`;
+}
+
 function size(blocks) {
   const units = ["MiB", "GiB", "TiB"];
   const power = Math.max(0, Math.min(2, Math.floor(Math.log2(blocks * BLOCK_BYTES) / 10) - 2));
@@ -105,6 +110,8 @@ function hostRow(host, most) {
     host.offered && `${size(host.offered)} offered`,
     host.quota !== null && `quota ${size(host.quota)}`,
     host.in_grace && "its agent is restarting",
+    host.state === "stalled" && `not heard for ${age(host.silent_s)}`,
+    host.pending_on.length && `may still use device ${host.pending_on.join(", ")}`,
     host.state === "fenced" && `cause: ${host.last_fence}`,
     ...host.workers.map((worker) => `${worker.name} ${size(worker.blocks)}`),
   ].filter(Boolean);
@@ -125,6 +132,24 @@ function drawHosts({ status: { hosts } }) {
   byId("host-count").textContent = `${hosts.filter((host) => host.state === "live").length} of ${hosts.length} live`;
 }
 
+function drawDaemons({ status }) {
+  const row = (name, { state, problem }, ...notes) => make("tr", "", make("td", "", name), make("td", state, state),
+    make("td", "rest dim", [...notes, problem && "not ready"].filter(Boolean).join(", ")));
+  fill("daemons", [
+    ...status.devices.map((device) => row(`Device ${device.index}`, device,
+      device.address,
+      device.state === "serving" && `${size(device.free)} of ${size(device.total)} free`,
+      device.backing_budget && `backing memory ${Math.round((100 * device.backing_used) / device.backing_budget)}% used`,
+      device.memory_lost_s_ago !== null && `lost its memory ${age(device.memory_lost_s_ago)} ago`)),
+    ...status.managers.map((manager) => row(`Manager ${manager.index}`, manager,
+      manager.state === "stalled" && `not heard for ${age(manager.silent_s)}`)),
+  ]);
+}
+
+function drawProblems({ problems }) {
+  fill("problems", problems.map(({ what, next }) => make("li", "", `${what} `, make("span", "dim", next))));
+}
+
 function drawExtents({ map }) {
   if (!map) return;
   const sum = (from, to) => map.free_by_size.slice(from, to).reduce((a, b) => a + b, 0);
@@ -138,12 +163,15 @@ function drawExtents({ map }) {
 }
 
 // Newest first. `weight` is what an event adds to its bar.
-function eventsOf({ fences, rejections, status }) {
+function eventsOf({ fences, rejections, losses, status }) {
   const where = (event) => (status.devices.length > 1 ? ` on device ${event.device}` : "");
   const events = rejections.map((event) => ({
     at: event.at, kind: "rejected", weight: event.count,
     text: `${event.count} ${event.count === 1 ? "access" : "accesses"} rejected${where(event)}`,
   }));
+  for (const loss of losses) {
+    events.push({ at: loss.at, kind: "loss", weight: 1, text: `Device ${loss.device} lost its memory, and ${size(loss.lost)} of claims with it` });
+  }
   for (const fence of fences) {
     const host = nameOf(fence.head) + where(fence);
     events.push({ at: fence.at, kind: "fence", weight: 1, text: `${host} fenced (${fence.cause}), losing ${size(fence.lost)}` });
@@ -163,8 +191,8 @@ function drawTimeline({ now }, events) {
   Object.entries(lanes).forEach(([kind, colour], row) => {
     const sums = new Array(bins).fill(0);
     for (const event of events) {
-      const age = Math.max(0, Math.floor(((now - event.at) / span) * bins));
-      if (event.kind === kind && age < bins) sums[bins - 1 - age] += event.weight;
+      const back = Math.max(0, Math.floor(((now - event.at) / span) * bins));
+      if ((event.kind === "loss" ? "fence" : event.kind) === kind && back < bins) sums[bins - 1 - back] += event.weight;
     }
     const [floor, most] = [(row + 1) * lane, Math.max(...sums)];
     pen.fillStyle = theme("line");
@@ -174,9 +202,10 @@ function drawTimeline({ now }, events) {
   });
   pen.fillStyle = theme("dim");
   pen.font = "11px system-ui, sans-serif";
-  for (let tick = 0; tick <= 5; ++tick) {
-    pen.textAlign = tick === 0 ? "left" : tick === 5 ? "right" : "center";
-    pen.fillText(clock(now - span * (1 - tick / 5)), (width * tick) / 5, 3 * lane + 15);
+  const gaps = Math.max(1, Math.min(5, Math.floor(width / (2 * pen.measureText(clock(now)).width))));
+  for (let tick = 0; tick <= gaps; ++tick) {
+    pen.textAlign = tick === 0 ? "left" : tick === gaps ? "right" : "center";
+    pen.fillText(clock(now - span * (1 - tick / gaps)), (width * tick) / gaps, 3 * lane + 15);
   }
 }
 
@@ -196,7 +225,7 @@ function warnings({ status }) {
 
 function draw() {
   if (!data) return;
-  for (const part of [drawTotals, drawMap, drawHosts, drawExtents]) part(data);
+  for (const part of [drawProblems, drawTotals, drawMap, drawDaemons, drawHosts, drawExtents]) part(data);
   const events = eventsOf(data);
   drawTimeline(data, events);
   drawEvents(events);

@@ -1,0 +1,47 @@
+// Serves protocol/service.h. It runs on a lane of its own, so it may wait for the disk, and needs no lock.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "device/device.h"
+#include "server/questions.h"
+
+namespace tenure::server {
+
+class Service {
+ public:
+  struct Options {
+    std::filesystem::path log;  // the folder
+    DeviceId memory{};
+    std::function<void(Head)> ring;
+    std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
+  };
+
+  Service(Options options, DeviceTime now);
+
+  // Commits one reply frame. `standing` is kOk unless the caller's key has been revoked.
+  void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
+               DeviceTime now);
+
+ private:
+  struct Notice {
+    DeviceTime at;
+    std::string problem;
+  };
+
+  Status serve(const Identity& caller, ByteView payload, DeviceTime now, Bytes& out);
+  std::string report(DeviceTime now);
+  std::optional<DeviceTime> memory_lost_at();
+  void read_log(const ServiceRequest& request, Bytes& out) const;
+
+  const Options options_;
+  const DeviceTime started_at_;
+  Questions questions_;
+  std::map<std::pair<Role, Head>, Notice> notices_;
+  bool loss_is_known_ = false;
+  std::optional<DeviceTime> lost_at_;
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,153 @@
+"""`tenure health`, `status` and the probes name an outage and its true cause."""
+
+import contextlib
+import json
+import shutil
+
+import pytest
+
+import tenure
+from faults import small_disk
+from harness import TENURE, is_running, run, wait_until
+from monitoring import address, get, wait_ready
+
+
+def problems(cluster):
+    done = cluster.tenure("health", "--json", check=False)
+    found = {(each["kind"], each["subject"]) for each in json.loads(done.stdout)["problems"]}
+    assert done.returncode == (1 if found else 0)
+    return found
+
+
+def has_problems(cluster, *expected):
+    wait_until(lambda: problems(cluster) == set(expected), what=f"the problems are {expected}")
+
+
+def not_ready(cluster, section, words):
+    where = address(cluster, section)
+    wait_until(lambda: words in get(where, "/readyz")[1], what=f"/readyz says {words}")
+    assert (get(where, "/readyz")[0], get(where, "/healthz")[0]) == (503, 200)
+
+
+def fill(disk):
+    with contextlib.suppress(OSError), (disk / "filler").open("wb", buffering=0) as file:
+        while True:
+            file.write(bytes(4096))
+
+
+def test_a_pool_is_healthy_as_soon_as_it_is_up_and_after_what_an_operator_orders(configure):
+    cluster = configure(managers=2, devices=2).up()
+    assert cluster.tenure("health").stdout == "Nothing needs an operator.\n"
+    assert [manager["state"] for manager in cluster.status()["managers"]] == ["running"] * 2
+    cluster.tenure("ban", 1)
+    cluster.tenure("quota", 0, "1GiB")
+    assert problems(cluster) == set()
+
+
+def test_stalled_managers_and_a_stalled_host_are_shown(configure):
+    cluster = configure(managers=2).start()
+    claim = cluster.connect(1).claim(blocks=3)
+    for daemon in [*cluster.managers, cluster.agents[1]]:
+        daemon.pause()
+    stalled = [("manager-stalled", f"Manager {index}") for index in (0, 1)]
+    has_problems(cluster, *stalled, ("host-stalled", "Host host-1"))
+    assert [host["state"] for host in cluster.status()["hosts"]] == ["live", "stalled"]
+    assert "Manager 1: stalled" in cluster.tenure("status").stdout
+    assert "holds 3 blocks.\n  Look at its agent." in cluster.tenure("health", check=False).stdout
+
+    cluster.managers[0].resume()
+    has_problems(cluster, stalled[1], ("host-fenced", "Host host-1"))
+    cluster.managers[1].resume()
+    cluster.agents[1].resume()
+    has_problems(cluster)
+    assert not claim.release()
+
+
+def test_dead_devices_a_full_pool_and_short_backing_memory_are_shown(configure):
+    cluster = configure(size="64MiB")
+    cluster.set_config("device", 0, memory_budget="16MiB")
+    assert problems(cluster) == {("device-unreachable", "Device 0")}
+    claim = cluster.start().connect(0).claim(blocks=32)
+    has_problems(cluster, ("pool-full", "The pool"))
+    claim.release()
+    has_problems(cluster)
+
+
+def test_with_the_managers_disk_full_a_change_says_so(configure, tmp_path):
+    cluster = configure()
+    with small_disk(tmp_path / "disk", "64k") as disk:
+        cluster.set_config("manager", 0, state=str(disk / "state"))
+        cluster.start()
+        fill(disk)
+        done = cluster.tenure("quota", 0, "1GiB", "--timeout", "3s", check=False)
+        assert (done.returncode, "start a manager" in done.stderr) == (1, False)
+        assert "No space left on device" in done.stderr
+        not_ready(cluster, "manager", "No space left on device")
+        has_problems(cluster, ("not-ready", "Manager 0"))
+        (disk / "filler").unlink()
+        cluster.tenure("quota", 0, "1GiB", "--timeout", "30s")
+        has_problems(cluster)
+        cluster.managers[0].stop()
+
+
+def test_with_its_tmpfs_full_an_agent_is_not_ready(configure, tmp_path):
+    cluster = configure()
+    with small_disk(tmp_path / "shm", "256k") as disk:
+        cluster.set_config("host", 0, run=str(disk / "run"))
+        claim = cluster.start().connect(0).claim(blocks=1)
+        wait_ready(address(cluster, "host"))
+        fill(disk)
+        not_ready(cluster, "host", "is full")
+        has_problems(cluster, ("not-ready", "Host host-0"))
+        with pytest.raises(tenure.Unavailable, match="No space left on device"):
+            cluster.connect(0, timeout=2)
+        (disk / "filler").unlink()
+        wait_ready(address(cluster, "host"))
+        assert cluster.connect(0).claim(blocks=1).release()
+        assert claim.release()
+        cluster.agents[0].stop()
+
+
+def test_daemons_make_their_sockets_and_folders_again(configure):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(blocks=1)
+    cluster.tenure("ban", 1)
+    for path in [*cluster.runtime.glob("*.sock"), cluster.agents[1].memory, cluster.managers[0].disk]:
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    assert cluster.connect(0, timeout=30).claim(blocks=1, timeout=30).release()
+    wait_until((cluster.managers[0].disk / "policy.json").exists)
+    wait_until((cluster.agents[1].memory / "state.json").exists)
+    has_problems(cluster)
+    assert claim.release()
+
+
+def test_after_a_logout_empties_dev_shm_claims_go_on_and_the_risk_is_named(configure):
+    cluster = configure().start()
+    worker = cluster.connect(0)
+    claim = worker.claim(blocks=1)
+    claim.write(0, b"kept")
+    shutil.rmtree(cluster.runtime)
+    not_ready(cluster, "device", "was removed")
+    not_ready(cluster, "host", "was removed")
+    has_problems(cluster, ("not-ready", "Device 0"), ("not-ready", "Host host-0"))
+    assert cluster.connect(1, timeout=30).claim(blocks=1, timeout=30).release()
+    assert claim.read(0, 4) == b"kept"
+    worker.close()
+    cluster.devices[0].restart()
+    has_problems(cluster)
+
+
+@pytest.mark.parametrize("supervised", [True, False])
+def test_down_stops_a_cluster_whose_runtime_folder_was_removed(configure, tmp_path, supervised):
+    cluster = configure().up()
+    pids = [int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]]
+    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("device-0"))
+    if not supervised:
+        run("kill", "-KILL", pids[0])
+    shutil.rmtree(cluster.runtime)
+    run(TENURE, "down", "--dir", tmp_path / "copy")
+    assert all(map(is_running, pids[1:]))
+    assert cluster.json("down")["was_running"]
+    assert not any(map(is_running, pids))
+    assert not cluster.runtime.exists()
+    assert cluster.up().connect(0).claim(blocks=1).release()
