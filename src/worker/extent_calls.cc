@@ -190,13 +190,19 @@ void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listene
   ring_all();
 }
 
+RequestReader::Watchers::iterator ExtentCalls::watch_requests(RequestReader::Watcher watcher) {
+  const auto place = watchers_.insert(watchers_.end(), std::move(watcher));
+  ring_all();
+  return place;
+}
+
 void ExtentCalls::ring_all() {
   for (size_t device = 0; device < router_.devices(); ++device) ring(device);
 }
 
 void ExtentCalls::ring(size_t device) {
   std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
-  if (closed_ || device >= router_.devices() || (accepting_.empty() && !listener_ && !was_given_any_)) return;
+  if (closed_ || device >= router_.devices() || (accepting_.empty() && !reads_requests())) return;
   devices_[device].rung = true;
   if (!devices_[device].reading) read_device(device);
 }
@@ -212,8 +218,8 @@ Job ExtentCalls::read_device(size_t device) {
   while (std::exchange(here.rung, false) && router_.is_live(device)) {
     const std::shared_ptr<Tenant> tenant = router_.tenant(device);
     // A device that it never used holds nothing to ask for, and needs no connection.
-    const bool may_be_asked = (listener_ || was_given_any_) && tenant->port.claims().requests_sent() > 0;
-    Task<> asking = may_be_asked ? here.requests.read(*tenant, ledger_, listener_) : Task<>();
+    const bool may_be_asked = reads_requests() && tenant->port.claims().requests_sent() > 0;
+    Task<> asking = may_be_asked ? here.requests.read(*tenant, ledger_, watchers_, listener_) : Task<>();
     if (!accepting_.empty()) co_await read_offers(tenant, here.ready);
     if (may_be_asked) co_await asking;
   }

@@ -29,6 +29,8 @@ class ExtentCalls {
   void put_back(const Handle& handle);
 
   void on_release_request(std::function<void(ReleaseRequest)> listener);
+  RequestReader::Watchers::iterator watch_requests(RequestReader::Watcher watcher);
+  void unwatch_requests(RequestReader::Watchers::iterator watcher) { watchers_.erase(watcher); }
   // There may be offers or release requests on that device.
   void ring(size_t device);
   // Ends the accepts that wait, and refuses later ones.
@@ -82,6 +84,7 @@ class ExtentCalls {
   Job offer_again(Handle handle);
   bool pass_to_waiting_accept(const Handle& handle);
 
+  bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   void ring_all();
   Job read_device(size_t device);
   Task<> read_offers(std::shared_ptr<Tenant> tenant, ReadyOffers& ready);
@@ -97,6 +100,7 @@ class ExtentCalls {
   uint64_t accepts_ = 0;
   Runtime::Timer next_match_;
   std::function<void(ReleaseRequest)> listener_;
+  RequestReader::Watchers watchers_;
   bool was_given_any_ = false;  // if so, it reads release requests even with no listener
   std::array<PerDevice, kMaxDevices> devices_;
   bool closed_ = false;

@@ -63,7 +63,7 @@ Task<> list_hand_overs(Tenant& tenant, const Ledger& ledger, Request request) {
 
 }  // namespace
 
-Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger,
+Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger, const Watchers& watchers,
                            const std::function<void(ReleaseRequest)>& listener) {
   Port& port = tenant.port;
   const auto requests = co_await offers::read_requests(port.claims(), port.layout(), port.identity().head);
@@ -85,6 +85,7 @@ Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger,
     }
     if (request.wish == Wish::kTag) co_await list_hand_overs(tenant, ledger, request);
     told.at = now;
+    for (const Watcher& watcher : watchers) watcher(tenant, request);
     if (!listener) {
       told_.erase(place);  // so that a listener which comes late hears it at once
       continue;

@@ -1,6 +1,7 @@
 // Reads the release requests that stand on one device, and works out what each asks of this worker.
 #pragma once
 
+#include <list>
 #include <map>
 
 #include "offers/request.h"
@@ -14,8 +15,13 @@ class RequestReader {
   // A ring usually comes first. This is for when it is lost, and for claims that are newer than a request.
   static constexpr Duration kPoll = 1s;
 
+  // Sees each standing request at every poll, before the listener's part of it is worked out.
+  using Watcher = std::function<void(const Tenant&, const offers::Request&)>;
+  using Watchers = std::list<Watcher>;
+
   // Tells `listener`, if there is one, of each request once, and again if it concerns claims made since.
-  Task<> read(Tenant& tenant, const Ledger& ledger, const std::function<void(ReleaseRequest)>& listener);
+  Task<> read(Tenant& tenant, const Ledger& ledger, const Watchers& watchers,
+              const std::function<void(ReleaseRequest)>& listener);
 
  private:
   struct Told {
