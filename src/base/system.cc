@@ -53,7 +53,7 @@ bool lock_within(Duration patience, const Fd& file, int kind, const std::filesys
 }
 
 Mapping::Mapping(const Fd& file, size_t size, size_t offset)
-    : bytes_(map(size, MAP_SHARED, file.get(), offset)) {}
+    : bytes_(map(size, MAP_SHARED | MAP_NORESERVE, file.get(), offset)) {}
 Mapping::Mapping(size_t size) : bytes_(map(size, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)) {}
 
 Mapping::~Mapping() {

@@ -55,7 +55,7 @@ uint64_t ControlArea::word_at(Address address) const {
 Status ControlArea::load(const Call& call, const Range& range, std::span<std::byte> out) {
   if (log(call, Op::kLoad, call.standing, range) != Status::kOk) return call.standing;
   if (memory_.layout().offer_bodies.contains(range.address)) {
-    memory_.read(range.address, out);
+    load_bodies(range.address, out);
   } else {
     copy_out(range.address, out);
   }
@@ -106,6 +106,19 @@ void ControlArea::copy_in(Address address, ByteView bytes) {
   }
 }
 
+// Each body is read under its offer's lock, since clearing the offer gives its memory to another.
+void ControlArea::load_bodies(Address address, std::span<std::byte> out) const {
+  const Layout& layout = memory_.layout();
+  while (!out.empty()) {
+    const uint64_t offer = layout.offer_bodies.index_of(address);
+    const uint64_t length = std::min(out.size(), raw(layout.offer_bodies.at(offer + 1)) - raw(address));
+    const std::lock_guard lock(lock_of(layout.offers.at(offer)));
+    bodies_.read(address, out.first(length));
+    address = address + length;
+    out = out.subspan(length);
+  }
+}
+
 Status ControlArea::store_body(const Call& call, const Range& range, ByteView bytes) {
   const Layout& layout = memory_.layout();
   const uint64_t offer = layout.offer_bodies.index_of(range.address);
@@ -117,8 +130,8 @@ Status ControlArea::store_body(const Call& call, const Range& range, ByteView by
     status = call.verdict(range.address + range.length <= layout.offer_bodies.at(offer + 1) &&
                           may_write_body(call.caller, seen));
   }
-  if (status == Status::kOk && !memory_.allocate(range.address, range.length)) status = Status::kNoMemory;
-  if (log(call, Op::kStore, status, range) == Status::kOk) memory_.write(range.address, bytes);
+  if (status == Status::kOk && !bodies_.make_room(range.address, range.length)) status = Status::kNoMemory;
+  if (log(call, Op::kStore, status, range) == Status::kOk) bodies_.write(range.address, bytes);
   return status;
 }
 
@@ -143,7 +156,7 @@ void ControlArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer&
 
   const Layout& layout = memory_.layout();
   if (layout.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kUnused) {
-    memory_.discard(layout.offer_bodies.at(layout.offers.index_of(cas.address)), kOfferBodyBytes);
+    bodies_.blank(layout.offer_bodies.at(layout.offers.index_of(cas.address)));
   }
 }
 

@@ -3,14 +3,15 @@
 #pragma once
 
 #include "device/census.h"
+#include "device/data.h"
 #include "device/staging.h"
 
 namespace tenure::device {
 
 class ControlArea {
  public:
-  ControlArea(Memory& memory, Staging& staging, const Census& census)
-      : memory_(memory), staging_(staging), census_(census) {}
+  ControlArea(Memory& memory, Staging& staging, const Census& census, Data& bodies)
+      : memory_(memory), staging_(staging), census_(census), bodies_(bodies) {}
 
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   Status store(const Call& call, const Range& range, ByteView bytes);
@@ -25,6 +26,7 @@ class ControlArea {
 
   void copy_out(Address address, std::span<std::byte> out) const;
   void copy_in(Address address, ByteView bytes);
+  void load_bodies(Address address, std::span<std::byte> out) const;
   Status store_body(const Call& call, const Range& range, ByteView bytes);
   Status judge(const Call& call, const Cas& cas, uint64_t seen);
   uint64_t word_at(Address address) const;
@@ -33,8 +35,9 @@ class ControlArea {
   Memory& memory_;
   Staging& staging_;
   const Census& census_;
+  Data& bodies_;
   SparseArray<LineLock> line_locks_{kLineLocks};
-  // Apart from the others, because a store to an offer's body holds one for long.
+  // Apart from the others, because an access to an offer's body holds one for long.
   SparseArray<SpinLock> offer_locks_{size_t{kMaxHeads} * kOffersPerHead};
 };
 

@@ -19,7 +19,7 @@ using enum Status;
 
 class CrashTest : public testing::Test, public Rig {
  protected:
-  CrashTest() : Rig({.blocks = 8, .latency = "none"}) {
+  CrashTest() : Rig({.blocks = 8, .latency = "none", .chunk_from = 128}) {
     claim(alice, 0, 3);
     for (uint32_t i = 0; i < 3; ++i) alice.store(block(i), "alice");
   }
@@ -118,6 +118,52 @@ TEST_F(CrashTest, FirstStoreNeverShowsTheLastOwnersBytesAndIsLoggedIfItLands) {
     return text + (std::ranges::any_of(after.sink.records, is_bobs) ? " logged" : "");
   });
   EXPECT_EQ(outcomes, (Outcomes{".....", "..... logged", "..b.. logged"}));
+}
+
+// Bob's stores get memory that is full of Alice's bytes.
+class ReusedMemoryTest : public CrashTest {
+ protected:
+  ReusedMemoryTest() {
+    alice.store(block(0), std::string(2 * kChunkBytes, 'a'));
+    release(alice, 0, 3);
+    device->tend_memory(kStart);
+    claim(bob, 4, 2);
+  }
+
+  // Each outcome has every byte of Bob's blocks that is neither zero nor this store's, and how much of it
+  // landed.
+  Outcomes kill_store(uint64_t offset, uint64_t length) {
+    const Range range{block(4) + offset, length};
+    const std::string payload =
+        std::string(reinterpret_cast<const char*>(&range), sizeof range) + std::string(length, 'b');
+    return kill_everywhere(bob, Op::kStore, bytes_of_all(payload), [&] {
+      const Client reader = after.connect(bob.identity());
+      std::string text = reader.load(block(4), 2 * kBlockBytes).text();
+      const auto landed = static_cast<uint64_t>(std::count(&text[offset], &text[offset + length], 'b'));
+      std::replace(&text[offset], &text[offset + length], 'b', '\0');
+      std::erase(text, '\0');
+      return text + (landed == 0 ? ", none" : landed == length ? ", all" : ", part");
+    });
+  }
+};
+
+TEST_F(ReusedMemoryTest, StoreInTheMiddleOfAPage) {
+  EXPECT_EQ(kill_store(1001, 7), (Outcomes{", none", ", all"}));
+}
+
+TEST_F(ReusedMemoryTest, StorePastAGapInAPage) {
+  ASSERT_EQ(bob.store(block(4) + 3, "kept"), kOk);
+  EXPECT_EQ(kill_store(300, 5), (Outcomes{"kept, none", "kept, all"}));
+}
+
+TEST_F(ReusedMemoryTest, StoreThatNeedsAnIndexAndCrossesIntoTheNextBlock) {
+  ASSERT_EQ(bob.store(block(4) + 3, "kept"), kOk);
+  EXPECT_EQ(kill_store(kBlockBytes - 3, 6), (Outcomes{"kept, none", "kept, part", "kept, all"}));
+}
+
+TEST_F(ReusedMemoryTest, UnalignedStoreThatTakesAChunk) {
+  ASSERT_EQ(bob.store(block(4) + 3, "kept"), kOk);
+  EXPECT_EQ(kill_store(kChunkBytes + 77, 130), (Outcomes{"kept, none", "kept, all"}));
 }
 
 TEST_F(CrashTest, FenceIsLoggedOnceIfItHappens) {

@@ -3,134 +3,200 @@
 namespace tenure::device {
 namespace {
 
-// A full block takes about 0.4 ms to discard.
-constexpr unsigned kBlocksPerScrub = 8;
+using Kind = Piece::Kind;
 
-// Calls visit(block, address, length) for the part of a range that lies in each block.
-template <typename Visit>
-void for_each_piece(Address address, uint64_t length, Visit visit) {
-  for (const Address end = address + length; address < end;) {
-    const Block block = block_at(address);
-    const Address next = std::min(end, address_of(block + 1));
-    visit(block, address, raw(next) - raw(address));
-    address = next;
-  }
-}
+constexpr size_t kRootsPerCollection = 32;
 
-// The pages of its block that a piece touches.
-template <typename Pages>
-Pages pages_of(Address address, uint64_t length) {
-  const uint64_t first = raw(address) % kBlockBytes / kPageBytes;
-  const uint64_t last = (raw(address) % kBlockBytes + length - 1) / kPageBytes;
-  Pages all = ~Pages();
-  return all >> (all.size() - (last - first + 1)) << first;
+constexpr uint64_t round_down(uint64_t bytes, uint64_t unit) { return bytes - bytes % unit; }
+
+// Only one thread uses a block at a time, but a kill must find its stores in the order that they were made.
+void publish(Piece& place, Piece piece) {
+  put(place, piece);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
 }  // namespace
 
-Data::Data(Memory& memory, uint64_t budget)
-    : memory_(memory),
-      budget_pages_(budget == 0 ? UINT64_MAX : budget / kPageBytes),
-      pages_(memory.layout().blocks),
-      queued_(memory.layout().segments()) {
-  queue_.reserve(memory.layout().segments());
-  if (memory.is_new()) return;
-  for (Block block{}; raw(block) < memory.layout().blocks; block = block + 1) {
-    if (memory.contents(block) >= Contents::kBlank) mark_blank(block);
+Data::Area Data::blocks_of(const Memory& memory) {
+  return {Address{}, kBlockBytes, memory.roots().first(memory.layout().blocks), memory.plan().block_arena};
+}
+
+Data::Area Data::bodies_of(const Memory& memory) {
+  return {memory.layout().offer_bodies.start, kOfferBodyBytes, memory.roots().subspan(memory.layout().blocks),
+          memory.plan().body_arena};
+}
+
+Data::Data(const Memory& memory, const Area& area, Arena::Limits limits, uint64_t chunk_from)
+    : area_(area),
+      unit_bits_(std::countr_zero(area.unit_bytes)),
+      chunk_from_(chunk_from),
+      arena_(memory, area.arena, limits) {
+  for (const Piece root : memory.written_part_of(area.roots)) {
+    if (root) arena_.keep(root);
+    if (root.kind() != Kind::kIndex) continue;
+    for (const Piece entry : entries_of(root)) {
+      if (entry) arena_.keep(entry);
+    }
   }
-  if (budget == 0) return;
-  memory.for_each_resident_range([this](Address address, uint64_t length) {
-    set_resident(address, length);
-    resident_pages_ += length / kPageBytes;
-  });
+  arena_.open();
 }
 
-void Data::mark_blank(Block block) {
-  put(memory_.contents(block), Contents::kBlank);
-  queue(segment_of(block));
+std::span<Piece> Data::entries_of(Piece index) const {
+  return {reinterpret_cast<Piece*>(arena_.bytes_of(index)), kBlockPages};
 }
 
-void Data::queue(Segment segment) {
-  if (std::atomic_ref(queued_[raw(segment)]).exchange(true)) return;
-  const std::lock_guard lock(queue_lock_);
-  queue_.push_back(segment);
+// The word of the piece that covers a byte, if any does.
+Piece* Data::find(Address address) const {
+  Piece& root = root_at(address);
+  const uint64_t offset = offset_of(address);
+  if (root.kind() != Kind::kIndex)
+    return root && offset >= root.start() && offset < root.end() ? &root : nullptr;
+  const std::span entries = entries_of(root);
+  Piece& chunk = entries[round_down(offset, kChunkBytes) / kPageBytes];
+  Piece& covering = chunk.kind() == Kind::kChunk ? chunk : entries[offset / kPageBytes];
+  return covering ? &covering : nullptr;
+}
+
+// Calls visit(piece, bytes before, offset in the piece, length) for the part of a range in each piece, and
+// with no piece for each page that has none.
+template <typename Visit>
+void Data::for_each_part(Address address, uint64_t length, Visit visit) const {
+  for (uint64_t done = 0; done < length;) {
+    Piece* piece = find(address + done);
+    const uint64_t size = piece != nullptr ? Piece::bytes_of(piece->kind()) : kPageBytes;
+    const uint64_t offset = offset_of(address + done) & (size - 1);
+    const uint64_t part = std::min(length - done, size - offset);
+    visit(piece, done, offset, part);
+    done += part;
+  }
 }
 
 void Data::read(Address address, std::span<std::byte> out) const {
-  for_each_piece(address, out.size(), [&](Block block, Address start, uint64_t length) {
-    const std::span piece = out.subspan(raw(start) - raw(address), length);
-    if (get(memory_.contents(block)) == Contents::kOwners) {
-      memory_.read(start, piece);
-    } else {
-      std::memset(piece.data(), 0, piece.size());
-    }
+  for_each_part(address, out.size(), [&](const Piece* piece, uint64_t done, uint64_t offset, uint64_t part) {
+    const uint64_t valid = piece != nullptr ? std::clamp(piece->valid(), offset, offset + part) - offset : 0;
+    if (valid != 0) std::memcpy(&out[done], arena_.bytes_of(*piece) + offset, valid);
+    std::memset(out.data() + done + valid, 0, part - valid);
   });
 }
 
-bool Data::discard_if_blank(Block block) {
-  Contents& contents = memory_.contents(block);
-  Contents blank = Contents::kBlank;
-  if (get(contents) != blank ||
-      !std::atomic_ref(contents).compare_exchange_strong(blank, Contents::kDiscarding)) {
-    return false;
-  }
-  memory_.discard(address_of(block), kBlockBytes);
-  resident_pages_ -= std::exchange(pages_[raw(block)], {}).count();
-  put(contents, Contents::kNone);
-  return true;
+void Data::write(Address address, ByteView bytes) {
+  for_each_part(address, bytes.size(), [&](Piece* piece, uint64_t done, uint64_t offset, uint64_t part) {
+    std::byte* memory = arena_.bytes_of(*piece);
+    std::memcpy(memory + offset, &bytes[done], part);
+    const uint64_t valid = piece->valid();
+    const uint64_t end = offset + part;
+    if (end <= valid) return;
+    const uint64_t longer = round_down(end + kLineBytes - 1, kLineBytes);
+    if (offset > valid) std::memset(memory + valid, 0, offset - valid);
+    std::memset(memory + end, 0, longer - end);
+    publish(*piece, piece->valid_up_to(longer));
+  });
 }
 
 bool Data::make_room(Address address, uint64_t length) {
-  for_each_piece(address, length, [this](Block block, Address, uint64_t) {
-    discard_if_blank(block);
-    wait_until([&] { return get(memory_.contents(block)) != Contents::kDiscarding; });
-    put(memory_.contents(block), Contents::kOwners);
-  });
-  // Memory that only waits to be scrubbed is no reason to refuse a store.
-  for (bool more = true; !allocate(address, length); more = scrub()) {
-    if (!more) return false;
+  for (uint64_t done = 0; done < length;) {
+    if (const Piece* piece = find(address + done)) {
+      done += piece->end() - offset_of(address + done);
+    } else if (!add_piece(address + done, length - done)) {
+      drop_unwritten(address, length);
+      return false;
+    }
   }
   return true;
 }
 
-bool Data::allocate(Address address, uint64_t length) {
-  uint64_t missing = 0;
-  for_each_piece(address, length, [&](Block block, Address start, uint64_t size) {
-    missing += (pages_of<Pages>(start, size) & ~pages_[raw(block)]).count();
-  });
-  if (missing == 0) return true;
-  const uint64_t resident = resident_pages_ += missing;
-  if (resident > budget_pages_ || !memory_.allocate(address, length)) {
-    resident_pages_ -= missing;
+// Covers the first byte of a range. Where no chunk can be had, single pages may still be free.
+bool Data::add_piece(Address address, uint64_t length) {
+  const uint64_t offset = offset_of(address);
+  const bool wants_chunk =
+      std::min(length, kChunkBytes - offset % kChunkBytes) >= chunk_from_ && !has_pages_near(address);
+  Piece piece = wants_chunk ? take(Kind::kChunk, round_down(offset, kChunkBytes)) : Piece();
+  if (!piece) piece = take(Kind::kPage, round_down(offset, kPageBytes));
+  if (!piece) return false;
+  Piece* place = place_for(Address{raw(address) - (offset - piece.start())});
+  if (place == nullptr) {
+    arena_.give_back(piece);
     return false;
   }
-  set_resident(address, length);
+  publish(*place, piece);
   return true;
 }
 
-void Data::set_resident(Address address, uint64_t length) {
-  for_each_piece(address, length, [this](Block block, Address start, uint64_t size) {
-    pages_[raw(block)] |= pages_of<Pages>(start, size);
+// Whether a chunk for this address would overlap a page.
+bool Data::has_pages_near(Address address) const {
+  const Piece root = root_at(address);
+  const uint64_t start = round_down(offset_of(address), kChunkBytes);
+  if (root.kind() != Kind::kIndex) return root && round_down(root.start(), kChunkBytes) == start;
+  const std::span near = entries_of(root).subspan(start / kPageBytes, kChunkPages);
+  return std::any_of(near.begin(), near.end(), [](Piece entry) { return static_cast<bool>(entry); });
+}
+
+// The empty word for a piece that starts at `address`. A block's second piece needs an index, which can fail.
+Piece* Data::place_for(Address address) {
+  Piece& root = root_at(address);
+  if (!root) return &root;
+  if (root.kind() != Kind::kIndex) {
+    const Piece index = take(Kind::kIndex, 0);
+    if (!index) return nullptr;
+    std::ranges::fill(entries_of(index), Piece());
+    entries_of(index)[root.start() / kPageBytes] = root;
+    publish(root, index);
+  }
+  return &entries_of(root)[offset_of(address) / kPageBytes];
+}
+
+// Memory that only waits to be collected is no reason to ask the system, or to refuse a store.
+Piece Data::take(Kind kind, uint64_t start) {
+  for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind)) {
+    const Piece piece = arena_.take(kind, start);
+    if (piece || !hopeful) return piece;
+  }
+}
+
+void Data::drop_unwritten(Address address, uint64_t length) {
+  for_each_part(address, length, [&](Piece* piece, uint64_t done, uint64_t, uint64_t) {
+    if (piece == nullptr || piece->valid() != 0) return;
+    retire(*piece);
+    Piece& root = root_at(address + done);
+    const auto is_empty = [](Piece entry) { return !entry; };
+    if (root.kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty)) retire(root);
   });
 }
 
-bool Data::scrub() {
-  std::unique_lock lock(queue_lock_);
-  if (queue_.empty()) return false;
-  const Segment segment = queue_.back();
-  queue_.pop_back();
-  lock.unlock();
+bool Data::adopt(Address address, ArenaPage chunk) {
+  Piece* place = place_for(address);
+  if (place == nullptr) return false;
+  const Piece piece = Piece(Kind::kChunk, chunk, offset_of(address)).valid_up_to(kChunkBytes);
+  arena_.keep(piece);
+  publish(*place, piece);
+  return true;
+}
 
-  // It reads too, to see the marks of those who queued it.
-  std::atomic_ref(queued_[raw(segment)]).exchange(false);
-  unsigned discarded = 0;
-  for (uint32_t i = 0; i < memory_.layout().blocks_in(segment) && discarded < kBlocksPerScrub; ++i) {
-    discarded += discard_if_blank(first_block_of(segment) + i) ? 1 : 0;
+void Data::retire(Piece& root) {
+  const Piece retired = root;
+  publish(root, Piece());
+  const SpinGuard guard(retired_lock_);
+  retired_.push_back(retired);
+}
+
+// Returns whether it found anything.
+bool Data::collect() {
+  const MutexLock collecting(collecting_);
+  std::array<Piece, kRootsPerCollection> roots;
+  size_t count = 0;
+  {
+    const SpinGuard guard(retired_lock_);
+    for (; count < roots.size() && !retired_.empty(); retired_.pop_back()) roots[count++] = retired_.back();
   }
-  if (discarded == kBlocksPerScrub) queue(segment);
-
-  lock.lock();
-  return !queue_.empty();
+  for (const Piece root : std::span(roots).first(count)) {
+    if (root.kind() == Kind::kIndex) {
+      for (const Piece entry : entries_of(root)) {
+        if (entry) arena_.give_back(entry);
+      }
+    }
+    arena_.give_back(root);
+  }
+  return count > 0;
 }
 
 }  // namespace tenure::device

@@ -4,8 +4,17 @@
 #include "device/mailbox.h"
 #include "device/request.h"
 #include "device/table.h"
+#include "device/upgrade.h"
 
 namespace tenure::device {
+namespace {
+
+const Memory& upgraded(const Memory& memory) {
+  finish_upgrade(memory);
+  return memory;
+}
+
+}  // namespace
 
 struct Device::Parts {
   explicit Parts(Options options)
@@ -13,14 +22,17 @@ struct Device::Parts {
         memory(options),
         staging(memory, lanes),
         census(memory),
-        data(memory, options.memory_budget),
+        data(upgraded(memory), Data::blocks_of(memory), {options.memory_budget, options.memory_ready},
+             options.chunk_from),
+        bodies(memory, Data::bodies_of(memory)),
         table(memory, staging, census, data),
-        control(memory, staging, census),
+        control(memory, staging, census, bodies),
         gate(memory, lanes),
         mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
                 std::move(options.clock)) {}
 
   void recover(DeviceTime now);
+  void publish_backing() const;
   Verdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
   Status load(const Call& call, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
@@ -36,6 +48,7 @@ struct Device::Parts {
   Staging staging;
   Census census;
   Data data;
+  Data bodies;
   Table table;
   ControlArea control;
   Gate gate;
@@ -54,6 +67,14 @@ void Device::Parts::recover(DeviceTime now) {
   });
   census.recount(now);
   mailbox.finish_fences(now);
+}
+
+void Device::Parts::publish_backing() const {
+  const Backing now = data.backing();
+  Backing& shown = memory.at(memory.layout().backing, 0);
+  put(shown.used, now.used);
+  put(shown.resident, now.resident);
+  put(shown.budget, now.budget);
 }
 
 Verdict Device::Parts::access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer) {
@@ -136,6 +157,7 @@ Verdict Device::Parts::refuse_malformed(const Call& call, Op op) {
 
 Device::Device(Options options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
   if (!parts_->memory.is_new()) parts_->recover(now);
+  parts_->publish_backing();
 }
 
 Device::~Device() = default;
@@ -178,6 +200,11 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
 
 size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
 
-bool Device::scrub() { return parts_->data.scrub(); }
+bool Device::tend_memory(DeviceTime now) {
+  const bool more_data = parts_->data.tend(now);
+  const bool more_bodies = parts_->bodies.tend(now);
+  parts_->publish_backing();
+  return more_data || more_bodies;
+}
 
 }  // namespace tenure::device

@@ -22,6 +22,8 @@ struct Options {
   BlockCount blocks = 0;
   std::string latency = "switched";  // or "multi-headed", "harsh", "none"
   uint64_t memory_budget = 0;        // bytes of data that may be resident; 0: as much as tmpfs gives
+  uint64_t memory_ready = 0;         // bytes to get from the system ahead of the stores that will need them
+  uint64_t chunk_from = 256 << 10;   // the least store that takes a chunk; tests lower it
   unsigned lanes = 1;
   DeviceId id_if_new{};  // random, from the caller
   // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
@@ -82,8 +84,9 @@ class Device {
   // Moves records from memory to `sink`, and returns how many. One thread calls this, every few milliseconds.
   size_t drain_log(log::Sink& sink, DeviceTime now);
 
-  // Gives back some of the memory behind free and blank blocks. Returns whether there is more to give.
-  bool scrub();
+  // Takes one step in making released memory ready, getting more or giving idle memory back. Returns whether
+  // there are more. One thread calls this, every few milliseconds.
+  bool tend_memory(DeviceTime now);
 
  private:
   struct Parts;

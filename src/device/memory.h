@@ -1,17 +1,19 @@
-// The file on tmpfs that is the device: everything that must outlive the server. See docs/formats/memory.md.
+// The file on tmpfs or hugetlbfs that is the device: everything that must outlive the server. See
+// docs/formats/memory.md.
 //
-// Touching a hole through a mapping kills the process when tmpfs is full. So whatever is mapped is allocated
-// before it is touched, and whatever stays sparse is reached by pread and pwrite.
+// Touching a hole through a mapping kills the process when the file system is full. So everything is
+// allocated before it is touched.
 #pragma once
 
 #include <mutex>
 
 #include "device/call.h"
-#include "device/sync.h"
+#include "device/piece.h"
 
 namespace tenure::device {
 
-inline constexpr uint32_t kMemoryVersion = 1;
+inline constexpr uint32_t kMemoryVersion = 2;
+inline constexpr uint64_t kHugePageBytes = 2 << 20;
 
 // What ties memory to one file and one boot. A copy has another.
 struct Birth {
@@ -39,6 +41,7 @@ struct Superblock {
   DeviceTime saved{};         // the sink has taken every record up to this stamp
   DeviceTime floor{};         // every later record has a higher stamp
   DeviceTime clock_origin{};
+  uint64_t upgrade_next = 0;  // not 0: layout 1 still has the contents from root `upgrade_next` - 1 on
 };
 
 // What only the device knows of a head.
@@ -46,14 +49,6 @@ struct HeadNotes {
   Incarnation clear_through{};  // no word names this incarnation or an earlier one
   Caller fencer;                // of the fence that is under way,
   Lane lane{};                  // whose ring has room for its record
-};
-
-// Whose bytes a block's memory holds.
-enum class Contents : uint8_t {
-  kNone,        // it has no memory
-  kOwners,      // the present owner's
-  kBlank,       // an earlier owner's: it reads as zeros
-  kDiscarding,  // blank, and someone is giving its memory back
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
@@ -65,24 +60,33 @@ struct Ring {
   alignas(kLineBytes) uint64_t drained;
 };
 
-static_assert(sizeof(Superblock) == 144 && sizeof(HeadNotes) == 40);
+static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const Options& options);
 
-// Where each part lies in the file.
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+  uint64_t end() const { return offset + bytes; }
+};
+
+// Where each part lies in the file. All that layout 1 had is where it was, so that an upgrade moves little.
 struct FilePlan {
+  static constexpr uint64_t kWindowBytes = 256 << 20;  // an arena is a whole number of these
+
   explicit FilePlan(const Layout& layout);
 
   uint64_t ring_records;  // a power of two
   uint64_t ring_bytes;
   uint64_t notes = kPageBytes;
-  uint64_t contents;
+  uint64_t old_contents;
   uint64_t control;  // the address space, from the control header to the end of the table
   uint64_t rings;
-  uint64_t bodies;  // the mapping ends here
-  uint64_t data;
-  uint64_t size;
+  FileRange old_bodies;  // the first mapping ends before these
+  FileRange block_arena;
+  FileRange body_arena;
+  FileRange roots;  // the file ends here
 };
 
 class Memory {
@@ -96,7 +100,6 @@ class Memory {
 
   Superblock& superblock() const { return *map_.as<Superblock>(); }
   HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
-  Contents& contents(Block block) const { return map_.as<Contents>(plan_.contents)[raw(block)]; }
   Ring& ring(Lane lane) const { return *map_.as<Ring>(ring_offset(lane)); }
   log::Record& record(Lane lane, uint64_t number) const {
     return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
@@ -127,12 +130,20 @@ class Memory {
   [[nodiscard]] bool back(Head head);
   [[nodiscard]] bool back(Address address, uint64_t length);
 
-  // Data blocks and offers' bodies.
-  [[nodiscard]] bool allocate(Address address, uint64_t length) const;
-  void discard(Address address, uint64_t length) const;
-  void read(Address address, std::span<std::byte> out) const;
-  void write(Address address, ByteView bytes) const;  // REQUIRES: allocated
-  void for_each_resident_range(const std::function<void(Address, uint64_t length)>& visit) const;  // of data
+  // A word for each data block, and then for each offer's body.
+  std::span<Piece> roots() const { return {roots_.as<Piece>(), layout_.blocks + layout_.offer_bodies.count}; }
+  // Without the roots at the end that cannot have been set, since touching those would take time.
+  std::span<Piece> written_part_of(std::span<Piece> roots) const;
+
+  Mapping map(FileRange range) const { return {file_, range.bytes, range.offset}; }
+  void discard(FileRange range) const;
+  // The most that an arena which holds so many bytes could hold, with what the file system has left.
+  uint64_t room(uint64_t held) const;
+
+  // For an upgrade from layout 1.
+  uint8_t old_contents(Block block) const { return map_.as<uint8_t>(plan_.old_contents)[raw(block)]; }
+  std::vector<FileRange> resident_parts_of(FileRange range) const;
+  void read(uint64_t offset, std::span<std::byte> out) const;
 
  private:
   // Slots, labels, release requests and offers: an array with an element for each head.
@@ -146,16 +157,19 @@ class Memory {
   uint64_t control_offset(Address address) const {
     return plan_.control + (raw(address) - raw(layout_.header.start));
   }
-  uint64_t sparse_offset(Address address) const;
   std::array<HeadArray, 4> head_arrays() const;
   bool allocate_file(uint64_t offset, uint64_t length) const;
+  void need(bool allocated) const;
+  void extend();
   void prepare(const Options& options);
 
   Layout layout_;
   FilePlan plan_;
+  std::filesystem::path path_;
   Fd file_;
   bool is_new_ = false;
   Mapping map_;
+  Mapping roots_;
   std::mutex backing_;
 };
 

@@ -4,7 +4,6 @@
 
 #include <fstream>
 #include <future>
-#include <sstream>
 
 #include "device/testing.h"
 #include "device/testing_image.h"
@@ -106,6 +105,11 @@ TEST_F(MemoryTest, HalfMadeMemoryIsMadeAgain) {
   expect_new_and_empty();
 }
 
+TEST_F(MemoryTest, MemoryThatOnlyGotItsSizeIsMadeAgain) {
+  patch(0, Bytes(sizeof(Superblock)));
+  expect_new_and_empty();
+}
+
 TEST_F(MemoryTest, TruncatedMemoryIsANewEmptyDevice) {
   device.reset();
   std::filesystem::resize_file(options.memory, kPageBytes);
@@ -114,7 +118,7 @@ TEST_F(MemoryTest, TruncatedMemoryIsANewEmptyDevice) {
 
 TEST_F(MemoryTest, UnknownLayoutIsRefusedUntouched) {
   patch(offsetof(Format, version), bytes_of(kMemoryVersion + 1));
-  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1"));
+  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1 or 2"));
 }
 
 TEST_F(MemoryTest, SomeOtherFileIsRefusedUntouched) {
@@ -165,26 +169,13 @@ TEST(Memory, SmallestAndRackSizedDevicesWorkToTheirLastByte) {
   }
 }
 
-void install_sample(const std::filesystem::path& path) {
-  Image image(path);
-  image.pieces.clear();
-  std::ifstream sample(TENURE_FORMATS "/memory-1.hex");
-  for (std::string line; std::getline(sample, line);) {
-    std::istringstream fields(line.substr(0, line.find('#')));
-    off_t offset = 0;
-    fields >> std::hex >> offset;
-    fields.ignore();
-    for (uint64_t word = 0; fields >> word;) {
-      std::ranges::copy(bytes_of(word), std::back_inserter(image.pieces[offset]));
-    }
-  }
-  image.pass_off_as(path);
-}
+class Sample : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Layout, Sample, testing::Values(1, 2));
 
-TEST(Memory, OpensTheSampleOfLayoutOne) {
+TEST_P(Sample, Opens) {
   Rig rig({.blocks = 4});
   rig.device.reset();
-  install_sample(rig.options.memory);
+  sample_image(GetParam()).pass_off_as(rig.options.memory);
 #ifdef TENURE_NARROW
   EXPECT_THROW(rig.open(), std::runtime_error);  // its words are wider than ours
 #else
@@ -196,6 +187,10 @@ TEST(Memory, OpensTheSampleOfLayoutOne) {
                                      .role = Role::kWorker,
                                      .slot = Slot{2}});
   EXPECT_EQ(holder.load(block(1), 8).text(), "sample\n\n");
+  EXPECT_EQ(holder.read<uint64_t>(block(1) + 64), 0);
+  if (GetParam() == 2) {
+    EXPECT_EQ(holder.load(block(1) + kChunkBytes, 5).text(), "chunk");
+  }
   EXPECT_EQ(holder.read<uint64_t>(block(2)), 0);
   EXPECT_EQ(rig.slot_record(1, 2).owned, 2);
   EXPECT_EQ(rig.manager.read<PolicyRecord>(rig.layout.policy.at(3)).banned.value(), 1);

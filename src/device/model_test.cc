@@ -116,7 +116,7 @@ class Trial : public Rig {
     RC_ASSERT(agent.command(Op::kOpenSlot, SlotCommand{who.epoch + 1, who.slot}) == kUnswept);
   }
   void restart() {
-    device->scrub();
+    device->tend_memory(kStart);
     open();
     for (Client& client : clients_) client = connect(client.identity());
   }

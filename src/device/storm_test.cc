@@ -170,7 +170,7 @@ class StormTest : public testing::Test, public Rig {
     const std::jthread drainer([this](const std::stop_token& stop) {
       for (WitnessSink disk(witness()); !stop.stop_requested(); std::this_thread::sleep_for(100us)) {
         device->drain_log(disk, kStart);
-        device->scrub();
+        device->tend_memory(kStart);
       }
     });
     std::vector<std::jthread> hosts;

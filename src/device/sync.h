@@ -1,6 +1,8 @@
 // What lanes use to share memory: atomic access to plain fields, and locks for a few nanoseconds' work.
 #pragma once
 
+#include <absl/base/thread_annotations.h>
+
 #include <atomic>
 #include <thread>
 
@@ -47,17 +49,28 @@ void wait_until(Condition done) {
   }
 }
 
-class SpinLock {
+class ABSL_LOCKABLE SpinLock {
  public:
-  void lock() {
+  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
     if (take()) return;
     wait_until([this] { return !get(held_) && take(); });
   }
-  void unlock() { put(held_, false); }
+  void unlock() ABSL_UNLOCK_FUNCTION() { put(held_, false); }
 
  private:
   bool take() { return !std::atomic_ref(held_).exchange(true, std::memory_order_acquire); }
   bool held_ = false;
+};
+
+// A std::lock_guard that clang's thread-safety analysis understands.
+class ABSL_SCOPED_LOCKABLE SpinGuard {
+ public:
+  explicit SpinGuard(SpinLock& lock) ABSL_EXCLUSIVE_LOCK_FUNCTION(lock) : lock_(lock) { lock.lock(); }
+  SpinGuard(const SpinGuard&) = delete;
+  ~SpinGuard() ABSL_UNLOCK_FUNCTION() { lock_.unlock(); }
+
+ private:
+  SpinLock& lock_;
 };
 
 // An array that starts as zero bytes and costs nothing until touched, for state that grows with the pool.

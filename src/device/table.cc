@@ -115,7 +115,7 @@ Table::Table(Memory& memory, Staging& staging, Census& census, Data& data)
 
 void Table::prefetch(Block block) const {
   __builtin_prefetch(&memory_.word(block), 1);
-  __builtin_prefetch(&memory_.contents(block));
+  data_.prefetch(address_of(block));
   __builtin_prefetch(&state_of(block), 1);
 }
 
@@ -264,7 +264,7 @@ bool Table::is_pinned(Block first, uint32_t blocks) const {
 // Safe to repeat, wherever a kill cut it short.
 void Table::apply(Block first, uint32_t words, Owner from, Owner to) {
   if (to == Owner()) {
-    for (uint32_t i = 0; i < words; ++i) data_.blank(first + i);
+    for (uint32_t i = 0; i < words; ++i) data_.blank(address_of(first + i));
   }
   for (Word& word : std::span(&memory_.word(first), words)) {
     if (word.owner() == from) put(word, word.passed_to(to));

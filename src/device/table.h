@@ -4,6 +4,8 @@
 // A data access instead pins its blocks, and only a CAS that would change a pinned word waits for it.
 #pragma once
 
+#include <bitset>
+
 #include "device/census.h"
 #include "device/data.h"
 #include "device/staging.h"

@@ -12,7 +12,8 @@
 namespace tenure::server {
 namespace {
 
-constexpr Duration kScrubInterval = 100ms;
+constexpr Duration kTendInterval = 10ms;
+constexpr uint64_t kMostReadyBytes = 64 << 20;
 constexpr Duration kRetryInterval = 100ms;
 
 Duration rest_after_saving(size_t records) {
@@ -55,7 +56,7 @@ Pool::Pool(const PoolOptions& options)
                 [this] { return problem(); }},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
-      scrubber_([this](const std::stop_token& stop) { scrub(stop); }) {
+      tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
   server_.start(*this);
 }
 
@@ -97,6 +98,7 @@ device::Options Pool::complete(const PoolOptions& options) {
   device.lanes = options.server.lanes.total();
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
   device.clock = device_now;
   device.clock_origin = clock_.origin;
   if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;
@@ -116,10 +118,10 @@ void Pool::save_log(const std::stop_token& stop) {
       log_is_failing_);
 }
 
-void Pool::scrub(const std::stop_token& stop) {
+void Pool::tend_memory(const std::stop_token& stop) {
   std::atomic<bool> failing = false;
   repeat(
-      "scrub", stop, [&] { return device_.scrub() ? 0s : kScrubInterval; }, failing);
+      "memory", stop, [&] { return device_.tend_memory(device_now()) ? 0s : kTendInterval; }, failing);
 }
 
 }  // namespace tenure::server

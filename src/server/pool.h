@@ -1,4 +1,4 @@
-// A running device: its memory, the threads that save its log and scrub it, and its server.
+// A running device: its memory, the threads that save its log and tend its memory, and its server.
 #pragma once
 
 #include <thread>
@@ -37,7 +37,7 @@ class Pool : private Backend {
   std::string problem() const;
   device::Options complete(const PoolOptions& options);
   void save_log(const std::stop_token& stop);
-  void scrub(const std::stop_token& stop);
+  void tend_memory(const std::stop_token& stop);
 
   const std::optional<log::LastWriter> last_writer_;
   const log::DeviceClock clock_;
@@ -50,7 +50,7 @@ class Pool : private Backend {
   std::atomic<bool> log_is_failing_ = false;
   Service service_;
   std::jthread saver_;
-  std::jthread scrubber_;
+  std::jthread tender_;
 };
 
 }  // namespace tenure::server

@@ -5,7 +5,8 @@
 namespace tenure::worker {
 namespace {
 
-// Pieces that fit a core's cache, and enough of them under way to keep the link busy.
+// Pieces that fit a core's cache and fill one of the device's chunks, and enough of them under way to keep
+// the link busy.
 constexpr uint64_t kPieceBytes = 256 << 10;
 constexpr unsigned kPiecesAtOnce = 8;
 
@@ -18,7 +19,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         handle_(std::move(handle)),
         start_(start),
         expect_(expect),
-        buffer_(buffer),
+        buffer_(std::move(buffer)),
         call_(std::move(done)) {}
 
   Cancel begin(Duration timeout) {
@@ -30,15 +31,15 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
  private:
   Port& port() const { return tenant_->port; }
-  bool writes() const { return std::holds_alternative<Source>(buffer_); }
+  bool writes() const { return buffer_.writes(); }
 
   Range range_at(uint64_t position) const {
     const uint64_t rest = size_of(buffer_) - position;
-    if (!handle_) return {Address{start_}, rest, expect_};
     const uint64_t offset = start_ + position;
+    const uint64_t piece = std::min(rest, kPieceBytes - offset % kPieceBytes);
+    if (!handle_) return {Address{offset}, expect_ == Word() ? rest : piece, expect_};
     const Entry& entry = handle_->entries[offset / kBlockBytes];
-    return {address_of(entry.block) + offset % kBlockBytes,
-            std::min(rest, kPieceBytes - offset % kPieceBytes), entry.word};
+    return {address_of(entry.block) + offset % kBlockBytes, piece, entry.word};
   }
 
   // A store that the link cannot pass on is copied into fresh memory, while every other call waits.
@@ -48,12 +49,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   void advance() {
-    while (!call_.answered() && sent_ < size_of(buffer_) && has_room()) {
+    while (!call_.answered() && !refusal_ && sent_ < size_of(buffer_) && has_room()) {
       ++unanswered_;
       sent_ += send(sent_);
     }
     if (unanswered_ > 0) return;
-    call_.answer(std::monostate());
+    refusal_ ? call_.answer(*refusal_) : call_.answer(std::monostate());
     if (handle_) handle_->end_access(turns_before_);
   }
 
@@ -65,7 +66,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     const bool stores = writes() && !stand_in;
     port().bulk().send(
         stores ? Op::kStore : Op::kLoad, bytes_of(range),
-        stores ? std::get<Source>(buffer_).subspan(position, range.length) : ByteView(),
+        stores ? buffer_.bytes(position, range.length, gathered_) : ByteView(),
         [self = shared_from_this(), position](const ReplyView& reply) { self->settle(position, reply); });
     return range.length;
   }
@@ -80,11 +81,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         send(position);
         return;
       }
+    } else if (reply.status == Status::kNoMemory) {
+      refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
       call_.answer(port().lost() ? fenced(port().cause()) : error_for(reply.status, reply.cause));
     } else if (!writes() && !call_.answered()) {
-      std::ranges::copy(reply.payload.first(range_at(position).length),
-                        std::get<Target>(buffer_).subspan(position).begin());
+      buffer_.fill(position, reply.payload.first(range_at(position).length));
     }
     --unanswered_;
     advance();
@@ -96,6 +98,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const Word expect_;
   const Buffer buffer_;
   Call<> call_;
+  Bytes gathered_;
+  std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
   uint64_t turns_before_ = 0;
   uint64_t sent_ = 0;
   unsigned unanswered_ = 0;
@@ -110,14 +114,15 @@ Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout,
   for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
     if (!handle->holds(index)) return fail(done, not_held());
   }
-  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, Word(), buffer,
+  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, Word(), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);
 }
 
 Cancel transfer_raw(std::shared_ptr<Tenant> tenant, Address address, Word expect, Buffer buffer,
                     Duration timeout, Done<> done) {
-  return make_recycled<Transfer>(std::move(tenant), nullptr, raw(address), expect, buffer, std::move(done))
+  return make_recycled<Transfer>(std::move(tenant), nullptr, raw(address), expect, std::move(buffer),
+                                 std::move(done))
       ->begin(timeout);
 }
 

@@ -53,7 +53,7 @@ def step_clock(tmp_path, monkeypatch):
 def recent_fences(cluster):
     done = cluster.tenure("events", "--since", "10m", "--json")
     assert "stalled" not in done.stderr
-    return [json.loads(line)["head"] for line in done.stdout.splitlines()]
+    return [event["head"] for event in map(json.loads, done.stdout.splitlines()) if event["op"] == "fence"]
 
 
 @pytest.mark.parametrize("then", ["running", "stopped", "restarted", "wiped"])

@@ -9,6 +9,10 @@ namespace {
 // Raw accesses keep away from the stamps, since any worker of a host may make them.
 constexpr uint64_t kRawOffset = 8192;
 
+// Unaligned, across a page and across a chunk, and at the same places in different pages, so that reused
+// memory has an earlier holder's stamp where a later one reads.
+constexpr auto kOddOffsets = std::to_array<uint64_t>({21, 1001, 4085, 16384, 16384 + 1001, (256 << 10) - 8});
+
 using Pair = std::array<uint64_t, 2>;
 
 worker::Buffer buffer_over(Pair& pair, bool writes) {
@@ -22,12 +26,17 @@ void User::read_every_claim() {
   for (const ClaimRef& claim : held_) access(claim, false, kPatient);
 }
 
-// Two stamps, at the start of a block or on both sides of it.
+// Two stamps: at the start of a block, on both sides of it, or somewhere inside.
 void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
   if (std::exchange(claim->busy, true)) return;
   const size_t blocks = claim->wins.size();
   const size_t block = chance_.one_in(2) ? blocks - 1 : chance_.below(std::min<size_t>(2, blocks));
-  const uint64_t offset = block * kBlockBytes - (block > 0 && chance_.one_in(4) ? sizeof(uint64_t) : 0);
+  uint64_t offset = block * kBlockBytes;
+  if (chance_.one_in(2)) {
+    offset += kOddOffsets[chance_.below(kOddOffsets.size())];
+  } else if (block > 0 && chance_.one_in(4)) {
+    offset -= sizeof(uint64_t);
+  }
   const bool was_let_go = claim->let_go[block] || claim->let_go[offset / kBlockBytes];
   // Freed with the answer, so that AddressSanitizer sees any later use.
   auto pair = std::make_unique<Pair>(Pair{chance_.bits(), chance_.bits()});

@@ -122,12 +122,11 @@ void time_data(Rig& rig) {
   for (uint32_t i = 0; i < kWritten; ++i) worker.store(block(i), full);
   const std::vector<Cas> release = rig.passing(Owner(), 0, kWritten);
   const double freeing = nanoseconds_of([&] { worker.swap(release); });
-  const double scrubbing = nanoseconds_of([&] {
-    while (rig.device->scrub()) {
-    }
+  const double collecting = nanoseconds_of([&] {
+    while (rig.device->tend_memory(kStart)) continue;
   });
-  fmt::print("a written block: {:.0f} ns to free, {:.0f} ns to scrub\n", freeing / kWritten,
-             scrubbing / kWritten);
+  fmt::print("a written block: {:.0f} ns to free, {:.0f} ns to make its memory ready again\n",
+             freeing / kWritten, collecting / kWritten);
 }
 
 void time_opening(BlockCount blocks, unsigned lanes) {
