@@ -29,6 +29,8 @@ saw a false leak there. `test_under_load_it_finds_the_leaks_and_nothing_else`, o
 
 Every build waits for three, which costs 0.3 s, and only when something has leaked.
 
+How the question reaches a host is in [a device's service](device-service.md).
+
 ## Measured
 
 On 32 cores with a load average of 150 to 200 from other work, so the wall times are high.

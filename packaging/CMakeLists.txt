@@ -20,7 +20,7 @@ install(TARGETS tenure_cli tenure-bench)
 install(TARGETS tenure EXPORT tenure)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/tenure TYPE INCLUDE)
 install(EXPORT tenure NAMESPACE tenure:: FILE tenure-config.cmake DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/tenure)
-write_basic_package_version_file(tenure-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tenure-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/tenure-config-version.cmake
   DESTINATION ${CMAKE_INSTALL_LIBDIR}/cmake/tenure)
 
