@@ -176,6 +176,20 @@ def curve(bench: Bench, targets: list[str]) -> None:
         show(f"curve/{target}", **{name: phase["claim_us"]["p99"] for name, phase in phases.items()})
 
 
+def cost(bench: Bench, targets: list[str]) -> None:
+    """The cores that rack.toml takes at several rates."""
+    workload = load("rack", *({"name": f"{k}k", "rate": k * 1000, "seconds": 2} for k in [20, 200, 800]))
+    for target in targets:
+        for name, phase in bench.run(workload, target)["phases"].items():
+            show(
+                f"cost-{name}/{target}",
+                **claims(phase),
+                release_p99=phase["release_us"]["p99"],
+                cores=phase["cpu_seconds"] / 2,
+                device_millicores=phase["cpu_seconds_of"]["devices"] / 2 * 1e3,
+            )
+
+
 def large(bench: Bench, targets: list[str]) -> None:
     """One worker's claims, one at a time."""
     for target in targets:
@@ -205,6 +219,7 @@ JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "reclaim": (reclaim, ["tenure"]),
     "search": (search, ["tenure", "valkey"]),
     "curve": (curve, TARGETS),
+    "cost": (cost, ["tenure", "echo"]),
     "large": (large, ["tenure"]),
     "untuned": (untuned, ["tenure"]),
 }

@@ -19,6 +19,7 @@ class Pipe {
   Buffer& input() { return input_; }
   Buffer& output() { return output_; }
   const Fd& socket() const { return socket_; }
+  bool encrypted() const { return cipher_.has_value(); }
   Ring* ring() { return ring_ ? &*ring_ : nullptr; }
 
   // What to ask epoll for, and what it then said.

@@ -9,7 +9,7 @@ BufferBudget::Loan::Loan(BufferBudget& budget, Account account, std::function<vo
 
 void BufferBudget::Loan::replace(size_t bytes) {
   if (bytes_ == 0 && bytes == 0) return;
-  const std::lock_guard lock(budget_.mutex_);
+  const MutexLock lock(budget_.mutex_);
   if (waiting_) {
     std::erase(budget_.waiters_, this);
     --balance_.waiters;
@@ -29,12 +29,12 @@ void BufferBudget::Loan::replace(size_t bytes) {
 bool BufferBudget::Loan::wanted() const { return held() && (budget_.exhausted_ || balance_.waiters > 0); }
 
 size_t BufferBudget::lent() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return lent_;
 }
 
 BufferBudget::Balance& BufferBudget::balance_of(Account account) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return balances_[account];
 }
 

@@ -4,14 +4,12 @@
 // it waits for more. Of those that wait, the account that holds the least goes first.
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <atomic>
 #include <functional>
 #include <map>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "server/limits.h"
 
 namespace tenure::server {
@@ -36,6 +34,8 @@ class BufferBudget {
     bool held() const { return bytes_ > 0 && !waiting_; }
     // Whether another connection waits for memory that this one holds.
     bool wanted() const;
+    // Whether a connection that has been stuck for this long must give it up.
+    bool forfeit(Duration stuck) const { return stuck >= budget_.stuck_for_ && wanted(); }
 
    private:
     friend class BufferBudget;
@@ -46,7 +46,8 @@ class BufferBudget {
     std::atomic<bool> waiting_ = false;
   };
 
-  BufferBudget(size_t most_each, size_t most) : most_each_(most_each), most_(most) {}
+  explicit BufferBudget(const Limits& limits)
+      : most_each_(limits.buffer_bytes_each), most_(limits.buffer_bytes), stuck_for_(limits.stuck_for) {}
 
   size_t lent() const;
 
@@ -63,8 +64,9 @@ class BufferBudget {
 
   const size_t most_each_;
   const size_t most_;
+  const Duration stuck_for_;
   std::atomic<bool> exhausted_ = false;  // a loan waits that its own account has room for
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::map<Account, Balance> balances_ ABSL_GUARDED_BY(mutex_);
   std::vector<Loan*> waiters_ ABSL_GUARDED_BY(mutex_);  // oldest first
   size_t lent_ ABSL_GUARDED_BY(mutex_) = 0;

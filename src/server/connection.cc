@@ -5,9 +5,15 @@
 namespace tenure::server {
 namespace {
 
-// One connection's share of a round.
-constexpr unsigned kRoundRequests = 256;
-constexpr size_t kRoundBytes = 16 << 10;
+// One connection's share of a round: it begins no more requests after this long, and it receives and sends
+// this much at most. The clock is read only once requests and replies of some size have passed.
+constexpr Duration kSlice = 25us;
+constexpr size_t kSliceBytes = 130 << 10;  // half of a transfer's piece, and its header
+constexpr size_t kBytesPerClockRead = 512;
+constexpr size_t kLargeRequest = 16 << 10;
+
+// A socket's reply that is due this soon is waited for, since coming back to it would take longer.
+constexpr Duration kWorthWaiting = 2us;
 
 // Past either of these, its requests wait.
 constexpr size_t kBacklogBytes = 64 << 10;
@@ -36,6 +42,9 @@ size_t largest_part(const net::Frame<RequestHeader>& frame) {
 
 }  // namespace
 
+// Encryption about doubles the time that a byte takes.
+size_t Connection::slice_bytes() const { return pipe_->encrypted() ? kSliceBytes / 2 : kSliceBytes; }
+
 bool Connection::backed_up() const {
   return pipe_->output().size() >= kBacklogBytes || holds_.size() >= kBacklogHolds;
 }
@@ -56,18 +65,16 @@ bool Connection::fund(const net::Frame<RequestHeader>& frame) {
 void Connection::borrow(size_t frame_bytes) {
   pipe_->trim();
   loan_covers_ = frame_bytes;
-  loan_reviewed_ = false;
   loan_.replace(frame_bytes == 0 ? 0 : 2 * frame_bytes + kLoanSlack);
 }
 
-bool Connection::review_memory() {
+bool Connection::review_memory(bool has_work) {
   const uint64_t moved = pipe_->progress() - std::exchange(progress_reviewed_, pipe_->progress());
   const bool in_use = funding_ != Funding::kNotAsked || pipe_->output().size() > kSmallBytes;
-  if (!in_use) {
-    if (moved == 0 || loan_.wanted()) borrow(0);
-    return true;
-  }
-  if (!std::exchange(loan_reviewed_, loan_.held()) || moved >= kLeastProgress || !loan_.wanted()) return true;
+  if (!in_use && (moved == 0 || loan_.wanted())) borrow(0);
+  const Instant now = Instant::clock::now();
+  if (!in_use || !loan_.held() || has_work || moved >= kLeastProgress) stuck_since_ = now;
+  if (!loan_.forfeit(now - stuck_since_)) return true;
   pipe_->fail();
   return false;
 }
@@ -75,7 +82,9 @@ bool Connection::review_memory() {
 void Connection::receive() {
   if (!wants_input() || !fund(net::first_frame<RequestHeader>(pipe_->input().view()))) return;
   if (!pipe_->readable()) return;
-  pipe_->receive(net::first_frame<RequestHeader>(pipe_->input().view()).missing);
+  const size_t missing = net::first_frame<RequestHeader>(pipe_->input().view()).missing;
+  pipe_->input().prepare(missing);  // so that a large frame is not moved as its parts come
+  pipe_->receive(std::min(missing, slice_bytes()));
   request_waits_ = net::first_frame<RequestHeader>(pipe_->input().view()).missing == 0;
 }
 
@@ -84,7 +93,8 @@ void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
   net::Buffer& input = pipe_->input();
   const net::Buffer& output = pipe_->output();
   const DeviceTime now = device_now();
-  for (size_t requests = 0, bytes = 0;; ++requests) {
+  size_t untimed_bytes = 0;
+  for (bool first = true;; first = false) {
     const auto frame = net::first_frame<RequestHeader>(input.view());
     request_waits_ = frame.whole();
     if (frame.malformed) {
@@ -93,7 +103,9 @@ void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
       say(Status::kBadRequest, now);
     }
     // A large request waits for a round of its own, so that the replies before it need not wait for it.
-    const bool had_share = requests == kRoundRequests || (requests > 0 && bytes + frame.size() > kRoundBytes);
+    const bool had_share = !first && (frame.size() > kLargeRequest ||
+                                      (untimed_bytes >= kBytesPerClockRead && device_now() >= now + kSlice));
+    untimed_bytes %= kBytesPerClockRead;
     if (!request_waits_ || had_share || backed_up() || !fund(frame)) return;
 
     // Funding may have moved the input.
@@ -102,7 +114,7 @@ void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
     const DeviceTime due = backend.execute(lane, session_, frame.header.op, payload, *this, now);
     funding_ = Funding::kNotAsked;
     hold(due, output.size() - before);
-    bytes += frame.size() + output.size() - before;
+    untimed_bytes += frame.size() + output.size() - before;
     input.consume(frame.size());
     ++tally.requests[raw(frame.header.op)];
   }
@@ -123,12 +135,15 @@ void Connection::hold(DeviceTime due, size_t bytes) {
 
 void Connection::transmit() {
   if (!holds_.empty()) {
-    const DeviceTime now = device_now();
+    DeviceTime now = device_now();
+    if (pipe_->ring() == nullptr && holds_.front().due < now + kWorthWaiting) {
+      while (now < holds_.front().due) now = device_now();
+    }
     auto hold = holds_.begin();
     for (; hold != holds_.end() && hold->due <= now; ++hold) released_ += hold->bytes;
     holds_.erase(holds_.begin(), hold);
   }
-  if (released_ > 0 || pipe_->stuck()) released_ -= pipe_->send(released_);
+  if (released_ > 0 || pipe_->stuck()) released_ -= pipe_->send(std::min(released_, slice_bytes()));
 }
 
 void Connection::ring(DeviceTime now) {
@@ -137,11 +152,13 @@ void Connection::ring(DeviceTime now) {
 
 DeviceTime Connection::next_work() const {
   if (request_waits_ && !blocked()) return DeviceTime::min();
+  // A round may have ended before this connection's turn.
+  if ((wants_input() && pipe_->readable()) || (released_ > 0 && !pipe_->stuck())) return DeviceTime::min();
   return holds_.empty() ? DeviceTime::max() : holds_.front().due;
 }
 
 bool Connection::finished() const {
-  if (pipe_->broken()) return true;
+  if (pipe_->broken()) return !wants_input() || !pipe_->readable();
   return (refused_ || pipe_->ended()) && !request_waits_ && pipe_->output().empty() && !pipe_->stuck();
 }
 

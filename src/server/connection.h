@@ -42,7 +42,7 @@ class Connection : private device::ReplyBuffer {
 
   // Reads once, unless a whole request waits already or the peer is behind with its replies.
   void receive();
-  // Runs a bounded number of whole requests.
+  // Runs whole requests for a bounded time.
   void execute(Backend& backend, device::Lane lane, Tally& tally);
   // Sends the replies that are due.
   void transmit();
@@ -51,7 +51,8 @@ class Connection : private device::ReplyBuffer {
 
   // Call at intervals. Gives back the memory that it does not use. If it is stuck in a large request or reply
   // while others wait for that memory, it breaks the connection and returns false.
-  bool review_memory();
+  // A connection that `has_work` for the lane is not stuck: it waits for its turn.
+  bool review_memory(bool has_work);
   bool has_new_loan() const { return funding_ == Funding::kAsked && !loan_.waiting(); }
 
   bool wants_input() const { return !refused_ && !request_waits_ && !blocked(); }
@@ -81,6 +82,7 @@ class Connection : private device::ReplyBuffer {
   void commit(size_t size) override { pipe_->output().commit(size); }
   void say(Status status, DeviceTime now);
   void hold(DeviceTime due, size_t bytes);
+  size_t slice_bytes() const;
   bool backed_up() const;
   bool blocked() const { return backed_up() || loan_.waiting(); }
 
@@ -88,7 +90,7 @@ class Connection : private device::ReplyBuffer {
   size_t loan_covers_ = 0;  // a request and a reply of up to this many bytes each
   Funding funding_ = Funding::kNotAsked;
   uint64_t progress_reviewed_ = 0;
-  bool loan_reviewed_ = false;  // it had this loan at the last review too
+  Instant stuck_since_ = Instant::clock::now();  // the last review that did not find it stuck
   const std::unique_ptr<net::Pipe> pipe_;
   const device::Session session_;
   std::vector<Hold> holds_;

@@ -1,58 +1,52 @@
 #include "server/lane.h"
 
-#include <pthread.h>
-
 #include "net/socket.h"
 #include "server/server.h"
 
 namespace tenure::server {
 namespace {
 
-// Each time that bytes move, a lane earns this much polling, and it can save up only so much. So it never
-// sleeps under load, and what it burns otherwise is in proportion to the traffic.
-constexpr Duration kPollEarned = 200us;
-constexpr Duration kPollSaved = 2ms;
+// Each time that a worker's bytes move, they earn the thread this much time awake. For a socket that is about
+// what a request costs when the thread has to be woken for it. A ring is only worth having while it is
+// polled.
+constexpr Duration kSocketEarns = 30us;
+constexpr Duration kRingEarns = 200us;
 
-// While it polls and only rings are busy, it looks at its sockets this often.
+// Once its sockets have been quiet for a while, a lane looks at them only at intervals.
+constexpr Duration kSocketsQuiet = 2ms;
 constexpr Duration kSocketInterval = 20us;
-// A sleep overshoots by about this much, so a shorter wait is spent awake.
-constexpr Duration kShortestSleep = 50us;
-constexpr Duration kTidyInterval = 500ms;
 
-constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service"});
+// A round ends after this long, so that newcomers get their place in the queue. Looking for them takes longer
+// with every connection that has work, so each of those lengthens the round.
+constexpr Duration kRound = 10us;
+constexpr Duration kRoundPerClient = 3us;
+
+constexpr Duration kTidyInterval = 500ms;
 
 }  // namespace
 
 Lane::Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts)
     : index_(index), purpose_(purpose), buffers_(buffers), cuts_(cuts) {}
 
-void Lane::start(Backend& backend) {
-  backend_ = &backend;
-  thread_ = std::thread([this] { run(); });
-}
-
 void Lane::stop() {
-  stopping_ = true;
-  poller_.wake();
-  if (thread_.joinable()) thread_.join();
   active_.clear();
   polled_.clear();
   clients_.clear();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   mail_ = {};
   connections_ = 0;
 }
 
 void Lane::adopt(Arrival arrival) {
   ++connections_;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   mail_.arrivals.push_back(std::move(arrival));
   has_mail_ = true;
   poller_.wake();
 }
 
 void Lane::ring(std::optional<Head> head) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (head) mail_.agents_rung.set(raw(*head));
   mail_.managers_rung |= !head;
   has_mail_ = true;
@@ -60,40 +54,33 @@ void Lane::ring(std::optional<Head> head) {
 }
 
 void Lane::loan_granted() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   mail_.loans_granted = true;
   has_mail_ = true;
   poller_.wake();
 }
 
-void Lane::run() {
-  pthread_setname_np(pthread_self(), kThreadNames[raw(purpose_)]);
-  while (!stopping_) {
-    purpose_ == Purpose::kWatch ? serve_beats_first() : serve_round();
-    wait(settle_round());
+Lane::Turn Lane::serve() {
+  const Instant began = net::steady_now();
+  poll(began);
+  if (began >= next_tidy_) {
+    tidy();
+    next_tidy_ = net::steady_now() + kTidyInterval;
   }
+  if (!news_ && began < next_work_) return {.next_work = next_work_};
+  purpose_ == Purpose::kWatch ? serve_beats_first() : serve_round(net::steady_now());
+  const Instant now = net::steady_now();
+  const Duration earned = settle_round(now);
+  return {now - began, earned, next_work_};
 }
 
-void Lane::wait(DeviceTime until) {
-  news_ = false;
-  Instant now = net::steady_now();
-  if (now >= next_tidy_) {
-    tidy();
-    next_tidy_ = now + kTidyInterval;
-  }
-  const DeviceTime device_time = device_now();
-  const Instant due = now + (std::clamp(until, device_time, device_time + kTidyInterval) - device_time);
-
-  for (spinner_.reset(now); due < now + kShortestSleep || (now < poll_until_ && spinner_.allowed(now));
-       now = net::steady_now()) {
-    poll(now);
-    if (news_ || now >= due || stopping_) return;
-    spinner_.pause(now);
-  }
+Instant Lane::doze() {
   for (Client* client : polled_) stop_polling(*client);
   polled_.clear();
-  look(news_ ? 0s : std::min(due, next_tidy_) - now);
+  return news_ ? Instant() : std::min(next_work_, next_tidy_);
 }
+
+void Lane::rouse(bool readable) { sockets_seen_ = readable ? Instant() : net::steady_now(); }
 
 void Lane::poll(Instant now) {
   for (Client* client : polled_) {
@@ -101,12 +88,12 @@ void Lane::poll(Instant now) {
   }
   if (now < sockets_busy_until_ || now >= sockets_seen_ + kSocketInterval) {
     sockets_seen_ = now;
-    look(0s);
+    look();
   }
 }
 
-void Lane::look(Duration timeout) {
-  poller_.wait(timeout);
+void Lane::look() {
+  poller_.wait(0s);
   poller_.dispatch();
   if (has_mail_) open_mail();
 }
@@ -122,7 +109,7 @@ void Lane::stop_polling(Client& client) {
 // Quiet clients give back their large buffers, and their rings stop making each round longer.
 void Lane::tidy() {
   for (Client& client : clients_) {
-    if (!client.connection.review_memory()) {
+    if (!client.connection.review_memory(client.active)) {
       ++tally_.stalled;
       activate(client);
     }
@@ -132,10 +119,12 @@ void Lane::tidy() {
 }
 
 void Lane::open_mail() {
-  std::unique_lock lock(mutex_);
-  Mail mail = std::exchange(mail_, {});
-  has_mail_ = false;
-  lock.unlock();
+  Mail mail;
+  {
+    const MutexLock lock(mutex_);
+    std::swap(mail, mail_);
+    has_mail_ = false;
+  }
 
   for (Arrival& arrival : mail.arrivals) {
     net::send_some(arrival.pipe->socket(), bytes_of(arrival.verdict), arrival.ring_memory);
@@ -185,12 +174,23 @@ bool Lane::is_cut(Client& client) {
   return cut;
 }
 
-void Lane::serve_round() {
-  for (Client* client : active_) {
-    if (is_cut(*client)) continue;
-    client->connection.receive();
-    execute(*client);
+// Of one account's clients, the one that has waited longest goes first: those that were served go to the
+// back.
+void Lane::serve_round(Instant now) {
+  const Instant end = now + kRound + kRoundPerClient * active_.size();
+  const auto rank = [this](const Client* client) { return queue_.rank(client->share); };
+  auto unserved = active_.begin();
+  while (unserved != active_.end() && now < end) {
+    const auto next = std::ranges::min_element(unserved, active_.end(), {}, rank);
+    std::rotate(unserved, next, next + 1);
+    Client& client = **unserved++;
+    if (is_cut(client)) continue;
+    client.connection.receive();
+    execute(client);
+    const Instant began = std::exchange(now, net::steady_now());
+    queue_.charge(client.share, now - began);
   }
+  std::rotate(active_.begin(), unserved, active_.end());
 }
 
 // A manager must not see a counter stand still while a beat that came before its poll is waiting here.
@@ -205,7 +205,7 @@ void Lane::serve_beats_first() {
     client->connection.receive();
     polled = true;
   }
-  if (polled) look(0s);
+  if (polled) look();
   for (Client* client : active_) {
     if (is_manager(client) || is_cut(*client)) continue;
     client->connection.receive();
@@ -221,9 +221,9 @@ void Lane::execute(Client& client) {
   client.connection.transmit();
 }
 
-// Drops from the active list those that can do without it. Returns when the rest need the next round.
-DeviceTime Lane::settle_round() {
-  const Instant now = net::steady_now();
+// Drops from the active list those that can do without it. Returns how much polling the round has earned.
+Duration Lane::settle_round(Instant now) {
+  Duration earned{};
   DeviceTime next = DeviceTime::max();
   std::erase_if(active_, [&](Client* client) {
     if (client->entry && client->connection.finished()) {
@@ -232,23 +232,30 @@ DeviceTime Lane::settle_round() {
       --connections_;
       return true;
     }
-    note_traffic(*client, now);
+    earned += note_traffic(*client, now);
     const DeviceTime due = client->entry ? settle(*client) : device_now() + kCutInterval;
     next = std::min(next, due);
     client->active = due != DeviceTime::max();
     return !client->active;
   });
-  return next;
+  news_ = false;
+  next_work_ = Instant::max();
+  if (next != DeviceTime::max()) {
+    const DeviceTime device_time = device_now();
+    next_work_ = now + (std::max(next, device_time) - device_time);
+  }
+  return earned;
 }
 
-void Lane::note_traffic(Client& client, Instant now) {
+Duration Lane::note_traffic(Client& client, Instant now) {
   net::Pipe& pipe = client.connection.pipe();
-  if (std::exchange(client.progress_seen, pipe.progress()) == pipe.progress()) return;
+  if (std::exchange(client.progress_seen, pipe.progress()) == pipe.progress()) return 0s;
   client.moved = true;
   // Daemons are in no such hurry, and their steady trickle would keep an idle device awake.
-  if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return;
-  poll_until_ = std::clamp(poll_until_ + kPollEarned, now + kPollEarned, now + kPollSaved);
-  if (pipe.ring() == nullptr) sockets_busy_until_ = now + kPollSaved;
+  if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return 0s;
+  if (pipe.ring() != nullptr) return kRingEarns;
+  sockets_busy_until_ = now + kSocketsQuiet;
+  return kSocketEarns;
 }
 
 // Sees to it that news from the client will be noticed, and returns when it has work without any.

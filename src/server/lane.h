@@ -1,17 +1,15 @@
-// One thread, and the connections that it serves in rounds.
+// A set of connections that one thread at a time serves, in rounds.
 #pragma once
-
-#include <absl/base/thread_annotations.h>
 
 #include <bitset>
 #include <list>
-#include <mutex>
-#include <thread>
 
+#include "base/mutex.h"
 #include "net/cuts.h"
 #include "net/handshake.h"
 #include "net/spinner.h"
 #include "server/connection.h"
+#include "server/fair_queue.h"
 #include "server/roster.h"
 
 namespace tenure::server {
@@ -31,12 +29,27 @@ struct Arrival {
 
 class Lane {
  public:
+  struct Turn {
+    Duration worked{};
+    Duration earned{};                   // how much polling its traffic is worth
+    Instant next_work = Instant::max();  // when it has work with nothing more from its clients
+  };
+
   // `cuts` may be null.
   Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts);
   ~Lane() { stop(); }
 
-  void start(Backend& backend);
+  void start(Backend& backend) { backend_ = &backend; }
+  // Closes every connection.
   void stop();
+
+  // Looks for news without waiting, and serves one short round if there is work.
+  Turn serve();
+  // Makes descriptor() readable for any news, and returns when the lane needs serving without any.
+  Instant doze();
+  // Call after a doze, with whether descriptor() was found readable.
+  void rouse(bool readable);
+  int descriptor() const { return poller_.descriptor(); }
 
   // These are safe from any thread.
   void adopt(Arrival arrival);
@@ -48,10 +61,12 @@ class Lane {
  private:
   struct Client {
     Client(Arrival& arrival, Lane& lane)
-        : connection(std::move(arrival.pipe), arrival.session, lane.buffers_,
+        : share(lane.queue_.share_of(Account::of(arrival.session.identity))),
+          connection(std::move(arrival.pipe), arrival.session, lane.buffers_,
                      [&lane] { lane.loan_granted(); }),
           on_roster(std::move(arrival.place)) {}
 
+    FairQueue::Share& share;
     Connection connection;
     const std::unique_ptr<Roster::Entry> on_roster;
     std::list<Client>::iterator place;
@@ -71,10 +86,8 @@ class Lane {
   };
 
   void loan_granted();
-  void run();
-  void wait(DeviceTime until);
   void poll(Instant now);
-  void look(Duration timeout);
+  void look();
   void stop_polling(Client& client);
   void tidy();
   void open_mail();
@@ -82,11 +95,11 @@ class Lane {
   void watch(Client& client);
   void activate(Client& client);
   bool is_cut(Client& client);
-  void serve_round();
+  void serve_round(Instant now);
   void serve_beats_first();
   void execute(Client& client);
-  DeviceTime settle_round();
-  void note_traffic(Client& client, Instant now);
+  Duration settle_round(Instant now);
+  Duration note_traffic(Client& client, Instant now);
   DeviceTime settle(Client& client);
 
   const device::Lane index_;
@@ -99,20 +112,18 @@ class Lane {
   std::list<Client> clients_;
   std::vector<Client*> active_;  // those that epoll alone would not bring back in time
   std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
-  bool news_ = false;            // a client has been activated during this wait
-  net::Spinner spinner_;
-  Instant poll_until_{};
+  bool news_ = false;            // a client has been activated since the last round
+  FairQueue queue_;
+  Instant next_work_ = Instant::max();
   Instant sockets_busy_until_{};
   Instant sockets_seen_{};
   Instant next_tidy_{};
   Tally tally_;
 
-  std::mutex mutex_;
+  Mutex mutex_;
   Mail mail_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> has_mail_ = false;
   std::atomic<size_t> connections_ = 0;
-  std::atomic<bool> stopping_ = false;
-  std::thread thread_;
 };
 
 }  // namespace tenure::server

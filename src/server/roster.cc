@@ -8,7 +8,7 @@ namespace tenure::server {
 
 Roster::Entry::Entry(Roster& roster, const Identity& who, const Fd& socket)
     : roster_(roster), who_(who), socket_(socket.get()) {
-  const std::lock_guard lock(roster.mutex_);
+  const MutexLock lock(roster.mutex_);
   Entries& own = roster.accounts_[Account::of(who)];
   own.push_back(this);
   ++roster.count_;
@@ -21,12 +21,12 @@ Roster::Entry::Entry(Roster& roster, const Identity& who, const Fd& socket)
 }
 
 Roster::Entry::~Entry() {
-  const std::lock_guard lock(roster_.mutex_);
+  const MutexLock lock(roster_.mutex_);
   roster_.count_ -= std::erase(roster_.accounts_[Account::of(who_)], this);
 }
 
 uint64_t Roster::evictions() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return evictions_;
 }
 

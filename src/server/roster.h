@@ -4,13 +4,11 @@
 // for a minute. The account that is over its limit, or else the one with the most, loses a connection.
 #pragma once
 
-#include <absl/base/thread_annotations.h>
-
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/mutex.h"
 #include "base/system.h"
 #include "server/limits.h"
 
@@ -45,7 +43,7 @@ class Roster {
 
   const size_t most_each_;
   const size_t most_;
-  mutable std::mutex mutex_;
+  mutable Mutex mutex_;
   std::map<Account, Entries> accounts_ ABSL_GUARDED_BY(mutex_);
   size_t count_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t evictions_ ABSL_GUARDED_BY(mutex_) = 0;

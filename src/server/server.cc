@@ -7,11 +7,13 @@
 
 #include "cluster/address.h"
 #include "server/acceptor.h"
+#include "server/lane_threads.h"
 
 namespace tenure::server {
 namespace {
 
 constexpr device::Lane kAcceptorLane{0};
+constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service"});  // by Purpose
 
 // Leaves descriptors for handshakes and files, so that a manager can always connect.
 size_t most_connections(const Limits& limits) {
@@ -24,11 +26,12 @@ size_t most_connections(const Limits& limits) {
 
 LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
-  if (claims == 0) claims = std::clamp(cores / 4, 1U, 8U);
-  const LaneCounts counts{.claims = claims, .bulk = std::clamp(claims / 2, 1U, 4U)};
+  if (claims == 0) claims = std::clamp(cores * 3 / 4, 1U, 8U);
+  LaneCounts counts{.claims = claims, .bulk = 1, .cores = cores};
   if (const unsigned most = device::kMaxLanes - 3 - counts.bulk; counts.claims > most) {
     throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
   }
+  counts.bulk = std::clamp(cores, 1U, std::min(16U, 1 + device::kMaxLanes - counts.total()));
   return counts;
 }
 
@@ -41,6 +44,7 @@ struct Server::Parts {
   Roster roster;
   BufferBudget buffers;
   std::deque<Lane> lanes;  // the watch lane first
+  std::deque<LaneThreads> threads;
   Count failed_handshakes;
   std::optional<Acceptor> acceptor;
 };
@@ -49,7 +53,7 @@ Server::Parts::Parts(Options given)
     : options(std::move(given)),
       cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)),
       roster(options.limits.connections_each, most_connections(options.limits)),
-      buffers(options.limits.buffer_bytes_each, options.limits.buffer_bytes) {
+      buffers(options.limits) {
   const auto add = [&](Purpose purpose, unsigned count) {
     while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, buffers, cuts.get());
   };
@@ -73,11 +77,25 @@ Server::~Server() { stop(); }
 void Server::start(Backend& backend) {
   parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),
                            parts_->failed_handshakes, std::bind_front(&Parts::assign, parts_.get()));
-  for (Lane& lane : parts_->lanes) lane.start(backend);
+  std::map<Purpose, std::vector<Lane*>> by_purpose;
+  for (Lane& lane : parts_->lanes) {
+    lane.start(backend);
+    by_purpose[lane.purpose()].push_back(&lane);
+  }
+  const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores) -> const LaneThreads& {
+    return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
+                                        std::move(free_cores));
+  };
+  const LaneCounts& counts = parts_->options.lanes;
+  const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
+  // Transfers get the cores that claims leave, since a claims thread that lost its core would hold up a lane.
+  serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
+  for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
 }
 
 void Server::stop() {
   parts_->acceptor.reset();
+  while (!parts_->threads.empty()) parts_->threads.pop_back();  // the bulk threads look at the claims threads
   for (Lane& lane : parts_->lanes) lane.stop();
 }
 

@@ -1,5 +1,5 @@
 // Serves a backend over TCP and shared-memory rings. One thread shakes hands, and gives each connection to
-// a lane: a thread that serves connections of one purpose only.
+// a lane: a set of connections of one purpose. Each purpose has threads of its own for its lanes.
 #pragma once
 
 #include "server/backend.h"
@@ -11,12 +11,12 @@ namespace tenure::server {
 struct LaneCounts {
   // `claims` of 0: to suit the cores that this process may use, and shares with `devices` - 1 like it.
   static LaneCounts to_suit(unsigned claims = 0, unsigned devices = 1);
-  unsigned total() const {
-    return claims + bulk + 3;
-  }  // with one each for watching, the service and handshakes
+  // With one each for watching, the service and handshakes.
+  unsigned total() const { return claims + bulk + 3; }
 
   unsigned claims = 1;
   unsigned bulk = 1;
+  unsigned cores = 2;  // that the threads of both kinds share
 };
 
 struct Options {
