@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import random
 import time
 
@@ -10,7 +11,8 @@ import pytest
 import tenure
 import tenure.aio
 from faults import settles_at
-from harness import BLOCK
+from harness import BLOCK, wait_until
+from monitoring import address, get
 from wiretap import *  # noqa: F403
 
 
@@ -153,8 +155,8 @@ def test_an_accept_that_is_undone_with_the_inbox_full_keeps_the_contents_for_the
 def test_a_worker_that_stalls_for_four_seconds_in_mid_step_loses_nothing(tapped, party):
     cluster, tap = tapped()
     giver, receiver = cluster.spawn_worker(0), cluster.spawn_worker(1)
-    giver.begin("claim = worker.claim(200); claim.write(0, b'kept')")
-    giver.finish()
+    giver.execute("claim = worker.claim(200); claim.write(0, b'kept')")
+    giver.execute("worker.claim().give(1, 'other')")  # so that janitors watch this inbox closely
     steps = {
         "giver": (giver, "claim.give(1, 'kv', timeout=60)"),
         "receiver": (receiver, "assert worker.accept('kv', timeout=60).read(0, 4) == b'kept'"),
@@ -241,3 +243,19 @@ def test_a_worker_that_claims_again_what_it_returned_is_asked_again(cluster, way
     again = heard.get(timeout=30)
     assert (again.amount, again.claims) == (5, [claim.id] if way[0] == "--range" else [])
     assert heard.get(timeout=1.5) is None
+
+
+def test_the_giver_chooses_the_deadline_and_an_expiry_is_an_event_and_a_metric(configure):
+    cluster = configure().up()
+    giver = cluster.connect(0)
+    stamped(giver).give(1, "long", lifetime=3600)
+    stamped(giver, 5).give(1, "short", lifetime=0.2)
+    wait_until(lambda: cluster.status()["offered"] == 3)
+    [standing] = tenure.Fabric(cluster.dir).list().extents
+    assert (standing.tag, standing.time_left > 3500) == ("long", True)
+
+    [event] = map(json.loads, wait_until(lambda: cluster.tenure("events", "--json").stdout.splitlines()))
+    assert (event["op"], event["head"], event["blocks_lost"]) == ("expire", 1, 5)
+    counted = r'tenure_offers_expired_total{host="host-1"} 1'
+    wait_until(lambda: counted in get(address(cluster, "manager"), "/metrics")[1])
+    cluster.audit()
