@@ -143,7 +143,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("links", nargs="+", choices=["shm", "tcp", "encrypted", "bare"])
     parser.add_argument(
-        "--reclaim", type=int, metavar="WHOLE", help="also reclaim, with so many whole blocks"
+        "--reclaim", type=int, metavar="WHOLE", help="also reclaim, with so many whole"
     )
     arguments = parser.parse_args()
     with multiprocessing.Pool(WRITERS) as others:

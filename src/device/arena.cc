@@ -12,6 +12,7 @@ static_assert(kChunkPages == 64);
 
 // Memory that has lain ready for a whole period goes back to the system.
 constexpr Duration kPeriod = 3s;
+constexpr uint64_t kChunksPerRefill = 16;  // for each thread
 
 uint64_t charge_for(Kind kind) { return kind == Kind::kIndex ? 0 : Piece::bytes_of(kind); }
 
@@ -157,6 +158,18 @@ bool Arena::grow() {
   return true;
 }
 
+// One caller writes several times faster than one thread gets memory, so a large shortfall takes several.
+bool Arena::refill(uint64_t missing) {
+  const auto grow_some = [this](uint64_t chunks) {
+    while (chunks > 0 && grow()) --chunks;
+    return chunks == 0;
+  };
+  static const uint64_t kMostThreads = std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
+  std::vector<std::jthread> helpers(std::clamp<uint64_t>(missing / kChunksPerRefill, 1, kMostThreads) - 1);
+  for (std::jthread& helper : helpers) helper = std::jthread(grow_some, kChunksPerRefill);
+  return grow_some(std::min(missing, kChunksPerRefill));
+}
+
 // REQUIRES: the chunk is in transit.
 void Arena::vacate(Chunk chunk) {
   const MutexLock vacancy(vacancy_lock_);
@@ -190,6 +203,7 @@ bool Arena::balance(DeviceTime now) {
   }
   const uint64_t goal = ready_goal();
   std::optional<Chunk> idle;
+  uint64_t missing = 0;
   {
     const SpinGuard guard(lock_);
     if (period_is_over) surplus_ = std::exchange(fewest_ready_, ready_.size());
@@ -200,11 +214,10 @@ bool Arena::balance(DeviceTime now) {
       --surplus_;
       --fewest_ready_;
       ++chunks_in_transit_;
-    } else if (ready_.size() >= goal) {
-      return false;
     }
+    missing = goal - std::min<uint64_t>(goal, ready_.size());
   }
-  if (!idle) return grow();
+  if (!idle) return missing > 0 && refill(missing);
   vacate(*idle);
   return true;
 }

@@ -57,6 +57,7 @@ class Arena {
   std::optional<Chunk> pop_ready() ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
   std::byte* map(Chunk chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(vacancy_lock_);
   bool grow();
+  bool refill(uint64_t missing);
   void vacate(Chunk chunk);
   uint64_t ready_goal() const;
 

@@ -147,6 +147,7 @@ Piece* Data::place_for(Address address) {
 
 // Memory that only waits to be collected is no reason to ask the system, or to refuse a store.
 Piece Data::take(Kind kind, uint64_t start) {
+  if (kind == Kind::kChunk) collect();  // what was released last may still be in a cache
   for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind)) {
     const Piece piece = arena_.take(kind, start);
     if (piece || !hopeful) return piece;
