@@ -18,6 +18,7 @@ QUICK = {
     "core": ["OPS=2 FAULTS=2", "OPS=4 FAULTS=0", "OPS=3 FAULTS=1 WRAP=1"],
     "offers": ["OFFERS=1 ACCEPTS=2 FAULTS=2", "OFFERS=2 ACCEPTS=1 FAULTS=1"],
     "handover": ["FAULTS=5"],
+    "reserve": ["OPS=6"],
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
@@ -27,6 +28,7 @@ LONG = {
         "OFFERS=1 ACCEPTS=3 FAULTS=3",
     ],
     "handover": ["FAULTS=9"],
+    "reserve": ["OPS=12"],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {
