@@ -73,6 +73,7 @@ struct Config {
   Key root_key() const;
   Key managers_key() const;
   HeadKey head_key(Head head) const;
+  std::optional<Key> next_root_key() const;  // only while keys are being rotated
 };
 
 inline constexpr std::string_view kConfigFile = "cluster.toml";

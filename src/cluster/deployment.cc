@@ -9,6 +9,7 @@
 
 #include "cluster/address.h"
 #include "cluster/config_file.h"
+#include "cluster/key_rotation.h"
 #include "cluster/keys.h"
 #include "cluster/runtime_folder.h"
 #include "cluster/toml.h"
@@ -172,8 +173,7 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
 Editor::Editor(const Path& dir)
     : lock_(lock_keys(dir)),
       text_(read_file(canonical_folder(dir) / kConfigFile)),
-      config_(parse_config(dir, text_)),
-      root_(config_.root_key()) {
+      config_(parse_config(dir, text_)) {
   if (!text_.ends_with('\n')) text_ += '\n';
 }
 
@@ -202,7 +202,10 @@ DeviceIndex Editor::add_device(BlockCount blocks, const std::string& address) {
   device.http = places.http(kDeviceHttpPort + index);
   const std::string text = text_ + render(device);
   parse_draft(config_.dir, text);
-  write_root_key(keys_of(config_, machine_of(device)), root_);
+  const Path keys = keys_of(config_, machine_of(device));
+  write_root_key(keys, config_.root_key());
+  if (const std::optional<Key> next = config_.next_root_key())
+    write_key(keys / kNextRootFile, {.key = *next});
   commit(text);
   return static_cast<DeviceIndex>(index);
 }
@@ -230,7 +233,8 @@ std::string Editor::without(const HostConfig& host) const {
 
 void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text) {
   const Config next = parse_draft(config_.dir, text);
-  write_head_key(config_.keys, root_, host.head, generation);
+  const Key root = KeyRotation(config_).root_of_hosts();
+  write_head_key(config_.keys, root, host.head, generation);
   if (const Path old = machine_folder(config_, host.name); !old.empty()) {
     remove(head_key_file(old / "keys", host.head));
     // The machine may run other daemons too.
@@ -240,7 +244,7 @@ void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text
     }
   }
   for (const HostConfig& heir : next.hosts) {
-    if (heir.head == host.head) write_head_key(keys_of(next, heir.name), root_, heir.head, generation);
+    if (heir.head == host.head) write_head_key(keys_of(next, heir.name), root, heir.head, generation);
   }
   commit(text);
 }

@@ -51,7 +51,6 @@ class Editor {
   Fd lock_;
   std::string text_;
   Config config_;
-  Key root_;
 };
 
 }  // namespace tenure::cluster

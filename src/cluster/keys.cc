@@ -13,8 +13,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFormat = "tenure-key-1";
-constexpr std::string_view kRootFile = "root.key";
-constexpr std::string_view kManagersFile = "managers.key";
+
+}  // namespace
 
 void write_key(const Path& file, const HeadKey& key) {
   if (create_directories(file.parent_path())) permissions(file.parent_path(), fs::perms::owner_all);
@@ -45,12 +45,15 @@ HeadKey read_key(const Path& file, std::string_view whose) {
   return key;
 }
 
-}  // namespace
-
 Path head_key_file(const Path& keys, Head head) { return keys / fmt::format("head-{}.key", raw(head)); }
 
 Key Config::root_key() const {
   return read_key(keys / kRootFile, "the root key, which devices and the admin folder have").key;
+}
+
+std::optional<Key> Config::next_root_key() const {
+  if (!exists(keys / kNextRootFile)) return std::nullopt;
+  return read_key(keys / kNextRootFile, "the next root key").key;
 }
 
 Key Config::managers_key() const {

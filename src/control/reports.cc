@@ -20,6 +20,7 @@ DeviceReport parse_report(const Reply& reply) {
       report.notices.push_back(
           {notice.at("role"), notice.at("index"), duration(notice.at("age_ns")), notice.at("problem")});
     }
+    json.at("on_next_key").get_to(report.on_next_key);
     return report;
   } catch (const Json::exception&) {
     return {};

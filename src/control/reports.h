@@ -1,6 +1,8 @@
 // What each device's service reports about the device, and about the daemons that send it notices.
 #pragma once
 
+#include <set>
+
 #include "control/service_links.h"
 
 namespace tenure::control {
@@ -18,6 +20,7 @@ struct DeviceReport {
   std::string problem;
   std::optional<DeviceTime> memory_lost_at;
   std::vector<Notice> notices;
+  std::set<std::pair<Role, Head>> on_next_key;  // who has connected with a key from the next root
 };
 
 // REQUIRES: `links` have the managers' key.

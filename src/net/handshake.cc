@@ -84,7 +84,11 @@ ByteView DeviceHandshake::advance() {
       expect(client_proof_);
       return bytes_of(challenge_);
     case Stage::kProof:
-      if (!check(client_proof_, Use::kClientProof)) return bytes_of(verdict_);
+      if (!check(client_proof_, Use::kClientProof) && next_root_) {
+        key_ = key_of(*next_root_, hello_.identity);
+        used_next_root_ = check(client_proof_, Use::kClientProof);
+      }
+      if (!proved_) return bytes_of(verdict_);
   }
   return {};
 }

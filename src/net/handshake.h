@@ -111,6 +111,9 @@ class ClientHandshake : public Handshake {
 class DeviceHandshake : public Handshake {
  public:
   DeviceHandshake(const Key& root, bool encrypt, const Key& nonce = random_key());
+  // While keys are rotated, those that derive from this root are good as well. Call it before any byte comes.
+  void allow_next_root(const Key& root) { next_root_ = root; }
+  bool used_next_root() const { return used_next_root_; }
 
   // Who the peer says it is, once it has.
   const Identity* identity() const { return stage_ >= Stage::kProof ? &hello_.identity : nullptr; }
@@ -118,6 +121,9 @@ class DeviceHandshake : public Handshake {
 
  private:
   ByteView advance() override;
+
+  std::optional<Key> next_root_;
+  bool used_next_root_ = false;
 };
 
 }  // namespace tenure::net

@@ -21,7 +21,9 @@ Acceptor::Caller::Caller(Fd accepted, const Options& options, bool wants_ring)
     : socket(std::move(accepted)),
       wants_ring(wants_ring),
       handshake(options.root_key, !wants_ring && (options.encrypt_loopback || !net::is_local(socket))),
-      deadline(net::steady_now() + options.handshake_limit) {}
+      deadline(net::steady_now() + options.handshake_limit) {
+  if (options.next_root_key) handshake.allow_next_root(*options.next_root_key);
+}
 
 Acceptor::Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
                    Count& failures, Admitted admitted)
@@ -169,6 +171,7 @@ void Acceptor::conclude(Caller& caller) {
     net::send_some(caller.socket, bytes_of(arrival.verdict), {});
     return;
   }
+  if (caller.handshake.used_next_root() && options_.on_next_key) options_.on_next_key(who);
   std::optional<net::Ring> ring;
   if (caller.wants_ring) {
     arrival.ring_memory = net::Ring::make_memory(ring_capacity(who.purpose));

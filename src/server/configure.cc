@@ -19,6 +19,7 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
   return {.server = {.listen = device.listen,
                      .ring_socket = device.ring_socket,
                      .root_key = config.root_key(),
+                     .next_root_key = config.next_root_key(),
                      .index = static_cast<DeviceIndex>(index),
                      .encrypt_loopback = config.encrypt_loopback,
                      .lanes = LaneCounts::to_suit(device.threads, neighbours)},

@@ -46,7 +46,7 @@ void repeat(const char* job, const std::stop_token& stop, const std::function<Du
 Pool::Pool(const PoolOptions& options)
     : last_writer_(log::last_writer(options.log, options.device.first_block, options.device.blocks)),
       clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
-      server_(options.server),
+      server_(complete(options.server)),
       device_(complete(options), device_now()),
       log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
       memory_path_(options.device.memory),
@@ -91,6 +91,11 @@ std::string Pool::problem() const {
         ring_path_.string());
   }
   return "";
+}
+
+Options Pool::complete(Options server) {
+  server.on_next_key = [this](const Identity& who) { service_.note_next_key(who); };
+  return server;
 }
 
 device::Options Pool::complete(const PoolOptions& options) {

@@ -35,6 +35,7 @@ class Pool : private Backend {
                      device::ReplyBuffer& reply, DeviceTime now) override;
 
   std::string problem() const;
+  Options complete(Options server);
   device::Options complete(const PoolOptions& options);
   void save_log(const std::stop_token& stop);
   void tend_memory(const std::stop_token& stop);

@@ -23,6 +23,9 @@ struct Options {
   std::string listen = "127.0.0.1:0";
   std::filesystem::path ring_socket;  // empty: TCP only
   Key root_key{};
+  // While keys are rotated: a second root, and who is told of each connection that is admitted under it.
+  std::optional<Key> next_root_key;
+  std::function<void(const Identity&)> on_next_key;
   DeviceIndex index{};  // credentials for any other are refused
   bool encrypt_loopback = false;
   LaneCounts lanes = LaneCounts::to_suit();

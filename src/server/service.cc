@@ -86,6 +86,11 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
   return Status::kOk;
 }
 
+void Service::note_next_key(const Identity& who) {
+  const MutexLock lock(mutex_);
+  on_next_key_.emplace(who.role, who.head);
+}
+
 std::string Service::report(DeviceTime now) {
   using Json = nlohmann::json;
   Json notices = Json::array();
@@ -96,10 +101,12 @@ std::string Service::report(DeviceTime now) {
                        {"problem", notice.problem}});
   }
   const std::optional<DeviceTime> lost_at = memory_lost_at();
+  const MutexLock lock(mutex_);
   const Json report = {{"version", TENURE_VERSION},
                        {"uptime_ns", (now - started_at_).count()},
                        {"problem", options_.problem()},
                        {"memory_lost_at_ns", lost_at ? Json(lost_at->time_since_epoch().count()) : Json()},
+                       {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);
 }

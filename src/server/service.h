@@ -1,10 +1,12 @@
-// Serves protocol/service.h. It runs on a lane of its own, so it may wait for the disk, and needs no lock.
+// Serves protocol/service.h. It runs on a lane of its own, so it may wait for the disk.
 #pragma once
 
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 
+#include "base/mutex.h"
 #include "device/device.h"
 #include "server/questions.h"
 
@@ -25,6 +27,9 @@ class Service {
   void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
                DeviceTime now);
 
+  // Safe from any thread. That party has connected with a key from the next root.
+  void note_next_key(const Identity& who);
+
  private:
   struct Notice {
     DeviceTime at;
@@ -42,6 +47,9 @@ class Service {
   std::map<std::pair<Role, Head>, Notice> notices_;
   bool loss_is_known_ = false;
   std::optional<DeviceTime> lost_at_;
+
+  Mutex mutex_;
+  std::set<std::pair<Role, Head>> on_next_key_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenure::server

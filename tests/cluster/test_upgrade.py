@@ -76,6 +76,10 @@ def test_an_upgrade_loses_nothing(previous, configure, transport, monkeypatch, o
     assert [host["incarnations"] for host in cluster.status()["hosts"]] == incarnations
     assert busy.execute("result = load.counts['Fenced']") == 0
 
+    assert (
+        "--force" in cluster.tenure("keys", "rotate", check=False).stderr
+    )  # the old workers would lose by it
+
     # The old library and the new one work together, under the old quota.
     newcomer = cluster.connect(2)
     claims, reason = claim_all(newcomer)
