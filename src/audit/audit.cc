@@ -48,7 +48,7 @@ class Audit {
   }
 
   void cross(log::Break gap) {
-    const Findings& findings = checker_.findings();
+    const AuditFindings& findings = checker_.findings();
     if (findings.records == 0) report_.from_start = gap == log::Break::kNewMemory;
     if (findings.records != 0 || gap != log::Break::kNewMemory) report_.gaps.push_back({gap, findings.last});
     if (gap == log::Break::kOverrun) report_.fell_behind = true;

@@ -10,14 +10,14 @@
 namespace tenure::audit {
 
 // A break between two records.
-struct Gap {
+struct LogGap {
   log::Break kind{};
   DeviceTime after{};  // the last record before it
 };
 
 struct Report {
-  Findings findings;  // damage counts among the violations
-  std::vector<Gap> gaps;
+  AuditFindings findings;  // damage counts among the violations
+  std::vector<LogGap> gaps;
   bool from_start = false;   // it began with new memory, and not at a point that trimming left
   bool fell_behind = false;  // the ring overtook it, so there are records in its range that it did not see
   bool caught_up = false;    // it saw everything from before it was called or, if following, stopped

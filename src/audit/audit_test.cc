@@ -86,7 +86,7 @@ TEST_F(AuditOfALog, ALostDiskAndAWipeAreExplained) {
   const Report report = close_and_audit();
   EXPECT_TRUE(report.held());
   EXPECT_THAT(report.gaps,
-              ElementsAre(Field(&Gap::kind, Break::kDiskLost), Field(&Gap::kind, Break::kNewMemory)));
+              ElementsAre(Field(&LogGap::kind, Break::kDiskLost), Field(&LogGap::kind, Break::kNewMemory)));
 }
 
 TEST_F(AuditOfALog, FollowingSeesMoreThanTheRingHolds) {

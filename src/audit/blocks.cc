@@ -19,7 +19,7 @@ std::string describe(Owner known) {
 }  // namespace
 
 bool Checker::Replay::Host::is_named_by(Owner owner) const {
-  return owner.incarnation_bits() == Owner::low_bits(Incarnation{tenant.number()});
+  return owner.incarnation_bits() == Owner::low_bits(Incarnation{tenancy.number()});
 }
 
 void Checker::Replay::access(const Record& record) {
@@ -122,7 +122,7 @@ void Checker::Replay::change_owners(const Record& record) {
 // None unless `owner` is of a live incarnation.
 BlockCount* Checker::Replay::count_of(Owner owner) {
   Host& host = hosts_[raw(owner.head())];
-  if (owner.state() == kFree || !is_exact(owner) || !host.tenant.is_live() || !host.is_named_by(owner)) {
+  if (owner.state() == kFree || !is_exact(owner) || !host.tenancy.is_live() || !host.is_named_by(owner)) {
     return nullptr;
   }
   return owner.state() == kOwned ? &host.slots[raw(owner.slot())].owned : &host.offered;
@@ -130,13 +130,13 @@ BlockCount* Checker::Replay::count_of(Owner owner) {
 
 bool Checker::Replay::may_be_fenced(Owner owner) const {
   const Host& host = hosts_[raw(owner.head())];
-  if (!host.tenant.is_live() || !host.is_named_by(owner)) return true;
-  return owner.state() == kOwned && !host.slots[raw(owner.slot())].tenant.is_live();
+  if (!host.tenancy.is_live() || !host.is_named_by(owner)) return true;
+  return owner.state() == kOwned && !host.slots[raw(owner.slot())].tenancy.is_live();
 }
 
 bool Checker::Replay::may_be_live(Owner offeree) const {
   const Host& host = hosts_[raw(offeree.head())];
-  return host.tenant.is_unknown() || (host.tenant.is_live() && host.is_named_by(offeree));
+  return host.tenancy.is_unknown() || (host.tenancy.is_live() && host.is_named_by(offeree));
 }
 
 void Checker::Replay::fail_change(Rule rule, const Record& record, std::string_view why) {

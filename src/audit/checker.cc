@@ -5,7 +5,7 @@
 
 namespace tenure::audit {
 
-Checker::Replay::Replay(const DeviceInfo& device, Start start, Findings findings)
+Checker::Replay::Replay(const DeviceInfo& device, Start start, AuditFindings findings)
     : device_(device),
       layout_(device.blocks),
       findings_(std::move(findings)),
@@ -13,14 +13,14 @@ Checker::Replay::Replay(const DeviceInfo& device, Start start, Findings findings
       hosts_(kMaxHeads) {
   if (start == Start::kUnknown) return;
   for (Host& host : hosts_) {
-    host.tenant = Tenant::vacant();
+    host.tenancy = TenancyState::vacant();
     host.vacate_slots();
   }
 }
 
 void Checker::Replay::Host::vacate_slots() {
   offered = 0;
-  slots.fill({Tenant::vacant()});
+  slots.fill({TenancyState::vacant()});
 }
 
 // Most of a replay's time would go to waiting for the owners of blocks, so it asks for them early.
@@ -82,11 +82,11 @@ bool Checker::Replay::is_possible(const Record& record) const {
 void Checker::Replay::check_caller(const Record& record) {
   if (record.role != Role::kAgent && record.role != Role::kWorker) return;
   Host& host = hosts_[raw(record.head)];
-  if (!host.tenant.acts(raw(record.incarnation))) {
+  if (!host.tenancy.acts(raw(record.incarnation))) {
     const bool finding_its_way = record.role == Role::kAgent && record.incarnation == Incarnation{} &&
                                  record.op == Op::kLoad && record.address >= raw(layout_.header.start);
     if (!finding_its_way) fail(Rule::kFenceHolds, record, "was allowed, though that incarnation is not live");
-  } else if (record.role == Role::kWorker && !host.slots[raw(record.slot)].tenant.acts(record.epoch)) {
+  } else if (record.role == Role::kWorker && !host.slots[raw(record.slot)].tenancy.acts(record.epoch)) {
     fail(Rule::kFenceHolds, record, "was allowed, though that use of the slot is not live");
   }
 }
@@ -109,15 +109,15 @@ void Checker::Replay::attach(const Record& record) {
   if (record.role != Role::kAgent || record.head != head) {
     fail(Rule::kIncarnation, record, "was for another head");
   }
-  if (host.tenant.is_live(record.address)) return;  // a repeat
-  if (!host.tenant.may_begin(record.address)) {
+  if (host.tenancy.is_live(record.address)) return;  // a repeat
+  if (!host.tenancy.may_begin(record.address)) {
     fail(Rule::kIncarnation, record,
-         fmt::format("began incarnation {} after {}, which is {}", record.address, host.tenant.number(),
-                     host.tenant.is_live() ? "still live" : "no lower"));
+         fmt::format("began incarnation {} after {}, which is {}", record.address, host.tenancy.number(),
+                     host.tenancy.is_live() ? "still live" : "no lower"));
   } else if (reclaims_.owes(head, Incarnation{record.address})) {
     fail(Rule::kIncarnation, record, "reuses incarnation bits that still stand in the table");
   }
-  host.tenant.begin(record.address);
+  host.tenancy.begin(record.address);
   host.vacate_slots();
 }
 
@@ -128,20 +128,20 @@ void Checker::Replay::fence(const Record& record) {
     fail(Rule::kHolderKeeps, record,
          fmt::format("hit head {}, which only its agent or a manager may", raw(head)));
   }
-  if (!host.tenant.may_have_begun(record.address)) {
+  if (!host.tenancy.may_have_begun(record.address)) {
     fail(Rule::kIncarnation, record, "hit one that never began");
   }
-  if (host.tenant.is_live(record.address)) {
+  if (host.tenancy.is_live(record.address)) {
     BlockCount known = host.offered;
     for (const Worker& worker : host.slots) known += worker.owned;
     // Only the device knows of blocks that were claimed before the replay began.
     const BlockCount lost = owners_.were_unknown() ? std::max<BlockCount>(known, record.length) : known;
     reclaims_.add(head, Incarnation{record.address}, lost, record.stamp);
     ++findings_.fences;
-  } else if (host.tenant.is_unknown() && record.address > host.tenant.number()) {
+  } else if (host.tenancy.is_unknown() && record.address > host.tenancy.number()) {
     ++findings_.fences;
   }
-  host.tenant.fence(record.address);
+  host.tenancy.fence(record.address);
 }
 
 void Checker::Replay::open_slot(const Record& record) {
@@ -150,21 +150,21 @@ void Checker::Replay::open_slot(const Record& record) {
   }
   Worker& worker = hosts_[raw(record.head)].slots[raw(record.after.slot())];
   const auto epoch = static_cast<uint32_t>(record.address);
-  if (!worker.tenant.is_unknown() && epoch == worker.tenant.number()) return;  // a repeat
-  if (!worker.tenant.may_begin(epoch) || worker.owned != 0) {
+  if (!worker.tenancy.is_unknown() && epoch == worker.tenancy.number()) return;  // a repeat
+  if (!worker.tenancy.may_begin(epoch) || worker.owned != 0) {
     fail(Rule::kIncarnation, record,
          fmt::format("began epoch {} of slot {} after epoch {}, which is {} and has {} blocks", epoch,
-                     raw(record.after.slot()), worker.tenant.number(),
-                     worker.tenant.is_live() ? "live" : "fenced", worker.owned));
+                     raw(record.after.slot()), worker.tenancy.number(),
+                     worker.tenancy.is_live() ? "live" : "fenced", worker.owned));
   }
-  worker.tenant.begin(epoch);
+  worker.tenancy.begin(epoch);
 }
 
 void Checker::Replay::fence_slot(const Record& record) {
   if (record.role == Role::kWorker || (record.role == Role::kAgent && record.head != record.after.head())) {
     fail(Rule::kHolderKeeps, record, "was not by that head's agent");
   }
-  hosts_[raw(record.after.head())].slots[raw(record.after.slot())].tenant.fence(
+  hosts_[raw(record.after.head())].slots[raw(record.after.slot())].tenancy.fence(
       static_cast<uint32_t>(record.address));
 }
 
@@ -174,7 +174,8 @@ void Checker::Replay::fail(Rule rule, const Record& record, std::string_view wha
 }
 
 void Checker::Replay::report(Violation violation) {
-  if (findings_.violation_count++ < Findings::kMostKept) findings_.violations.push_back(std::move(violation));
+  if (findings_.violation_count++ < AuditFindings::kMostKept)
+    findings_.violations.push_back(std::move(violation));
 }
 
 Checker::Checker(const DeviceInfo& device, Start start) : replay_(std::make_unique<Replay>(device, start)) {}
@@ -187,7 +188,7 @@ void Checker::restart(Start start) {
 }
 
 void Checker::report(Violation violation) { replay_->report(std::move(violation)); }
-const Findings& Checker::findings() const { return replay_->findings(); }
+const AuditFindings& Checker::findings() const { return replay_->findings(); }
 BlockCount Checker::awaiting_sweep() const { return replay_->awaiting_sweep(); }
 
 std::string_view name_of(Rule rule) {

@@ -29,7 +29,7 @@ struct Violation {
   std::string what;  // a sentence, with pool-wide block numbers
 };
 
-struct Findings {
+struct AuditFindings {
   static constexpr size_t kMostKept = 100;
 
   uint64_t records = 0;
@@ -61,7 +61,7 @@ class Checker {
   // Adds a violation that lies outside the records.
   void report(Violation violation);
 
-  const Findings& findings() const;
+  const AuditFindings& findings() const;
   // Blocks that fenced holders have now, and that are not yet overdue.
   BlockCount awaiting_sweep() const;
 

@@ -302,7 +302,7 @@ TEST(Checker, HonestTrafficPassesFromAnyPoint) {
 TEST_F(Rules, ItCountsEveryViolationAndKeepsTheFirst) {
   for (int i = 0; i < 1000; ++i) store(kBob, 10);
   EXPECT_EQ(checker_.findings().violation_count, 1000);
-  EXPECT_EQ(broken().size(), Findings::kMostKept);
+  EXPECT_EQ(broken().size(), AuditFindings::kMostKept);
 }
 
 }  // namespace

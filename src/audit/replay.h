@@ -5,20 +5,20 @@
 
 #include "audit/owners.h"
 #include "audit/reclaims.h"
-#include "audit/tenant.h"
+#include "audit/tenancy_state.h"
 #include "protocol/layout.h"
 
 namespace tenure::audit {
 
 class Checker::Replay {
  public:
-  Replay(const DeviceInfo& device, Start start, Findings findings = {});
+  Replay(const DeviceInfo& device, Start start, AuditFindings findings = {});
 
   void feed(std::span<const log::Record> records);
   void report(Violation violation);
 
   const DeviceInfo& device() const { return device_; }
-  Findings& findings() { return findings_; }
+  AuditFindings& findings() { return findings_; }
   BlockCount awaiting_sweep() const { return reclaims_.not_yet_due(); }
 
  private:
@@ -26,11 +26,11 @@ class Checker::Replay {
 
   // The counts are of blocks whose exact owner the replay knows, and only of the newest incarnation.
   struct Worker {
-    Tenant tenant;
+    TenancyState tenancy;
     BlockCount owned = 0;
   };
   struct Host {
-    Tenant tenant;
+    TenancyState tenancy;
     BlockCount offered = 0;
     std::array<Worker, kMaxSlots> slots;
 
@@ -63,7 +63,7 @@ class Checker::Replay {
 
   DeviceInfo device_;
   Layout layout_;
-  Findings findings_;
+  AuditFindings findings_;
   DeviceTime previous_ = DeviceTime::min();
   Owners owners_;
   std::vector<Host> hosts_;

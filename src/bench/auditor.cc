@@ -34,7 +34,7 @@ void Auditor::conclude(Results& results) {
   AuditResult sum;
   for (Follower& follower : followers_) {
     follower.thread = {};
-    const audit::Findings& findings = follower.report.findings;
+    const audit::AuditFindings& findings = follower.report.findings;
     sum.records += findings.records;
     sum.rejections += findings.rejections;
     sum.violations += findings.violation_count;

@@ -16,12 +16,12 @@
 namespace tenure::cli {
 namespace {
 
-struct Options {
+struct AuditOptions {
   bool follow = false;
   std::optional<unsigned> device;
 };
 
-struct Result {
+struct DeviceAudit {
   DeviceIndex device{};
   audit::Report report;
   std::vector<std::string> set_aside;
@@ -31,7 +31,7 @@ struct Result {
 
 double millis(Duration time) { return std::chrono::duration<double, std::milli>(time).count(); }
 
-void show_violations(Result& result, const audit::Findings& findings) {
+void show_violations(DeviceAudit& result, const audit::AuditFindings& findings) {
   for (; result.shown < findings.violations.size(); ++result.shown) {
     const audit::Violation& violation = findings.violations[result.shown];
     fmt::print("VIOLATION {} device {} {}: {}\n", log::format_time(violation.stamp), raw(result.device),
@@ -40,9 +40,9 @@ void show_violations(Result& result, const audit::Findings& findings) {
   fflush(stdout);
 }
 
-Result audit_device(const Common& common, const Options& options, DeviceIndex device,
-                    const cluster::Config& config, const std::stop_token& stop) {
-  Result result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
+DeviceAudit audit_device(const Common& common, const AuditOptions& options, DeviceIndex device,
+                         const cluster::Config& config, const std::stop_token& stop) {
+  DeviceAudit result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
   const auto progress = [&](const audit::Report& so_far) {
     if (!common.json) show_violations(result, so_far.findings);
   };
@@ -56,13 +56,13 @@ Result audit_device(const Common& common, const Options& options, DeviceIndex de
   return result;
 }
 
-std::vector<Result> audit_pool(const Common& common, const Options& options) {
+std::vector<DeviceAudit> audit_pool(const Common& common, const AuditOptions& options) {
   const cluster::Config config = cluster::load_config(common.dir);
   std::optional<BlockedSignals> stops;
   if (options.follow) stops = BlockedSignals{SIGINT, SIGTERM};
 
   std::stop_source stop;
-  std::vector<std::future<Result>> audits;
+  std::vector<std::future<DeviceAudit>> audits;
   for (const DeviceIndex device : devices_of(config, options.device)) {
     audits.push_back(std::async(std::launch::async, audit_device, common, options, device, std::cref(config),
                                 stop.get_token()));
@@ -74,7 +74,7 @@ std::vector<Result> audit_pool(const Common& common, const Options& options) {
     while (std::ranges::none_of(audits, has_ended) && !stops->wait(50ms)) continue;
     stop.request_stop();
   }
-  std::vector<Result> results;
+  std::vector<DeviceAudit> results;
   std::ranges::transform(audits, std::back_inserter(results), [](auto& audit) { return audit.get(); });
   return results;
 }
@@ -86,9 +86,9 @@ std::string_view explain(log::Break gap) {
   return kWords.at(raw(gap));
 }
 
-void print_text(Result& result) {
+void print_text(DeviceAudit& result) {
   const audit::Report& report = result.report;
-  const audit::Findings& found = report.findings;
+  const audit::AuditFindings& found = report.findings;
   show_violations(result, found);
   fmt::print("Device {}: ", raw(result.device));
   if (!result.error.empty()) return fmt::print("not read: {}\n", result.error);
@@ -99,7 +99,7 @@ void print_text(Result& result) {
   }
   fmt::print("\n  rejected: {}, hosts fenced: {}, slowest fence to free: {:.1f} ms, violations: {}\n",
              found.rejections, found.fences, millis(found.slowest_reclaim), found.violation_count);
-  for (const audit::Gap& gap : report.gaps) {
+  for (const audit::LogGap& gap : report.gaps) {
     fmt::print("  {}: {}\n",
                gap.after == DeviceTime{} ? "Before that" : "After " + log::format_time(gap.after),
                explain(gap.kind));
@@ -115,10 +115,10 @@ void print_text(Result& result) {
   }
 }
 
-nlohmann::json to_json(const Result& result) {
+nlohmann::json to_json(const DeviceAudit& result) {
   if (!result.error.empty()) return {{"device", raw(result.device)}, {"error", result.error}};
   const audit::Report& report = result.report;
-  const audit::Findings& found = report.findings;
+  const audit::AuditFindings& found = report.findings;
   const auto time = [](DeviceTime stamp) {
     return stamp == DeviceTime{} ? nlohmann::json() : nlohmann::json(log::format_time(stamp));
   };
@@ -128,7 +128,7 @@ nlohmann::json to_json(const Result& result) {
         {{"time", time(violation.stamp)}, {"rule", name_of(violation.rule)}, {"what", violation.what}});
   }
   auto gaps = nlohmann::json::array();
-  for (const audit::Gap& gap : report.gaps) {
+  for (const audit::LogGap& gap : report.gaps) {
     gaps.push_back({{"after", time(gap.after)}, {"kind", name_of(gap.kind)}});
   }
   return {{"device", raw(result.device)},
@@ -147,12 +147,12 @@ nlohmann::json to_json(const Result& result) {
           {"first_violations", violations}};
 }
 
-int run(const Common& common, const Options& options) {
-  std::vector<Result> results = audit_pool(common, options);
+int run(const Common& common, const AuditOptions& options) {
+  std::vector<DeviceAudit> results = audit_pool(common, options);
   uint64_t violations = 0;
   std::vector<unsigned> incomplete;
   auto devices = nlohmann::json::array();
-  for (Result& result : results) {
+  for (DeviceAudit& result : results) {
     violations += result.report.findings.violation_count;
     // Following is for seeing every record.
     if (!result.error.empty() || (options.follow && result.report.fell_behind)) {
@@ -179,7 +179,7 @@ int run(const Common& common, const Options& options) {
 }
 
 Action declare(CLI::App& app) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<AuditOptions>();
   app.add_flag("--follow", options->follow, "Go on with what the devices write, until Ctrl-C or SIGTERM");
   add_device(app, options->device);
   return [options](const Common& common) { return run(common, *options); };

@@ -11,7 +11,7 @@
 namespace tenure::cli {
 namespace {
 
-struct Flags {
+struct InitFlags {
   cluster::DeploymentSpec spec;
   std::string size;
   std::optional<std::string> latency;
@@ -31,7 +31,7 @@ std::string parse_http_host(const std::string& typed) {
                   typed));
 }
 
-int init(const Common& common, Flags flags) {
+int init(const Common& common, InitFlags flags) {
   flags.spec.blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   flags.spec.latency = flags.latency.value_or(flags.spec.latency);
   const cluster::Config config = cluster::create_deployment(common.dir, flags.spec);
@@ -62,7 +62,7 @@ int init(const Common& common, Flags flags) {
 }
 
 Action declare(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<InitFlags>();
   const auto machines = [&app](const char* name, std::vector<std::string>& list, const char* help) {
     return app.add_option(name, list, help)->required()->delimiter(',')->type_name("MACHINE");
   };

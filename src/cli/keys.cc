@@ -15,11 +15,11 @@ namespace tenure::cli {
 namespace {
 
 using cluster::Config;
-using cluster::Daemon;
+using cluster::DaemonId;
 using cluster::KeyRotation;
 using cluster::Kind;
 using Stage = KeyRotation::Stage;
-using Daemons = std::set<Daemon>;
+using Daemons = std::set<DaemonId>;
 
 constexpr Duration kRestartPatience = 90s;  // an agent may serve on for 60 s after it is told to stop
 constexpr Duration kLookAgain = 100ms;
@@ -98,7 +98,7 @@ Daemons restart_those_behind(const Config& config, const KeyRotation& rotation) 
   for (;; std::this_thread::sleep_for(kLookAgain)) {
     Daemons behind = find_behind(config, rotation);
     if (behind.empty() || Instant::clock::now() > deadline) return behind;
-    for (const Daemon daemon : behind) {
+    for (const DaemonId daemon : behind) {
       const std::optional<pid_t> pid = cluster::read_pids(config.dir).find(daemon);
       if (pid && restarted.insert(daemon).second) kill(*pid, SIGTERM);
       if (daemon.kind == Kind::kDevice) break;
@@ -106,7 +106,7 @@ Daemons restart_those_behind(const Config& config, const KeyRotation& rotation) 
   }
 }
 
-std::string unit_of(const Config& config, Daemon daemon) {
+std::string unit_of(const Config& config, DaemonId daemon) {
   if (daemon.kind == Kind::kManager) return fmt::format("tenure-manager@{}", daemon.index);
   if (daemon.kind == Kind::kDevice) {
     return fmt::format("tenure-pool@{} on {}", daemon.index,
@@ -118,7 +118,7 @@ std::string unit_of(const Config& config, Daemon daemon) {
 
 int ask_operator(const Common& common, const Config& config, Stage stage, const Daemons& behind) {
   std::vector<std::string> units;
-  for (const Daemon daemon : behind) units.push_back(unit_of(config, daemon));
+  for (const DaemonId daemon : behind) units.push_back(unit_of(config, daemon));
   const cluster::Path folders = cluster::machine_folder(config, "NAME");
   const std::string copy = folders.empty() ? "Restart"
                                            : fmt::format("Copy {} to each of these machines, and restart",

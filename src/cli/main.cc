@@ -16,13 +16,13 @@ namespace {
 constexpr int kFailed = 1;
 constexpr int kBadUsage = 2;
 
-struct Entry {
+struct Registration {
   std::string summary;
   std::function<Action(CLI::App&)> declare;
 };
 
-std::map<std::string, Entry>& registry() {
-  static std::map<std::string, Entry> commands;
+std::map<std::string, Registration>& registry() {
+  static std::map<std::string, Registration> commands;
   return commands;
 }
 
@@ -101,7 +101,7 @@ int run(int argc, char** argv) {
 }  // namespace
 
 Command::Command(std::string path, std::string summary, std::function<Action(CLI::App&)> declare) {
-  registry().emplace(std::move(path), Entry{std::move(summary), std::move(declare)});
+  registry().emplace(std::move(path), Registration{std::move(summary), std::move(declare)});
 }
 
 }  // namespace tenure::cli

@@ -22,7 +22,7 @@ using cluster::HostConfig;
 
 constexpr Duration kAttachPatience = 60s;
 
-struct Flags {
+struct MembershipFlags {
   std::string host, name, size, address;
   std::optional<unsigned> head;
   std::optional<Duration> wait;
@@ -30,9 +30,11 @@ struct Flags {
 };
 
 // One head, as the running pool sees it.
-class Member {
+class HostOnPool {
  public:
-  Member(const Config& config, Head head) : dir_(config.dir), head_(head), pool_(loop_, config) { look(); }
+  HostOnPool(const Config& config, Head head) : dir_(config.dir), head_(head), pool_(loop_, config) {
+    look();
+  }
 
   void look() { status_ = loop_.run(pool_.status()); }
   bool all_reached() const { return status_.unreached.empty(); }
@@ -103,7 +105,7 @@ nlohmann::json describe(const Config& config, const HostConfig& host) {
       {"head", raw(host.head)}, {"name", host.name}, {"folder", cluster::machine_folder(config, host.name)}};
 }
 
-int add_host(const Common& common, const Flags& flags) {
+int add_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
   const HostConfig host = editor.add_host(flags.name, flags.head);
   report(common, describe(editor.config(), host),
@@ -111,13 +113,13 @@ int add_host(const Common& common, const Flags& flags) {
   return 0;
 }
 
-int replace_host(const Common& common, const Flags& flags) {
+int replace_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
   const Config& config = editor.config();
   const HostConfig old = config.host(flags.host);
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
-  Member member(config, old.head);
+  HostOnPool member(config, old.head);
   editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
   const bool drained = member.policy().drained();
   if (drained) member.set_drained(false);
@@ -132,10 +134,10 @@ int replace_host(const Common& common, const Flags& flags) {
   return member.conclude();
 }
 
-int drain_host(const Common& common, const Flags& flags) {
+int drain_host(const Common& common, const MembershipFlags& flags) {
   const Config config = cluster::load_config(common.dir);
   const HostConfig& host = config.host(flags.host);
-  Member member(config, host.head);
+  HostOnPool member(config, host.head);
   member.set_drained(true);
   const Instant deadline = Instant::clock::now() + flags.wait.value_or(60s);
   for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
@@ -151,12 +153,12 @@ int drain_host(const Common& common, const Flags& flags) {
   return drained ? 0 : 1;
 }
 
-int remove_host(const Common& common, const Flags& flags) {
+int remove_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 
-  Member member(editor.config(), host.head);
+  HostOnPool member(editor.config(), host.head);
   if (!flags.force && (member.held() > 0 || !member.all_reached())) {
     throw std::runtime_error(fmt::format(
         "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
@@ -173,7 +175,7 @@ int remove_host(const Common& common, const Flags& flags) {
   return member.conclude();
 }
 
-int add_device(const Common& common, const Flags& flags) {
+int add_device(const Common& common, const MembershipFlags& flags) {
   const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   cluster::Editor editor(common.dir);
   const Config& config = editor.config();
@@ -195,48 +197,48 @@ int add_device(const Common& common, const Flags& flags) {
   return 0;
 }
 
-using Options = void (*)(CLI::App&, Flags&);
+using Options = void (*)(CLI::App&, MembershipFlags&);
 
-auto command(int (*run)(const Common&, const Flags&), Options options) {
+auto command(int (*run)(const Common&, const MembershipFlags&), Options options) {
   return [run, options](CLI::App& app) -> Action {
-    const auto flags = std::make_shared<Flags>();
+    const auto flags = std::make_shared<MembershipFlags>();
     options(app, *flags);
     return [run, flags](const Common& common) { return run(common, *flags); };
   };
 }
 
-void which_host(CLI::App& app, Flags& flags) {
+void which_host(CLI::App& app, MembershipFlags& flags) {
   app.add_option("HOST", flags.host, "Its name or head")->required();
 }
 
 const Command kAdd("host add", "Give a new host a head and a key",
-                   command(add_host, [](CLI::App& app, Flags& flags) {
+                   command(add_host, [](CLI::App& app, MembershipFlags& flags) {
                      app.add_option("NAME", flags.name, "Its name")->required();
                      add_count(app, "--head", flags.head, "Its head (default: the lowest that is free)");
                    }));
 
 const Command kReplace("host replace",
                        "Give a head to a new machine: the old one is fenced, and its key revoked",
-                       command(replace_host, [](CLI::App& app, Flags& flags) {
+                       command(replace_host, [](CLI::App& app, MembershipFlags& flags) {
                          which_host(app, flags);
                          app.add_option("--name", flags.name,
                                         "The new machine's name (default: the old one's)");
                        }));
 
 const Command kDrain("host drain", "Refuse a host's new claims, and wait until it holds nothing",
-                     command(drain_host, [](CLI::App& app, Flags& flags) {
+                     command(drain_host, [](CLI::App& app, MembershipFlags& flags) {
                        which_host(app, flags);
                        add_time(app, "--wait", flags.wait, "How long to wait (default: 60s)");
                      }));
 
 const Command kRemove("host remove", "Take a host off the pool, and revoke its key",
-                      command(remove_host, [](CLI::App& app, Flags& flags) {
+                      command(remove_host, [](CLI::App& app, MembershipFlags& flags) {
                         which_host(app, flags);
                         app.add_flag("--force", flags.force, "Even if it still holds blocks");
                       }));
 
 const Command kAddDevice(
-    "device add", "Grow the pool by a device", command(add_device, [](CLI::App& app, Flags& flags) {
+    "device add", "Grow the pool by a device", command(add_device, [](CLI::App& app, MembershipFlags& flags) {
       app.add_option("--size", flags.size, "The new device's size")->required()->type_name("SIZE");
       app.add_option("--address", flags.address, "Where hosts reach it (on one machine: a free port)")
           ->type_name("MACHINE[:PORT]");

@@ -14,7 +14,7 @@
 namespace tenure::cli {
 namespace {
 
-struct Arguments {
+struct PoolArguments {
   std::optional<unsigned> index;
   std::string cuts;
 };
@@ -38,7 +38,7 @@ Task<> keep_socket_folder(Runtime& runtime, const cluster::Config& config, clust
   }
 }
 
-int run(const Common& common, const Arguments& arguments) {
+int run(const Common& common, const PoolArguments& arguments) {
   prepare_process();
   const unsigned index = arguments.index.value_or(0);
   const cluster::Config config = cluster::load_config(common.dir);
@@ -63,7 +63,7 @@ int run(const Common& common, const Arguments& arguments) {
 }
 
 const Command kPool("pool", "Run one device of the pool", [](CLI::App& app) -> Action {
-  auto arguments = std::make_shared<Arguments>();
+  auto arguments = std::make_shared<PoolArguments>();
   add_count(app, "--index", arguments->index, "Which of the configured devices, counted from 0 (default: 0)");
   app.add_option("--cuts", arguments->cuts, "For fault tests: a file of switches that cut parties off");
   return [arguments](const Common& common) { return run(common, *arguments); };

@@ -6,12 +6,12 @@
 namespace tenure::cli {
 namespace {
 
-struct Options : ChangeOptions {
+struct SilenceOptions : ChangeOptions {
   std::optional<Duration> silence;
   std::optional<Duration> suspension;
 };
 
-int silence(const Common& common, const Options& options) {
+int silence(const Common& common, const SilenceOptions& options) {
   Console console(common);
   control::Outcome outcome{.recorded = true, .saved = true};
   if (options.silence) {
@@ -31,7 +31,7 @@ int silence(const Common& common, const Options& options) {
 }
 
 Action declare(CLI::App& app) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<SilenceOptions>();
   CLI::Option* time = add_time(app, "time", options->silence, "The new time, from 1s to 24h (at first: 3s)");
   CLI::Option* suspend =
       add_time(app, "--suspend", options->suspension, "Fence nobody for silence for this long, as in 10m")

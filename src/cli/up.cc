@@ -21,7 +21,7 @@ using cluster::Path;
 
 constexpr Duration kTendEvery = 20ms;
 
-struct Flags {
+struct UpFlags {
   std::optional<unsigned> hosts, devices, managers;
   std::optional<std::string> size, transport, latency;
   bool detach = false;
@@ -40,7 +40,7 @@ struct Flags {
   }
 };
 
-void check_agreement(const Flags& flags, const Config& config) {
+void check_agreement(const UpFlags& flags, const Config& config) {
   const cluster::LocalSpec spec = flags.spec();
   const auto agree = [&config](std::string_view flag, const auto& typed, bool same, const auto& has) {
     if (!typed || same) return;
@@ -68,7 +68,7 @@ Fd lock_folder(const Path& dir) {
   return folder;
 }
 
-Config open_cluster(const Path& dir, const Flags& flags) {
+Config open_cluster(const Path& dir, const UpFlags& flags) {
   if (exists(dir / cluster::kConfigFile)) {
     Config config = cluster::load_config(dir);
     check_agreement(flags, config);
@@ -163,7 +163,7 @@ int run_detached(const Common& common, const Config& config) {
   return 0;
 }
 
-int up(const Common& common, const Flags& flags) {
+int up(const Common& common, const UpFlags& flags) {
   flags.spec();  // refuses bad flags before anything is made
   const Path dir = cluster::canonical_folder(common.dir);
   const Fd lock = lock_folder(dir);
@@ -178,7 +178,7 @@ int up(const Common& common, const Flags& flags) {
 }
 
 Action declare(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<UpFlags>();
   add_count(app, "--hosts", flags->hosts, "Hosts, with heads from 0 (default: 4)");
   app.add_option("--size", flags->size, "The whole pool; only what is written takes memory (default: 8TiB)")
       ->type_name("SIZE");

@@ -14,7 +14,7 @@
 namespace tenure::cli {
 namespace {
 
-struct Options {
+struct WhoOptions {
   std::optional<unsigned> block;
   std::optional<unsigned> last = 20;
   DeviceTime since{};
@@ -53,7 +53,7 @@ std::string how_it_ended(const log::Record& change) {
          log::format_caller(change);
 }
 
-BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const Options& options) {
+BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const WhoOptions& options) {
   BlockHistory history;
   std::deque<Spell>& spells = history.spells;
   const auto goes_on = [&spells] { return !spells.empty() && spells.back().end.empty(); };
@@ -172,7 +172,7 @@ void print_text(const cluster::Config& config, const Present& present, const Blo
   }
 }
 
-int who(const Common& common, const Options& options) {
+int who(const Common& common, const WhoOptions& options) {
   if (*options.last == 0) throw std::invalid_argument("--last must be 1 or more");
   const cluster::Config config = cluster::load_config(common.dir);
   const PoolBlock block = *options.block;
@@ -191,7 +191,7 @@ int who(const Common& common, const Options& options) {
 }
 
 const Command kWho("who", "Say who holds a block, and who held it when", [](CLI::App& app) {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<WhoOptions>();
   add_count(app, "block", options->block, "The block's number in the pool")->required();
   add_count(app, "--last", options->last, "How many owners to list (default: 20)");
   add_since(app, options->since);

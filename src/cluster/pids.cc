@@ -47,7 +47,7 @@ Process Process::of(pid_t pid) {
 
 bool Process::alive() const { return started != 0 && of(pid).started == started; }
 
-std::optional<pid_t> Pids::find(Daemon daemon) const {
+std::optional<pid_t> Pids::find(DaemonId daemon) const {
   const auto found = processes.find(daemon);
   if (found == processes.end() || !found->second.alive()) return std::nullopt;
   return found->second.pid;

@@ -12,10 +12,10 @@ namespace tenure::cluster {
 
 enum class Kind : uint8_t { kSupervisor, kDevice, kManager, kAgent };
 
-struct Daemon {
+struct DaemonId {
   Kind kind{};
   unsigned index = 0;  // of an agent: its head
-  auto operator<=>(const Daemon&) const = default;
+  auto operator<=>(const DaemonId&) const = default;
 };
 
 // A pid alone could by now be another process's.
@@ -28,14 +28,14 @@ struct Process {
 };
 
 struct Pids {
-  std::map<Daemon, Process> processes;
+  std::map<DaemonId, Process> processes;
 
   // Each is empty unless `up` started that daemon on this machine, and it is running.
   std::optional<pid_t> device(unsigned index) const { return find({Kind::kDevice, index}); }
   std::optional<pid_t> manager(unsigned index) const { return find({Kind::kManager, index}); }
   std::optional<pid_t> agent(Head head) const { return find({Kind::kAgent, raw(head)}); }
   std::optional<pid_t> supervisor() const { return find({Kind::kSupervisor}); }
-  std::optional<pid_t> find(Daemon daemon) const;
+  std::optional<pid_t> find(DaemonId daemon) const;
 };
 
 // `dir` is the cluster's folder.

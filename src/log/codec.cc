@@ -27,7 +27,7 @@ struct Form {
 
 enum OwnerCode : uint8_t { kNobody, kSelf, kOther, kSpelled };
 
-struct Outcome {
+struct CodedOutcome {
   Op op = Op::kCas;
   Status result = Status::kOk;
   FenceCause cause = FenceCause::kNone;
@@ -109,8 +109,9 @@ inline std::byte* Codec::put(const Record& record, std::byte* out) {
     store(out, caller.who = who, sizeof who);
   }
 
-  const auto outcome = std::bit_cast<uint32_t>(Outcome{record.op, record.result, record.cause, record.zero});
-  form.has_outcome = outcome != std::bit_cast<uint32_t>(Outcome{});
+  const auto outcome =
+      std::bit_cast<uint32_t>(CodedOutcome{record.op, record.result, record.cause, record.zero});
+  form.has_outcome = outcome != std::bit_cast<uint32_t>(CodedOutcome{});
   store(out, outcome, form.has_outcome * sizeof outcome);
 
   const auto put_owner = [&, self = self_of(record)](Owner owner) {
@@ -156,8 +157,8 @@ inline const std::byte* Codec::get(const std::byte* in, Record& record) {
   record.role = caller.who.role;
   record.slot = caller.who.slot;
 
-  const std::array outcomes{Outcome{}, load<Outcome>(in, form.has_outcome * sizeof(Outcome))};
-  const Outcome& outcome = outcomes[form.has_outcome];
+  const std::array outcomes{CodedOutcome{}, load<CodedOutcome>(in, form.has_outcome * sizeof(CodedOutcome))};
+  const CodedOutcome& outcome = outcomes[form.has_outcome];
   record.op = outcome.op;
   record.result = outcome.result;
   record.cause = outcome.cause;

@@ -30,7 +30,7 @@ inline constexpr Duration kMostLost = 1s;  // to a power loss
 using Position = uint64_t;
 
 // How far a log reaches.
-struct Extent {
+struct Reach {
   DeviceTime through{};
   std::array<Position, kRings.size()> ends{};
 };
@@ -65,7 +65,7 @@ struct Tip {
   uint64_t second_checksum = 0;  // read as 0 if the rest is missing
   DeviceClock clock;
   Duration wall_lead{};
-  Extent synced;
+  Reach synced;
 
   bool is_extended() const { return second_checksum != 0; }
 };

@@ -25,14 +25,14 @@ void Syncer::committed(const Tip& tip) {
   if (is_due()) due_.notify_one();
 }
 
-Extent Syncer::synced() const {
+Reach Syncer::synced() const {
   const MutexLock lock(mutex_);
   return synced_;
 }
 
 void Syncer::sync() {
   mutex_.lock();
-  const Extent goal = committed_;
+  const Reach goal = committed_;
   mutex_.unlock();
   file_.sync();
   if (!name_synced_.exchange(true)) file_.sync_name();

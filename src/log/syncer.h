@@ -17,7 +17,7 @@ class Syncer {
   // Tells it of the newest tip. It syncs that once the log has run on for long enough.
   void committed(const Tip& tip);
   // What is known to be on the disk.
-  Extent synced() const;
+  Reach synced() const;
   // Syncs all that is committed, on the caller's thread. Throws std::system_error if the disk fails.
   void sync();
 
@@ -29,8 +29,8 @@ class Syncer {
   const File& file_;
   mutable Mutex mutex_;
   std::condition_variable due_;
-  Extent committed_ ABSL_GUARDED_BY(mutex_);
-  Extent synced_ ABSL_GUARDED_BY(mutex_);
+  Reach committed_ ABSL_GUARDED_BY(mutex_);
+  Reach synced_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> name_synced_ = false;
   std::jthread thread_;
 };

@@ -173,7 +173,7 @@ class Writer final : public Sink {
 
   // One commit moves an end by at most a page. This waits only if the log is small or its disk is far behind.
   void keep_within_headroom() {
-    const Extent synced = syncer_->synced();
+    const Reach synced = syncer_->synced();
     const auto is_spent = [&](Ring ring) {
       return page_of(tip_.ends[raw(ring)]) - page_of(synced.ends[raw(ring)]) >= file_.headroom(ring);
     };

@@ -48,7 +48,7 @@ class Log : public ::testing::Test {
     return !records.empty() && std::ranges::equal(records, std::span(written_).last(records.size()));
   }
   // As a kill leaves it: the writer never closed it.
-  void abandon(std::optional<Extent> synced = {}) {
+  void abandon(std::optional<Reach> synced = {}) {
     sink_.reset();
     const File file(folder_.path(), O_RDWR);
     Tip tip = file.read_tip();
@@ -57,7 +57,7 @@ class Log : public ::testing::Test {
     file.commit(tip);
   }
   Tip tip() const { return File(folder_.path(), O_RDONLY).read_tip(); }
-  Extent extent() const { return {tip().through, tip().ends}; }
+  Reach extent() const { return {tip().through, tip().ends}; }
 
   testing::Folder folder_;
   testing::Traffic traffic_;
@@ -282,7 +282,7 @@ TEST_F(Log, AChangedByteIsDamageAndCostsOnlyItsPage) {
 
 TEST_F(Log, IsSyncedWhileItRuns) {
   write(1000);
-  const Extent wanted = extent();
+  const Reach wanted = extent();
   for (DeviceTime now = traffic_.now(); tip().synced.ends != wanted.ends; std::this_thread::sleep_for(1ms)) {
     now = std::min(now + 100ms, wanted.through + kMostLost / 2);
     sink_->append({}, now);
@@ -292,7 +292,7 @@ TEST_F(Log, IsSyncedWhileItRuns) {
 
 TEST_F(Log, PowerLossExplainsATornTailAndNothingBeforeIt) {
   write(1000);
-  const Extent synced = extent();
+  const Reach synced = extent();
   const std::vector<Record> kept = written_;
   write(1000);
   abandon(synced);
@@ -320,7 +320,7 @@ TEST_F(Log, ACrashAndAWipeExcuseNothingThatWasSynced) {
 
 TEST_F(Log, MoreThanASecondLostIsDamage) {
   write(100);
-  const Extent synced = extent();
+  const Reach synced = extent();
   append(testing::Traffic(kDevice, 8, kDawn + 2s).take(100));
   abandon(synced);
   folder_.spoil(kTrafficOffset + synced.ends[0] + 100);

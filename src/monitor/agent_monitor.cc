@@ -33,7 +33,7 @@ void add_answer(Metrics& metrics, const Labels& worker, const Json& answer) {
   const Counts counts = answer.at("counts");
   Counts refusals = answer.at("refusals");
   refusals.insert({{"full", 0}, {"fragmented", 0}, {"quota", 0}});  // or rate() would miss the first
-  Histogram times{.sum = answer.at("claim_seconds").at("sum")};
+  MetricHistogram times{.sum = answer.at("claim_seconds").at("sum")};
   for (const Json& bucket : answer.at("claim_seconds").at("buckets")) {
     const Json& bound = bucket.at(0);
     times.buckets[bound.is_null() ? HUGE_VAL : bound.get<double>()] = bucket.at(1);

@@ -19,9 +19,9 @@ struct Suspect {
   Word word;
 };
 
-class Inquiry {
+class LeakSearch {
  public:
-  Inquiry(std::deque<control::Port>& ports, control::ServiceLinks& services, CheckOptions options)
+  LeakSearch(std::deque<control::Port>& ports, control::ServiceLinks& services, CheckOptions options)
       : ports_(ports),
         services_(services),
         options_(std::move(options)),
@@ -243,7 +243,7 @@ Findings check(const cluster::Config& config, Credential credential, CheckOption
     ports.emplace_back(loop, site, credential);
   }
   control::ServiceLinks services(loop, credential, control::sites_of(config));
-  Inquiry inquiry(ports, services, std::move(options));
+  LeakSearch inquiry(ports, services, std::move(options));
   return loop.run(inquiry.run());
 }
 

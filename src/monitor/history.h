@@ -51,7 +51,7 @@ class History {
   std::deque<FenceEvent> fences;  // in the order seen
   std::deque<RejectionEvent> rejections;
   std::deque<LossEvent> losses;
-  Histogram fence_to_free{
+  MetricHistogram fence_to_free{
       {{0.01, 0}, {0.03, 0}, {0.1, 0}, {0.3, 0}, {1, 0}, {3, 0}, {10, 0}, {30, 0}, {HUGE_VAL, 0}}};
 
  private:

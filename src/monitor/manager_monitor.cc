@@ -4,9 +4,9 @@
 #include "control/config_watch.h"
 #include "control/summary.h"
 #include "manager/manager.h"
-#include "monitor/inspector.h"
 #include "monitor/mirror.h"
 #include "monitor/monitor.h"
+#include "monitor/periodic_check.h"
 #include "monitor/picture.h"
 #include "page.h"
 
@@ -36,14 +36,14 @@ class ManagerSite {
   ManagerSite(net::Loop& loop, const cluster::Config& config, const Key& key, const Mirror<History>& history)
       : history_(history),
         view_(std::make_shared<View>(loop, config, key)),
-        inspector_(key),
+        leak_check_(key),
         watch_(loop, config.dir, [this, &loop, key](const cluster::Config& now) {
           view_ = std::make_shared<View>(loop, now, key);
         }) {}
 
   Task<Page> scrape() {
     Picture picture = co_await look();
-    picture.findings = inspector_.latest(view_->config);
+    picture.findings = leak_check_.latest(view_->config);
     co_return to_metrics(picture);
   }
 
@@ -79,7 +79,7 @@ class ManagerSite {
   const Mirror<History>& history_;
   std::shared_ptr<View> view_;
   std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
-  Inspector inspector_;
+  PeriodicLeakCheck leak_check_;
   control::ConfigWatch watch_;
 };
 

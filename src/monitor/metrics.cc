@@ -14,7 +14,7 @@ void Metrics::counter(const Metric& metric, Labels labels, uint64_t value) {
   add(metric, MetricType::Counter, std::move(labels)).counter.value = static_cast<double>(value);
 }
 
-void Metrics::histogram(const Metric& metric, Labels labels, const Histogram& histogram) {
+void Metrics::histogram(const Metric& metric, Labels labels, const MetricHistogram& histogram) {
   auto& sample = add(metric, MetricType::Histogram, std::move(labels)).histogram;
   sample.sample_sum = histogram.sum;
   for (const auto& [bound, count] : histogram.buckets) {

@@ -17,7 +17,7 @@ struct Metric {
   const char* help;
 };
 
-struct Histogram {
+struct MetricHistogram {
   std::map<double, uint64_t> buckets;  // by upper bound, and not cumulative; the last bound is infinity
   double sum = 0;
 
@@ -36,7 +36,7 @@ class Metrics {
     add(metric, prometheus::MetricType::Gauge, std::move(labels)).gauge.value = static_cast<double>(value);
   }
   void counter(const Metric& metric, Labels labels, uint64_t value);
-  void histogram(const Metric& metric, Labels labels, const Histogram& histogram);
+  void histogram(const Metric& metric, Labels labels, const MetricHistogram& histogram);
 
   Page page() const;
 

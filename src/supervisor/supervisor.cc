@@ -13,7 +13,7 @@
 
 namespace tenure::supervisor {
 
-using cluster::Daemon;
+using cluster::DaemonId;
 using cluster::Kind;
 using cluster::Path;
 
@@ -36,8 +36,8 @@ constexpr std::array<Spelling, 4> kSpellings = {{{"supervisor"},
                                                  {"manager", "manager", "--index"},
                                                  {"agent", "agent", "--head"}}};
 
-std::set<Daemon> daemons_of(const cluster::Config& config) {
-  std::set<Daemon> daemons;
+std::set<DaemonId> daemons_of(const cluster::Config& config) {
+  std::set<DaemonId> daemons;
   for (unsigned i = 0; i < config.devices.size(); ++i) daemons.insert({Kind::kDevice, i});
   for (unsigned i = 0; i < config.managers.size(); ++i) daemons.insert({Kind::kManager, i});
   for (const cluster::HostConfig& host : config.hosts) daemons.insert({Kind::kAgent, raw(host.head)});
@@ -77,11 +77,11 @@ size_t stop_kind(const Path& dir, Kind kind, Duration patience) {
 
 }  // namespace
 
-std::string name_of(Daemon daemon) {
+std::string name_of(DaemonId daemon) {
   return fmt::format("{} {}", kSpellings.at(raw(daemon.kind)).name, daemon.index);
 }
 
-Path output_file(const Path& dir, Daemon daemon) {
+Path output_file(const Path& dir, DaemonId daemon) {
   if (daemon.kind == Kind::kSupervisor) return dir / "logs" / "up.log";
   return dir / "logs" / fmt::format("{}-{}.log", kSpellings.at(raw(daemon.kind)).name, daemon.index);
 }
@@ -117,8 +117,8 @@ Supervisor::~Supervisor() {
 void Supervisor::adopt_config() {
   cluster::PortPicker().reserve(config_);
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
-  const std::set<Daemon> wanted = daemons_of(config_);
-  for (const Daemon daemon : wanted) supervised_.try_emplace(daemon);
+  const std::set<DaemonId> wanted = daemons_of(config_);
+  for (const DaemonId daemon : wanted) supervised_.try_emplace(daemon);
   for (auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
@@ -174,7 +174,7 @@ void Supervisor::tend(Instant now) {
   }
 }
 
-void Supervisor::launch(Daemon daemon, Supervised& entry, Instant now) {
+void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
   entry.start = now;
   try {
@@ -192,7 +192,7 @@ void Supervisor::launch(Daemon daemon, Supervised& entry, Instant now) {
   }
 }
 
-void Supervisor::ended(Daemon daemon, Supervised& entry, int status, Instant now) {
+void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant now) {
   entry.child.reset();
   if (!started_ && status != 0 && status < kSignalled) {
     const Path output = output_file(config_.dir, daemon);

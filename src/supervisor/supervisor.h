@@ -31,23 +31,23 @@ class Supervisor {
   void adopt_config();
   void follow_config();
   void restore_runtime_folder(Instant now);
-  void launch(cluster::Daemon daemon, Supervised& entry, Instant now);
-  void ended(cluster::Daemon daemon, Supervised& entry, int status, Instant now);
+  void launch(cluster::DaemonId daemon, Supervised& entry, Instant now);
+  void ended(cluster::DaemonId daemon, Supervised& entry, int status, Instant now);
   static void postpone(Supervised& entry, Instant now);
 
   cluster::Config config_;
   Fd folder_;  // tells where the folder is, once it has been moved
   const cluster::Path default_runtime_;
   std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
-  std::map<cluster::Daemon, Supervised> supervised_;
+  std::map<cluster::DaemonId, Supervised> supervised_;
   cluster::Pids pids_;
   Instant next_look_;
   bool started_ = false;
 };
 
 // "device 0", "manager 1", "agent 7".
-std::string name_of(cluster::Daemon daemon);
-cluster::Path output_file(const cluster::Path& dir, cluster::Daemon daemon);
+std::string name_of(cluster::DaemonId daemon);
+cluster::Path output_file(const cluster::Path& dir, cluster::DaemonId daemon);
 
 // Stops what `up` started for that folder, this process aside. Returns how many were running.
 size_t stop_all(const cluster::Path& dir);

@@ -149,7 +149,7 @@ def test_a_full_pool_short_memory_and_a_dead_host_raise_their_alerts(configure):
         for block in range(32):
             claim.write(block * BLOCK, b"x" * BLOCK)
     cluster.agents[1].kill()
-    prometheus.fires("PoolFull", "HostFenced", "HostDown", "DaemonDown")
+    prometheus.fires("PoolFull", "BackingMemoryShort", "HostFenced", "HostDown", "DaemonDown")
     assert not prometheus.alerts() & {"TenureNoManager", "TenurePoolDown", "TenureManagerStalled"}
 
 

@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from faults import small_disk
-from harness import TENURE, is_running, run, wait_until
+from harness import BLOCK, TENURE, is_running, run, wait_until
 from monitoring import address, get, wait_ready
 
 
@@ -69,6 +69,10 @@ def test_dead_devices_a_full_pool_and_short_backing_memory_are_shown(configure):
     assert problems(cluster) == {("device-unreachable", "Device 0")}
     claim = cluster.start().connect(0).claim(blocks=32)
     has_problems(cluster, ("pool-full", "The pool"))
+    with contextlib.suppress(tenure.Unavailable):
+        for block in range(32):
+            claim.write(block * BLOCK, b"x" * BLOCK)
+    has_problems(cluster, ("pool-full", "The pool"), ("backing-short", "Device 0"))
     claim.release()
     has_problems(cluster)
 

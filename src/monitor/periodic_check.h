@@ -8,9 +8,9 @@
 
 namespace tenure::monitor {
 
-class Inspector {
+class PeriodicLeakCheck {
  public:
-  explicit Inspector(const Key& managers_key) : key_(managers_key) {}
+  explicit PeriodicLeakCheck(const Key& managers_key) : key_(managers_key) {}
 
   // Starts a search on a thread of its own if one is due. Returns what the last one found, or null.
   std::shared_ptr<const Findings> latest(const cluster::Config& config);

@@ -1,4 +1,4 @@
-#include "monitor/inspector.h"
+#include "monitor/periodic_check.h"
 
 #include <spdlog/spdlog.h>
 
@@ -9,7 +9,7 @@ constexpr Duration kInterval = 5min;  // since a worker makes no claims while it
 
 }  // namespace
 
-std::shared_ptr<const Findings> Inspector::latest(const cluster::Config& config) {
+std::shared_ptr<const Findings> PeriodicLeakCheck::latest(const cluster::Config& config) {
   const MutexLock lock(mutex_);
   if (Instant::clock::now() >= next_) {
     next_ = Instant::max();
@@ -18,7 +18,7 @@ std::shared_ptr<const Findings> Inspector::latest(const cluster::Config& config)
   return latest_;
 }
 
-void Inspector::inspect(const cluster::Config& config, const std::stop_token& stop) {
+void PeriodicLeakCheck::inspect(const cluster::Config& config, const std::stop_token& stop) {
   std::shared_ptr<const Findings> findings;
   try {
     findings = std::make_shared<Findings>(check(config, control::operator_credential(key_), {.stop = stop}));

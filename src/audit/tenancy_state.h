@@ -6,12 +6,12 @@
 
 namespace tenure::audit {
 
-class Tenant {
+class TenancyState {
  public:
-  static Tenant vacant() {
-    Tenant tenant;
-    tenant.state_ = kFenced;
-    return tenant;
+  static TenancyState vacant() {
+    TenancyState tenancy;
+    tenancy.state_ = kFenced;
+    return tenancy;
   }
 
   uint64_t number() const { return number_; }
@@ -19,7 +19,7 @@ class Tenant {
   bool is_live() const { return state_ == kLive; }
   bool is_live(uint64_t number) const { return is_live() && number == number_; }
 
-  // Whether `number` may act. The first that does so for an unknown tenant is taken to be the live one.
+  // Whether `number` may act. The first that does so for an unknown tenancy is taken to be the live one.
   bool acts(uint64_t number) {
     if (is_unknown() && number > number_) begin(number);
     return is_live(number);
@@ -32,7 +32,7 @@ class Tenant {
   }
 
   bool may_have_begun(uint64_t number) const { return is_unknown() || number <= number_; }
-  // A fence may be a late repeat, so it does not show that an unknown tenant has no live successor.
+  // A fence may be a late repeat, so it does not show that an unknown tenancy has no live successor.
   void fence(uint64_t number) {
     if (is_live(number)) state_ = kFenced;
     if (is_unknown()) number_ = std::max(number_, number);
