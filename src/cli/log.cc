@@ -8,7 +8,7 @@
 namespace tenure::cli {
 namespace {
 
-struct Options {
+struct LogOptions {
   bool rejected = false;
   bool all = false;
   std::optional<std::string> host;
@@ -17,8 +17,8 @@ struct Options {
   DeviceTime since{};
 };
 
-std::shared_ptr<Options> add_filters(CLI::App& app) {
-  auto options = std::make_shared<Options>();
+std::shared_ptr<LogOptions> add_filters(CLI::App& app) {
+  auto options = std::make_shared<LogOptions>();
   add_since(app, options->since);
   app.add_option("--head", options->host, "Only this host, by head or by name")->type_name("HOST");
   add_device(app, options->device);
@@ -31,7 +31,7 @@ Head head_of(const cluster::Config& config, const std::string& host) {
   return head && *head < kMaxHeads ? static_cast<Head>(*head) : config.host(host).head;
 }
 
-int print(const Common& common, const Options& options, log::Ring ring, bool (*keep)(const log::Record&)) {
+int print(const Common& common, const LogOptions& options, log::Ring ring, bool (*keep)(const log::Record&)) {
   const cluster::Config config = cluster::load_config(common.dir);
   log::Query query{.ring = ring, .block = options.block, .since = options.since};
   if (options.host) query.head = head_of(config, *options.host);

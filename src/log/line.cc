@@ -13,15 +13,15 @@
 namespace tenure::log {
 namespace {
 
-struct Place {
+struct AreaOffset {
   std::string_view area;
   uint64_t offset = 0;  // in the area, or for data in the block
 };
 
-Place place_of(const Record& record, const Layout& layout) {
+AreaOffset place_of(const Record& record, const Layout& layout) {
   const Address address{record.address};
   if (address < layout.header.start) return {"data", record.address % kBlockBytes};
-  Place place{"nowhere", record.address};
+  AreaOffset place{"nowhere", record.address};
   layout.with_region_at(address, [&](std::string_view area, const auto& region) {
     place = {area, record.address - raw(region.start)};
   });
@@ -57,7 +57,7 @@ void append_column(char*& out, std::string_view text, size_t width) {
 
 void append_access(char*& out, const Record& record, const Source& source) {
   const Blocks blocks = blocks_of(record, source);
-  const Place place = place_of(record, source.layout);
+  const AreaOffset place = place_of(record, source.layout);
   if (blocks.count == 1) APPEND(" block {}", blocks.first);
   if (blocks.count > 1) APPEND(" blocks {}-{}", blocks.first, blocks.first + blocks.count - 1);
   if (is_table_cas(record, source.layout)) {
@@ -99,7 +99,7 @@ void put_json(char*& out, const Record& record, const Source& source) {
   APPEND(R"(,"op":"{}","result":"{}")", name_of(record.op), name_of(record.result));
 
   if (is_access(record)) {
-    const Place place = place_of(record, source.layout);
+    const AreaOffset place = place_of(record, source.layout);
     APPEND(R"(,"area":"{}")", place.area);
     if (const Blocks blocks = blocks_of(record, source); blocks.count != 0) {
       APPEND(R"(,"block":{},"blocks":{})", blocks.first, blocks.count);

@@ -28,7 +28,7 @@ struct View {
   const cluster::Config config;
   control::Operator pool;
   control::ServiceLinks services;
-  Surveyor surveyor;
+  PoolMapper surveyor;
 };
 
 class ManagerSite {

@@ -99,9 +99,9 @@ void add_history(Metrics& metrics, const History& history) {
 
 double seconds(DeviceTime time) { return time.time_since_epoch() / 1.0s; }
 
-Json map_of(const Survey& survey) {
+Json map_of(const PoolMap& survey) {
   Json cells = Json::array();
-  for (const Survey::Cell& cell : survey.cells) {
+  for (const PoolMap::Cell& cell : survey.cells) {
     cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
   }
   return {{"at", seconds(survey.began)},

@@ -12,7 +12,7 @@ namespace tenure::monitor {
 struct Picture {
   nlohmann::json status;  // control::summarize()
   History history;
-  std::shared_ptr<const Survey> survey;      // may be null
+  std::shared_ptr<const PoolMap> survey;     // may be null
   std::shared_ptr<const Findings> findings;  // likewise
   DeviceTime now;                            // on the wall clock
   std::vector<Duration> clock_offsets;       // by device: what turns its time into the wall clock's

@@ -14,13 +14,13 @@ constexpr Duration kWaitStep = 10ms;
 
 }  // namespace
 
-Survey::Survey(BlockCount pool_blocks)
+PoolMap::PoolMap(BlockCount pool_blocks)
     : cell_blocks(std::bit_ceil((pool_blocks + kMaxCells - 1) / kMaxCells)),
       cells((pool_blocks + cell_blocks - 1) / cell_blocks),
       free_by_size(std::bit_width(pool_blocks)) {}
 
-void Survey::add(PoolBlock first, BlockCount count, std::span<const Word> words,
-                 const control::Heads& heads) {
+void PoolMap::add(PoolBlock first, BlockCount count, std::span<const Word> words,
+                  const control::Heads& heads) {
   for (BlockCount at = 0; at < count;) {
     const BlockCount cell_end = std::min(count, at + cell_blocks - (first + at) % cell_blocks);
     if (words.empty()) add_run(first + at, cell_end - at, Owner(), false);
@@ -34,7 +34,7 @@ void Survey::add(PoolBlock first, BlockCount count, std::span<const Word> words,
   }
 }
 
-void Survey::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale) {
+void PoolMap::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale) {
   const size_t index = first / cell_blocks;
   Cell& cell = cells[index];
   cell.read += count;
@@ -50,16 +50,16 @@ void Survey::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale)
   if (part > cell.owners_part) std::tie(cell.owner, cell.owners_part) = std::pair(owner.head(), part);
 }
 
-void Survey::end_device() { end_extent(); }
+void PoolMap::end_device() { end_extent(); }
 
-void Survey::end_extent() {
+void PoolMap::end_extent() {
   if (extent_ == 0) return;
   largest_free = std::max(largest_free, extent_);
   free_by_size[std::bit_width(extent_) - 1] += extent_;
   extent_ = 0;
 }
 
-Task<std::shared_ptr<const Survey>> Surveyor::latest(std::vector<control::Heads> heads) {
+Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::vector<control::Heads> heads) {
   Runtime& runtime = pool_.runtime();
   if (!task_.running() && runtime.now() >= next_) task_ = survey(std::move(heads));
   const Instant deadline = runtime.now() + kWaitLimit;
@@ -68,10 +68,10 @@ Task<std::shared_ptr<const Survey>> Surveyor::latest(std::vector<control::Heads>
 }
 
 // A device that does not answer leaves its cells unread.
-Task<> Surveyor::survey(std::vector<control::Heads> heads) {
+Task<> PoolMapper::survey(std::vector<control::Heads> heads) {
   Runtime& runtime = pool_.runtime();
   const Instant began = runtime.now();
-  const auto survey = std::make_shared<Survey>(config_.blocks());
+  const auto survey = std::make_shared<PoolMap>(config_.blocks());
   survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
     if (!heads[device].ok()) continue;

@@ -5,7 +5,7 @@
 
 namespace tenure::monitor {
 
-struct Survey {
+struct PoolMap {
   static constexpr size_t kMaxCells = 8192;
 
   // Consecutive blocks of the pool.
@@ -17,7 +17,7 @@ struct Survey {
     uint32_t owners_part = 0;
   };
 
-  explicit Survey(BlockCount pool_blocks);
+  explicit PoolMap(BlockCount pool_blocks);
 
   // Takes a device's pieces in order, as scan_table gives them, and then end_device().
   void add(PoolBlock first, BlockCount count, std::span<const Word> words, const control::Heads& heads);
@@ -39,19 +39,19 @@ struct Survey {
 };
 
 // Surveys the pool when asked, but for no more than a tenth of the time, and at most once a second.
-class Surveyor {
+class PoolMapper {
  public:
-  Surveyor(control::Operator& pool, const cluster::Config& config) : pool_(pool), config_(config) {}
+  PoolMapper(control::Operator& pool, const cluster::Config& config) : pool_(pool), config_(config) {}
 
   // Waits up to 3 s for a survey that is under way. Null until one has ended.
-  Task<std::shared_ptr<const Survey>> latest(std::vector<control::Heads> heads);
+  Task<std::shared_ptr<const PoolMap>> latest(std::vector<control::Heads> heads);
 
  private:
   Task<> survey(std::vector<control::Heads> heads);
 
   control::Operator& pool_;
   const cluster::Config& config_;
-  std::shared_ptr<const Survey> latest_;
+  std::shared_ptr<const PoolMap> latest_;
   Instant next_;
   Task<> task_;
 };

@@ -17,8 +17,8 @@ control::Heads live(size_t heads, uint64_t incarnation = 1) {
           .records = std::vector(heads, HeadRecord{.tenancy = {Incarnation{incarnation}, Standing::kLive}})};
 }
 
-TEST(Survey, ACellGoesToTheHeadWithMostOfIt) {
-  Survey survey(8 * Survey::kMaxCells);
+TEST(PoolMap, ACellGoesToTheHeadWithMostOfIt) {
+  PoolMap survey(8 * PoolMap::kMaxCells);
   const std::vector words = {held_by(1), held_by(1), held_by(2, 2), held_by(0), held_by(2, 2),
                              Word(),     held_by(2), Word(),        held_by(1)};
   survey.add(0, words.size(), words, live(3));
@@ -30,8 +30,8 @@ TEST(Survey, ACellGoesToTheHeadWithMostOfIt) {
   EXPECT_EQ(survey.cells[2].read, 0);
 }
 
-TEST(Survey, AnExtentSpansPiecesButNotDevices) {
-  Survey survey(100);
+TEST(PoolMap, AnExtentSpansPiecesButNotDevices) {
+  PoolMap survey(100);
   const std::vector words = {held_by(0), Word(), Word()};
   survey.add(0, 3, words, live(1));
   survey.add(3, 57, {}, live(1));
@@ -42,7 +42,7 @@ TEST(Survey, AnExtentSpansPiecesButNotDevices) {
   EXPECT_EQ(survey.free_by_size[5], 99);
 }
 
-TEST(Survey, AgreesWithCountingBlockByBlock) {
+TEST(PoolMap, AgreesWithCountingBlockByBlock) {
   EXPECT_TRUE(rc::check([](const std::vector<bool>& taken, uint8_t first) {
     std::vector<Word> words;
     BlockCount run = 0;
@@ -52,7 +52,7 @@ TEST(Survey, AgreesWithCountingBlockByBlock) {
       run = is_taken ? 0 : run + 1;
       longest = std::max(longest, run);
     }
-    Survey survey(4 * Survey::kMaxCells);
+    PoolMap survey(4 * PoolMap::kMaxCells);
     survey.add(first, words.size(), words, live(1));
     survey.end_device();
     RC_ASSERT(survey.largest_free == longest);
