@@ -171,7 +171,7 @@ TEST_F(AgentTest, UsesNothingThatItCouldNotSave) {
 TEST_F(AgentTest, ReopensSlotsAfterAFence) {
   host.join(1);
   rig.fence(host.worker(1));
-  pool.pass(120ms);
+  pool.pass(kBeatInterval + 20ms);  // these devices do not ring
   EXPECT_EQ(host.ticket(1).cause, FenceCause::kOperator);
   EXPECT_EQ(host.worker(1).identity().incarnation, Incarnation{2});
 }

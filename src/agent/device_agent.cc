@@ -6,6 +6,7 @@ namespace tenure::agent {
 namespace {
 
 constexpr Duration kFirstRetry = 1ms;
+constexpr Duration kLongestRetry = 100ms;
 constexpr Duration kPatience = 2s;
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
@@ -58,12 +59,13 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
 
 Task<> DeviceAgent::run() {
   for (;;) {
+    const uint64_t earlier_nonce = shared_.state.attachments.at(index_).nonce;
     const Look look = co_await attach();
     const Incarnation incarnation = look.record.tenancy.number();
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
     keeper_ = std::make_unique<IncarnationKeeper>(shared_, site_, credential(look.device, incarnation),
-                                                  look.record);
+                                                  look.record, look.record.nonce == earlier_nonce);
     const Reply last = co_await keeper_->beat();
     keeper_.reset();
     cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost : last.cause;
@@ -77,7 +79,7 @@ Task<> DeviceAgent::run() {
 
 Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel channel(shared_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
-  for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, shared_.beat_interval())) {
+  for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
     const Look look = co_await try_to_attach(channel);
     if (look.status == Status::kOk) co_return look;
     if (look.status == Status::kMismatch) {

@@ -16,7 +16,7 @@ bool ends_incarnation(Status status) {
 }  // namespace
 
 IncarnationKeeper::IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
-                                     const HeadRecord& record)
+                                     const HeadRecord& record, bool resumed)
     : shared_(shared),
       layout_(site.blocks),
       record_(layout_.heads.at(raw(shared.options.head))),
@@ -34,12 +34,12 @@ IncarnationKeeper::IncarnationKeeper(Shared& shared, const control::Site& site, 
   });
   duties_.push_back(sweep_up(shared, layout_, bulk_, control::needs_sweep(record)).in_background());
   duties_.push_back(offers_.run(shared.options.head).in_background());
-  duties_.push_back(look_for_late_grace().in_background());
+  if (resumed) duties_.push_back(look_for_late_grace().in_background());
 }
 
 Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
-    const Instant began = shared_.runtime.now();
+    const Instant next = shared_.runtime.now() + shared_.until_tick(kBeatInterval);
     ++beat_;
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
     if (reply.ok() && owes_grace_) {
@@ -50,7 +50,7 @@ Task<Reply> IncarnationKeeper::beat() {
     if (reply.ok()) heard_ = shared_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
-    co_await rung_.wait(std::max<Duration>(0s, began + shared_.beat_interval() - shared_.runtime.now()));
+    co_await rung_.wait(std::max<Duration>(0s, next - shared_.runtime.now()));
   }
 }
 
@@ -70,7 +70,7 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 // The last run's request may arrive after this one has begun, and would put off a fence if the host died.
 Task<> IncarnationKeeper::look_for_late_grace() {
   for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
-    co_await sleep(shared_.runtime, kGraceLook);
+    co_await sleep(shared_.runtime, shared_.until_tick(kGraceLook));
     const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
     if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && grace_length_ == 0s)
       owes_grace_ = true;

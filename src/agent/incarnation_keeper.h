@@ -8,9 +8,10 @@ namespace tenure::agent {
 
 class IncarnationKeeper {
  public:
-  // `record`: the head's, showing the incarnation of `credential` as live.
+  // `record`: the head's, showing the incarnation of `credential` as live. `resumed`: an earlier run of
+  // the agent began it.
   IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
-                    const HeadRecord& record);
+                    const HeadRecord& record, bool resumed);
 
   // Beats until the device says that the incarnation is over, and returns that reply.
   Task<Reply> beat();

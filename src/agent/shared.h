@@ -13,6 +13,7 @@ struct Shared {
   AgentEnvironment& environment;
   State state;  // as saved, but for members that have died since
   Signal grants_due{runtime};
+  const Duration phase{runtime.random() % Duration(4s).count()};
 
   // Nothing may be done on the strength of a change that could not be saved.
   [[nodiscard]] bool commit(State next) {
@@ -21,9 +22,14 @@ struct Shared {
     return true;
   }
 
-  // Large clusters beat and look around less often, to bound the load on a device.
+  // The time to the next multiple of `period`, by a phase of this agent's own. So all its devices' beats and
+  // looks wake it once, and agents that start together do not act together.
+  Duration until_tick(Duration period) const {
+    return period - (runtime.now().time_since_epoch() + phase) % period;
+  }
+
+  // Large clusters look around less often, to bound the load on a device.
   bool is_large() const { return options.hosts > 256; }
-  Duration beat_interval() const { return is_large() ? 200ms : 100ms; }
   Duration scan_interval() const { return 1s * std::clamp(options.hosts / 256, 1U, 4U); }
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kLook = 250ms;  // two of these pass before a new incarnation clears its predecessor
 constexpr Duration kOverdue = 3s;
+constexpr Duration kTendedLook = 2s;  // nothing that is fenced meanwhile can be overdue by the next
 constexpr int kQuickLooks = 6;  // a new incarnation's, which outlast the word of a manager that has just died
 constexpr uint64_t kMostSweepers = 8;
 
@@ -80,8 +81,7 @@ Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool 
   Runtime& runtime = shared.runtime;
   const Head own = shared.options.head;
   co_await catch_up(shared, layout, bulk);
-  // Agents that start together must not go on looking together.
-  Duration pause = succeeds ? kLook : Duration(runtime.random() % shared.scan_interval().count());
+  Duration pause = succeeds ? kLook : shared.until_tick(shared.scan_interval());
   uint64_t count = 0;
   int quick_looks = succeeds ? kQuickLooks : 0;
   for (;;) {
@@ -90,12 +90,14 @@ Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool 
     bool tended = false;
     if (pause != kLook || shared.is_large()) tended = co_await is_tended(bulk, layout);
     if (tended) {
-      pause = quick_looks > 0 && --quick_looks > 0 ? kLook : shared.scan_interval();
+      pause = quick_looks > 0 && --quick_looks > 0
+                  ? kLook
+                  : shared.until_tick(std::max(kTendedLook, shared.scan_interval()));
       continue;
     }
     const control::Heads first = co_await control::read_heads(bulk, layout, count);
     count = std::max<uint64_t>(count, first.records.size());
-    pause = shared.scan_interval();
+    pause = shared.until_tick(shared.scan_interval());
     if (!is_our_turn(first, own, 0s)) continue;
 
     co_await sleep(runtime, kLook);

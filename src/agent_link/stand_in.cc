@@ -5,8 +5,6 @@
 namespace tenure::agent {
 namespace {
 
-constexpr Duration kBeatInterval = 250ms;
-
 // Two adjacent words of a HeadRecord.
 struct Heartbeat {
   uint64_t beat = 0;

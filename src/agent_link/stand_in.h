@@ -11,6 +11,8 @@
 
 namespace tenure::agent {
 
+// Four beats fit the shortest silence timeout. More would be most of the work of an idle pool.
+inline constexpr Duration kBeatInterval = 250ms;
 // How long a stopped agent may stay away.
 inline constexpr Duration kGrace = 60s;
 // How much of that is asked of a device at a time, when workers stand in.
