@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "control/table_scan.h"
+
 namespace tenure::control {
 namespace {
 
-// A chunk is read just before it is CASed, so sweepers that overlap seldom send the same CAS.
-constexpr size_t kChunkSegments = 64;
 constexpr unsigned kChunksInFlight = 4;
 
 // What a pass is after.
@@ -18,13 +18,13 @@ struct Quarry {
 
 // The segments that are not empty. Those that the quarry last called home come first, since that is where
 // most of its blocks are, and often all.
-std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView occupancy, Start start) {
+std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, std::span<const Segment> in_use,
+                                Start start) {
   std::vector<Segment> route;
   std::vector<Segment> rest;
-  for (uint32_t index = 0; index < homes.size() / sizeof(Home); ++index) {
-    if (read_as<Occupancy>(occupancy, index) == 0) continue;
-    const auto home = read_as<Home>(homes, index);
-    (home != Home() && quarry.heads[raw(home.head())] ? route : rest).push_back(Segment{index});
+  for (const Segment segment : in_use) {
+    const auto home = read_as<Home>(homes, raw(segment));
+    (home != Home() && quarry.heads[raw(home.head())] ? route : rest).push_back(segment);
   }
   for (std::vector<Segment>* part : {&route, &rest}) {
     if (start.downward) std::ranges::reverse(*part);
@@ -35,45 +35,29 @@ std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, ByteView o
   return route;
 }
 
-Loaded<Cas> find_victims(const Quarry& quarry, std::span<const Range> ranges, const ReplyView& reply) {
-  Loaded<Cas> victims{reply.status};
-  if (!victims.ok()) return victims;
-  size_t index = 0;
-  for (const Range& range : ranges) {
-    for (uint64_t offset = 0; offset < range.length; offset += sizeof(Word)) {
-      const auto word = read_as<Word>(reply.payload, index++);
-      if (quarry.heads[raw(word.owner().head())] && !word.is_free() && quarry.wants(word.owner())) {
-        victims.records.push_back({range.address + offset, word.bits(), word.freed().bits()});
-      }
-    }
-  }
-  return victims;
-}
-
 class Pass {
  public:
   Pass(Channel& channel, const Layout& layout, Quarry quarry)
-      : channel_(channel), layout_(layout), quarry_(std::make_shared<const Quarry>(std::move(quarry))) {}
+      : channel_(channel), layout_(layout), quarry_(std::move(quarry)) {}
 
   Task<Swept> run(Start start) {
     co_await check_counts();
     if (over_) co_return swept_;
 
-    const uint64_t home_bytes = layout_.segments() * sizeof(Home);
-    const std::array<Range, 2> maps{{{layout_.homes.start, home_bytes},
-                                     {layout_.occupancy.start, layout_.segments() * sizeof(Occupancy)}}};
-    const Reply reply = co_await channel_.load(maps);
-    if (!reply.ok()) co_return Swept{reply.status};
-    const ByteView bytes = reply.payload;
-    route_ = plan_route(*quarry_, bytes.first(home_bytes), bytes.subspan(home_bytes), start);
+    Future<Reply> reading_homes = channel_.load(layout_.homes.start, layout_.segments() * sizeof(Home));
+    const Loaded<Segment> in_use = co_await segments_in_use(channel_, layout_);
+    const Reply homes = co_await reading_homes;
+    if (!homes.ok() || !in_use.ok()) co_return Swept{homes.ok() ? in_use.status : homes.status};
+    TableScan scan(channel_, layout_, plan_route(quarry_, homes.payload, in_use.records, start));
 
     std::vector<Task<>> lanes;
     for (unsigned lane = 0; lane < kChunksInFlight; ++lane) {
-      lanes.push_back(take_chunks(lane == kChunksInFlight - 1));
+      lanes.push_back(take_chunks(scan, lane == kChunksInFlight - 1));
     }
     for (Task<>& lane : lanes) co_await lane;
     if (!over_) co_await check_counts();
     end(Status::kUnswept);
+    swept_.segments_read = scan.segments_taken();
     co_return swept_;
   }
 
@@ -84,40 +68,28 @@ class Pass {
 
   // Other sweepers lower the counts too, so between them they read the table about once.
   Task<> check_counts() {
-    const Reply reply = co_await channel_.load(quarry_->counts);
+    const Reply reply = co_await channel_.load(quarry_.counts);
     if (std::ranges::all_of(reply.payload, [](std::byte b) { return b == std::byte{}; })) end(reply.status);
   }
 
-  Task<> take_chunks(bool checks_counts) {
-    while (!over_ && taken_ < route_.size()) {
-      const Loaded<Cas> victims = co_await scan_next_chunk();
-      if (!victims.ok()) end(victims.status);
-      Task<> freeing = free_all(victims.records);
+  Task<> take_chunks(TableScan& scan, bool checks_counts) {
+    std::vector<Cas> victims;
+    const StretchVisitor find_victims = [&](const TableStretch& words) {
+      for (size_t index = 0; index < words.size(); ++index) {
+        const Word word = words[index];
+        if (quarry_.heads[raw(word.owner().head())] && !word.is_free() && quarry_.wants(word.owner())) {
+          victims.push_back({layout_.table.at(raw(words.first) + index), word.bits(), word.freed().bits()});
+        }
+      }
+    };
+    while (!over_ && !scan.done()) {
+      victims.clear();
+      const Status status = co_await scan.next(find_victims);
+      if (status != Status::kOk) end(status);
+      Task<> freeing = free_all(victims);
       if (checks_counts && !over_) co_await check_counts();  // on the heels of the CASes
       co_await freeing;
     }
-  }
-
-  // Scans in the link's own buffer: a copy would cost as much as the scan.
-  Future<Loaded<Cas>> scan_next_chunk() {
-    const auto chunk = std::span(route_).subspan(taken_, std::min(kChunkSegments, route_.size() - taken_));
-    taken_ += chunk.size();
-    std::ranges::sort(chunk);  // so that neighbours make one range
-    std::vector<Range> ranges;
-    for (const Segment segment : chunk) {
-      const Address address = layout_.table.at(raw(first_block_of(segment)));
-      if (ranges.empty() || ranges.back().address + ranges.back().length != address) {
-        ranges.push_back({address});
-      }
-      ranges.back().length += layout_.blocks_in(segment) * sizeof(Word);
-      ++swept_.segments_read;
-    }
-    Future<Loaded<Cas>> victims(channel_.runtime());
-    channel_.send(Op::kLoad, bytes_of_all(ranges), {},
-                  [quarry = quarry_, ranges, set = victims.setter()](const ReplyView& reply) {
-                    set(find_victims(*quarry, ranges, reply));
-                  });
-    return victims;
   }
 
   Task<> free_all(std::span<const Cas> victims) {
@@ -135,9 +107,7 @@ class Pass {
 
   Channel& channel_;
   const Layout& layout_;
-  const std::shared_ptr<const Quarry> quarry_;  // shared with handlers, which may outlive a cancelled pass
-  std::vector<Segment> route_;
-  size_t taken_ = 0;
+  const Quarry quarry_;
   bool over_ = false;
   Swept swept_;
 };

@@ -1,21 +1,22 @@
 #include "monitor/scan.h"
 
+#include "control/table_scan.h"
+
 namespace tenure::monitor {
 
 Task<Status> scan_table(control::Port& port, Visit visit) {
-  const Layout& layout = port.layout;
-  const auto occupancy = co_await control::read_region(port.reader, layout.occupancy, layout.segments());
-  if (!occupancy.ok()) co_return occupancy.status;
-  for (BlockCount first = 0; first < layout.blocks; first += kPieceBlocks) {
-    const BlockCount count = std::min(kPieceBlocks, layout.blocks - first);
-    const auto segments = std::span(occupancy.records)
-                              .subspan(first / kSegmentBlocks, (count + kSegmentBlocks - 1) / kSegmentBlocks);
-    control::Loaded<Word> piece{Status::kOk};
-    if (std::ranges::max(segments) != 0) piece = co_await read_piece(port, first);
-    if (!piece.ok()) co_return piece.status;
-    visit(port.site.first_block + first, count, piece.records);
-  }
-  co_return Status::kOk;
+  BlockCount next = 0;
+  const auto pass_empty = [&](BlockCount end) {
+    if (end > next) visit(port.site.first_block + next, end - next, {});
+  };
+  const control::StretchVisitor pass_on = [&](const control::TableStretch& words) {
+    pass_empty(raw(words.first));
+    visit(port.site.first_block + raw(words.first), words.size(), read_all<Word>(words.bytes));
+    next = raw(words.first) + words.size();
+  };
+  const Status status = co_await control::scan_table(port.reader, port.layout, pass_on);
+  if (status == Status::kOk) pass_empty(port.layout.blocks);
+  co_return status;
 }
 
 bool is_stale(Owner owner, const control::Heads& heads) {

@@ -1,1 +1,1 @@
-tenure_component(offers tenure_runtime)
+tenure_component(offers tenure_control)

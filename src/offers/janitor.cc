@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "control/table_scan.h"
+
 namespace tenure::offers {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr Duration kManagersRound = 250ms;
 constexpr Duration kAgentsRound = 1s;
 // Records that tie up no blocks can wait.
 constexpr uint64_t kRoundsPerFullCheck = 16;
-constexpr BlockCount kScanBlocks = 32768;
 
 }  // namespace
 
@@ -96,15 +97,14 @@ Task<bool> Janitor::may_be_live_slot(Owner party) {
 // lists afterwards has lost it.
 Task<> Janitor::free_orphans(Head head, Incarnation incarnation) {
   std::map<Block, Word> orphans;
-  for (BlockCount first = 0; first < layout_.blocks; first += kScanBlocks) {
-    const BlockCount count = std::min(kScanBlocks, layout_.blocks - first);
-    const Reply words = co_await channel_.load(layout_.table.at(first), count * sizeof(Word));
-    if (!words.ok()) co_return;
-    for (BlockCount index = 0; index < count; ++index) {
-      const auto word = read_as<Word>(words.payload, index);
-      if (word.owner() == Owner::offeree(head, incarnation)) orphans.emplace(Block{} + (first + index), word);
+  const control::StretchVisitor collect = [&](const control::TableStretch& words) {
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (words[index].owner() == Owner::offeree(head, incarnation))
+        orphans.emplace(words.first + index, words[index]);
     }
-  }
+  };
+  const Status scanned = co_await control::scan_table(channel_, layout_, collect);
+  if (scanned != Status::kOk) co_return;
   const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
   if (!inbox) co_return;
   for (const Offer& offer : inbox->offers) {
