@@ -36,6 +36,9 @@ std::string notes_on(const Json& host) {
   }
   if (!host["problem"].is_null()) notes.push_back("not ready: " + printable(host["problem"]));
   if (!host["quota"].is_null()) notes.push_back("quota " + size_of(host["quota"]));
+  if (host["weight"] != 1) notes.push_back(fmt::format("weight {}", host["weight"].get<unsigned>()));
+  if (!host["share"].is_null()) notes.push_back("share " + size_of(host["share"]));
+  if (host["wants_more"] == true) notes.emplace_back("wants more");
   if (host["offered"] != 0) notes.push_back(size_of(host["offered"]) + " offered");
   if (host["awaiting_sweep"] != 0) notes.push_back(size_of(host["awaiting_sweep"]) + " awaiting a sweep");
   if (host["in_grace"] == true) notes.emplace_back("its agent is restarting");

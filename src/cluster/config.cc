@@ -118,7 +118,7 @@ class Reader {
   }
 
   void read_host(const Toml& entry) {
-    entry.only({"head", "name", "http", "run", "socket"});
+    entry.only({"head", "name", "http", "run", "socket", "weight"});
     HostConfig host;
     const int64_t head = entry["head"].integer(0, kMaxHeads - 1);
     host.head = static_cast<Head>(head);
@@ -129,6 +129,7 @@ class Reader {
     host.http = address(entry["http"], "");
     host.run = path(entry["run"], config_.runtime / fmt::format("host-{}", head));
     host.socket = path(entry["socket"], config_.runtime / fmt::format("host-{}.sock", head));
+    host.weight = entry["weight"].integer(1, 1000, 1);
     config_.hosts.push_back(host);
   }
 

@@ -43,9 +43,10 @@ struct ManagerConfig {
 struct HostConfig {
   Head head{};
   std::string name;
-  std::string http;  // metrics and health; empty for none
-  Path run;          // a folder that a boot clears
-  Path socket;       // where workers join
+  std::string http;     // metrics and health; empty for none
+  Path run;             // a folder that a boot clears
+  Path socket;          // where workers join
+  uint32_t weight = 1;  // of its fair share
 };
 
 struct HeadKey {

@@ -23,6 +23,11 @@ void check(Head head) {
   }
 }
 
+uint32_t quota_value(std::optional<BlockCount> blocks) {
+  if (blocks > kMaxPoolBlocks) throw std::invalid_argument("a quota cannot be larger than 128 TiB");
+  return blocks ? *blocks + 1 : 0;
+}
+
 // Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
 class Assignment {
  public:
@@ -125,8 +130,17 @@ Task<Outcome> Operator::unban(Head head, Duration timeout) {
 }
 
 Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
-  if (blocks > kMaxPoolBlocks) throw std::invalid_argument("a quota cannot be larger than 128 TiB");
-  return change(assign(head, &HeadPolicy::quota, blocks ? *blocks + 1 : 0), true, timeout, head);
+  return change(assign(head, &HeadPolicy::quota, quota_value(blocks)), true, timeout, {head});
+}
+
+Task<Outcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
+  auto edit = [value = quota_value(blocks), assignment = Assignment()](Policy& policy,
+                                                                       const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.default_quota, value);
+  };
+  std::vector<Head> all;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) all.push_back(head);
+  return change(edit, true, timeout, std::move(all));
 }
 
 Task<Outcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
@@ -136,7 +150,7 @@ Task<Outcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
     const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
     assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own);
   };
-  return change(edit, true, timeout, head);
+  return change(edit, true, timeout, {head});
 }
 
 Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
@@ -174,7 +188,7 @@ Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
   return change(edit, true, timeout);
 }
 
-Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::optional<Head> limited) {
+Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited) {
   Outcome outcome;
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
     outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
@@ -185,7 +199,7 @@ Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std
   co_return outcome;
 }
 
-Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::optional<Head> limited, Outcome& outcome) {
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Outcome& outcome) {
   Policy policy;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
@@ -205,12 +219,12 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::optional<Head> limi
       edit(policy, copies);
       if (policy != before) {
         outcome.saved = false;
-        outcome.unshared = limited.has_value();
+        outcome.unshared = !limited.empty();
         continue;
       }
       outcome.recorded = true;
-      if (limited && outcome.unshared) {
-        const bool ended = co_await share_out(replicas_, policy, copies, std::vector(1, *limited));
+      if (outcome.unshared) {
+        const bool ended = co_await share_out(replicas_, policy, copies, limited);
         outcome.unshared = !ended || !outcome.unreached.empty();
       }
       if (!outcome.saved) outcome.saved = !needs_disk && outcome.unreached.empty();

@@ -74,6 +74,8 @@ class Operator {
   Task<Outcome> ban(Head head, Duration timeout = kTimeout);
   Task<Outcome> unban(Head head, Duration timeout = kTimeout);
   Task<Outcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  // For every head that has none of its own.
+  Task<Outcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // A drained head has a quota of 0, and gets its own back afterwards. set_quota also ends a drain.
   Task<Outcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
   // Refuses the head's keys below `generation` for good, and fences it.
@@ -91,9 +93,9 @@ class Operator {
   // nothing.
   using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
 
-  // `limited` is the head whose quota it changes, if any.
-  Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout, std::optional<Head> limited = {});
-  Task<bool> pursue(Edit edit, bool needs_disk, std::optional<Head> limited, Outcome& outcome);
+  // `limited` are the heads whose quota it changes.
+  Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {});
+  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Outcome& outcome);
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;

@@ -13,8 +13,8 @@ using Json = nlohmann::ordered_json;
 constexpr int kFileVersion = 1;
 constexpr uint32_t kLastCounter = (1 << 24) - 1;
 
-template <typename Settings>
-using Fields = std::array<std::pair<const char*, Setting Settings::*>, 4>;
+template <typename Settings, size_t kCount = 4>
+using Fields = std::array<std::pair<const char*, Setting Settings::*>, kCount>;
 
 constexpr Fields<PoolPolicy> kPoolFields{{{"silence_ms", &PoolPolicy::silence_ms},
                                           {"suspended_until", &PoolPolicy::suspended_until},
@@ -25,20 +25,22 @@ constexpr Fields<HeadPolicy> kHeadFields{{{"banned", &HeadPolicy::banned},
                                           {"quota", &HeadPolicy::quota},
                                           {"fence", &HeadPolicy::fence}}};
 
-template <typename Settings>
-void take_larger(Settings& ours, const Settings& theirs, const Fields<Settings>& fields) {
+constexpr Fields<Policy, 1> kDefaultFields{{{"default_quota", &Policy::default_quota}}};
+
+template <typename Settings, size_t kCount>
+void take_larger(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields) {
   for (const auto& [name, field] : fields) ours.*field = std::max(ours.*field, theirs.*field);
 }
 
-template <typename Settings>
-uint32_t highest_of(const Settings& settings, const Fields<Settings>& fields) {
+template <typename Settings, size_t kCount>
+uint32_t highest_of(const Settings& settings, const Fields<Settings, kCount>& fields) {
   uint32_t highest = 0;
   for (const auto& [name, field] : fields) highest = std::max(highest, (settings.*field).counter());
   return highest;
 }
 
-template <typename Settings>
-void put(Json& object, const Settings& settings, const Fields<Settings>& fields) {
+template <typename Settings, size_t kCount>
+void put(Json& object, const Settings& settings, const Fields<Settings, kCount>& fields) {
   for (const auto& [name, field] : fields) {
     if (const Setting setting = settings.*field; setting != Setting()) {
       object[name] = {
@@ -55,8 +57,8 @@ uint32_t number_in(const Json& object, const char* name, uint32_t most) {
   return number;
 }
 
-template <typename Settings>
-Settings take(const Json& object, const Fields<Settings>& fields) {
+template <typename Settings, size_t kCount>
+Settings take(const Json& object, const Fields<Settings, kCount>& fields) {
   Settings settings;
   for (const auto& [name, field] : fields) {
     if (!object.contains(name)) continue;
@@ -69,13 +71,29 @@ Settings take(const Json& object, const Fields<Settings>& fields) {
 
 }  // namespace
 
+std::optional<BlockCount> Policy::limit(Head head) const {
+  const auto own = heads.find(head);
+  if (own != heads.end() && own->second.limit()) return own->second.limit();
+  return HeadPolicy{.quota = default_quota}.limit();
+}
+
+// A default also binds heads that have never attached, so that it holds from their first claim.
+std::vector<Head> Policy::heads_concerned() const {
+  std::vector<Head> concerned;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+    if (default_quota != Setting() || heads.contains(head)) concerned.push_back(head);
+  }
+  return concerned;
+}
+
 void Policy::merge(const Policy& other) {
+  take_larger(*this, other, kDefaultFields);
   take_larger(pool, other.pool, kPoolFields);
   for (const auto& [head, theirs] : other.heads) take_larger(heads[head], theirs, kHeadFields);
 }
 
 uint32_t Policy::highest_counter() const {
-  uint32_t highest = highest_of(pool, kPoolFields);
+  uint32_t highest = std::max(highest_of(pool, kPoolFields), highest_of(*this, kDefaultFields));
   for (const auto& [head, settings] : heads) highest = std::max(highest, highest_of(settings, kHeadFields));
   return highest;
 }
@@ -108,6 +126,7 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
 std::string format_policy(const Policy& policy) {
   Json file = {{"version", kFileVersion}, {"pool", Json::object()}, {"heads", Json::array()}};
   put(file["pool"], policy.pool, kPoolFields);
+  put(file["pool"], policy, kDefaultFields);
   for (const auto& [head, settings] : policy.heads) {
     put(file["heads"].emplace_back(Json{{"head", raw(head)}}), settings, kHeadFields);
   }
@@ -121,7 +140,8 @@ Policy parse_policy(std::string_view text) {
       throw std::runtime_error(
           fmt::format("it is of version {}, and this program reads version {}", version, kFileVersion));
     }
-    Policy policy{.pool = take(file.at("pool"), kPoolFields)};
+    Policy policy = take(file.at("pool"), kDefaultFields);
+    policy.pool = take(file.at("pool"), kPoolFields);
     for (const Json& entry : file.at("heads")) {
       const auto head = static_cast<Head>(number_in(entry, "head", kMaxHeads - 1));
       take_larger(policy.heads[head], take(entry, kHeadFields), kHeadFields);

@@ -49,6 +49,12 @@ struct PoolPolicy {
 struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
+  Setting default_quota;  // plus one, for each head that has none of its own; 0 is no limit
+
+  // The head's own quota, or else the default.
+  std::optional<BlockCount> limit(Head head) const;
+  // Those that have, or once had, a limit or another setting.
+  std::vector<Head> heads_concerned() const;
 
   // Takes the larger of each setting, so the order of merges does not matter.
   void merge(const Policy& other);
@@ -65,6 +71,8 @@ struct Board {
   DeviceTime saved;  // the latest `asked` that a manager has served
   std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
   DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
+  Setting default_quota;
+  uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
 
   static Board of(const ControlHeader& header) { return read_as<Board>(bytes_of(header.managers)); }
   static Address at(const Layout& layout, size_t offset) {
@@ -72,7 +80,7 @@ struct Board {
   }
 };
 
-// Parts of `quota`, by device and in proportion to size, that add up to it.
+// The usual parts of `quota`, by device and in proportion to size, that add up to it.
 // No part grows when the quota falls or a device is added.
 std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites);
 

@@ -115,11 +115,32 @@ class Settlement {
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
   }
 
+  // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
+  // list of devices changes, so that a lower quota binds even while no round can run.
+  std::vector<Cas> shares_too_high(size_t device) const {
+    const Replica& copy = copies_[device];
+    const Policy there = copy.policy();
+    std::vector<Cas> writes;
+    for (const Head head : policy_.heads_concerned()) {
+      const std::optional<BlockCount> quota = policy_.limit(head);
+      if (!quota) continue;
+      const bool changes = quota != there.limit(head) || policy_.pool.split != there.pool.split;
+      const Share share = copy.records[raw(head)].share;
+      BlockCount most = changes || share.limit() > *quota ? split_quota(*quota, sites_)[device] : *quota;
+      if (!copy.admitting())
+        most = 0;  // new memory starts closed: the head may have used up its quota elsewhere
+      if (share.limit() > most) writes.push_back(change_share(ports_[device].layout, head, share, most));
+    }
+    return writes;
+  }
+
   std::vector<Cas> settings_missing(size_t device) const {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
-    std::vector<Cas> writes;
+    std::vector<Cas> writes = shares_too_high(device);
     const Board board = Board::of(copy.heads.header);
+    raise_to(writes, Board::at(layout, offsetof(Board, default_quota)), board.default_quota,
+             policy_.default_quota);
     for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
       raise_to(writes, Board::at(layout, offsetof(Board, policy) + index * sizeof(Setting)),
                read_as<Setting>(bytes_of(board.policy), index),
@@ -131,11 +152,6 @@ class Settlement {
       raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
       raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
       raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
-      const std::optional<BlockCount> quota = wanted.limit();
-      if (!quota) continue;
-      // New memory starts closed: the head may have used up its quota elsewhere.
-      const BlockCount most = copy.admitting() ? split_quota(*quota, sites_)[device] : 0;
-      if (held.share.limit() > most) writes.push_back(change_share(layout, head, held.share, most));
     }
     return writes;
   }
@@ -202,7 +218,8 @@ Credential for_memory(Credential credential, DeviceId id) {
 }  // namespace
 
 Policy Replica::policy() const {
-  Policy policy{.pool = Board::of(heads.header).policy};
+  const Board board = Board::of(heads.header);
+  Policy policy{.pool = board.policy, .default_quota = board.default_quota};
   for (size_t head = 0; head < records.size(); ++head) {
     const PolicyRecord& record = records[head];
     const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};

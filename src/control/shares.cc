@@ -11,11 +11,28 @@ using Limits = std::vector<BlockCount>;  // by device
 
 Share share_on(const Replica& copy, Head head) { return copy.records[raw(head)].share; }
 
+// Gives all that is left of the quota to a device with `wanted` blocks free: one that has the room already,
+// if there is one, so that it does not wander.
+void concentrate(BlockCount quota, BlockCount wanted, const Copies& copies, Head head,
+                 std::vector<Stake>& stakes) {
+  const auto merit = [&](size_t device) {
+    const Stake& stake = stakes[device];
+    return std::tuple(stake.free >= wanted, share_on(copies[device], head).limit() >= stake.held + wanted,
+                      stake.free);
+  };
+  size_t best = 0;
+  for (size_t device = 0; device < stakes.size(); ++device) {
+    if (merit(device) > merit(best)) best = device;
+    stakes[device].part = std::min(stakes[device].part, stakes[device].held);
+  }
+  stakes[best].part = quota;
+}
+
 // The shares that the head should have, given those that it keeps meanwhile, if any. Nothing if a device
 // that they depend on is missing.
 std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, const Copies& copies, Head head,
-                           std::span<const BlockCount> kept = {}) {
-  const std::optional<BlockCount> quota = policy.heads.at(head).limit();
+                           const QuotaWants& wants, std::span<const BlockCount> kept = {}) {
+  const std::optional<BlockCount> quota = policy.limit(head);
   if (!quota) return Limits(copies.size(), Share::kNoLimit);
   if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, &Replica::serves)) return std::nullopt;
   const Limits parts = split_quota(*quota, sites.first(copies.size()));
@@ -26,17 +43,18 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
     stakes.push_back(
         {parts[device], record.owned + record.offered, heads.header.free, kept.empty() ? 0 : kept[device]});
   }
+  if (wants.contains(head)) concentrate(*quota, wants.at(head), copies, head, stakes);
   return shares_within(*quota, stakes);
 }
 
 class Round {
  public:
-  Round(const Replicas& replicas, const Policy& policy, Copies copies)
-      : replicas_(replicas), policy_(policy), copies_(std::move(copies)) {}
+  Round(const Replicas& replicas, const Policy& policy, Copies copies, QuotaWants wants)
+      : replicas_(replicas), policy_(policy), copies_(std::move(copies)), wants_(std::move(wants)) {}
 
   Task<bool> run(std::vector<Head> heads) {
     for (const Head head : heads) {
-      std::optional<Limits> limits = plan(replicas_.sites(), policy_, copies_, head);
+      std::optional<Limits> limits = plan(replicas_.sites(), policy_, copies_, head, wants_);
       if (!limits) continue;
       for (size_t device = 0; device < copies_.size(); ++device) {
         if (!copies_[device].serves()) continue;
@@ -46,7 +64,7 @@ class Round {
     }
     if (!wanted_.empty()) co_await on_each(&Round::lower_and_count);
     for (auto& [head, limits] : wanted_) {
-      limits = plan(replicas_.sites(), policy_, copies_, head, limits).value();
+      limits = plan(replicas_.sites(), policy_, copies_, head, wants_, limits).value();
     }
     if (!wanted_.empty()) co_await on_each(&Round::write);
     co_return wanted_.size() == heads.size();
@@ -104,6 +122,7 @@ class Round {
   const Replicas& replicas_;
   const Policy& policy_;
   Copies copies_;
+  const QuotaWants wants_;
   std::map<Head, Limits> wanted_;  // by the next write, for the heads that are still in this round
 };
 
@@ -137,10 +156,11 @@ std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> s
   return shares;
 }
 
-std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, const Copies& copies) {
+std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, const Copies& copies,
+                             const QuotaWants& wants) {
   std::vector<Head> due;
-  for (const auto& [head, settings] : policy.heads) {
-    const std::optional<Limits> limits = plan(replicas.sites(), policy, copies, head);
+  for (const Head head : policy.heads_concerned()) {
+    const std::optional<Limits> limits = plan(replicas.sites(), policy, copies, head, wants);
     for (size_t device = 0; limits && device < copies.size(); ++device) {
       if (!copies[device].serves() || share_on(copies[device], head).limit() == (*limits)[device]) continue;
       due.push_back(head);
@@ -151,8 +171,8 @@ std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, con
 }
 
 Task<bool> share_out(const Replicas& replicas, const Policy& policy, const Copies& copies,
-                     std::vector<Head> heads) {
-  Round round(replicas, policy, copies);
+                     std::vector<Head> heads, QuotaWants wants) {
+  Round round(replicas, policy, copies, std::move(wants));
   const bool ended = co_await round.run(std::move(heads));
   co_return ended;
 }

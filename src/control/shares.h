@@ -13,9 +13,13 @@
 
 namespace tenure::control {
 
+// Heads whose claim of so many blocks fits their quota, but no device's share of it. All that is left of such
+// a quota goes to one device.
+using QuotaWants = std::map<Head, BlockCount>;
+
 // One head on one device.
 struct Stake {
-  BlockCount part = 0;  // of the quota, by split_quota
+  BlockCount part = 0;  // of the quota: the most that its share may be
   BlockCount held = 0;
   BlockCount free = 0;  // on the device
   BlockCount kept = 0;  // a share that is in force meanwhile, so the head may be filling it
@@ -27,11 +31,11 @@ std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> s
 
 // The heads whose shares are not what the quota and the holdings call for. `copies` are from settle().
 std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy,
-                             const std::vector<Replica>& copies);
+                             const std::vector<Replica>& copies, const QuotaWants& wants = {});
 
 // One round. True: it ended for all `heads`, and if every device serves, their quotas hold from now on.
 // The references must outlive the task.
 Task<bool> share_out(const Replicas& replicas, const Policy& policy, const std::vector<Replica>& copies,
-                     std::vector<Head> heads);
+                     std::vector<Head> heads, QuotaWants wants = {});
 
 }  // namespace tenure::control

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "control/fair_level.h"
+
 namespace tenure::control {
 namespace {
 
@@ -40,6 +42,7 @@ struct HostFacts {
   size_t live = 0;
   uint64_t offers_expired = 0;
   bool in_grace = false;
+  bool wants_more = false;
   Duration silence{};          // the longest, where it is live and has no grace
   Duration sweep_wait{};       // the longest
   std::vector<size_t> usable;  // devices that are not known to keep it out
@@ -65,10 +68,11 @@ struct HostFacts {
       }
     }
     if (record.stale != 0) sweep_wait = std::max(sweep_wait, now - record.fenced_at);
+    wants_more |= control::wants_more(record, now);
     sum.owned += record.owned;
     sum.offered += record.offered;
     sum.stale += record.stale;
-    offers_expired += record.spare[0];
+    offers_expired += record.offers_expired;
     if (record.fenced_at > sum.fenced_at) {
       std::tie(sum.fenced_at, sum.cause) = std::tie(record.fenced_at, record.cause);
     }
@@ -91,8 +95,6 @@ Json summarize_host(Head head, const PoolStatus& pool, std::span<const DeviceRep
     incarnations.push_back(device.heads.ok() ? Json(device.heads.of(head).tenancy.number()) : Json());
   }
   const HostFacts facts(head, pool);
-  const auto found = pool.policy.heads.find(head);
-  const HeadPolicy policy = found == pool.policy.heads.end() ? HeadPolicy() : found->second;
   const std::string_view state =
       state_of(facts, is_banned(pool.policy, head), pool.devices.size() - pool.unreached.size());
   const bool was_fenced = facts.sum.fenced_at != DeviceTime();
@@ -108,9 +110,24 @@ Json summarize_host(Head head, const PoolStatus& pool, std::span<const DeviceRep
           {"offers_expired", facts.offers_expired},
           {"awaiting_sweep", facts.sum.stale},
           {"sweep_wait_s", in_seconds(facts.sweep_wait)},
-          {"quota", or_null(policy.limit())},
+          {"quota", or_null(pool.policy.limit(head))},
+          {"wants_more", facts.wants_more},
           {"in_grace", facts.in_grace},
           {"last_fence", was_fenced ? Json(name_of(static_cast<FenceCause>(facts.sum.cause))) : Json()}};
+}
+
+// A host has a share only while some host wants more than there is.
+void add_shares(Json& hosts, const Weights& weights, BlockCount total) {
+  std::vector<Appetite> appetites;
+  for (Json& host : hosts) {
+    host["weight"] = weights.of(host["head"]);
+    const BlockCount held = host["blocks"];
+    const BlockCount most = host["quota"].is_null() ? held + total : host["quota"].get<BlockCount>();
+    appetites.push_back({host["wants_more"] == true ? std::max(held, most) : held, host["weight"]});
+  }
+  const std::optional<double> level = fair_level(total, appetites);
+  for (Json& host : hosts)
+    host["share"] = level ? Json(std::min(total, share_at(*level, host["weight"]))) : Json();
 }
 
 Json summarize_device(size_t index, const cluster::DeviceConfig& config, const DeviceStatus& status,
@@ -174,6 +191,7 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool, std::span<
     host["workers"] = Json::array();
     for (const auto& [key, worker] : workers[head]) host["workers"].push_back(worker);
   }
+  add_shares(hosts, Weights(config), pool.total);
   Json managers = Json::array();
   for (size_t index = 0; index < config.managers.size(); ++index) {
     managers.push_back(summarize_manager(index, reports));

@@ -15,6 +15,10 @@ class Census {
   // Counts everything afresh from the table. REQUIRES: nothing else runs.
   void recount(DeviceTime now);
 
+  // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
+  // its own.
+  bool is_over_share(const Transfer& transfer, uint32_t words, DeviceTime now) const;
+
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
   // If they are wanted `whole`, that is all or none.
   uint32_t reserve(const Transfer& transfer, uint32_t words, bool whole = false);

@@ -151,7 +151,7 @@ void ControlArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer&
   const std::lock_guard lock(lock_of(cas.address));
   const uint64_t seen = word_at(cas.address);
   const Status status = log(call, Op::kCas, judge(call, cas, seen), {cas.address, 1});
-  if (status != Status::kOk) return misses.append(Miss{index, status, {}, seen});
+  if (status != Status::kOk) return misses.append(Miss{.index = index, .status = status, .seen = seen});
   put(memory_.at<uint64_t>(cas.address), cas.desired, std::memory_order_seq_cst);  // a drain may follow
 
   const Layout& layout = memory_.layout();

@@ -136,7 +136,7 @@ void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
       call.record(Op::kExpire, Status::kOk, raw(incarnation), blocks_expired(OfferState(cas.desired)));
   record.after = Owner::offeree(head, incarnation);
   staging.note(call, record);
-  add(receiver.spare[0], 1);
+  add(receiver.offers_expired, 1);
 }
 
 // Once a change of policy is answered, the counts include all that an old share let in, and no load that

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 
+#include "protocol/fairness.h"
+
 namespace tenure::device {
 namespace {
 
@@ -78,6 +80,12 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers))) return true;
   const Address record = layout.heads.at(raw(caller.head));
   const uint64_t first_label = Layout::slot_index(caller.head, Slot{0});
+  if (caller.role == Role::kWorker) {
+    const Address want = want_at(layout, caller.head, caller.slot);
+    const Address wanted_at = record + offsetof(HeadRecord, wanted_at);
+    if (within(want, want + sizeof(DatedCount)) || within(wanted_at, wanted_at + sizeof(DeviceTime)))
+      return true;
+  }
   // Workers beat for their host while its agent is stopped.
   if (within(record + offsetof(HeadRecord, beat), record + offsetof(HeadRecord, swept))) return true;
   return caller.role == Role::kAgent &&

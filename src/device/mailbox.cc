@@ -1,5 +1,7 @@
 #include "device/mailbox.h"
 
+#include "protocol/fairness.h"
+
 namespace tenure::device {
 namespace {
 
@@ -212,6 +214,7 @@ Status Mailbox::open_slot(const Call& call, const SlotCommand& command) {
   }
   if (get(slot.owned) != 0) return note(call, entry, Status::kUnswept);
   note_name(call, entry.after, raw(command.epoch));
+  put(memory_.at<uint64_t>(want_at(memory_.layout(), call.caller.head, command.slot)), 0);
   commit(call, entry, slot.tenancy, Standing::kLive);
   return Status::kOk;
 }

@@ -201,7 +201,11 @@ void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& 
     census_.complete(call, run.transfer, segment_of(run.first), run.words);
   } else {
     for (uint32_t i = 0; i < run.words; ++i) {
-      misses.append(Miss{index + i, run.status, {}, memory_.word(run.first + i).bits()});
+      misses.append(Miss{index + i,
+                         run.over_share ? Status::kQuota : run.status,
+                         run.over_share,
+                         {},
+                         memory_.word(run.first + i).bits()});
     }
   }
   staging_.settle(call.lane);
@@ -241,7 +245,11 @@ Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) con
   const Status status = call.verdict(compared == Status::kOk, compared);
   if (status != Status::kOk) return {block, length, {from, to}, status};
   const Transfer transfer = transfer_of(from, to);
-  return {block, length, transfer, call.verdict(may_transfer(call.caller, transfer))};
+  const Status verdict = call.verdict(may_transfer(call.caller, transfer));
+  if (verdict == Status::kOk && census_.is_over_share(transfer, length, call.now)) {
+    return {block, length, transfer, Status::kMismatch, true};
+  }
+  return {block, length, transfer, verdict};
 }
 
 Transfer Table::transfer_of(Owner from, Owner to) const {

@@ -48,6 +48,7 @@ class Table {
     uint32_t words = 0;
     Transfer transfer;
     Status status = Status::kOk;
+    bool over_share = false;  // a lost race for the log, since it is routine; kQuota for the caller
   };
 
   class Access;

@@ -80,6 +80,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   control::NoticeSender notices(services, control::NoticeSender::When::kAlways, problem);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     manager.extend(control::sites_of(now));
+    manager.set_weights(control::Weights(now));
     services.extend(control::sites_of(now));
   });
   const std::shared_ptr<void> beside = companion(loop, manager, problem);

@@ -20,7 +20,9 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
       policy_(saved),
       on_disk_(std::move(saved)),
       replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
-      policy_due_(runtime) {
+      policy_due_(runtime),
+      fair_shares_(
+          runtime, replicas_, policy_, [this] { return polls(); }, policy_due_) {
   extend(options.devices);
   policy_task_ = keep_policy().in_background();
 }
@@ -48,7 +50,10 @@ Task<> Manager::keep_policy() {
     // Only a question that was seen before the policy was read may be answered.
     const std::vector<control::Heads> questions = polls();
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
-    co_await control::share_out(replicas_, policy_, copies, control::shares_due(replicas_, policy_, copies));
+    const control::QuotaWants wants = fair_shares_.quota_wants();
+    Task<bool> sharing = control::share_out(replicas_, policy_, copies,
+                                            control::shares_due(replicas_, policy_, copies, wants), wants);
+    co_await sharing;
     if (policy_ != on_disk_ && !environment_.save(policy_)) {
       co_await sleep(runtime_, kSettleInterval);
       continue;

@@ -1,9 +1,11 @@
-// A manager: it fences hosts that fall silent, sweeps what is fenced, and keeps the policy.
+// A manager: it fences hosts that fall silent, sweeps what is fenced, keeps the policy, and shares
+// out a full pool.
 // All managers are active, and none knows of the others. Destroying one is a crash, which is always safe.
 #pragma once
 
 #include "control/replicas.h"
 #include "control/sweep.h"
+#include "manager/fair_shares.h"
 
 namespace tenure::manager {
 
@@ -35,6 +37,8 @@ class Manager {
   // Takes on the devices that it does not have yet.
   void extend(std::span<const control::Site> devices);
 
+  void set_weights(control::Weights weights) { fair_shares_.set_weights(std::move(weights)); }
+
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;
   const control::Policy& policy() const { return policy_; }
@@ -50,6 +54,7 @@ class Manager {
   control::Replicas replicas_;
   Signal policy_due_;
   std::vector<std::unique_ptr<DeviceManager>> devices_;
+  FairShares fair_shares_;
   Task<> policy_task_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "offers/offer.h"
+#include "protocol/fairness.h"
 
 namespace tenure::offers {
 
@@ -13,14 +14,15 @@ struct Request {
   Block first{};  // with `count`, for kRange and kDefragment
   uint32_t count = 0;
   Wish wish{};
-  std::array<uint8_t, 7> zero{};
+  bool shortage = false;  // a manager asks because room is short, and not an operator
+  std::array<uint8_t, 6> zero{};
   Tag tag;
   std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding
   DeviceTime written{};                    // equal to `until` once the rest is stored
 
   bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
 };
-inline constexpr size_t kRequestsPerHead = kRequestAreaBytes / sizeof(Request);
+inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - sizeof(FairRecord)) / sizeof(Request);
 
 // Those that stand. Nothing, if the device did not answer.
 Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head);

@@ -67,7 +67,8 @@ struct ControlHeader {
   uint64_t rejections;  // device: requests and CASes that the guard refused
   uint64_t admitting;   // managers CAS: not 0 once the device has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
-  std::array<uint64_t, 123> managers;  // managers store and CAS; the device gives these no meaning
+  std::array<uint64_t, 122> managers;  // managers store and CAS; the device gives these no meaning
+  uint64_t kept;  // managers store: room for heads below their fair share; see fairness.h
 };
 
 // Device: the memory behind its data blocks, in bytes. A store fails with kNoMemory when it would take `used`
@@ -82,18 +83,19 @@ struct HeadRecord {
   Tenancy<Incarnation> tenancy;  // device
   uint64_t nonce;                // device: that of the Attach which began this incarnation
   uint64_t beat;                 // its live agent stores
-  DeviceTime grace_until;  // its live agent stores: not to be fenced for silence before; Attach clears it
-  Incarnation swept;       // anyone live may CAS: only up, and never past tenancy.fenced_through()
-  BlockCount owned;        // device: words that name the live incarnation
-  BlockCount offered;      // device: likewise
-  BlockCount stale;        // device: words that name fenced incarnations, and so await a sweep
-  uint64_t cause;          // device: the FenceCause of the last fence
-  BlockCount lost;         // device: the blocks that the last fence took
-  DeviceTime fenced_at;    // device: when the last fence's barrier stood, before any sweep
-  DeviceTime cleared_at;   // device: when `stale` last came to 0
-  uint64_t fences;         // device: how many there have been
-  std::array<uint64_t, 2> spare;  // device: the first counts the offers to this head that expired
-  DeviceTime heard_at;  // device: when its agent last stored `beat`, for operators; no rule depends on it
+  DeviceTime grace_until;   // its live agent stores: not to be fenced for silence before; Attach clears it
+  Incarnation swept;        // anyone live may CAS: only up, and never past tenancy.fenced_through()
+  BlockCount owned;         // device: words that name the live incarnation
+  BlockCount offered;       // device: likewise
+  BlockCount stale;         // device: words that name fenced incarnations, and so await a sweep
+  uint64_t cause;           // device: the FenceCause of the last fence
+  BlockCount lost;          // device: the blocks that the last fence took
+  DeviceTime fenced_at;     // device: when the last fence's barrier stood, before any sweep
+  DeviceTime cleared_at;    // device: when `stale` last came to 0
+  uint64_t fences;          // device: how many there have been
+  uint64_t offers_expired;  // device: how many offers to this head have
+  DeviceTime wanted_at;     // its live workers store: when one of them was last refused
+  DeviceTime heard_at;      // device: when its agent last stored `beat`, for operators; no rule depends on it
 };
 
 // The device writes these. Attach makes all of a head's slots vacant.

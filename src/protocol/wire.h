@@ -100,8 +100,9 @@ inline ByteView entries_of(ByteView cas_request) {
 // A CAS that changed nothing. The compare comes before the guard, so the repeat of a winner is kMismatch.
 struct Miss {
   uint32_t index;
-  Status status;  // kMismatch, kDenied or kQuota
-  std::array<uint8_t, 3> zero;
+  Status status;    // kMismatch, kDenied or kQuota
+  bool over_share;  // with kQuota: room is short, and it is the head's fair share that stands in the way
+  std::array<uint8_t, 2> zero;
   uint64_t seen;
 };
 

@@ -1,0 +1,97 @@
+#include "worker/want.h"
+
+#include "control/policy.h"
+
+namespace tenure::worker {
+namespace {
+
+constexpr Duration kQuotaLook = 20ms;
+constexpr Duration kQuotaPatience = 1s;
+constexpr Duration kManagerMissed = 2s;  // managers date the board twice a second
+
+void store(
+    Port& port, Address address, uint64_t value, Channel::Handler handler = [](const ReplyView&) {}) {
+  port.claims().send(Op::kStore, bytes_of(Range{address, sizeof value}), bytes_of(value), std::move(handler));
+}
+
+// What one device shows of a head's quota.
+struct QuotaReading {
+  ControlHeader header;
+  HeadRecord head;
+  PolicyRecord policy;
+};
+
+Future<Reply> read_quota(Port& port) {
+  const Layout& layout = port.layout();
+  const uint64_t head = raw(port.identity().head);
+  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
+                                     {layout.heads.at(head), sizeof(HeadRecord)},
+                                     {layout.policy.at(head), sizeof(PolicyRecord)}}};
+  return port.claims().load(ranges);
+}
+
+enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
+
+Task<Prospect> look_at_quota(const std::vector<Port*>& ports, BlockCount blocks) {
+  std::vector<Future<Reply>> readings;
+  readings.reserve(ports.size());
+  for (Port* port : ports) readings.push_back(read_quota(*port));
+  control::Policy policy;
+  BlockCount held = 0;
+  bool movable = false;
+  for (Future<Reply>& future : readings) {
+    const Reply reply = co_await future;
+    if (!reply.ok()) co_return Prospect::kNone;
+    const auto reading = read_as<QuotaReading>(reply.payload);
+    const control::Board board = control::Board::of(reading.header);
+    policy.merge(
+        {.heads = {{Head{}, {.quota = reading.policy.quota}}}, .default_quota = board.default_quota});
+    const BlockCount here = reading.head.owned + reading.head.offered;
+    held += here;
+    if (reading.header.free < blocks) continue;
+    if (here + blocks <= reading.policy.share.limit()) co_return Prospect::kNow;
+    movable |= reply.now - board.tended < kManagerMissed;
+  }
+  co_return movable&& held + blocks <= policy.limit(Head{}) ? Prospect::kAfterAMove : Prospect::kNone;
+}
+
+}  // namespace
+
+void WantSignal::introduce(Port& port) const {
+  if (flags_ == 0) return;
+  const Address want = want_at(port.layout(), port.identity().head, port.identity().slot);
+  store(port, want, DatedCount({}, 0, flags_).bits(), [this, &port](const ReplyView& reply) {
+    if (reply.status != Status::kOk && port.should_retry(reply.status, reply.cause)) introduce(port);
+  });
+}
+
+// A larger claim, or one that needs the quota moved, does not wait for the interval. It stays in the want
+// until the interval is over, so that the managers see it among a flood of others.
+void WantSignal::post(Port& port, BlockCount blocks, bool for_quota) {
+  const Instant now = port.runtime().now();
+  if (now >= posted_ + kInterval) blocks_ = 0, for_quota_ = false;
+  if (blocks <= blocks_ && (for_quota_ || !for_quota)) return;
+  posted_ = now;
+  blocks_ = std::max(blocks_, blocks);
+  for_quota_ |= for_quota;
+
+  const Identity& self = port.identity();
+  const DeviceTime time = port.claims().device_time();
+  const DatedCount want(time, blocks_, flags_ | (for_quota_ ? DatedCount::kForQuota : 0));
+  store(port, want_at(port.layout(), self.head, self.slot), want.bits());
+  store(port, port.layout().heads.at(raw(self.head)) + offsetof(HeadRecord, wanted_at),
+        time.time_since_epoch().count());
+}
+
+Task<bool> WantSignal::await_quota(std::vector<Port*> ports, BlockCount blocks) {
+  Runtime& runtime = ports.front()->runtime();
+  for (const Instant end = runtime.now() + kQuotaPatience; runtime.now() < end;) {
+    const Prospect prospect = co_await look_at_quota(ports, blocks);
+    if (prospect != Prospect::kAfterAMove) co_return prospect == Prospect::kNow;
+    post(*ports.front(), blocks, true);
+    co_await sleep(runtime, kQuotaLook);
+  }
+  co_return false;
+}
+
+}  // namespace tenure::worker
