@@ -41,7 +41,10 @@ void AgentLink::Parts::connect() {
   try {
     socket = net::connect_unix(path);
   } catch (const std::system_error& error) {
-    return hang_up(fmt::format("{}; is `tenure agent` running?", error.what()), false);
+    const bool is_ours = error.code() == std::errc::too_many_files_open ||
+                         error.code() == std::errc::too_many_files_open_in_system;
+    return hang_up(is_ours ? error.what() : fmt::format("{}; is `tenure agent` running?", error.what()),
+                   false);
   }
   watch = loop.watch(socket.get(), [this] { receive(); });
   join();
@@ -54,6 +57,9 @@ void AgentLink::Parts::join() {
 
 // The agent does not know the last use, if there was one, so its lock must not keep anything alive.
 void AgentLink::Parts::take_lock(Letter& letter) {
+  // The kernel drops a descriptor that this process has no room for.
+  if (!letter.passed)
+    return hang_up("this process has too many open files to take one from the agent", false);
   use = letter.fields.at("use");
   lock = std::move(letter.passed);
   struct flock whole {

@@ -1,8 +1,21 @@
 #include "worker/call.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 namespace tenure::worker {
+namespace {
+
+// A connection takes up to two descriptors, as a pipe does.
+bool is_out_of_descriptors() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) return errno == EMFILE || errno == ENFILE;
+  for (const int end : ends) close(end);
+  return false;
+}
+
+}  // namespace
 
 Error refused(Failure failure, BlockCount blocks) {
   const auto error = [&](const char* reason, std::string_view why) {
@@ -20,7 +33,17 @@ Error fenced(FenceCause cause) {
           std::string(name_of(cause))};
 }
 
-Error unavailable(std::string_view why) { return {Failure::kUnavailable, std::string(why)}; }
+// A connection that this process could not open looks like a device that does not answer.
+Error unavailable(std::string_view why) {
+  std::string text(why);
+  const std::string_view silent = explain(Status::kBroken);
+  if (const size_t at = text.find(silent); at != std::string::npos && is_out_of_descriptors()) {
+    text.replace(at, silent.size(),
+                 "this process has no file descriptor left to reach the device with; close some, or raise "
+                 "its limit on open files");
+  }
+  return {Failure::kUnavailable, text};
+}
 
 Error not_held() { return {Failure::kNotOwner, "those blocks were released or given away"}; }
 Error worker_closed() { return unavailable("the worker is closed"); }

@@ -112,6 +112,31 @@ def test_with_its_tmpfs_full_an_agent_is_not_ready(configure, tmp_path):
         cluster.agents[0].stop()
 
 
+OUT_OF_DESCRIPTORS = """
+import contextlib, os, resource, sys, tenure
+resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+hoard = []
+with contextlib.suppress(OSError):
+    while True:
+        hoard.append(os.dup(1))
+while True:  # each step of joining runs short in turn
+    try:
+        with tenure.connect(socket=sys.argv[1], timeout=2) as worker:
+            worker.claim(blocks=1, timeout=2).write(0, bytes(1 << 20), timeout=2)
+        break
+    except tenure.Error as error:
+        print(error)
+        os.close(hoard.pop())
+"""
+
+
+@pytest.mark.release_only
+def test_a_worker_that_is_out_of_descriptors_is_told_so(cluster):
+    said = run("/usr/bin/python3", "-c", OUT_OF_DESCRIPTORS, cluster.runtime / "host-0.sock").stdout
+    assert "no file descriptor left to reach the device" in said
+    assert [line for line in said.splitlines() if "open files" not in line or "running?" in line] == []
+
+
 def test_daemons_make_their_sockets_and_folders_again(configure):
     cluster = configure().start()
     claim = cluster.connect(0).claim(blocks=1)
