@@ -14,6 +14,7 @@ struct Order {
   Duration delay{};
   uint64_t reply_bytes = 0;
   bool block = false;
+  uint32_t work_us = 0;
 };
 
 class Scripted : public Echo {
@@ -32,6 +33,7 @@ class Scripted : public Echo {
       roles.push_back(session.identity.role);
     }
     if (order.block) unblocked.wait(false);
+    std::this_thread::sleep_for(1us * order.work_us);
     const ReplyHeader header{.size = static_cast<uint32_t>(order.reply_bytes), .now = now};
     const std::span frame = reply.prepare(sizeof header + header.size);
     std::ranges::fill(frame, std::byte{});
@@ -283,6 +285,40 @@ TEST_P(ServerTest, APollWaitsForEveryBeatThatCameBeforeIt) {
   EXPECT_EQ(backend_.served().back(), Role::kManager);
 }
 
+TEST_P(ServerTest, AFloodOverManyConnectionsDoesNotGoAheadOfAnotherParty) {
+  std::list<RawClient> flood;
+  for (unsigned i = 0; i < 20; ++i) flood.emplace_back(server_->endpoint(), credential(worker(1)));
+  RawClient other = raw_client({.head = Head{2}, .role = Role::kAgent});
+  flood.front().send(request({.block = true, .work_us = 1000}));
+  ASSERT_TRUE(eventually(loop_, [&] { return backend_.served().size() == 1; }));
+  for (RawClient& client : flood) client.send(request({.work_us = 1000}));
+  other.send(request({}));
+  backend_.unblock();
+  ASSERT_TRUE(eventually(loop_, [&] { return backend_.served().size() == 22; }));
+  EXPECT_EQ(backend_.served()[1], Role::kAgent);
+}
+
+TEST_P(ServerTest, NoRequestIsLostAsThreadsWakeAndFallAsleep) {
+  options_.lanes.claims = 5;
+  start();
+  std::list<Channel> clients;
+  for (unsigned head = 0; head < 12; ++head) {
+    clients.emplace_back(loop_, server_->endpoint(), credential(worker(head)), kPatience);
+  }
+  std::mt19937 random(1);
+  for (unsigned round = 0; round < 200; ++round) {
+    const unsigned most_work = round % 20 < 5 ? 500 : 1;
+    std::vector<Pending> replies;
+    for (Channel& client : clients) {
+      const Order order{.delay = 1us * (random() % 200),
+                        .work_us = static_cast<uint32_t>(random() % most_work)};
+      if (random() % 2 == 0) replies.push_back(ask(client, Op::kLoad, bytes_of(order)));
+    }
+    for (const Pending& reply : replies) ASSERT_TRUE(await(loop_, reply).ok());
+    std::this_thread::sleep_for(1us * (random() % 2000));
+  }
+}
+
 TEST_P(ServerTest, OnlyThoseConcernedAreRung) {
   std::list<Channel> channels;
   std::vector<unsigned> rung;
@@ -472,6 +508,8 @@ TEST_P(LimitsTest, StalledTransfersThatHoldAllTheMemoryMakeWay) {
 }
 
 TEST_P(LimitsTest, TransfersThatDoNotFitTogetherTakeTurns) {
+  options_.limits.stuck_for = kPatience;  // one thread runs all the clients, and a sanitizer makes it slow
+  start();
   std::list<Channel> clients;
   std::vector<Pending> replies;
   for (unsigned i = 0; i < 12; ++i) {
