@@ -6,11 +6,13 @@
 namespace tenure::server {
 namespace {
 
-// Each time that a worker's bytes move, they earn the thread this much time awake. For a socket that is about
-// what a request costs when the thread has to be woken for it. A ring is only worth having while it is
-// polled.
-constexpr Duration kSocketEarns = 30us;
-constexpr Duration kRingEarns = 200us;
+// Each time that a worker's bytes move, they earn the thread some time awake. As a rule that is about what a
+// request costs when the thread has to be woken for it. It is more for a client that makes call after call,
+// and so would wait for every wake-up in turn, and for a ring, which is only worth having while it is polled.
+constexpr Duration kUsualEarning = 25us;
+constexpr Duration kEagerEarning = 200us;
+constexpr Duration kEagerGap = 300us;
+constexpr int kGapsAveraged = 16;
 
 // Once its sockets have been quiet for a while, a lane looks at them only at intervals.
 constexpr Duration kSocketsQuiet = 2ms;
@@ -253,9 +255,11 @@ Duration Lane::note_traffic(Client& client, Instant now) {
   client.moved = true;
   // Daemons are in no such hurry, and their steady trickle would keep an idle device awake.
   if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return 0s;
-  if (pipe.ring() != nullptr) return kRingEarns;
+  if (pipe.ring() != nullptr) return kEagerEarning;
   sockets_busy_until_ = now + kSocketsQuiet;
-  return kSocketEarns;
+  const Duration gap = std::min(now - std::exchange(client.last_moved, now), kGapsAveraged * kEagerGap);
+  client.usual_gap += (gap - client.usual_gap) / kGapsAveraged;
+  return client.usual_gap < kEagerGap ? kEagerEarning : kUsualEarning;
 }
 
 // Sees to it that news from the client will be noticed, and returns when it has work without any.

@@ -74,7 +74,9 @@ class Lane {
     bool active = false;                      // in active_
     bool polled = false;                      // in polled_
     uint64_t progress_seen = 0;
-    bool moved = false;  // since the last tidy()
+    Instant last_moved{};
+    Duration usual_gap{};  // between the times that its bytes move
+    bool moved = false;    // since the last tidy()
   };
 
   // From other threads.
