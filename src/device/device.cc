@@ -22,10 +22,11 @@ struct Device::Parts {
         memory(options),
         staging(memory, lanes),
         census(memory),
+        summaries(memory, staging),
         data(upgraded(memory), Data::blocks_of(memory), {options.memory_budget, options.memory_ready},
              options.chunk_from),
         bodies(memory, Data::bodies_of(memory)),
-        table(memory, staging, census, data),
+        table(memory, staging, census, summaries, data),
         control(memory, staging, census, bodies),
         gate(memory, lanes),
         mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
@@ -40,6 +41,7 @@ struct Device::Parts {
   void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
   Verdict refuse_malformed(const Call& call, Op op);
+  bool is_summary(const Range& range) const { return range.address >= memory.layout().room.start; }
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
 
   Lanes lanes;
@@ -47,6 +49,7 @@ struct Device::Parts {
   Memory memory;
   Staging staging;
   Census census;
+  Summaries summaries;
   Data data;
   Data bodies;
   Table table;
@@ -66,6 +69,7 @@ void Device::Parts::recover(DeviceTime now) {
     return true;
   });
   census.recount(now);
+  summaries.rebuild();
   mailbox.finish_fences(now);
 }
 
@@ -91,7 +95,9 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
   for (size_t i = 0; i < ranges.size() / sizeof(Range); ++i) {
     const auto range = read_as<Range>(ranges, i);
     const std::span out = answer.extend(range.length);
-    const Status result = is_data(range) ? table.load(call, range, out) : control.load(call, range, out);
+    const Status result = is_data(range)      ? table.load(call, range, out)
+                          : is_summary(range) ? summaries.load(call, range, census.free(), out)
+                                              : control.load(call, range, out);
     if (status == Status::kOk) status = result;
   }
   return status;
@@ -119,6 +125,8 @@ Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
     if (words.contains(cas.address)) {
       index = call.chained ? table.swap_chained(call, batch, index, answer)
                            : table.swap(call, batch, index, answer);
+    } else if (memory.layout().marks.contains(cas.address)) {
+      index = summaries.swap_marks(call, batch, index, answer);
     } else {
       control.swap(call, cas, index++, answer);
       if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);

@@ -25,13 +25,16 @@ Profile profile_named(std::string_view name) {
 Latency::Latency(std::string_view profile, const Layout& layout)
     : profile_(profile_named(profile)),
       first_line_(layout.header.start),
-      busy_until_((raw(layout.offer_bodies.start) - raw(first_line_)) / kLineBytes) {}
+      table_end_(layout.offer_bodies.start),
+      marks_(layout.marks.start),
+      busy_until_((raw(table_end_) - raw(first_line_) + layout.marks.count * sizeof(Mark)) / kLineBytes) {}
 
 Duration Latency::transfer(size_t bytes) const {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * profile_.nanoseconds_per_byte));
 }
 
 DeviceTime& Latency::line_of(Address word) const {
+  if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
   return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
 }
 void Latency::prefetch(Address word) const { __builtin_prefetch(&line_of(word), 1); }

@@ -35,6 +35,8 @@ class Latency {
 
   Profile profile_;
   Address first_line_;
+  Address table_end_;  // the marks' lines are counted from here
+  Address marks_;
   SparseArray<DeviceTime> busy_until_;  // for each 64-byte line of metadata
 };
 

@@ -11,6 +11,16 @@ bool is_zero(const std::array<uint8_t, kSize>& padding) {
   return padding == std::array<uint8_t, kSize>{};
 }
 
+bool is_whole_records(const Layout& layout, const Range& range) {
+  bool whole = false;
+  layout.with_region_at(range.address, [&](std::string_view, const auto& region) {
+    const uint64_t size = raw(region.at(1)) - raw(region.start);
+    whole = region.at(region.index_of(range.address)) == range.address && range.length % size == 0 &&
+            range.length > 0 && range.length <= raw(region.end()) - raw(range.address);
+  });
+  return whole;
+}
+
 // A range lies wholly in the data, in the control area and table, or in the offers' bodies.
 bool is_well_formed(const Layout& layout, const Range& range) {
   if (range.length == 0 || range.length > kMaxAccessBytes || range.address >= layout.offer_bodies.end()) {
@@ -36,7 +46,8 @@ std::optional<Needs> needs_of_load(const Layout& layout, ByteView payload) {
   size_t bytes = 0;
   for (uint32_t i = 0; i < *ranges; ++i) {
     const auto range = read_as<Range>(payload, i);
-    if (!is_well_formed(layout, range)) return std::nullopt;
+    const bool is_summary = range.address >= layout.room.start;
+    if (!(is_summary ? is_whole_records(layout, range) : is_well_formed(layout, range))) return std::nullopt;
     if (range.address >= layout.header.start && range.expect != Word()) return std::nullopt;
     bytes += range.length;
   }
@@ -59,7 +70,8 @@ std::optional<Needs> needs_of_cas(const Layout& layout, ByteView payload) {
     const auto cas = read_as<Cas>(payload, i);
     const Address address = cas.address;
     expiries += is_expiry(layout, cas) ? 1 : 0;
-    if (raw(address) % sizeof(Word) != 0 || address < layout.header.start || address >= layout.table.end()) {
+    if (raw(address) % sizeof(Word) != 0 || address < layout.header.start ||
+        (address >= layout.table.end() && !layout.marks.contains(address))) {
       return std::nullopt;
     }
   }

@@ -106,10 +106,11 @@ class Table::Access {
   SegmentState& high_;
 };
 
-Table::Table(Memory& memory, Staging& staging, Census& census, Data& data)
+Table::Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data)
     : memory_(memory),
       staging_(staging),
       census_(census),
+      summaries_(summaries),
       data_(data),
       segments_(memory.layout().segments()) {}
 
@@ -117,6 +118,7 @@ void Table::prefetch(Block block) const {
   __builtin_prefetch(&memory_.word(block), 1);
   data_.prefetch(address_of(block));
   __builtin_prefetch(&state_of(block), 1);
+  summaries_.prefetch(block);
 }
 
 Status Table::load(const Call& call, const Range& range, std::span<std::byte> out) {
@@ -199,6 +201,9 @@ void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& 
   if (run.status == Status::kOk) {
     apply(run.first, run.words, run.transfer.from, run.transfer.to);
     census_.complete(call, run.transfer, segment_of(run.first), run.words);
+    if (run.transfer.from == Owner() || run.transfer.to == Owner()) {
+      summaries_.record_change(call, run.first, run.words, run.transfer.to == Owner());
+    }
   } else {
     for (uint32_t i = 0; i < run.words; ++i) {
       misses.append(Miss{index + i,

@@ -8,13 +8,13 @@
 
 #include "device/census.h"
 #include "device/data.h"
-#include "device/staging.h"
+#include "device/summaries.h"
 
 namespace tenure::device {
 
 class Table {
  public:
-  Table(Memory& memory, Staging& staging, Census& census, Data& data);
+  Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data);
 
   // Runs the CAS at `first` and those after it in the same segment, and returns the index of the next.
   // Appends a Miss for each that fails.
@@ -64,6 +64,7 @@ class Table {
   Memory& memory_;
   Staging& staging_;
   Census& census_;
+  Summaries& summaries_;
   Data& data_;
   SparseArray<SegmentState> segments_;
 };

@@ -145,9 +145,12 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
 
 Task<std::optional<Failure>> Desk::pick(worker::Tenant& tenant, const AddOrder& order,
                                         worker::Entries& entries) {
-  const worker::Need need{order.blocks, tenant.port.runtime().now()};
-  if (order.contiguous) co_return co_await tenant.placement.gather_run(need, entries);
-  if (order.ranges.empty()) co_return co_await tenant.placement.gather(need, entries);
+  if (order.ranges.empty()) {
+    const auto wanted = [] { return true; };
+    const worker::Need need{order.blocks, order.contiguous, tenant.port.runtime().now()};
+    worker::Placement::Gather gathering(tenant.placement, need, entries, wanted);
+    co_return co_await gathering;
+  }
 
   worker::Port& on = tenant.port;
   for (const BlockRange& range : order.ranges) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "protocol/records.h"
+#include "protocol/summaries.h"
 #include "protocol/word.h"
 
 namespace tenure {
@@ -45,6 +46,10 @@ struct Layout {
     place(occupancy, segments());
     place(table, blocks);
     place(offer_bodies, offers.count);
+    place(room, 1);
+    for (auto& view : free_blocks) place(view, blocks);
+    for (auto& view : gaps) place(view, segments());
+    place(marks, uint64_t{segments()} * kSegmentBlocks / Mark::kBlocks);
   }
 
   constexpr uint32_t segments() const { return (blocks + kSegmentBlocks - 1) / kSegmentBlocks; }
@@ -76,6 +81,12 @@ struct Layout {
     in("occupancy", occupancy);
     in("table", table);
     in("offer-bodies", offer_bodies);
+    in("room", room);
+    in("unmarked-blocks", free_blocks[raw(View::kUnmarked)]);
+    in("free-blocks", free_blocks[raw(View::kAll)]);
+    in("unmarked-gaps", gaps[raw(View::kUnmarked)]);
+    in("gaps", gaps[raw(View::kAll)]);
+    in("marks", marks);
   }
 
   BlockCount blocks = 0;
@@ -91,6 +102,12 @@ struct Layout {
   Region<Occupancy> occupancy;
   Region<Word> table;
   Region<OfferBody> offer_bodies;  // by offer_index; sparse like data, where all else is preallocated
+
+  // The summaries, which are in no file. A load takes whole records of one region, and nothing may be stored.
+  Region<Room> room;
+  std::array<Region<FreeBlock>, 2> free_blocks;  // by View
+  std::array<Region<Gaps>, 2> gaps;              // by View, and then by segment
+  Region<Mark> marks;                            // by group of blocks
 };
 
 }  // namespace tenure

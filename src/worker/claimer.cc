@@ -8,34 +8,48 @@ namespace {
 constexpr Duration kSecondThoughts = 25ms;
 // An attempt outlives its claim's timeout, for as long as its device is away.
 constexpr size_t kMostJobsInAnOutage = 4096;
+// The pause between a worker's tries for its waiting claims doubles, between these.
+constexpr Duration kShortestPause = 1ms;
+constexpr Duration kLongestPause = 32ms;
 
-// Drops the entries from `first` on that missed. Returns whether the quota was why.
-bool drop_misses(Placement& placement, Entries& entries, size_t first, std::span<const Miss> misses) {
+// Drops the entries from `first` on that missed. Returns why the device will grant no more, if it has said
+// so.
+std::optional<Failure> drop_misses(Port& port, Entries& entries, size_t first, std::span<const Miss> misses) {
+  std::optional<Failure> failure;
   auto miss = misses.begin();
   size_t kept = first;
   for (size_t index = first; index < entries.size(); ++index) {
-    if (miss != misses.end() && first + miss->index == index) {
-      placement.relinquish(entries[index]);
-      ++miss;
-    } else {
+    if (miss == misses.end() || first + miss->index != index) {
       entries[kept++] = entries[index];
+      continue;
     }
+    port.set_mine(entries[index].block, false);
+    if (miss->status == Status::kQuota) failure = Failure::kQuota;
+    if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
+    ++miss;
   }
   entries.resize(kept);
-  return std::ranges::count(misses, Status::kQuota, &Miss::status) > 0;
+  return failure;
 }
 
 }  // namespace
 
 std::optional<size_t> Claimer::take_candidates(const ClaimOrder& order, Entries& out) {
-  if (closed_ || order.contiguous) return std::nullopt;
-  const std::optional<size_t> device = router_.choose(false, {}, false);
-  return device && router_.tenant(*device)->placement.try_take(order.blocks, out) ? device : std::nullopt;
+  const Need need{order.blocks, order.contiguous, order.began};
+  const std::optional<size_t> device = closed_ ? std::nullopt : choice_.choose(need, {}, false);
+  return device && router_.tenant(*device)->placement.take(need, out) ? device : std::nullopt;
 }
 
 Cancel Claimer::carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first) {
   const auto claiming = make_recycled<Claiming>(order, std::move(done));
-  claiming->call.limit(runtime_, order.deadline, obstacle_);
+  if (order.wait) {
+    claiming->end_of_wait = runtime_.at(order.deadline, [this, &waiter = *claiming] {
+      waiter.call.answer(
+          waiter.waited_out.value_or(unavailable(std::string("timed out: ").append(explain(obstacle_)))));
+    });
+  } else {
+    claiming->call.limit(runtime_, order.deadline, obstacle_);
+  }
   if (first) {
     attempt(claiming, std::move(*first));
     if (router_.devices() > 1) watch(claiming);
@@ -54,6 +68,7 @@ void Claimer::regranted() {
 
 void Claimer::close() {
   closed_ = true;
+  while (!waiting_.empty()) retry(waiting_.extract(waiting_.begin()).mapped());
   for (const auto& claiming : parked_.take()) route(claiming);
 }
 
@@ -61,24 +76,79 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
   if (closed_) claiming->call.answer(worker_closed());
   if (claiming->call.answered()) return;
 
-  const bool contiguous = claiming->order.contiguous;
+  const Need need = claiming->need();
+  if (claiming->gave_way) claiming->tried |= choice_.known_scarce(need);
   const bool hopeless = claiming->under_way.none() && !claiming->refusal;
-  std::optional<size_t> device = router_.choose(contiguous, claiming->tried, false);
+  std::optional<size_t> device = choice_.choose(need, claiming->tried, false);
   if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
-    device = router_.choose(contiguous, claiming->tried, true);
+    device = choice_.choose(need, claiming->tried, true);
   }
-  if (device) attempt(claiming, {*device, router_.tenant(*device), {}, {}});
+  if (device && router_.devices() > 1 && need.blocks > Placement::kLargestSmall &&
+      !std::exchange(claiming->weighed, true)) {
+    weigh_devices(claiming, *device);
+  } else if (device)
+    attempt(claiming, {*device, router_.tenant(*device), {}, {}});
 
   if (device || (claiming->under_way.any() && !claiming->refusal)) {
     if (router_.devices() > 1) watch(claiming);
   } else if (claiming->refusal) {
-    claiming->call.answer(refused(*claiming->refusal, claiming->order.blocks));
+    refuse(claiming);
   } else if (obstacle_ == Status::kBanned) {
     claiming->call.answer(fenced(FenceCause::kBan));
   } else {
     parked_.push(claiming);
     look_soon();
   }
+}
+
+// Every device that answers has refused the claim.
+void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
+  const ClaimOrder& order = claiming->order;
+  Failure failure = claiming->refusal.value_or(Failure::kFull);
+  if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
+    failure = Failure::kFragmented;
+  if (failure == Failure::kFull) choice_.note_refusal();
+  const Error error = failure == Failure::kUnavailable ? unavailable(explain(Status::kBadRequest))
+                                                       : refused(failure, order.blocks);
+  const auto could_hold = [&](const Ticket& device) { return device.blocks >= order.blocks; };
+  if (!order.wait || failure == Failure::kUnavailable ||
+      std::ranges::none_of(router_.grant().devices, could_hold)) {
+    return claiming->call.answer(error);
+  }
+  claiming->waited_out = error;
+  if (!std::exchange(claiming->queued, true)) waiting_.emplace(order.began, claiming);
+  if (!next_retry_) retry_later();
+}
+
+void Claimer::retry_later() {
+  pause_ = std::clamp(2 * pause_, kShortestPause, kLongestPause);
+  const Duration chance(runtime_.random() % pause_.count());
+  next_retry_ = runtime_.after(pause_ / 2 + chance, [this] { retry_waiting(); });
+}
+
+// However many claims wait, two try: the oldest, and the smallest, which a large one must not hold up.
+void Claimer::retry_waiting() {
+  next_retry_.reset();
+  std::erase_if(waiting_, [](const auto& each) { return each.second->call.answered(); });
+  if (waiting_.empty()) {
+    pause_ = {};
+    return;
+  }
+  const auto smallest =
+      std::ranges::min_element(waiting_, {}, [](auto& each) { return each.second->order.blocks; });
+  const bool differ = smallest != waiting_.begin();
+  retry_later();
+  const std::shared_ptr<Claiming> other = differ ? waiting_.extract(smallest).mapped() : nullptr;
+  retry(waiting_.extract(waiting_.begin()).mapped());
+  if (other) retry(other);
+}
+
+void Claimer::retry(const std::shared_ptr<Claiming>& claiming) {
+  claiming->since = runtime_.now();
+  claiming->tried = claiming->under_way;
+  claiming->refusal.reset();
+  claiming->gave_way = claiming->queued = false;
+  route(claiming);
 }
 
 // A claim does not wait for a silent device while another may answer.
@@ -111,56 +181,72 @@ void Claimer::look_for_silence() {
   if (watched_.any_open() || parked_.any_open()) look_soon();
 }
 
+Job Claimer::weigh_devices(std::shared_ptr<Claiming> claiming, size_t device) {
+  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+  claiming->under_way[device] = true;
+  choice_.probe(DeviceSet().set());
+  co_await tenant->port.reachable();
+  claiming->under_way[device] = false;
+  choice_.prefer_roomiest(claiming->need());
+  if (claiming->under_way.none() && !claiming->queued) route(claiming);
+}
+
 Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   const ClaimOrder& order = claiming->order;
   const size_t device = pass.device;
   Port& port = pass.tenant->port;
   Placement& placement = pass.tenant->placement;
   Entries& won = pass.entries;
-  Need need{order.blocks, order.began, claiming->gave_way};
-  if (claiming->tried.none() && placement.gauge().scarce() && !placement.has_in_stock(need.blocks)) {
-    router_.look_around(device, need);
-  }
+  Need need = claiming->need();
   claiming->tried[device] = claiming->under_way[device] = true;
 
   std::optional<Failure> failure;
   const auto wanted = [&] { return !failure && !port.lost() && !closed_ && !claiming->call.answered(); };
+  bool searched = false;
+  unsigned lost_races = 0;
   for (size_t first = 0;;) {
     if (!pass.misses.empty()) {
-      if (drop_misses(placement, won, first, pass.misses)) failure = Failure::kQuota;
+      failure = drop_misses(port, won, first, pass.misses);
+      if (!failure && ++lost_races > 1) placement.missed(need);
+      // To lose a block that was free after the claim began shows a rival as well as another look would.
+      if (!failure && searched && placement.space().scarce(0, 2)) {
+        failure = Failure::kFull;
+        claiming->gave_way = true;
+      }
       if (order.contiguous) co_await give_back(*pass.tenant, std::exchange(won, {}));
-      need = {order.blocks - won.size(), runtime_.now()};
+      need.blocks = order.blocks - won.size();
     }
     if (won.size() == order.blocks || !wanted()) break;
 
     first = won.size();
+    searched = !placement.has_at_hand(need);
     won.reserve(order.blocks);
-    if (order.contiguous) {
-      failure = co_await placement.gather_run(need, won);
-    } else {
-      failure = co_await placement.gather(need, won);
-    }
-    if (!wanted()) {
-      for (const Entry& unsent : std::span(won).subspan(first)) placement.relinquish(unsent);
-      won.resize(first);
-      break;
-    }
+    Placement::Gather gathering(placement, need, won, wanted);
+    failure = co_await gathering;
+    if (failure) break;
+    searched = searched && placement.space().looked_at() >= need.since;
     Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
-    placement.look_ahead(order.began);
+    sent(device, runtime_.now());
     pass.misses = co_await taking;
   }
 
   if (wanted()) {
-    router_.prefer(order.contiguous, device);
+    if (searched) choice_.prefer(claiming->need(), device);
     claiming->call.answer(WonBlocks{pass.tenant, std::move(won)});
+    // There is room again, so two more of the waiting claims try, and for each of those two more.
+    for (int more = claiming->waited_out ? 2 : 0; more > 0 && !waiting_.empty(); --more) {
+      pause_ = {};
+      retry(waiting_.extract(waiting_.begin()).mapped());
+    }
     co_return;
   }
+  claiming->gave_way |= placement.space().gives_way(need);
+  if (failure && !claiming->gave_way) choice_.probe(~claiming->tried);
   co_await give_back(*pass.tenant, std::move(won));
   claiming->under_way[device] = false;
   if (port.lost()) {
     claiming->tried[device] = false;  // the next tenancy may grant it
   } else if (failure) {
-    claiming->gave_way |= placement.gauge().gives_way(need);
     claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
   }
   route(claiming);

@@ -4,10 +4,12 @@
 // Every other claim goes to `carry_on`.
 #pragma once
 
+#include <map>
+
 #include "runtime/job.h"
 #include "worker/backlog.h"
 #include "worker/call.h"
-#include "worker/router.h"
+#include "worker/device_choice.h"
 
 namespace tenure::worker {
 
@@ -42,7 +44,7 @@ class Claimer {
   // not at hand, it does nothing. The caller sends their CASes at once, and then calls `sent`.
   std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
   // Lets the search for later claims' candidates travel behind those CASes.
-  void sent(size_t device, Instant now) { router_.tenant(device)->placement.look_ahead(now); }
+  void sent(size_t device, Instant now) { choice_.look_ahead(device, now); }
 
   // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is
   // stuck on a silent device comes here without it, and its caller gives back what that pass wins.
@@ -60,16 +62,30 @@ class Claimer {
   // One claim, which may come to have attempts under way on several devices. The first to succeed answers it.
   struct Claiming {
     Claiming(const ClaimOrder& asked, Done<WonBlocks> done) : order(asked), call(std::move(done)) {}
+    Need need() const { return {order.blocks, order.contiguous, since}; }
+
     const ClaimOrder order;
+    Instant since = order.began;  // of this round of the devices
     Call<WonBlocks> call;
     DeviceSet tried;
     DeviceSet under_way;
     std::optional<Failure> refusal;
+    std::optional<Error> waited_out;  // the latest refusal of a claim that waits
+    Runtime::Timer end_of_wait;
     bool gave_way = false;
     bool watched = false;
+    bool weighed = false;
+    bool queued = false;  // among the waiting
   };
 
+  using Waiting = std::multimap<Instant, std::shared_ptr<Claiming>>;  // by when they began
+
+  Job weigh_devices(std::shared_ptr<Claiming> claiming, size_t device);
   void route(const std::shared_ptr<Claiming>& claiming);
+  void refuse(const std::shared_ptr<Claiming>& claiming);
+  void retry_waiting();
+  void retry_later();
+  void retry(const std::shared_ptr<Claiming>& claiming);
   void watch(const std::shared_ptr<Claiming>& claiming);
   void look_soon();
   void look_for_silence();
@@ -78,6 +94,10 @@ class Claimer {
   Runtime& runtime_;
   Router& router_;
   Jobs& jobs_;
+  DeviceChoice choice_{runtime_, router_};
+  Waiting waiting_;  // for room
+  Duration pause_{};
+  std::optional<Runtime::Timer> next_retry_;
   Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
   Backlog<Claiming> watched_;  // under way, in case their device falls silent
   DeviceSet relied_on_;        // the devices that answered at the last look, or have had a claim since

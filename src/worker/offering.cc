@@ -75,7 +75,7 @@ Task<std::optional<Snapshot>> look_again(Port& port, uint64_t record, Entries en
 Task<> let_go(Tenant& tenant, Entries entries, Owner owner) {
   Entries held;
   for (const Entry& entry : entries) {
-    entry.word.owner() == owner ? held.push_back(entry) : tenant.placement.relinquish(entry);
+    entry.word.owner() == owner ? held.push_back(entry) : tenant.port.set_mine(entry.block, false);
   }
   co_await give_back(tenant, std::move(held));
 }
@@ -197,7 +197,6 @@ Task<Published> commit_offer(Port& port, Entries& entries, Offer offer) {
 Task<bool> make_mine(Tenant& tenant, const Entries& entries) {
   Port& port = tenant.port;
   const auto is_mine = [&port](const Entry& entry) { return port.is_mine(entry.block); };
-  for (const Entry& entry : entries) tenant.placement.forget(segment_of(entry.block));
   for (unsigned waits = 0; waits < kMostWaits && std::ranges::any_of(entries, is_mine); ++waits) {
     co_await port.reachable();
   }
@@ -290,7 +289,7 @@ Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal) {
   outcome = Published::kCalledOff;
   if (confirmed) outcome = co_await commit_offer(port, entries, offer);
   if (outcome == Published::kReady) {
-    for (const Entry& entry : entries) tenant.placement.relinquish(entry);
+    for (const Entry& entry : entries) tenant.port.set_mine(entry.block, false);
     port.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
     co_return outcome;
   }

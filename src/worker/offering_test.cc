@@ -17,7 +17,7 @@ class HandOver : public testing::Test {
     Entries entries(1, Entry{block, Word()});
     tenant.port.set_mine(block, true);
     const std::vector<Miss> misses = co_await tenant.port.pass(entries, tenant.port.owner());
-    if (!misses.empty()) tenant.placement.relinquish(entries[0]);
+    if (!misses.empty()) tenant.port.set_mine(entries[0].block, false);
     co_return entries;
   }
 

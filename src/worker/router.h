@@ -1,4 +1,4 @@
-// A worker's tenancies over all the devices, and which device a claim should try next.
+// A worker's tenancies over all the devices.
 #pragma once
 
 #include <bitset>
@@ -30,17 +30,9 @@ class Router {
   bool is_live(size_t device) const { return tenants_[device] && !tenants_[device]->port.lost(); }
   bool answers(size_t device) const;
 
-  // The next device to try that is live and not in `tried`. One that seems down only if `desperate`.
-  std::optional<size_t> choose(bool contiguous, DeviceSet tried, bool desperate);
-  // For a claim that device `from` may well refuse: asks the others that were as full, all at once.
-  void look_around(size_t from, Need need);
-  // Later claims of that kind start here.
-  void prefer(bool contiguous, size_t device) { preferred_[contiguous ? 1 : 0] = device; }
-
   Traffic traffic() const;
 
  private:
-  void seek_room();
   void retire(std::shared_ptr<Tenant> tenant, FenceCause cause);
 
   Runtime& runtime_;
@@ -49,10 +41,6 @@ class Router {
   // Kept until nothing else refers to them, so that none is destroyed from inside its own handler.
   std::vector<std::shared_ptr<Tenant>> retired_;
   Traffic past_;
-  size_t usual_ = 0;
-  std::array<size_t, 2> preferred_{};
-  size_t probed_ = 0;
-  Instant next_probe_;
 };
 
 }  // namespace tenure::worker
