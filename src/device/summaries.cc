@@ -104,7 +104,7 @@ uint32_t Summaries::swap_marks(const Call& call, ByteView batch, uint32_t first,
     if (status != Status::kOk || !change_mark(layout_.marks.index_of(cas.address), cas.expect, cas.desired)) {
       if (index > first) break;  // the miss gets a record of its own
       status = call.verdict(false, Status::kMismatch);
-      misses.append(Miss{index++, status, {}, cas.expect});
+      misses.append(Miss{.index = index++, .status = status, .seen = cas.expect});
       break;
     }
     if (++index == batch.size() / sizeof(Cas)) break;
