@@ -20,7 +20,7 @@ struct InitFlags {
 // Empty turns the metrics off.
 std::string parse_http_host(const std::string& typed) {
   const bool bracketed = typed.starts_with('[') && typed.ends_with(']');
-  const std::string host = bracketed ? typed.substr(1, typed.size() - 2) : typed;
+  std::string host = bracketed ? typed.substr(1, typed.size() - 2) : typed;
   std::array<char, sizeof(in6_addr)> number{};
   const bool is_ip = inet_pton(AF_INET, host.c_str(), number.data()) == 1 ||
                      inet_pton(AF_INET6, host.c_str(), number.data()) == 1;

@@ -7,7 +7,7 @@
 namespace tenure::cli {
 namespace {
 
-struct Options : ChangeOptions {
+struct QuotaOptions : ChangeOptions {
   std::optional<std::string> size;
   std::optional<std::string> default_size;
 };
@@ -59,7 +59,7 @@ int list_all(const Common& common, Duration timeout) {
                   {{"hosts", hosts}, {"default_quota", or_null(fallback)}});
 }
 
-int quota(const Common& common, const Options& options) {
+int quota(const Common& common, const QuotaOptions& options) {
   if (options.default_size) return set_default(common, *options.default_size, options.timeout);
   if (options.host.empty() && !options.size) return list_all(common, options.timeout);
   Console console(common);
@@ -77,7 +77,7 @@ int quota(const Common& common, const Options& options) {
 }
 
 const Command kQuota("quota", "Show or set the most that a host may hold", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<Options>();
+  auto options = std::make_shared<QuotaOptions>();
   CLI::Option* host =
       app.add_option("host", options->host,
                      "A host's name or head. Without one, all hosts and their fair shares are shown")
