@@ -1,5 +1,8 @@
 # Zeros for each new owner
 
+[The data path](data-path.md) has since replaced the marks, the scrubber and the bitmaps on this page. Freeing a block still only
+changes one word, for the reasons given here.
+
 ## The problem
 
 A claimed block must never show its last owner's bytes, and a fenced host's 60,000 blocks must be free within

@@ -130,6 +130,12 @@ class ReusedMemoryTest : public CrashTest {
     claim(bob, 4, 2);
   }
 
+#ifdef __SANITIZE_ADDRESS__
+  void SetUp() override {
+    GTEST_SKIP() << "stepping through the sanitizer takes minutes with this much memory";
+  }
+#endif
+
   // Each outcome has every byte of Bob's blocks that is neither zero nor this store's, and how much of it
   // landed.
   Outcomes kill_store(uint64_t offset, uint64_t length) {

@@ -1,0 +1,69 @@
+# The data path
+
+## The problem
+
+The example workloads wrote to 2% of their claims. With 64 bytes written to every claim, release p99 was seconds, and stuck releases
+filled the pool. Whole fresh blocks went at about 500 a second however many hosts wrote. A block's address fixed its place in one tmpfs
+file, so each store was a `pwrite`, each first store a `fallocate` and each release later a hole punch, and all three take that file's lock.
+
+## What the kernel charges
+
+[`fresh_memory.cc`](data-path/fresh_memory.cc) gets, fills and returns 2 MiB at a time. These are blocks a second in two runs on a busy
+virtual machine of 32 cores, where new memory also costs a fault in the hypervisor.
+
+| Way to get memory | Get, 1 thread | Get, 4 threads | Copy into it, 1 thread | Punch, 1 and 4 threads |
+|---|---|---|---|---|
+| `fallocate`, then map | 298, 542 | 768, 765 | 6,500, 8,700 | 1,250; 1,170 |
+| `MADV_POPULATE_WRITE` | 489, 597 | 1,545, 1,721 | 7,600, 7,600 | 1,400; 1,260 |
+| `MADV_COLLAPSE` to a huge page | 162, 197 | 1,189, 1,525 | 8,300, 9,400 | 50,000; 21,000 |
+
+Getting memory is over ten times slower than filling it, and punching does not scale at all. So no choice of call is enough, and memory has to
+be reused. Populating is the call to use when more is needed: it takes no lock on the file, and it fails with an error where a touch would
+raise SIGBUS. I expected huge pages to be the quickest to get, and they were the slowest.
+
+## Three ways, built and compared
+
+All three map the memory, and keep a valid prefix for each piece so that nothing is zeroed in advance.
+[`other-ways.patch`](data-path/other-ways.patch) has the two that lost.
+
+- **Fixed addresses.** A block's address still fixes its memory. It is populated at the first store and punched once the block has been free for 3 s.
+- **Pages only.** An arena of 4 KiB pages that any block can use, with an index for each block.
+- **Pages and chunks.** The same arena, which also gives out 256 KiB for a store that covers that much. Chosen.
+
+| One run on a busy machine | Fixed addresses | Pages only | Pages and chunks |
+|---|---|---|---|
+| Whole blocks a second from 16 hosts | 18,100 | 4,300 | 14,800 |
+| `written.toml` at 200,000/s: release p99; refused | 4.4 s; 45% | | 1.3 ms; 0 |
+
+Fixed addresses are as fast as any while placement happens to return to the same few blocks. In a large pool it does not, so every first write
+needs new memory and the collapse comes back. Pages alone take the arena's lock 1,024 times for each whole block.
+
+## Choices within the design
+
+**Chunks are 256 KiB, and not whole blocks.** The plan was a frame of 2 MiB for a large store. But libraries, including the released one, send a
+large write as pieces of 256 KiB, so the device cannot tell a whole block from an eighth of one. It would have had to waste up to eight times
+the memory, or to copy the first pieces when more came. A chunk wastes nothing, and a page that stays in use pins only 256 KiB.
+
+**A valid prefix instead of zeroing.** A store of 64 bytes at the start of a page touches one cache line. The prefix is in the piece's own
+word, so one atomic store both publishes the bytes and keeps an earlier owner's hidden after a kill.
+
+**Only the map outlives the server.** Free lists are rebuilt from the roots, so no kill can leave them wrong, and a release has nothing to
+log. It clears one word and queues the old value.
+
+**Offers' bodies use the same code,** with an arena of their own, because hugetlbfs has no `pwrite`. They stay outside the budget, so a
+device that is full of data can still hand blocks over.
+
+**The arena begins where layout 1 kept its data.** An upgrade therefore leaves each wholly written chunk in place. Copying would have meant
+an outage of about a second for each GiB.
+
+## What was slower than expected
+
+The first version wrote a fresh 2 MiB at 65% of the speed of a rewrite, even though its memory was ready. The rewrite finds its memory in the
+processor's cache, while released memory waited up to 10 ms for the background thread. A large store now collects released memory first, which made the
+two equal. A caller that never releases outran one refilling thread and fell to 17%, so a large shortfall now uses up to eight.
+
+## Costs
+
+- Roots take 8 bytes for each block where marks took 1, which is 30 MiB more at 8 TiB.
+- A restarted server takes a page fault the first time that it touches each page again.
+- A killed server must unmap all its data before its lock is free.
