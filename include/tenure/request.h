@@ -13,6 +13,7 @@ struct ReleaseRequest {
   std::vector<uint64_t> claims;  // the Claim::id() of each claim that has some of `blocks`
   std::string tag;               // if it asks for an extent by its tag
   bool to_defragment = false;    // only the place is wanted: the worker may claim as many again
+  bool shortage = false;         // a manager asks because others are refused, and asks again while they are
 };
 
 }  // namespace tenure

@@ -135,6 +135,9 @@ struct ConnectOptions {
   bool background_thread = true;
   // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would.
   std::function<bool()> interrupted;
+  // True: the worker can recompute what it holds. It is asked to make room for any other worker's claim, and
+  // its own claims never take room from those. It should listen with on_release_request().
+  bool cache = false;
 };
 
 class Worker {

@@ -40,6 +40,10 @@ tenure_status tenure_connect(const char* socket, const char* name, int64_t timeo
 /* Joins the agent of `head` in the cluster's `directory`. */
 tenure_status tenure_connect_head(const char* directory, unsigned head, const char* name, int64_t timeout,
                                   tenure_worker** worker);
+/* As tenure_connect, for a worker that can recompute what it holds: it is asked to make room for other
+ * claims. */
+tenure_status tenure_connect_cache(const char* socket, const char* name, int64_t timeout,
+                                   tenure_worker** worker);
 /* Releases every claim, gives up the slot, and frees the worker. Its claims must still be freed. */
 void tenure_worker_close(tenure_worker* worker, int64_t timeout);
 
@@ -67,6 +71,7 @@ typedef struct tenure_release_request {
   size_t block_count;
   const char* tag;    /* "" unless it asks for an extent by its tag */
   bool to_defragment; /* only the place is wanted: the worker may claim as many again */
+  bool shortage;      /* a manager asks because others are refused, and asks again while they are */
 } tenure_release_request;
 
 typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);

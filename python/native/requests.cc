@@ -88,6 +88,8 @@ void bind_requests(py::module_& module, WorkerClass& worker) {
           "If it asks for an extent by its tag.")
       .def_readonly("to_defragment", &ReleaseRequest::to_defragment,
                     "Only the place is wanted: the worker may claim as many again.")
+      .def_readonly("shortage", &ReleaseRequest::shortage,
+                    "A manager asks because others are refused, and asks again while they are.")
       .def("__repr__", [](const ReleaseRequest& self) {
         return fmt::format("<tenure.ReleaseRequest amount={}>", self.amount);
       });

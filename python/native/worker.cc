@@ -22,9 +22,10 @@ std::filesystem::path agent_socket(const OptionalPath& directory, py::handle hea
 }
 
 SharedWorker connect(const OptionalPath& directory, py::handle head, const std::string& name,
-                     const OptionalPath& socket, double timeout) {
+                     const OptionalPath& socket, double timeout, bool cache) {
   ConnectOptions options = locating(directory, head, socket);
   options.name = name;
+  options.cache = cache;
   options.timeout = to_timeout(timeout);
   options.interrupted = GilReleased::interrupted;
   return {new Worker(without_gil([&] { return tenure::connect(options); })), [](Worker* dropped) {
@@ -120,9 +121,9 @@ WorkerClass bind_worker(py::module_& module) {
   module.def("agent_socket", agent_socket, "directory"_a, "head"_a, "socket"_a,
              "The one that connect() would join.");
   module.def("connect", connect, "directory"_a = py::none(), "head"_a = py::none(), py::kw_only(),
-             "name"_a = "", "socket"_a = py::none(), timeout_argument(),
+             "name"_a = "", "socket"_a = py::none(), timeout_argument(), "cache"_a = false,
              "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "
-             "this host's own.");
+             "this host's own. A `cache` is asked to make room for other workers' claims.");
   return worker;
 }
 

@@ -209,7 +209,10 @@ async def connect(
     name: str = "",
     socket: StrPath | None = None,
     timeout: float = DEFAULT_TIMEOUT,
+    cache: bool = False,
 ) -> Worker:
     """As `tenure.connect`."""
-    join = functools.partial(_native.connect, directory, head, name=name, socket=socket, timeout=timeout)
+    join = functools.partial(
+        _native.connect, directory, head, name=name, socket=socket, timeout=timeout, cache=cache
+    )
     return Worker(await asyncio.to_thread(join))

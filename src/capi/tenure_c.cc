@@ -82,6 +82,12 @@ tenure_status tenure_connect(const char* socket, const char* name, int64_t timeo
   return guarded([&] { connect({.socket = socket == nullptr ? "" : socket}, name, timeout, worker); });
 }
 
+tenure_status tenure_connect_cache(const char* socket, const char* name, int64_t timeout,
+                                   tenure_worker** worker) {
+  return guarded(
+      [&] { connect({.socket = socket == nullptr ? "" : socket, .cache = true}, name, timeout, worker); });
+}
+
 tenure_status tenure_connect_head(const char* directory, unsigned head, const char* name, int64_t timeout,
                                   tenure_worker** worker) {
   return guarded(
@@ -124,8 +130,8 @@ tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_rel
     required(worker, "worker");
     if (listener == nullptr) return worker->on_release_request(nullptr);
     worker->on_release_request([=](const tenure::ReleaseRequest& asked) {
-      const tenure_release_request request{asked.amount, asked.blocks.data(), asked.blocks.size(),
-                                           asked.tag.c_str(), asked.to_defragment};
+      const tenure_release_request request{asked.amount,      asked.blocks.data(), asked.blocks.size(),
+                                           asked.tag.c_str(), asked.to_defragment, asked.shortage};
       listener(&request, context);
     });
   });

@@ -25,7 +25,7 @@ size_t credentials_in(const Grant& grant) {
 }  // namespace
 
 Engine::Engine(const ConnectOptions& options)
-    : forks_at_birth_(forks), interrupted_(options.interrupted), client_(driver_.loop()) {}
+    : forks_at_birth_(forks), interrupted_(options.interrupted), client_(driver_.loop(), options.cache) {}
 
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
   // A forked child leaks it: tearing down the shared epoll set would deafen the parent.

@@ -23,7 +23,8 @@ struct Condition {
 
 class Client {
  public:
-  explicit Client(Runtime& runtime) : runtime_(runtime), router_(runtime) {}
+  explicit Client(Runtime& runtime, bool is_cache = false)
+      : runtime_(runtime), router_(runtime), claimer_(runtime_, router_, jobs_, is_cache) {}
   ~Client();
 
   // The agent's latest word. Claims wait for the first.
@@ -63,7 +64,7 @@ class Client {
   Ledger ledger_;
   Tally tally_;
   bool closed_ = false;
-  Claimer claimer_{runtime_, router_, jobs_};
+  Claimer claimer_;
   ExtentCalls extents_{runtime_, router_, ledger_, jobs_};
   Jobs jobs_;
 };

@@ -21,7 +21,8 @@ ReleaseRequest interpret(const Request& request, const Tenant& tenant, const Led
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
   ReleaseRequest asked{.tag = std::string(request.tag.view()),
-                       .to_defragment = request.wish == Wish::kDefragment};
+                       .to_defragment = request.wish == Wish::kDefragment,
+                       .shortage = request.shortage};
   const uint64_t told = newest;
   BlockCount held = 0;
   BlockCount untold = 0;
@@ -73,6 +74,7 @@ Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger, const Watchers&
   });
   for (const Request& request : *requests) {
     if (!request.concerns(port.identity().incarnation)) continue;
+    if (request.wish == Wish::kAmount && request.keep[raw(port.identity().slot)] == UINT32_MAX) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.

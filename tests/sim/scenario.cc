@@ -13,6 +13,7 @@ constexpr Duration kWorkerReclaim = 1s;  // promise 7
 constexpr Duration kSilence = 4s;        // the timeout, and a poll or two
 constexpr Duration kMostSilence = 31s;   // of one host in all, and a few polls
 constexpr Duration kShutdown = 7s;       // from SIGTERM to the fence, if the workers die too
+constexpr Duration kJoining = 3s;        // promise 12
 constexpr unsigned kRack = 8;            // the fewest heads whose common silence is blamed on the network
 
 enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls };
@@ -35,7 +36,8 @@ class Scenario {
 
   void run() {
     for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
-                           &Scenario::lose_a_worker, &Scenario::lose_a_host, &Scenario::claim_within_quota}) {
+                           &Scenario::lose_a_worker, &Scenario::lose_a_host, &Scenario::claim_within_quota,
+                           &Scenario::share_a_full_pool}) {
       if (!scheduler_.failed()) (this->*act)();
     }
   }
@@ -193,26 +195,60 @@ class Scenario {
     census(4);
   }
 
-  // The largest claim that fits the quota, and the head's part of some device, must be granted.
+  // The largest claim that fits the quota and some device must be granted.
   void claim_within_quota() {
     if (std::ranges::none_of(cast_.managers, &ManagerHost::running)) return;
     for (User* user : users()) {
       const std::optional<BlockCount> quota = cast_.admin.sure_quota(user->head);
       if (!quota) continue;
       scheduler_.run_until(world_.now() + kSettling);
-      const std::vector<BlockCount> parts = control::split_quota(*quota, world_.sites);
-      const auto left = [](BlockCount limit, BlockCount held) { return limit - std::min(limit, held); };
-      BlockCount most = 0;
-      for (const Server& server : world_.servers) {
-        const BlockCount unused = left(parts[raw(server.index)], server.witness.blocks_of(user->head));
-        most = std::max(most, std::min(unused, room_on(server, false)));
-      }
-      most = std::min(most, left(*quota, world_.blocks_of(user->head)));
+      const BlockCount most = std::min(room(false), *quota - std::min(*quota, world_.blocks_of(user->head)));
       if (most == 0) continue;
       user->claim_surely(most, false);
       scheduler_.count("claims that had to fit a quota");
       return await_calls();
     }
+  }
+
+  // One host takes the whole pool, and then another wants as much. The first evicts when it is refused, or
+  // answers requests. The two end up level, unless one is a cache and the other is not.
+  void share_a_full_pool() {
+    const std::vector<User*> able = able_users();
+    const bool managed = std::ranges::any_of(cast_.managers, &ManagerHost::running);
+    if (able.empty() || !managed || world_.blocks < 100 || !chance_.one_in(3)) return;
+    User& first = *chance_.pick(able);
+    User& late = *chance_.pick(able);
+    if (first.head == late.head) return;
+    for (User* user : users()) user->release_all();
+    await_calls();
+    if (std::ranges::any_of(world_.servers,
+                            [](const Server& server) { return server.witness.any_offered(); }))
+      return;
+
+    const BlockCount size = std::min<BlockCount>(world_.blocks / 100, chance_.spread(2, 32));
+    const Time joins = world_.now() + 1s;
+    const bool evicts = !first.is_cache && chance_.one_in(2);
+    if (!evicts) first.give_way();
+    first.hoard(size, evicts ? User::Greed::kEvicts : User::Greed::kRetries, joins + kJoining);
+    scheduler_.run_until(joins);
+    late.hoard(size, User::Greed::kRetries, joins + kJoining);
+    scheduler_.run_until(joins + kJoining);
+    await_calls();
+    scheduler_.count("hosts that joined a full pool");
+
+    const auto expect = [&](const User& user, double part) {
+      if (static_cast<double>(world_.blocks_of(user.head)) >= 0.9 * part * static_cast<double>(world_.blocks))
+        return;
+      scheduler_.fail("promise 12: head {} has only {} of {} blocks", raw(user.head),
+                      world_.blocks_of(user.head), world_.blocks);
+    };
+    if (first.is_cache == late.is_cache) {
+      expect(late, 0.5);
+      expect(first, 0.5);
+    } else {
+      expect(first.is_cache ? late : first, first.is_cache ? 1 : 0.5);
+    }
+    census(5);
   }
 
   void census(unsigned promise) {

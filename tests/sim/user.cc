@@ -12,11 +12,12 @@ constexpr size_t kMostCallsOpen = 6;
 User::User(World& world, Machine machine, Head of)
     : head(of),
       process(world.network, machine, fmt::format("worker{}", raw(of))),
+      is_cache(world.chance.one_in(4)),
       world_(world),
       chance_(world.chance),
       pace_(chance_.spread(200ms, 2s)),
       appetite_(chance_.spread(1, std::clamp<uint64_t>(world.blocks / 8, 1, 16))),
-      client_(process) {
+      client_(process, is_cache) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
   client_.extents().on_release_request(

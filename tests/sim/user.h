@@ -24,10 +24,18 @@ class User {
   void accept_surely(const std::string& tag) { accept(tag, kPatient, true); }
   void accept_all();
   void read_every_claim();
+  // Claims `blocks` at a time until `end`. When it is refused, it tries again, or first evicts its oldest
+  // claim.
+  enum class Greed : uint8_t { kRetries, kEvicts };
+  void hoard(BlockCount blocks, Greed greed, Time end);
+  // From now on it answers every request for an amount.
+  void give_way();
+  void release_all();
   size_t calls_open() const { return calls_open_; }
 
   const Head head;
   Process process;
+  const bool is_cache;
 
  private:
   static constexpr Duration kPatient = 5s;

@@ -1,0 +1,150 @@
+"""A full pool: fair shares, caches that yield, and quotas that move to where they are needed."""
+
+import collections
+import contextlib
+import threading
+import time
+
+import pytest
+
+from harness import wait_until
+
+import tenure  # isort: skip
+
+
+class Hoarder(contextlib.AbstractContextManager):
+    """A thread that claims for as long as it runs. It gives up its oldest claims when refused, or when asked."""
+
+    def __init__(self, worker, evicts=False, answers=False, blocks=4):
+        self.worker, self.evicts, self.blocks = worker, evicts, blocks
+        self.claims = collections.deque()
+        self.requests = []
+        self.reasons = set()
+        self.stopping = threading.Event()
+        if answers:
+            worker.on_release_request(self.give)
+        self.thread = threading.Thread(target=self.run)
+        self.thread.start()
+
+    @property
+    def held(self):
+        return len(self.claims) * self.blocks
+
+    def give(self, request):
+        self.requests.append(request)
+        for _ in range(0, min(request.amount, self.held), self.blocks):
+            self.claims.popleft().release()
+
+    def run(self):
+        while not self.stopping.is_set():
+            try:
+                self.claims.append(self.worker.claim(blocks=self.blocks))
+            except tenure.Refused as refusal:
+                self.reasons.add(refusal.reason)
+                if self.evicts and self.claims:
+                    self.claims.popleft().release()
+                else:
+                    time.sleep(0.005)
+
+    def __exit__(self, *error):
+        self.stopping.set()
+        self.thread.join()
+
+
+def granted(worker, blocks):
+    with contextlib.suppress(tenure.Refused):
+        return worker.claim(blocks=blocks)
+    return None
+
+
+def fill(worker, **habits):
+    with Hoarder(worker, **habits) as hoarder:
+        wait_until(lambda: hoarder.reasons)
+    return hoarder
+
+
+@pytest.mark.parametrize("habit", ["evicts", "answers"])
+@pytest.mark.parametrize("devices", [1, 4])
+def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices):
+    cluster = configure(devices=devices, managers=2).start()
+    with Hoarder(cluster.connect(0), **{habit: True}) as first:
+        wait_until(lambda: first.reasons)
+        with Hoarder(cluster.connect(1)) as late:
+            wait_until(lambda: min(first.held, late.held) >= 0.9 * 1024)
+            wait_until(lambda: [host["share"] for host in cluster.json("quota")["hosts"]] == [1024, 1024])
+            assert "share 2 GiB, wants more" in cluster.tenure("status").stdout
+    assert "quota" not in first.reasons | late.reasons
+    assert all(request.shortage for request in first.requests)
+    assert cluster.log("--rejected") == []
+    cluster.audit()
+
+
+def test_shares_follow_weights(configure):
+    cluster = configure()
+    cluster.set_config("host", 1, weight=3)
+    cluster.start()
+    with Hoarder(cluster.connect(0), answers=True) as light:
+        wait_until(lambda: light.reasons)
+        with Hoarder(cluster.connect(1), answers=True) as heavy:
+            wait_until(lambda: heavy.held >= 0.95 * 1536 and light.held >= 0.95 * 512)
+
+
+def test_nothing_is_taken_and_with_no_manager_nobody_is_limited(configure):
+    cluster = configure().start()
+    first = fill(cluster.connect(0))
+    with Hoarder(cluster.connect(1), blocks=512) as late:
+        wait_until(lambda: cluster.host(1)["wants_more"])
+        time.sleep(0.5)
+        assert (cluster.host(0)["blocks"], late.held) == (2048, 0)
+        cluster.managers[0].kill()
+        first.claims.pop().release()
+        assert wait_until(lambda: granted(first.worker, 4))
+
+
+@pytest.mark.parametrize(("quota", "head"), [("none", 0), ("none", 1), ("1GiB", 0)])
+def test_a_cache_yields_to_a_live_claim(configure, quota, head):
+    cluster = configure(devices=2).start()
+    cluster.tenure("quota", 0, quota)
+    cache = fill(cluster.connect(0, cache=True), answers=True)
+    assert cache.requests == []
+    live = cluster.connect(head)
+    held = [wait_until(lambda: granted(live, 100)) for _ in range(4)]
+    assert cache.held > 0
+    assert all(claim.release() for claim in held)
+
+
+def test_a_cache_is_asked_for_what_a_lower_quota_leaves_no_room_for(configure):
+    cluster = configure().start()
+    cache = fill(cluster.connect(0, cache=True), answers=True)
+    cluster.tenure("quota", 0, "1GiB")
+    wait_until(lambda: cache.held <= 512)
+
+
+def test_a_claim_that_fits_the_quota_is_granted_though_it_fits_no_part(configure):
+    cluster = configure(devices=2, managers=2).start()
+    cluster.tenure("quota", 0, "1GiB")
+    worker = cluster.connect(0)
+    held = [worker.claim(blocks=300), worker.claim(blocks=212, contiguous=True)]
+    with pytest.raises(tenure.Refused) as refusal:
+        worker.claim(blocks=1)
+    assert refusal.value.reason == "quota"
+    assert all(claim.release() for claim in held)
+    assert worker.claim(blocks=512).release()
+
+
+def test_the_default_quota_binds_every_host_that_has_none_of_its_own(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("quota", 1, "1GiB")
+    assert cluster.json("quota", "--default", "512MiB")["default_quota"] == 256
+    assert [fill(cluster.connect(head)).held for head in (0, 1)] == [256, 512]
+    assert cluster.json("quota", 1, "none")["quota"] == 256
+    for daemon in cluster.devices + cluster.managers:
+        daemon.kill()
+    for device in cluster.devices:
+        device.wipe_memory()
+    for daemon in cluster.devices + cluster.managers:
+        daemon.start()
+    cluster.wait_attached()
+    assert [host["quota"] for host in cluster.json("quota")["hosts"]] == [256, 256]
+    cluster.tenure("quota", "--default", "none")
+    assert cluster.connect(0).claim(blocks=1000).release()
