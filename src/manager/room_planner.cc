@@ -11,12 +11,14 @@ namespace {
 // This part of the pool is kept free beyond what was refused, so that the next claims need not be refused
 // first.
 constexpr BlockCount kSlackDivisor = 1000;
-// A host that has grown since the last round gets room to grow this many times as much by the next.
+// A host gets room for this many times its gain in the last few rounds. So its room grows exponentially, even
+// if it gets only a part of what is given up.
 constexpr BlockCount kRamp = 2;
 constexpr Duration kMemory = 1s;
 constexpr BlockCount kMostReach = BlockCount{kMaxHeads} * kMaxSlots;
 
 BlockCount beyond(BlockCount count, BlockCount limit) { return count - std::min(count, limit); }
+BlockCount faded(BlockCount gain) { return gain * 3 / 4; }
 BlockCount sum_of(const BySlot& counts) { return std::reduce(counts.begin(), counts.end()); }
 
 // Room to be made. The largest claim must find its part of it on one device.
@@ -25,8 +27,8 @@ struct Room {
   BlockCount largest = 0;
 
   // Counts one host's refused claims, each up to `most`, and the room for it to keep growing.
-  void add(const BySlot& wants, BlockCount most, BlockCount growth) {
-    BlockCount sum = kRamp * growth;
+  void add(const BySlot& wants, BlockCount most, BlockCount gain) {
+    BlockCount sum = kRamp * gain;
     for (const BlockCount want : wants) {
       if (want > most) continue;
       sum += want;
@@ -64,7 +66,11 @@ class RoomPlanner::Round {
 
     planner_.hosts_.clear();
     for (const Host& host : hosts_) {
-      planner_.hosts_[host.usage->head] = {host.held, host.held - host.cached, wants_more(host),
+      planner_.hosts_[host.usage->head] = {host.held,
+                                           host.held - host.cached,
+                                           host.gain,
+                                           host.live_gain,
+                                           wants_more(host),
                                            host.wants_live,
                                            wants_more(host) ? now_ + kMemory : host.busy_until};
     }
@@ -76,11 +82,12 @@ class RoomPlanner::Round {
     const HostUsage* usage = nullptr;
     BlockCount held = 0;
     BlockCount cached = 0;
+    BySlot by_slot{};
     BlockCount headroom = 0;  // under its quota
     BySlot live_wants{};
     BySlot cache_wants{};
-    BlockCount growth = 0;
-    BlockCount live_growth = 0;
+    BlockCount gain = 0;
+    BlockCount live_gain = 0;
     bool wants_live = false;
     bool wants_cached = false;
     Instant busy_until;
@@ -93,6 +100,7 @@ class RoomPlanner::Round {
     for (size_t slot = 0; slot < kMaxSlots; ++slot) {
       for (const BySlot& owned : usage.owned) {
         host.held += owned[slot];
+        host.by_slot[slot] += owned[slot];
         host.cached += usage.caches[slot] ? owned[slot] : 0;
       }
       if (usage.wants[slot] > largest_device_) continue;
@@ -101,13 +109,17 @@ class RoomPlanner::Round {
     host.headroom = usage.quota ? beyond(*usage.quota, host.held) : capacity_;
     if (const auto known = planner_.hosts_.find(usage.head); known != planner_.hosts_.end()) {
       const HostMemory& before = known->second;
-      if (before.wanted) host.growth = beyond(host.held, before.held);
-      if (before.wanted_live) host.live_growth = beyond(host.held - host.cached, before.held_live);
+      if (before.wanted) host.gain = faded(before.gain) + beyond(host.held, before.held);
+      if (before.wanted_live)
+        host.live_gain = faded(before.live_gain) + beyond(host.held - host.cached, before.held_live);
+      host.wants_cached = before.wanted && host.held > before.held;
+      host.wants_live = before.wanted_live && host.held - host.cached > before.held_live;
       const bool still_busy = now_ < before.busy_until && host.held != before.held;
       host.busy_until = still_busy ? now_ + kMemory : before.busy_until;
     }
-    host.wants_live = sum_of(host.live_wants) + host.live_growth > 0;
-    host.wants_cached = sum_of(host.cache_wants) + host.growth > 0;
+    host.wants_live |= sum_of(host.live_wants) > 0;
+    host.wants_cached |= sum_of(host.cache_wants) > 0;
+    if (!host.wants_live) host.live_gain = 0;
     return host;
   }
 
@@ -122,8 +134,7 @@ class RoomPlanner::Round {
         const Head head = host.usage->head;
         const auto end = planner_.open_asks_.lower_bound({device, head, kMaxSlots});
         for (auto ask = planner_.open_asks_.lower_bound({device, head, 0}); ask != end; ++ask) {
-          const BlockCount given =
-              beyond(ask->second.owned, host.usage->owned[device][std::get<2>(ask->first)]);
+          const BlockCount given = beyond(ask->second.owned, host.by_slot[std::get<2>(ask->first)]);
           if (2 * given >= ask->second.amount) {
             answered = true;
           } else if (now_ < ask->second.when + kAskAgain) {
@@ -144,7 +155,8 @@ class RoomPlanner::Round {
       const BlockCount amount = std::min({owned, each, wanted, host.spare});
       if (amount == 0 || host.usage->caches[slot] != caches) continue;
       const Head head = host.usage->head;
-      const auto [open, is_new] = planner_.open_asks_.try_emplace({device, head, slot}, now_, owned, amount);
+      const auto [open, is_new] =
+          planner_.open_asks_.try_emplace({device, head, slot}, now_, host.by_slot[slot], amount);
       if (is_new) plans_[device].asks[head][slot] = amount;
       const BlockCount counted = std::min(amount, open->second.amount);
       wanted -= counted;
@@ -157,7 +169,7 @@ class RoomPlanner::Round {
     if (!host.usage->quota) return;
     const BlockCount quota = *host.usage->quota;
     Room room;
-    room.add(host.live_wants, beyond(quota, host.held - host.cached), host.live_growth);
+    room.add(host.live_wants, beyond(quota, host.held - host.cached), host.live_gain);
     BlockCount wanted = host.spare = beyond(host.held + room.total, quota);
     for (size_t device = 0; device < devices_.size(); ++device) ask(host, device, true, wanted, wanted);
   }
@@ -166,7 +178,7 @@ class RoomPlanner::Round {
     Room room;
     for (Host& host : hosts_) {
       host.spare = host.cached;
-      if (host.wants_live) room.add(host.live_wants, host.headroom, host.live_growth);
+      if (host.wants_live) room.add(host.live_wants, host.headroom, host.live_gain);
     }
     if (room.total == 0) return;
     room.total += capacity_ / kSlackDivisor;
@@ -191,7 +203,7 @@ class RoomPlanner::Round {
       if (wants_more(host) || now_ < host.busy_until) owed += due;
       if (wants_more(host)) {
         room.add(any_live_want_ ? host.live_wants : host.cache_wants, due,
-                 any_live_want_ ? host.live_growth : host.growth);
+                 any_live_want_ ? host.live_gain : host.gain);
       }
       for (size_t device = 0; device < devices_.size(); ++device) {
         const BlockCount here = sum_of(host.usage->owned[device]);

@@ -62,13 +62,15 @@ class RoomPlanner {
   struct HostMemory {
     BlockCount held = 0;
     BlockCount held_live = 0;  // by workers that are not caches
+    BlockCount gain = 0;       // in its last few rounds
+    BlockCount live_gain = 0;
     bool wanted = false;
     bool wanted_live = false;
     Instant busy_until;  // it was refused once, and has gone on claiming and releasing since
   };
   struct OpenAsk {
     Instant when;
-    BlockCount owned = 0;
+    BlockCount owned = 0;  // on all devices, since a worker may well release its blocks on another
     BlockCount amount = 0;
   };
   using Holder = std::tuple<size_t, Head, size_t>;  // device, head and slot

@@ -24,7 +24,7 @@ std::optional<Failure> drop_misses(Port& port, Entries& entries, size_t first, s
       continue;
     }
     port.set_mine(entries[index].block, false);
-    if (miss->status == Status::kQuota) failure = Failure::kQuota;
+    if (miss->status == Status::kQuota) failure = miss->over_share ? Failure::kFull : Failure::kQuota;
     if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
     ++miss;
   }
@@ -63,6 +63,9 @@ void Claimer::regranted() {
   const std::vector<Ticket>& tickets = router_.grant().devices;
   const auto blocked = std::ranges::find_if(tickets, [](auto& each) { return each.obstacle != Status::kOk; });
   obstacle_ = blocked == tickets.end() ? Status::kBroken : blocked->obstacle;
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.is_live(device)) want_.introduce(router_.tenant(device)->port);
+  }
   for (const auto& claiming : parked_.take()) route(claiming);
 }
 
@@ -105,6 +108,15 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
 void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   const ClaimOrder& order = claiming->order;
   Failure failure = claiming->refusal.value_or(Failure::kFull);
+  if (claiming->moving_quota) return;
+  if (failure == Failure::kQuota && router_.devices() > 1 && claiming->quota_moves_left > 0) {
+    move_quota(claiming);
+    return;
+  }
+  claiming->quota_moves_left = 1;  // for its next try, if it waits
+  if (failure != Failure::kUnavailable && router_.is_live(claiming->refused_by)) {
+    want_.post(router_.tenant(claiming->refused_by)->port, order.blocks);
+  }
   if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
     failure = Failure::kFragmented;
   if (failure == Failure::kFull) choice_.note_refusal();
@@ -118,6 +130,21 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   claiming->waited_out = error;
   if (!std::exchange(claiming->queued, true)) waiting_.emplace(order.began, claiming);
   if (!next_retry_) retry_later();
+}
+
+// The parts of a quota move only while every device answers.
+Job Claimer::move_quota(std::shared_ptr<Claiming> claiming) {
+  std::vector<std::shared_ptr<Tenant>> tenants;
+  std::vector<Port*> ports;
+  for (size_t device = 0; device < router_.devices() && router_.answers(device); ++device) {
+    ports.push_back(&tenants.emplace_back(router_.tenant(device))->port);
+  }
+  bool moved = false;
+  claiming->moving_quota = true;
+  if (ports.size() == router_.devices()) moved = co_await want_.await_quota(ports, claiming->order.blocks);
+  claiming->moving_quota = false;
+  claiming->quota_moves_left = moved ? claiming->quota_moves_left - 1 : 0;
+  moved ? retry(claiming) : route(claiming);
 }
 
 void Claimer::retry_later() {
@@ -247,6 +274,7 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   if (port.lost()) {
     claiming->tried[device] = false;  // the next tenancy may grant it
   } else if (failure) {
+    claiming->refused_by = device;
     claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
   }
   route(claiming);

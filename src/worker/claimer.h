@@ -10,6 +10,8 @@
 #include "worker/backlog.h"
 #include "worker/call.h"
 #include "worker/device_choice.h"
+#include "worker/router.h"
+#include "worker/want.h"
 
 namespace tenure::worker {
 
@@ -38,7 +40,8 @@ struct FirstPass {
 class Claimer {
  public:
   // Its work counts among `jobs`, which must be destroyed before it is.
-  Claimer(Runtime& runtime, Router& router, Jobs& jobs) : runtime_(runtime), router_(router), jobs_(jobs) {}
+  Claimer(Runtime& runtime, Router& router, Jobs& jobs, bool is_cache = false)
+      : runtime_(runtime), router_(router), jobs_(jobs), want_(is_cache) {}
 
   // Appends all of the order's candidates to `out`, makes them mine, and returns their device. If they are
   // not at hand, it does nothing. The caller sends their CASes at once, and then calls `sent`.
@@ -74,6 +77,9 @@ class Claimer {
     Runtime::Timer end_of_wait;
     bool gave_way = false;
     bool watched = false;
+    size_t refused_by = 0;          // the last device that did
+    unsigned quota_moves_left = 3;  // another of the host's workers may take what was moved
+    bool moving_quota = false;
     bool weighed = false;
     bool queued = false;  // among the waiting
   };
@@ -83,6 +89,7 @@ class Claimer {
   Job weigh_devices(std::shared_ptr<Claiming> claiming, size_t device);
   void route(const std::shared_ptr<Claiming>& claiming);
   void refuse(const std::shared_ptr<Claiming>& claiming);
+  Job move_quota(std::shared_ptr<Claiming> claiming);
   void retry_waiting();
   void retry_later();
   void retry(const std::shared_ptr<Claiming>& claiming);
@@ -94,6 +101,7 @@ class Claimer {
   Runtime& runtime_;
   Router& router_;
   Jobs& jobs_;
+  WantSignal want_;
   DeviceChoice choice_{runtime_, router_};
   Waiting waiting_;  // for room
   Duration pause_{};

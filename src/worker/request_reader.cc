@@ -15,6 +15,17 @@ Origin* origin_under(const offers::Tag& tag, const Holding& holding) {
   return origin != nullptr && origin->offer.terms.tag.view() == tag.view() ? origin : nullptr;
 }
 
+// Whether the request is for other workers only, or a later one has said anew how short of room the pool is.
+bool is_moot(const Request& request, std::span<const Request> all, Slot slot) {
+  const auto passes_over = [slot](const Request& one) {
+    return one.wish == Wish::kAmount && one.keep[raw(slot)] == UINT32_MAX;
+  };
+  const auto replaces = [&](const Request& other) {
+    return other.shortage && other.until > request.until && !passes_over(other);
+  };
+  return passes_over(request) || (request.shortage && std::ranges::any_of(all, replaces));
+}
+
 // What the request asks of the claims whose ids are above `newest`, which it then raises.
 ReleaseRequest interpret(const Request& request, const Tenant& tenant, const Ledger& ledger,
                          uint64_t& newest) {
@@ -74,17 +85,13 @@ Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger, const Watchers&
   });
   for (const Request& request : *requests) {
     if (!request.concerns(port.identity().incarnation)) continue;
-    if (request.wish == Wish::kAmount && request.keep[raw(port.identity().slot)] == UINT32_MAX) continue;
+    if (is_moot(request, *requests, port.identity().slot)) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
     const Instant now = port.runtime().now();
     if (!is_new && (request.wish == Wish::kDefragment || now - told.at < kPoll / 2)) continue;
 
-    const Duration period = request.until - port.claims().device_time();
-    for (uint32_t offset = 0; is_new && offset < request.count; offset += kSegmentBlocks) {
-      tenant.placement.spare(segment_of(request.first + offset), period);
-    }
     if (request.wish == Wish::kTag) co_await list_hand_overs(tenant, ledger, request);
     told.at = now;
     for (const Watcher& watcher : watchers) watcher(tenant, request);
@@ -93,6 +100,7 @@ Task<> RequestReader::read(Tenant& tenant, const Ledger& ledger, const Watchers&
       continue;
     }
     ReleaseRequest asked = interpret(request, tenant, ledger, told.newest_claim);
+    tenant.placement.avoid(asked.blocks, now + (request.until - port.claims().device_time()));
     if (asked.amount > 0) listener(std::move(asked));
   }
 }

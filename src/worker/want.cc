@@ -7,7 +7,8 @@ namespace {
 
 constexpr Duration kQuotaLook = 20ms;
 constexpr Duration kQuotaPatience = 1s;
-constexpr Duration kManagerMissed = 2s;  // managers date the board twice a second
+constexpr BlockCount kSmallDivisor = 16;  // of the quota
+constexpr Duration kManagerMissed = 2s;   // managers date the board twice a second
 
 void store(
     Port& port, Address address, uint64_t value, Channel::Handler handler = [](const ReplyView&) {}) {
@@ -30,9 +31,10 @@ Future<Reply> read_quota(Port& port) {
   return port.claims().load(ranges);
 }
 
-enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
+}  // namespace
 
-Task<Prospect> look_at_quota(const std::vector<Port*>& ports, BlockCount blocks) {
+Task<WantSignal::Prospect> WantSignal::look_at_quota(const std::vector<Port*>& ports, BlockCount blocks) {
+  looked_ = ports.front()->runtime().now();
   std::vector<Future<Reply>> readings;
   readings.reserve(ports.size());
   for (Port* port : ports) readings.push_back(read_quota(*port));
@@ -52,10 +54,9 @@ Task<Prospect> look_at_quota(const std::vector<Port*>& ports, BlockCount blocks)
     if (here + blocks <= reading.policy.share.limit()) co_return Prospect::kNow;
     movable |= reply.now - board.tended < kManagerMissed;
   }
-  co_return movable&& held + blocks <= policy.limit(Head{}) ? Prospect::kAfterAMove : Prospect::kNone;
+  quota_ = policy.limit(Head{}).value_or(0);
+  co_return movable&& held + blocks <= quota_ ? Prospect::kAfterAMove : Prospect::kNone;
 }
-
-}  // namespace
 
 void WantSignal::introduce(Port& port) const {
   if (flags_ == 0) return;
@@ -69,7 +70,10 @@ void WantSignal::introduce(Port& port) const {
 // until the interval is over, so that the managers see it among a flood of others.
 void WantSignal::post(Port& port, BlockCount blocks, bool for_quota) {
   const Instant now = port.runtime().now();
-  if (now >= posted_ + kInterval) blocks_ = 0, for_quota_ = false;
+  if (now >= posted_ + kInterval) {
+    blocks_ = 0;
+    for_quota_ = false;
+  }
   if (blocks <= blocks_ && (for_quota_ || !for_quota)) return;
   posted_ = now;
   blocks_ = std::max(blocks_, blocks);
@@ -85,12 +89,16 @@ void WantSignal::post(Port& port, BlockCount blocks, bool for_quota) {
 
 Task<bool> WantSignal::await_quota(std::vector<Port*> ports, BlockCount blocks) {
   Runtime& runtime = ports.front()->runtime();
-  for (const Instant end = runtime.now() + kQuotaPatience; runtime.now() < end;) {
+  const Instant end = runtime.now() + kQuotaPatience;
+  const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < quota_ / kSmallDivisor;
+  for (bool look = !routine || runtime.now() >= looked_ + kQuotaPatience; look;) {
     const Prospect prospect = co_await look_at_quota(ports, blocks);
-    if (prospect != Prospect::kAfterAMove) co_return prospect == Prospect::kNow;
-    post(*ports.front(), blocks, true);
-    co_await sleep(runtime, kQuotaLook);
+    if (prospect == Prospect::kNow) co_return true;
+    if (prospect == Prospect::kAfterAMove) post(*ports.front(), blocks, true);
+    look = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
+    if (look) co_await sleep(runtime, kQuotaLook);
   }
+  refused_ = runtime.now();
   co_return false;
 }
 

@@ -24,14 +24,22 @@ class WantSignal {
 
   // For a claim that no device's part of the quota would take. If it fits the quota as a whole, this waits up
   // to a second for a manager to move the parts. True: some device would now grant it, so try them again.
-  // REQUIRES: `ports` has every device's, and they outlive the task.
+  // A worker that is refused all the time, as one that evicts is, does not wait for the sake of a small
+  // claim. REQUIRES: `ports` has every device's, and they outlive the task.
   Task<bool> await_quota(std::vector<Port*> ports, BlockCount blocks);
 
  private:
+  enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
+
+  Task<Prospect> look_at_quota(const std::vector<Port*>& ports, BlockCount blocks);
+
   const unsigned flags_;
   Instant posted_ = Instant::min();
   BlockCount blocks_ = 0;
   bool for_quota_ = false;
+  BlockCount quota_ = 0;  // as last read
+  Instant looked_ = Instant::min();
+  Instant refused_ = Instant::min();  // by the quota
 };
 
 }  // namespace tenure::worker

@@ -22,7 +22,7 @@ class Hoarder(contextlib.AbstractContextManager):
         self.reasons = set()
         self.stopping = threading.Event()
         if answers:
-            worker.on_release_request(self.give)
+            threading.Thread(target=self.listen, args=[worker.release_requests()], daemon=True).start()
         self.thread = threading.Thread(target=self.run)
         self.thread.start()
 
@@ -30,10 +30,13 @@ class Hoarder(contextlib.AbstractContextManager):
     def held(self):
         return len(self.claims) * self.blocks
 
-    def give(self, request):
-        self.requests.append(request)
-        for _ in range(0, min(request.amount, self.held), self.blocks):
-            self.claims.popleft().release()
+    def listen(self, queue):
+        """Until the worker closes."""
+        with contextlib.suppress(tenure.Error):
+            while request := queue.get(timeout=60):
+                self.requests.append(request)
+                for _ in range(0, min(request.amount, self.held), self.blocks):
+                    self.claims.popleft().release()
 
     def run(self):
         while not self.stopping.is_set():
@@ -109,7 +112,7 @@ def test_a_cache_yields_to_a_live_claim(configure, quota, head):
     assert cache.requests == []
     live = cluster.connect(head)
     held = [wait_until(lambda: granted(live, 100)) for _ in range(4)]
-    assert cache.held > 0
+    assert cache.requests[0].shortage
     assert all(claim.release() for claim in held)
 
 

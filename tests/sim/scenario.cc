@@ -225,14 +225,21 @@ class Scenario {
                             [](const Server& server) { return server.witness.any_offered(); }))
       return;
 
-    const BlockCount size = std::min<BlockCount>(world_.blocks / 100, chance_.spread(2, 32));
+    const BlockCount size = chance_.between((world_.blocks + 399) / 400, world_.blocks / 100);
     const Time joins = world_.now() + 1s;
     const bool evicts = !first.is_cache && chance_.one_in(2);
-    if (!evicts) first.give_way();
+    // One that evicts gives up blocks that it could keep, so it needs the other to give some back.
+    (evicts ? late : first).give_way();
     first.hoard(size, evicts ? User::Greed::kEvicts : User::Greed::kRetries, joins + kJoining);
     scheduler_.run_until(joins);
     late.hoard(size, User::Greed::kRetries, joins + kJoining);
-    scheduler_.run_until(joins + kJoining);
+    while (!scheduler_.failed() && world_.now() < joins + kJoining) {
+      scheduler_.run_until(world_.now() + 250ms);
+      scheduler_.trace(
+          "the first has {} (cache: {}, evicts: {}), and the late one {} (cache: {}), in claims of {}",
+          world_.blocks_of(first.head), first.is_cache, evicts, world_.blocks_of(late.head), late.is_cache,
+          size);
+    }
     await_calls();
     scheduler_.count("hosts that joined a full pool");
 

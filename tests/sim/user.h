@@ -91,6 +91,7 @@ class User {
   const uint64_t appetite_;  // claims that it likes to hold
   std::vector<ClaimRef> held_;
   std::vector<ClaimRef> dead_;  // a few that it has let go, to misuse
+  Time small_until_{};
   size_t calls_open_ = 0;
   bool closing_ = false;
   bool dying_ = false;

@@ -4,12 +4,14 @@
 namespace tenure::sim {
 namespace {
 
-constexpr Duration kRetry = 10ms;
+constexpr Duration kRetry = 4ms;
+constexpr Duration kCacheStaysSmall = 1s;
 
 }  // namespace
 
 void User::hoard(BlockCount blocks, Greed greed, Time end) {
   if (world_.now() >= end) return;
+  if (world_.now() < small_until_) return process.post(kRetry, [=, this] { hoard(blocks, greed, end); });
   const auto go_on = [=, this, since = world_.now()](Result<worker::Handle>& result) {
     if (result.ok()) acquired(result.value(), since, std::make_shared<Stamps>());
     process.post(result.ok() ? 0s : kRetry, [=, this, evicts = !result.ok() && greed == Greed::kEvicts] {
@@ -22,7 +24,9 @@ void User::hoard(BlockCount blocks, Greed greed, Time end) {
 
 void User::give_way() {
   client_.extents().on_release_request([this](const ReleaseRequest& request) {
+    world_.scheduler.trace("{} is asked for {} blocks", process.name, request.amount);
     process.post(0s, [this, amount = request.amount] {
+      if (is_cache) small_until_ = world_.now() + kCacheStaysSmall;
       for (BlockCount given = 0; given < amount && !held_.empty();) {
         given += held_.front()->wins.size();
         release(ClaimRef(held_.front()));
