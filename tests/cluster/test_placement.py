@@ -36,8 +36,9 @@ def test_one_hungry_worker_gets_every_block_among_idle_and_paused_hosts(configur
     assert sorted(held + [claim.blocks[0] for claim in claims]) == list(range(9 * SEGMENT))
 
 
-def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(cluster):
-    workers = [cluster.connect(index % 2) for index in range(6)]
+def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(daemons):
+    daemons.managers[0].kill()  # or it would keep the room for the host that was refused below its share
+    workers = [daemons.connect(index % 2) for index in range(6)]
     held = workers[0].claim(workers[0].pool_blocks - 9)
 
     def compete(worker):
