@@ -142,9 +142,7 @@ def reclaim(directory: str, worker: tenure.Worker, whole: int) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("links", nargs="+", choices=["shm", "tcp", "encrypted", "bare"])
-    parser.add_argument(
-        "--reclaim", type=int, metavar="WHOLE", help="also reclaim, with so many whole"
-    )
+    parser.add_argument("--reclaim", type=int, metavar="WHOLE", help="also reclaim, with so many whole")
     arguments = parser.parse_args()
     with multiprocessing.Pool(WRITERS) as others:
         for link in arguments.links:

@@ -44,6 +44,9 @@ void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
     devices_.push_back(
         std::make_unique<DeviceAgent>(*shared_, static_cast<DeviceIndex>(index), devices[index]));
   }
+  for (size_t index = 0; index < devices.size(); ++index) {
+    if (devices[index].removed) devices_[index]->give_up();
+  }
   shared_->grants_due.notify();
 }
 

@@ -40,7 +40,15 @@ Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) con
           shared_.options.key};
 }
 
+void DeviceAgent::give_up() {
+  task_ = {};
+  keeper_.reset();
+  obstacle_ = Status::kRemoved;
+}
+
 Ticket DeviceAgent::ticket(Slot slot, Use use) const {
+  if (obstacle_ == Status::kRemoved)
+    return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
   if (!keeper_) return ticket;
   const std::optional<Epoch> epoch = keeper_->slots().epoch_of(slot, use);

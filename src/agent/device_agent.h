@@ -10,6 +10,9 @@ class DeviceAgent {
  public:
   DeviceAgent(Shared& shared, DeviceIndex index, control::Site site);
 
+  // The device has left the pool.
+  void give_up();
+
   Ticket ticket(Slot slot, Use use) const;
   IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
   Status obstacle() const { return obstacle_; }

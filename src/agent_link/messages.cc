@@ -55,7 +55,8 @@ Json encode_grant(const Grant& grant) {
                                              {"first_block", ticket.first_block},
                                              {"blocks", ticket.blocks},
                                              {"obstacle", ticket.obstacle},
-                                             {"cause", ticket.cause}});
+                                             {"cause", ticket.cause},
+                                             {"removed", ticket.removed}});
     if (!ticket.credential) continue;
     const Identity& identity = ticket.credential->identity;
     device["credential"] = {{"device", identity.device},
@@ -79,7 +80,8 @@ Grant decode_grant(const Json& fields) {
                   .first_block = device.at("first_block"),
                   .blocks = device.at("blocks"),
                   .obstacle = device.at("obstacle"),
-                  .cause = device.at("cause")};
+                  .cause = device.at("cause"),
+                  .removed = device.value("removed", false)};
     if (device.contains("credential")) {
       const Json& credential = device.at("credential");
       ticket.credential = Credential{{.device = credential.at("device"),

@@ -18,6 +18,7 @@ static_assert(offsetof(HeadRecord, grace_until) - offsetof(HeadRecord, beat) ==
 void StandIn::update(const Grant& grant) {
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     if (grant.devices[device].credential) tickets_[device] = grant.devices[device];
+    if (grant.devices[device].removed) tickets_.erase(device);
   }
   beats_.clear();
   if (!grant.agent_stops) return;

@@ -11,6 +11,7 @@ namespace {
 std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
   for (size_t device = 0; device < status.devices.size(); ++device) {
     const control::Heads& heads = status.devices[device].heads;
+    if (heads.is_removed()) continue;
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {

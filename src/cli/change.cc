@@ -20,10 +20,10 @@ control::PoolStatus Console::status(Duration timeout) {
 }
 
 void Console::require_a_device(const control::PoolStatus& status) const {
-  if (status.unreached.size() < status.devices.size()) return;
+  if (status.total > 0) return;
   const Status why = status.unreached[0].why;
   throw std::runtime_error(fmt::format(
-      "cannot reach any device; at {}, {}", config.devices[0].address,
+      "cannot reach any device; at {}, {}", config.devices[raw(status.unreached[0].device)].address,
       why == Status::kBroken
           ? "nothing answers. Start the cluster with `tenure up`, or the device with `tenure pool`"
           : explain(why)));

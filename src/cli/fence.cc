@@ -31,7 +31,7 @@ Task<control::Outcome> fence(control::Operator& pool, Head head, Duration timeou
 Task<control::Outcome> unban(control::Operator& pool, Head head, Duration timeout) {
   control::Outcome outcome = co_await pool.unban(head, timeout);
   const auto is_back = [head](const control::DeviceStatus& device) {
-    return device.heads.of(head).tenancy.is_live();
+    return device.heads.is_removed() || device.heads.of(head).tenancy.is_live();
   };
   for (int look = 0; outcome.complete() && look < 25; ++look) {
     const control::PoolStatus status = co_await pool.status(timeout);

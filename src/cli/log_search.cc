@@ -58,13 +58,15 @@ std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional
   }
   std::vector<DeviceIndex> devices;
   for (unsigned index = 0; index < config.devices.size(); ++index) {
-    if (device.value_or(index) == index) devices.push_back(static_cast<DeviceIndex>(index));
+    // A removed device's log can still be read on its machine, by naming it.
+    if (device ? *device == index : !config.devices[index].removed)
+      devices.push_back(static_cast<DeviceIndex>(index));
   }
   return devices;
 }
 
 DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
-  for (const DeviceIndex index : devices_of(config, {})) {
+  for (DeviceIndex index{}; raw(index) < config.devices.size(); index = index + 1) {
     const cluster::DeviceConfig& device = config.devices[raw(index)];
     if (block - device.first_block < device.blocks) return index;
   }

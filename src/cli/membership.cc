@@ -192,7 +192,7 @@ int add_device(const Common& common, const MembershipFlags& flags) {
           {"folder", folder}},
          fmt::format(
              "Added device {} at {}; the pool now has {}. {}{}", index, device.address,
-             cluster::format_blocks(config.blocks()), next,
+             cluster::format_blocks(config.capacity()), next,
              folder.empty() ? "" : " Then copy cluster.toml to every other machine; none needs a restart."));
   return 0;
 }

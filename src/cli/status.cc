@@ -64,13 +64,15 @@ void print_hosts(const Json& hosts) {
 
 void print_device(const Json& device) {
   std::string state = "unreachable, and left out of these figures";
-  if (device["state"] == "serving") {
+  if (device["state"] == "serving" || device["state"] == "draining") {
     state = fmt::format("{} of {} free", free_in(device), size_of(device["total"]));
     if (device["backing_budget"] != 0) {
       state += fmt::format("; {} of {} backing memory used", cluster::format_size(device["backing_used"]),
                            cluster::format_size(device["backing_budget"]));
     }
   }
+  if (device["state"] == "draining") state += ", draining";
+  if (device["state"] == "removed") state = "removed";
   if (device["state"] == "new") state = explain(Status::kNotReady);
   if (!device["memory_lost_s_ago"].is_null()) {
     state += fmt::format("; it lost its memory {} ago", seconds(device["memory_lost_s_ago"]));

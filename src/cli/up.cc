@@ -92,7 +92,7 @@ void announce(const Common& common, const Config& config, std::string_view state
           {"managers", config.managers.size()},
           {"page", page}},
          fmt::format("{} in {}: {}, hosts {}, devices {}, managers {}\n{}{}", state, config.dir.string(),
-                     cluster::format_blocks(config.blocks()), config.hosts.size(), config.devices.size(),
+                     cluster::format_blocks(config.capacity()), config.hosts.size(), config.devices.size(),
                      config.managers.size(), page.empty() ? "" : "Live page: " + page + "\n", next));
 }
 

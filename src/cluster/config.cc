@@ -52,7 +52,7 @@ class Reader {
     for (const Toml& entry : entries(file["device"], kMaxDevices)) read_device(entry);
     for (const Toml& entry : entries(file["manager"], kMaxManagers)) read_manager(entry);
     for (const Toml& entry : entries(file["host"], kMaxHeads)) read_host(entry);
-    if (config_.devices.empty()) file.fail("a cluster needs at least one [[device]]");
+    if (config_.capacity() == 0) file.fail("a cluster needs at least one [[device]]");
     if (config_.managers.empty()) file.fail("a cluster needs at least one [[manager]]");
     std::sort(config_.hosts.begin(), config_.hosts.end(), [](auto& a, auto& b) { return a.head < b.head; });
     return std::move(config_);
@@ -74,11 +74,12 @@ class Reader {
 
   void read_device(const Toml& entry) {
     entry.only({"address", "size", "listen", "http", "memory", "log", "ring_socket", "log_size",
-                "memory_budget", "threads"});
+                "memory_budget", "threads", "removed"});
     const std::string stem = fmt::format("device-{}", config_.devices.size());
     DeviceConfig device;
     device.address = address(entry["address"], std::nullopt);
-    take(entry["address"], "address", spelling_of(device.address));
+    device.removed = entry["removed"].boolean(false);
+    if (!device.removed) take(entry["address"], "address", spelling_of(device.address));
     if (const std::string host = machine_at(device.address); host == "0.0.0.0" || host == "::") {
       entry["address"].fail(
           "no host could reach the device there; put that in `listen`, and the machine's name or address "
@@ -100,6 +101,8 @@ class Reader {
     device.log_bytes = space(entry["log_size"]);
     device.memory_budget = space(entry["memory_budget"]);
     device.threads = entry["threads"].integer(0, kMaxThreads, 0);
+    config_.devices.push_back(device);
+    if (device.removed) return;  // a later device may have its address and its files
     // Devices on different machines may have the same paths.
     const std::string machine = is_loopback(parse_address(device.address)) ? "" : machine_at(device.address);
     take(entry["memory"], "file on " + machine, device.memory);
@@ -107,7 +110,6 @@ class Reader {
     take(entry["ring_socket"], "file on " + machine, ring_socket);
     take(entry["listen"], "port on " + machine, spelling_of(device.listen));
     if (!device.http.empty()) take(entry["http"], "port on " + machine, spelling_of(device.http));
-    config_.devices.push_back(device);
   }
 
   void read_manager(const Toml& entry) {
@@ -181,6 +183,25 @@ class Reader {
 
 BlockCount Config::blocks() const {
   return devices.empty() ? 0 : devices.back().first_block + devices.back().blocks;
+}
+
+BlockCount Config::capacity() const {
+  BlockCount sum = 0;
+  for (const DeviceConfig& device : devices) sum += device.removed ? 0 : device.blocks;
+  return sum;
+}
+
+const DeviceConfig& Config::device(unsigned index) const {
+  const std::string file = dir / kConfigFile;
+  if (index >= devices.size()) {
+    throw std::invalid_argument(
+        fmt::format("there is no device {}: {} lists {}, counted from 0", index, file, devices.size()));
+  }
+  if (devices[index].removed) {
+    throw std::invalid_argument(
+        fmt::format("device {} has been removed from the pool, as {} says", index, file));
+  }
+  return devices[index];
 }
 
 const HostConfig& Config::host(Head head) const { return host(std::to_string(raw(head))); }

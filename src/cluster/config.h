@@ -33,6 +33,7 @@ struct DeviceConfig {
   uint64_t log_bytes = 0;      // 0: to suit the device
   uint64_t memory_budget = 0;  // 0: no limit but tmpfs's
   unsigned threads = 0;        // for claims; 0: to suit the machine
+  bool removed = false;        // it is listed only so that later devices keep their index and block numbers
 };
 
 struct ManagerConfig {
@@ -65,8 +66,10 @@ struct Config {
   std::vector<ManagerConfig> managers;
   std::vector<HostConfig> hosts;
 
-  BlockCount blocks() const;
-  const HostConfig& host(Head head) const;                      // throws if there is none
+  BlockCount blocks() const;                         // one past the last block number
+  BlockCount capacity() const;                       // of the devices that have not been removed
+  const DeviceConfig& device(unsigned index) const;  // throws if there is none, or it has been removed
+  const HostConfig& host(Head head) const;           // throws if there is none
   const HostConfig& host(std::string_view name_or_head) const;  // likewise
   std::optional<std::string> name_of(Head head) const;
 

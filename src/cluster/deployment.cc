@@ -231,6 +231,19 @@ std::string Editor::without(const HostConfig& host) const {
   return text;
 }
 
+std::string Editor::without_device(unsigned index) const {
+  if (config_.device(index).blocks == config_.capacity()) {
+    throw std::invalid_argument("that is the pool's only device; add another first");
+  }
+  const Toml entry = Toml::parse(text_, std::string(kConfigFile))["device"].items()[index];
+  const unsigned line = entry[entry["removed"] ? "removed" : "address"].line();
+  std::string text = splice(text_, line, line + (entry["removed"] ? 1 : 0), "removed = true\n");
+  if (!parse_draft(config_.dir, text).devices[index].removed) {
+    entry.fail("this device shares a line with another; give each a [[device]] section of its own");
+  }
+  return text;
+}
+
 void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text) {
   const Config next = parse_draft(config_.dir, text);
   const Key root = KeyRotation(config_).root_of_hosts();

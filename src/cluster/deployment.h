@@ -40,14 +40,14 @@ class Editor {
   // cluster.toml as it would be. Throws if that is not a valid one, so call these before anything is revoked.
   std::string renamed(const HostConfig& host, const std::string& name) const;
   std::string without(const HostConfig& host) const;
+  std::string without_device(unsigned index) const;
 
+  void commit(const std::string& text);
   // Takes on `text`, and gives the head a key of that generation: for the host that `text` has there, or
   // else for whichever comes next.
   void rekey(HostConfig host, uint32_t generation, const std::string& text);
 
  private:
-  void commit(const std::string& text);
-
   Fd lock_;
   std::string text_;
   Config config_;

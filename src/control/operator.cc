@@ -164,6 +164,14 @@ Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration tim
   return change(std::move(edit), true, timeout);
 }
 
+Task<Outcome> Operator::set_draining(DeviceIndex device, bool draining, Duration timeout) {
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    const uint32_t bit = 1U << raw(device);
+    assignment.apply(policy, policy.draining, (policy.draining.value() & ~bit) | (draining ? bit : 0));
+  };
+  return change(edit, true, timeout);
+}
+
 Task<Outcome> Operator::set_silence(Duration silence, Duration timeout) {
   if (silence < kShortestSilence || silence > kLongestSilence) {
     throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
@@ -191,7 +199,7 @@ Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
 Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited) {
   Outcome outcome;
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
-    outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
+    if (!replicas_.sites()[device].removed) outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
   }
   Task<std::optional<bool>> pursuit =
       within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
@@ -211,7 +219,8 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
     outcome.unreached.clear();
     for (size_t device = 0; device < copies.size(); ++device) {
       const Status why = copies[device].ok() ? Status::kNotReady : copies[device].heads.status;
-      if (!copies[device].serves()) outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
+      if (!copies[device].serves() && why != Status::kRemoved)
+        outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
     }
     // Only a device that has the policy can tell which counter comes next.
     if (std::ranges::any_of(copies, &Replica::serves)) {

@@ -80,6 +80,8 @@ class Operator {
   Task<Outcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
   // Refuses the head's keys below `generation` for good, and fences it.
   Task<Outcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
+  // A draining device grants no claims. Those that it has stay.
+  Task<Outcome> set_draining(DeviceIndex device, bool draining, Duration timeout = kTimeout);
   Task<Outcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<Outcome> suspend_silence(Duration period, Duration timeout = kTimeout);

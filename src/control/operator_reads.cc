@@ -83,7 +83,7 @@ Task<PoolStatus> Operator::status(Duration timeout) {
     const Heads& heads = pool.devices.emplace_back(std::move(read).value_or(DeviceStatus())).heads;
     if (heads.ok()) {
       add_up(pool, heads, replicas_.ports()[index].site.blocks);
-    } else {
+    } else if (heads.is_unreached()) {
       pool.unreached.push_back({static_cast<DeviceIndex>(index), heads.status});
     }
   }

@@ -25,7 +25,8 @@ constexpr Fields<HeadPolicy> kHeadFields{{{"banned", &HeadPolicy::banned},
                                           {"quota", &HeadPolicy::quota},
                                           {"fence", &HeadPolicy::fence}}};
 
-constexpr Fields<Policy, 1> kDefaultFields{{{"default_quota", &Policy::default_quota}}};
+constexpr Fields<Policy, 2> kDefaultFields{
+    {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
 
 template <typename Settings, size_t kCount>
 void take_larger(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields) {
@@ -109,14 +110,15 @@ Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const
 // D'Hondt's method. Largest remainders would let a part grow as the quota falls.
 std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites) {
   BlockCount total = 0;
-  for (const Site& site : sites) total += site.blocks;
+  std::vector<BlockCount> sizes;
+  for (const Site& site : sites) total += sizes.emplace_back(site.removed ? 0 : site.blocks);
   std::vector<BlockCount> parts;
   BlockCount left = quota;
-  for (const Site& site : sites) left -= parts.emplace_back(quota * site.blocks / total);
+  for (const BlockCount size : sizes) left -= parts.emplace_back(quota * size / total);
   for (; left > 0; --left) {
     size_t best = 0;
     for (size_t next = 1; next < sites.size(); ++next) {
-      if (sites[next].blocks * (parts[best] + 1) > sites[best].blocks * (parts[next] + 1)) best = next;
+      if (sizes[next] * (parts[best] + 1) > sizes[best] * (parts[next] + 1)) best = next;
     }
     ++parts[best];
   }

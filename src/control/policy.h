@@ -50,6 +50,9 @@ struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
   Setting default_quota;  // plus one, for each head that has none of its own; 0 is no limit
+  Setting draining;       // a bit for each device that is to grant no more claims
+
+  bool drains(size_t device) const { return (draining.value() >> device & 1) != 0; }
 
   // The head's own quota, or else the default.
   std::optional<BlockCount> limit(Head head) const;
@@ -73,6 +76,7 @@ struct Board {
   DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
   Setting default_quota;
   uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
+  Setting draining;
 
   static Board of(const ControlHeader& header) { return read_as<Board>(bytes_of(header.managers)); }
   static Address at(const Layout& layout, size_t offset) {

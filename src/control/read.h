@@ -38,6 +38,8 @@ struct Heads {
   std::vector<HeadRecord> records;  // by Head, up to header.heads_seen
 
   bool ok() const { return status == Status::kOk; }
+  bool is_removed() const { return status == Status::kRemoved; }
+  bool is_unreached() const { return !ok() && !is_removed(); }
   BlockCount stale() const;  // blocks that await a sweep
 
   // Blank for a head that this device has never seen, or if it was not reached.

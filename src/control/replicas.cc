@@ -134,6 +134,12 @@ class Settlement {
     return writes;
   }
 
+  Cas admission(size_t device) const {
+    return {ports_[device].layout.header.start + offsetof(ControlHeader, admitting),
+            copies_[device].heads.header.admitting,
+            policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing};
+  }
+
   std::vector<Cas> settings_missing(size_t device) const {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
@@ -141,6 +147,10 @@ class Settlement {
     const Board board = Board::of(copy.heads.header);
     raise_to(writes, Board::at(layout, offsetof(Board, default_quota)), board.default_quota,
              policy_.default_quota);
+    raise_to(writes, Board::at(layout, offsetof(Board, draining)), board.draining, policy_.draining);
+    if (copy.admitting() && admission(device).desired != copy.heads.header.admitting) {
+      writes.push_back(admission(device));
+    }
     for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
       raise_to(writes, Board::at(layout, offsetof(Board, policy) + index * sizeof(Setting)),
                read_as<Setting>(bytes_of(board.policy), index),
@@ -160,7 +170,7 @@ class Settlement {
   std::optional<Cas> step_to_admit(size_t device) const {
     if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return std::nullopt;
     const Layout& layout = ports_[device].layout;
-    const Cas admit{layout.header.start + offsetof(ControlHeader, admitting), 0, 1};
+    const Cas admit = admission(device);
     if (survivor_) return admit;
     if (party_ == kOperator) return std::nullopt;
     const Board board = Board::of(copies_[device].heads.header);
@@ -219,7 +229,7 @@ Credential for_memory(Credential credential, DeviceId id) {
 
 Policy Replica::policy() const {
   const Board board = Board::of(heads.header);
-  Policy policy{.pool = board.policy, .default_quota = board.default_quota};
+  Policy policy{.pool = board.policy, .default_quota = board.default_quota, .draining = board.draining};
   for (size_t head = 0; head < records.size(); ++head) {
     const PolicyRecord& record = records[head];
     const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
@@ -248,7 +258,9 @@ Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
     : site(where),
       layout(where.blocks),
       reader(runtime, where.tcp(), for_memory(credential.for_purpose(Purpose::kBulk), kAnyMemory)),
-      credential_(credential) {}
+      credential_(credential) {
+  if (site.removed) reader.shut(Status::kRemoved, FenceCause::kNone);
+}
 
 Channel Port::pinned(DeviceId id, Purpose purpose) const {
   return {reader.runtime(), site.tcp(), for_memory(credential_.for_purpose(purpose), id)};
@@ -277,6 +289,11 @@ void Replicas::extend(std::span<const Site> sites) {
     Credential credential = credential_;
     credential.identity.device_index = static_cast<DeviceIndex>(ports_.size());
     ports_.emplace_back(runtime_, sites_.emplace_back(sites[ports_.size()]), credential);
+  }
+  for (size_t device = 0; device < sites.size(); ++device) {
+    if (!sites[device].removed) continue;
+    sites_[device].removed = true;
+    ports_[device].reader.shut(Status::kRemoved, FenceCause::kNone);
   }
 }
 

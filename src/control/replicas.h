@@ -50,7 +50,7 @@ class Replicas {
   // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
   Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers = 0);
 
-  // Takes on the devices that it does not have yet.
+  // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.
   void extend(std::span<const Site> sites);
   std::deque<Port>& ports() { return ports_; }
   const std::deque<Port>& ports() const { return ports_; }

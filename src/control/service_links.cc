@@ -14,6 +14,9 @@ void ServiceLinks::extend(std::span<const Site> sites) {
     credential.identity.device_index = DeviceIndex{} + channels_.size();
     channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential, kPatience);
   }
+  for (size_t device = 0; device < sites.size(); ++device) {
+    if (sites[device].removed) channels_[device].shut(Status::kRemoved, FenceCause::kNone);
+  }
 }
 
 Future<Reply> ServiceLinks::call(DeviceIndex device, const ServiceRequest& request, ByteView more) {

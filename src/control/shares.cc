@@ -9,7 +9,7 @@ namespace {
 using Copies = std::vector<Replica>;
 using Limits = std::vector<BlockCount>;  // by device
 
-Share share_on(const Replica& copy, Head head) { return copy.records[raw(head)].share; }
+Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
 
 // Gives all that is left of the quota to a device with `wanted` blocks free: one that has the room already,
 // if there is one, so that it does not wander.
@@ -34,14 +34,15 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
                            const QuotaWants& wants, std::span<const BlockCount> kept = {}) {
   const std::optional<BlockCount> quota = policy.limit(head);
   if (!quota) return Limits(copies.size(), Share::kNoLimit);
-  if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, &Replica::serves)) return std::nullopt;
+  const auto is_known = [](const Replica& copy) { return copy.serves() || copy.heads.is_removed(); };
+  if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
   const Limits parts = split_quota(*quota, sites.first(copies.size()));
   std::vector<Stake> stakes;
   for (size_t device = 0; device < copies.size(); ++device) {
     const Heads& heads = copies[device].heads;
     const HeadRecord record = heads.of(head);
-    stakes.push_back(
-        {parts[device], record.owned + record.offered, heads.header.free, kept.empty() ? 0 : kept[device]});
+    stakes.push_back({parts[device], record.owned + record.offered,
+                      heads.header.is_draining() ? 0 : heads.header.free, kept.empty() ? 0 : kept[device]});
   }
   if (wants.contains(head)) concentrate(*quota, wants.at(head), copies, head, stakes);
   return shares_within(*quota, stakes);

@@ -54,7 +54,7 @@ struct HostFacts {
       const HeadRecord record = device.heads.of(head);
       add(record, device.heads.now);
       const bool missed_ban = banned && device.heads.header.admitting != 0 && !is_banned(device.policy, head);
-      if (!device.heads.ok() || record.tenancy.in_use() || missed_ban) usable.push_back(index);
+      if (device.heads.is_unreached() || record.tenancy.in_use() || missed_ban) usable.push_back(index);
     }
   }
 
@@ -94,12 +94,14 @@ Json summarize_host(Head head, const PoolStatus& pool, std::span<const DeviceRep
   for (const DeviceStatus& device : pool.devices) {
     incarnations.push_back(device.heads.ok() ? Json(device.heads.of(head).tenancy.number()) : Json());
   }
+  const auto first = std::ranges::find_if_not(pool.devices, &Heads::is_removed, &DeviceStatus::heads);
   const HostFacts facts(head, pool);
   const std::string_view state =
-      state_of(facts, is_banned(pool.policy, head), pool.devices.size() - pool.unreached.size());
+      state_of(facts, is_banned(pool.policy, head),
+               std::ranges::count_if(pool.devices, &Heads::ok, &DeviceStatus::heads));
   const bool was_fenced = facts.sum.fenced_at != DeviceTime();
   return {{"head", head},
-          {"incarnation", incarnations[0]},
+          {"incarnation", incarnations[first - pool.devices.begin()]},
           {"incarnations", incarnations},
           {"state", state},
           {"pending_on", state == "banning" || state == "fencing" ? Json(facts.usable) : Json::array()},
@@ -140,10 +142,12 @@ Json summarize_device(size_t index, const cluster::DeviceConfig& config, const D
                  {"problem", text_or_null(report.problem)},
                  {"memory_lost_s_ago", nullptr}};
   if (!heads.ok()) {
-    device.update({{"state", "unreachable"}, {"why", name_of(heads.status)}});
+    device.update(
+        {{"state", heads.is_removed() ? "removed" : "unreachable"}, {"why", name_of(heads.status)}});
     return device;
   }
-  device.update({{"state", heads.header.admitting != 0 ? "serving" : "new"},
+  const char* admitting = heads.header.is_draining() ? "draining" : "serving";
+  device.update({{"state", heads.header.admitting != 0 ? admitting : "new"},
                  {"id", fmt::format("{:016x}", raw(heads.id))},
                  {"free", heads.header.free},
                  {"backing_used", status.backing.used},

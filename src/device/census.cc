@@ -61,6 +61,7 @@ bool Census::is_over_share(const Transfer& transfer, uint32_t words, DeviceTime 
 
 uint32_t Census::reserve(const Transfer& transfer, uint32_t words, bool whole) {
   if (transfer.to == Owner()) return words;
+  if (transfer.from == Owner() && get(memory_.header().admitting) == ControlHeader::kDraining) return 0;
   const Head head = transfer.to.head();
   const BlockCount limit = get(memory_.policy(head).share).limit();
   const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;

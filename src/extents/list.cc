@@ -26,6 +26,7 @@ Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
   std::vector<Found> found;
   for (size_t device = 0; device < devices_; ++device) {
     const std::optional<offers::Inbox> inbox = co_await reading[device];
+    if (port(device).site.removed) continue;
     if (!inbox) unreachable(device);
     for (const offers::Offer& offer : inbox->offers) {
       found.push_back({static_cast<DeviceIndex>(device), inbox->now, offer});
@@ -88,6 +89,7 @@ Task<Listing> Desk::list() {
   const control::PoolStatus status = co_await pool_.status();
   Listing listing;
   for (size_t device = 0; device < devices_; ++device) {
+    if (port(device).site.removed) continue;
     try {
       if (!status.devices[device].heads.ok()) unreachable(device);
       co_await list_device(static_cast<DeviceIndex>(device), status.devices[device].heads, listing);

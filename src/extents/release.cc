@@ -200,7 +200,7 @@ Task<> Desk::reclaim(Head head) {
   const control::Outcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
   if (!outcome.complete()) worker::unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
-    for (;;) {
+    while (!port(device).site.removed) {
       const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));
       if (!heads.ok()) unreachable(device);
       if (heads.of(head).stale == 0) break;

@@ -134,9 +134,10 @@ PoolUsage FairShares::usage_in(const std::vector<Reading>& readings) const {
   std::map<Head, HostUsage> hosts;
   for (size_t device = 0; device < readings.size(); ++device) {
     const auto& [heads, slots, records] = readings[device];
+    const bool grants = heads.ok() && !heads.header.is_draining();
     usage.devices.push_back(
-        {heads.ok() ? replicas_.sites()[device].blocks : 0, heads.header.free + heads.stale()});
-    for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+        {grants ? replicas_.sites()[device].blocks : 0, grants ? heads.header.free + heads.stale() : 0});
+    for (Head head{}; grants && raw(head) < heads.records.size(); head = head + 1) {
       if (!heads.records[raw(head)].tenancy.is_live()) continue;
       HostUsage& host = hosts[head];
       host.owned.resize(readings.size());

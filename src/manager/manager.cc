@@ -35,12 +35,16 @@ void Manager::extend(std::span<const control::Site> devices) {
     devices_.push_back(std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_,
                                                        policy_due_, sweep_start_));
   }
+  for (size_t device = 0; device < devices.size(); ++device) {
+    if (devices[device].removed) devices_[device].reset();
+  }
 }
 
 std::vector<control::Heads> Manager::polls() const {
   std::vector<control::Heads> polls;
   polls.reserve(devices_.size());
-  for (const auto& device : devices_) polls.push_back(device->latest_poll());
+  for (const auto& device : devices_)
+    polls.push_back(device ? device->latest_poll() : control::Heads{Status::kRemoved});
   return polls;
 }
 

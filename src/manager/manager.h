@@ -53,7 +53,7 @@ class Manager {
   control::Policy on_disk_;
   control::Replicas replicas_;
   Signal policy_due_;
-  std::vector<std::unique_ptr<DeviceManager>> devices_;
+  std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
   FairShares fair_shares_;
   Task<> policy_task_;
 };

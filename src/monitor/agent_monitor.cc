@@ -70,7 +70,7 @@ void add_worker(Metrics& metrics, const Labels& host, const Json& worker) {
 std::string obstacle(const AgentView& view) {
   const std::vector<Status>& standings = view.standings;
   for (size_t device = 0; device < standings.size(); ++device) {
-    if (standings[device] != Status::kOk) {
+    if (standings[device] != Status::kOk && standings[device] != Status::kRemoved) {
       return fmt::format("device {}: {}", device, explain(standings[device]));
     }
   }
@@ -97,6 +97,7 @@ class AgentMonitor {
     const Labels host(1, {"host", host_.name});
     const std::vector<Status> standings = view_.get().standings;
     for (size_t device = 0; device < standings.size(); ++device) {
+      if (standings[device] == Status::kRemoved) continue;
       metrics.gauge({"agent_attached", "Whether the host is attached to the device, and hears from it."},
                     host + Labels::value_type{"device", std::to_string(device)},
                     standings[device] == Status::kOk);

@@ -59,7 +59,7 @@ class LeakSearch {
 
   void note(size_t device, Status status) {
     if (status == Status::kOk) return;
-    findings_.unreached[DeviceIndex{} + device] = status;
+    if (status != Status::kRemoved) findings_.unreached[DeviceIndex{} + device] = status;
     suspects_[device].clear();
   }
 

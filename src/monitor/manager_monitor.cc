@@ -88,7 +88,8 @@ std::string obstacle(const History& history) {
     const History::Device& device = history.devices[index];
     const Status status =
         device.status == Status::kOk && !device.admitting ? Status::kNotReady : device.status;
-    if (status != Status::kOk) return fmt::format("device {}: {}", index, explain(status));
+    if (status != Status::kOk && status != Status::kRemoved)
+      return fmt::format("device {}: {}", index, explain(status));
   }
   return history.problem;
 }

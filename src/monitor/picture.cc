@@ -78,6 +78,7 @@ void add_daemons(Metrics& metrics, const Json& status) {
 void add_history(Metrics& metrics, const History& history) {
   for (size_t index = 0; index < history.devices.size(); ++index) {
     const History::Device& device = history.devices[index];
+    if (device.status == Status::kRemoved) continue;
     const Labels labels(1, {"device", std::to_string(index)});
     metrics.gauge({"device_reachable", "Whether the device answers this manager."}, labels,
                   device.status == Status::kOk);

@@ -18,6 +18,7 @@ struct Ticket {
   std::optional<Credential> credential;
   Status obstacle = Status::kOk;         // why there is no credential: kBanned, kBroken, ...
   FenceCause cause = FenceCause::kNone;  // of the last fence that the agent knows of
+  bool removed = false;                  // the device has left the pool, and its claims with it
   bool operator==(const Ticket&) const = default;
 };
 

@@ -62,10 +62,16 @@ class Setting {
 };
 
 struct ControlHeader {
+  static constexpr uint64_t kServing = 1;
+  static constexpr uint64_t kDraining = 2;  // hosts may attach, but no free block may be taken
+
+  bool is_draining() const { return admitting == kDraining; }
+
   BlockCount free;      // device
   uint64_t heads_seen;  // device: one more than the highest head that ever attached
   uint64_t rejections;  // device: requests and CASes that the guard refused
-  uint64_t admitting;   // managers CAS: not 0 once the device has the policy; until then Attach is kNotReady
+  uint64_t
+      admitting;      // managers CAS: one of the above once it has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
   std::array<uint64_t, 122> managers;  // managers store and CAS; the device gives these no meaning
   uint64_t kept;  // managers store: room for heads below their fair share; see fairness.h

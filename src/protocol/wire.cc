@@ -43,6 +43,7 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"rung", "the device has news"},
     {"head-taken",
      "another agent has attached with this head's number; stop it, or give each machine a head"},
+    {"removed", "the device has been removed from the pool"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({
@@ -54,10 +55,10 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"reattached", "its head attached again, as after a reboot"},
     {"worker-gone", "its agent found the worker's process gone"},
     {"key-revoked", "its key was revoked"},
-    {"device-lost", "the device came back with other memory"},
+    {"device-lost", "the device came back with other memory, or was removed from the pool"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kHeadTaken) + 1 &&
+static_assert(kStatuses.size() == raw(Status::kRemoved) + 1 &&
               kCauses.size() == raw(FenceCause::kDeviceLost) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.

@@ -50,6 +50,7 @@ enum class Status : uint8_t {
   kBroken,       // never sent by a device: the connection failed, and the outcome is unknown
   kRung,         // not a reply but an event, which may be lost. To an agent: kRing. To a manager: a fence
   kHeadTaken,    // never sent by a device: an agent waits for a rival that has its head
+  kRemoved,      // never sent by a device: cluster.toml says that it has left the pool
 };
 
 std::string_view name_of(Op op);

@@ -1,7 +1,5 @@
 #include "server/configure.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 
 #include "cluster/deployment.h"
@@ -9,12 +7,7 @@
 namespace tenure::server {
 
 PoolOptions options_for(const cluster::Config& config, unsigned index) {
-  if (index >= config.devices.size()) {
-    throw std::invalid_argument(fmt::format("there is no device {}: {} lists {}, counted from 0", index,
-                                            (config.dir / cluster::kConfigFile).string(),
-                                            config.devices.size()));
-  }
-  const cluster::DeviceConfig& device = config.devices[index];
+  const cluster::DeviceConfig& device = config.device(index);
   const unsigned neighbours = std::ranges::count(config.devices, machine_of(device), cluster::machine_of);
   return {.server = {.listen = device.listen,
                      .ring_socket = device.ring_socket,

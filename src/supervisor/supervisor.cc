@@ -38,7 +38,9 @@ constexpr std::array<Spelling, 4> kSpellings = {{{"supervisor"},
 
 std::set<DaemonId> daemons_of(const cluster::Config& config) {
   std::set<DaemonId> daemons;
-  for (unsigned i = 0; i < config.devices.size(); ++i) daemons.insert({Kind::kDevice, i});
+  for (unsigned i = 0; i < config.devices.size(); ++i) {
+    if (!config.devices[i].removed) daemons.insert({Kind::kDevice, i});
+  }
   for (unsigned i = 0; i < config.managers.size(); ++i) daemons.insert({Kind::kManager, i});
   for (const cluster::HostConfig& host : config.hosts) daemons.insert({Kind::kAgent, raw(host.head)});
   return daemons;
@@ -124,6 +126,8 @@ void Supervisor::adopt_config() {
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
     if (entry.child) entry.child->stop(kDaemonPatience);
     pids_.processes.erase(daemon);
+    if (daemon.kind == Kind::kDevice && daemon.index < config_.devices.size())
+      remove(config_.devices[daemon.index].memory);
   }
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
   cluster::publish_pids(config_.dir, pids_);

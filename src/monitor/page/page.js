@@ -138,7 +138,7 @@ function drawDaemons({ status }) {
   fill("daemons", [
     ...status.devices.map((device) => row(`Device ${device.index}`, device,
       device.address,
-      device.state === "serving" && `${size(device.free)} of ${size(device.total)} free`,
+      device.free !== undefined && `${size(device.free)} of ${size(device.total)} free`,
       device.backing_budget && `backing memory ${Math.round((100 * device.backing_used) / device.backing_budget)}% used`,
       device.memory_lost_s_ago !== null && `lost its memory ${age(device.memory_lost_s_ago)} ago`)),
     ...status.managers.map((manager) => row(`Manager ${manager.index}`, manager,
@@ -217,7 +217,7 @@ function drawEvents(events) {
 }
 
 function warnings({ status }) {
-  const devices = status.devices.filter((device) => device.state !== "serving");
+  const devices = status.devices.filter((device) => !["serving", "removed"].includes(device.state));
   const all = devices.map((device) => `Device ${device.index} is ${device.state}.`);
   if (status.suspended_s > 0) all.push(`Nobody is fenced for silence for ${Math.ceil(status.suspended_s)} s.`);
   return all.join(" ");

@@ -1,0 +1,109 @@
+"""`tenure device drain`, `undrain` and `remove`."""
+
+import pytest
+
+import tenure
+from faults import Load, claim_until_refused, claim_when_free
+from harness import wait_until
+from monitoring import get
+
+EACH = 512  # blocks of a device
+
+
+def device_of(claim):
+    return claim.blocks[0] // EACH
+
+
+def one_on_each(worker, devices):
+    claims = {device_of(claim): claim for claim in claim_until_refused(worker, 8)[0]}
+    assert len(claims) == devices
+    for claim in claims.values():
+        claim.write(0, b"kept")
+    return claims
+
+
+def states(cluster):
+    return [device["state"] for device in cluster.status()["devices"]]
+
+
+def is_well(cluster):
+    config = cluster.config
+    ready = all(get(part["http"], "/readyz")[0] == 200 for part in config["manager"] + config["host"])
+    return ready and cluster.tenure("health", check=False).returncode == 0
+
+
+@pytest.mark.parametrize("gone", [0, 1])
+def test_a_device_is_drained_and_removed_under_load(configure, transport, gone):
+    cluster = configure(size="3GiB", devices=3, transport=transport).up()
+    worker = cluster.connect(0)
+    claims = one_on_each(worker, 3)
+    asked = []
+    worker.on_release_request(asked.append)
+    load = Load(cluster, 0, 1)
+
+    assert "drain" in cluster.tenure("device", "remove", gone, check=False).stderr
+    assert states(cluster) == ["serving"] * 3
+    assert cluster.tenure("device", "drain", gone, "--wait", "0.2s", check=False).returncode == 1
+    assert wait_until(lambda: asked)[0].blocks == claims[gone].blocks
+    assert claims[gone].read(0, 4) == b"kept"
+    claims.pop(gone).release()
+    cluster.tenure("device", "drain", gone)
+    cluster.tenure("device", "remove", gone)
+
+    assert states(cluster)[gone] == "removed"
+    assert cluster.status()["total"] == 2 * EACH
+    assert not (cluster.runtime / f"device-{gone}.memory").exists()
+    wait_until(lambda: is_well(cluster))
+    assert load.finish([block for claim in claims.values() for block in claim.blocks])["Fenced"] == 0
+    assert all(claim.read(0, 4) == b"kept" for claim in claims.values())
+
+    cluster.tenure("down")
+    cluster.up()
+    assert {device_of(claim) for claim in claim_until_refused(cluster.connect(1), 64)[0]} == set(claims)
+    assert cluster.json("device", "add", "--size", "1GiB")["first_block"] == 3 * EACH
+
+
+def test_a_drain_outlasts_the_devices_memory_until_it_is_undone(configure):
+    cluster = configure(size="2GiB", devices=2).start()
+    cluster.tenure("device", "drain", 1)
+    cluster.devices[1].kill()
+    cluster.devices[1].wipe_memory()
+    cluster.devices[1].start()
+    cluster.wait_attached()
+    worker = cluster.connect(0)
+    claims, reason = claim_until_refused(worker, 64)
+    assert ({device_of(claim) for claim in claims}, reason) == ({0}, "full")
+    cluster.tenure("device", "undrain", 1)
+    assert device_of(claim_when_free(worker, 64)) == 1
+
+
+@pytest.mark.parametrize("how", ["dead", "forced"])
+def test_a_device_that_still_has_claims_is_removed_and_all_else_works(configure, how):
+    cluster = configure(hosts=3, size="2GiB", devices=2).start()
+    worker = cluster.connect(0)
+    claims = one_on_each(worker, 2)
+    if how == "dead":
+        cluster.devices[0].kill()
+    cluster.tenure("device", "remove", 0, *(["--force"] if how == "forced" else []))
+
+    with pytest.raises(tenure.Fenced):
+        claims[0].read(0, 4)
+    assert claims[0].release() is False
+    assert claims[1].read(0, 4) == b"kept"
+    wait_until(lambda: is_well(cluster))
+    cluster.tenure("quota", 1, "600MiB")
+    assert len(claim_when_free(cluster.connect(1), 300).blocks) == 300
+    cluster.tenure("extent", "add", "--head", 0, "--size", "4MiB", "--tag", "t")
+    assert device_of(worker.accept("t")) == 1
+    for command in (["check"], ["extent", "list"], ["host", "remove", 2], ["events"], ["audit"]):
+        cluster.tenure(*command)
+    assert "has been removed" in cluster.tenure("pool", "--index", 0, check=False).stderr
+
+
+@pytest.mark.parametrize(("index", "words"), [(0, "only device"), (1, "there is no device 1")])
+def test_the_only_device_and_an_unknown_one_are_refused(configure, index, words):
+    cluster = configure()
+    before = cluster.config
+    done = cluster.tenure("device", "remove", index, check=False)
+    assert (done.returncode, cluster.config) == (2, before)
+    assert words in done.stderr
