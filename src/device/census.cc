@@ -51,7 +51,9 @@ void Census::recount(DeviceTime now) {
 
 // It takes no lock, since claims that race only blur the share by their own size.
 bool Census::is_over_share(const Transfer& transfer, uint32_t words, DeviceTime now) const {
-  if (transfer.from != Owner() || transfer.to.state() != BlockState::kOwned) return false;
+  if (transfer.from != Owner()) return false;
+  if (is_draining()) return true;
+  if (transfer.to.state() != BlockState::kOwned) return false;
   const BlockCount kept = DatedCount(get(memory_.header().kept)).blocks_at(now);
   if (kept == 0) return false;
   const Head head = transfer.to.head();
@@ -61,7 +63,6 @@ bool Census::is_over_share(const Transfer& transfer, uint32_t words, DeviceTime 
 
 uint32_t Census::reserve(const Transfer& transfer, uint32_t words, bool whole) {
   if (transfer.to == Owner()) return words;
-  if (transfer.from == Owner() && get(memory_.header().admitting) == ControlHeader::kDraining) return 0;
   const Head head = transfer.to.head();
   const BlockCount limit = get(memory_.policy(head).share).limit();
   const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;

@@ -16,8 +16,9 @@ class Census {
   void recount(DeviceTime now);
 
   // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
-  // its own.
+  // its own. Every share of a draining device is 0.
   bool is_over_share(const Transfer& transfer, uint32_t words, DeviceTime now) const;
+  bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
   // If they are wanted `whole`, that is all or none.

@@ -95,9 +95,10 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
   for (size_t i = 0; i < ranges.size() / sizeof(Range); ++i) {
     const auto range = read_as<Range>(ranges, i);
     const std::span out = answer.extend(range.length);
-    const Status result = is_data(range)      ? table.load(call, range, out)
-                          : is_summary(range) ? summaries.load(call, range, census.free(), out)
-                                              : control.load(call, range, out);
+    const Status result = is_data(range) ? table.load(call, range, out)
+                          : is_summary(range)
+                              ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
+                              : control.load(call, range, out);
     if (status == Status::kOk) status = result;
   }
   return status;

@@ -130,7 +130,8 @@ Status Summaries::load(const Call& call, const Range& range, BlockCount free, st
   });
   fill(layout_.marks, [&](uint64_t group) { return get(groups_[group].mark); });
   for (const View view : {View::kUnmarked, View::kAll}) {
-    fill(layout_.gaps[raw(view)], [&](uint64_t segment) { return gaps_in(segment, view, call); });
+    fill(layout_.gaps[raw(view)],
+         [&](uint64_t segment) { return free == 0 ? Gaps{} : gaps_in(segment, view, call); });
     const Region<FreeBlock>& entries = layout_.free_blocks[raw(view)];
     if (entries.contains(range.address)) note_work(call);
     if (entries.contains(range.address) && free > 0) {

@@ -20,6 +20,7 @@ void Router::update(const Grant& grant) {
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     const Ticket& ticket = grant.devices[device];
     std::shared_ptr<Tenant>& tenant = tenants_[device];
+    if (ticket.removed && tenant) retire(std::exchange(tenant, nullptr), FenceCause::kDeviceLost);
     if (!ticket.credential) continue;
     if (tenant && tenant->port.identity().same_tenancy(ticket.credential->identity)) {
       tenant->port.claims().rekey(*ticket.credential);

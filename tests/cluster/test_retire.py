@@ -37,14 +37,13 @@ def test_a_device_is_drained_and_removed_under_load(configure, transport, gone):
     cluster = configure(size="3GiB", devices=3, transport=transport).up()
     worker = cluster.connect(0)
     claims = one_on_each(worker, 3)
-    asked = []
-    worker.on_release_request(asked.append)
+    requests = worker.release_requests()
     load = Load(cluster, 0, 1)
 
     assert "drain" in cluster.tenure("device", "remove", gone, check=False).stderr
     assert states(cluster) == ["serving"] * 3
     assert cluster.tenure("device", "drain", gone, "--wait", "0.2s", check=False).returncode == 1
-    assert wait_until(lambda: asked)[0].blocks == claims[gone].blocks
+    assert requests.get(timeout=30).blocks == claims[gone].blocks
     assert claims[gone].read(0, 4) == b"kept"
     claims.pop(gone).release()
     cluster.tenure("device", "drain", gone)
