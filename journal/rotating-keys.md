@@ -27,6 +27,10 @@ wrong try is a failed handshake, which operators are alerted to, and the old roo
 The stage is read from the key files alone, and the command moves on only when the pool shows that the stage is in force. A device tells which agents and
 managers it has admitted under the next root. Without that, the last step would cut off a host whose copy was forgotten, and its claims would go with its fence.
 
+The first version held up the last step only for managers whose notices a device had. A device that had just restarted had none, so both managers were
+left with the old key, and nobody was fenced any more. The runbook's examples caught it. Now a manager counts as running until a device has listened for 3 s
+without hearing it.
+
 ## What it cannot do
 
 A first guess was to keep workers' slot keys, so that workers with the first release's library need not notice. But the old head key derives those very

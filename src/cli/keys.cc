@@ -56,17 +56,18 @@ void check_workers(const Config& config, const control::PoolStatus& status) {
 }
 
 // The hosts and managers that are at work on that device, and would be shut out without the old root.
-void add_users_of_old_keys(const control::Heads& heads, const control::DeviceReport& report,
+void add_users_of_old_keys(const control::Heads& heads, const control::DeviceReport& report, size_t managers,
                            Daemons& behind) {
   for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
     if (heads.of(head).tenancy.is_live() && !report.on_next_key.contains({Role::kAgent, head})) {
       behind.insert({Kind::kAgent, raw(head)});
     }
   }
-  for (const control::DeviceReport::Notice& notice : report.notices) {
-    if (notice.role == Role::kManager && notice.age < control::kStalledAfter &&
-        !report.on_next_key.contains({notice.role, notice.index})) {
-      behind.insert({Kind::kManager, raw(notice.index)});
+  // A device that has only just started cannot yet tell that a manager is down.
+  for (Head index{}; raw(index) < managers; index = index + 1) {
+    const std::optional<Duration> silence = control::last_heard({&report, 1}, Role::kManager, index).silence;
+    if (silence < control::kStalledAfter && !report.on_next_key.contains({Role::kManager, index})) {
+      behind.insert({Kind::kManager, raw(index)});
     }
   }
 }
@@ -79,7 +80,8 @@ Daemons find_behind(const Config& config, const KeyRotation& rotation) {
   for (const control::Unreached& device : pool.status.unreached)
     behind.insert({Kind::kDevice, raw(device.device)});
   for (size_t device = 0; stage == Stage::kSwitching && device < config.devices.size(); ++device) {
-    add_users_of_old_keys(pool.status.devices[device].heads, pool.reports[device], behind);
+    const control::Heads& heads = pool.status.devices[device].heads;
+    if (heads.ok()) add_users_of_old_keys(heads, pool.reports[device], config.managers.size(), behind);
   }
   if (stage == Stage::kRetiring) {
     const PoolUnderRoot old(config, rotation.old_root());

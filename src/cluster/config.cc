@@ -43,9 +43,9 @@ std::string spelling_of(const std::string& address) {
   return format_address({machine_at(address), parse_address(address).port});
 }
 
-class Reader {
+class ConfigReader {
  public:
-  explicit Reader(const Path& dir) { config_.dir = dir; }
+  explicit ConfigReader(const Path& dir) { config_.dir = dir; }
 
   Config read(const Toml& file) {
     read_settings(file);
@@ -245,7 +245,7 @@ Path canonical_folder(const Path& dir) {
 
 Config parse_config(const Path& dir, std::string_view text) {
   const Path folder = canonical_folder(dir);
-  return Reader(folder).read(Toml::parse(text, folder / kConfigFile));
+  return ConfigReader(folder).read(Toml::parse(text, folder / kConfigFile));
 }
 
 Config load_config(const Path& dir) {
@@ -255,7 +255,7 @@ Config load_config(const Path& dir) {
         fmt::format("{} has no {}: name a cluster's folder, or make one with `tenure up` or `tenure init`",
                     folder.string(), kConfigFile));
   }
-  return Reader(folder).read(Toml::load(folder / kConfigFile));
+  return ConfigReader(folder).read(Toml::load(folder / kConfigFile));
 }
 
 Path find_agent_socket(const Path& socket, const Path& directory, std::optional<unsigned> head) {

@@ -31,6 +31,7 @@ def test_under_up_every_key_is_replaced_with_no_claim_lost(configure, transport,
         assert "key" in run(TENURE, "status", "--dir", old, check=False).stderr
         assert claim.read(0, 4) == b"kept"
         load.goes_on()
+        cluster.tenure("quota", 1, f"{turn + 1}GiB")  # which needs a manager
 
     # With a good key, a boot would take the head over.
     stranger = cluster.agent_daemon(0, old)
