@@ -60,6 +60,8 @@ class NotOwner : public Error {
 class Unavailable : public Error {
  public:
   explicit Unavailable(const Error& error) : Error(error) {}
+  // "memory" if the device had none for a store, of which no more will then land. Otherwise empty.
+  const std::string& reason() const { return detail(); }
 };
 
 inline void Error::raise() const {

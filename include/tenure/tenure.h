@@ -68,6 +68,10 @@ class Claim {
 
   void write(uint64_t offset, std::span<const std::byte> data, Timeout timeout = kDefaultTimeout);
   void read(uint64_t offset, std::span<std::byte> into, Timeout timeout = kDefaultTimeout);
+  // The same for a list of buffers, which lie end to end in the claim from `offset`.
+  void write(uint64_t offset, std::span<const std::span<const std::byte>> parts,
+             Timeout timeout = kDefaultTimeout);
+  void read(uint64_t offset, std::span<const std::span<std::byte>> parts, Timeout timeout = kDefaultTimeout);
   // True if this call released it; false if it was released or given before, or fenced.
   bool release(Timeout timeout = kDefaultTimeout);
 
@@ -88,6 +92,11 @@ class Claim {
   void write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done,
                    Timeout timeout = kDefaultTimeout);
   void read_async(uint64_t offset, std::span<std::byte> into, Callback<> done,
+                  Timeout timeout = kDefaultTimeout);
+  // The buffers must outlive the call, but their list need not.
+  void write_async(uint64_t offset, std::span<const std::span<const std::byte>> parts, Callback<> done,
+                   Timeout timeout = kDefaultTimeout);
+  void read_async(uint64_t offset, std::span<const std::span<std::byte>> parts, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
   void release_async(Callback<bool> done, Timeout timeout = kDefaultTimeout);
   void release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done,

@@ -9,6 +9,7 @@
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
+#include <sys/uio.h>
 
 #ifdef __cplusplus
 extern "C" {
@@ -92,6 +93,11 @@ tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const voi
                                  int64_t timeout);
 tenure_status tenure_claim_read(tenure_claim* claim, uint64_t offset, void* into, size_t size,
                                 int64_t timeout);
+/* The same for `count` buffers, which lie end to end in the claim from `offset`. */
+tenure_status tenure_claim_writev(tenure_claim* claim, uint64_t offset, const struct iovec* parts,
+                                  size_t count, int64_t timeout);
+tenure_status tenure_claim_readv(tenure_claim* claim, uint64_t offset, const struct iovec* parts,
+                                 size_t count, int64_t timeout);
 /* `released`, unless NULL, is false if the claim was released or given before, or fenced. */
 tenure_status tenure_claim_release(tenure_claim* claim, int64_t timeout, bool* released);
 /* Releases those of `blocks` that the claim holds. The others keep their offsets. `released` may be NULL. */

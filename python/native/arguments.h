@@ -93,6 +93,37 @@ class Buffer {
   std::unique_ptr<Py_buffer, Release> view_;  // on the heap, because a Py_buffer may point into itself
 };
 
+// One buffer, or a list or tuple of them.
+class Buffers {
+ public:
+  Buffers() = default;
+  // `open` is Buffer::to_send or Buffer::to_fill.
+  Buffers(py::handle object, Buffer (*open)(py::handle)) {
+    if (!py::isinstance<py::list>(object) && !py::isinstance<py::tuple>(object)) {
+      buffers_.push_back(open(object));
+      return;
+    }
+    for (const py::handle part : object) buffers_.push_back(open(part));
+  }
+
+  template <typename Byte>
+  std::vector<std::span<Byte>> parts() const {
+    std::vector<std::span<Byte>> spans;
+    spans.reserve(buffers_.size());
+    for (const Buffer& buffer : buffers_) spans.push_back(buffer.bytes());
+    return spans;
+  }
+
+  size_t size() const {
+    size_t sum = 0;
+    for (const Buffer& buffer : buffers_) sum += buffer.bytes().size();
+    return sum;
+  }
+
+ private:
+  std::vector<Buffer> buffers_;
+};
+
 // A bytes object that the library fills in place before Python sees it.
 class NewBytes {
  public:

@@ -10,11 +10,11 @@ using namespace std::chrono_literals;
 
 void write(BoundClaim& self, py::handle offset, py::handle data, double timeout) {
   const uint64_t start = to_unsigned(offset, "offset");
-  const Buffer buffer = Buffer::to_send(data);
-  without_gil([&] { self.claim->write(start, buffer.bytes(), to_timeout(timeout)); });
+  const Buffers buffers(data, Buffer::to_send);
+  without_gil([&] { self.claim->write(start, buffers.parts<const std::byte>(), to_timeout(timeout)); });
 }
 
-void fill(BoundClaim& self, py::handle offset, std::span<std::byte> into, double timeout) {
+void fill(BoundClaim& self, py::handle offset, const auto& into, double timeout) {
   const uint64_t start = to_unsigned(offset, "offset");
   without_gil([&] { self.claim->read(start, into, to_timeout(timeout)); });
 }
@@ -26,9 +26,9 @@ py::object read(BoundClaim& self, py::handle offset, py::handle size, double tim
 }
 
 size_t read_into(BoundClaim& self, py::handle offset, py::handle into, double timeout) {
-  const Buffer buffer = Buffer::to_fill(into);
-  fill(self, offset, buffer.bytes(), timeout);
-  return buffer.bytes().size();
+  const Buffers buffers(into, Buffer::to_fill);
+  fill(self, offset, buffers.parts<std::byte>(), timeout);
+  return buffers.size();
 }
 
 bool release(BoundClaim& self, double timeout) {
@@ -73,10 +73,11 @@ void bind_claim(py::module_& module) {
           "`blocks`, without those that release_blocks has taken, here or at a giver.")
       .def_property_readonly(
           "size", [](const BoundClaim& self) { return self.claim->size(); }, "In bytes.")
-      .def("write", write, "offset"_a, "data"_a, timeout_argument(), "Stores any contiguous buffer.")
+      .def("write", write, "offset"_a, "data"_a, timeout_argument(),
+           "Stores any contiguous buffer, or a list of them end to end.")
       .def("read", read, "offset"_a, "size"_a, timeout_argument(), "Returns `size` bytes.")
       .def("read_into", read_into, "offset"_a, "buffer"_a, timeout_argument(),
-           "Fills the whole buffer, and returns its size in bytes.")
+           "Fills the whole buffer, or each of a list in turn, and returns the size in bytes.")
       .def("release", release, timeout_argument(),
            "True if this call released it; False if it was released or given before, or fenced.")
       .def("release_blocks", release_blocks, "blocks"_a, timeout_argument(),

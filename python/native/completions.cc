@@ -17,7 +17,7 @@ using Outcomes = Mailbox<std::pair<uint64_t, Outcome>>;  // by serial
 // What must outlive a call.
 struct Call {
   SharedWorker worker;
-  std::optional<Buffer> buffer;
+  Buffers buffers;
   py::object result = py::none();      // of a call that delivers no value of its own
   std::function<void()> stop = [] {};  // ends a wait for something that may never come
 };
@@ -151,38 +151,43 @@ uint64_t give(Completions& self, const BoundClaim& bound, py::handle head, const
   });
 }
 
+// Only a claim takes a list.
+Buffers buffers_for(const Target& target, py::handle object, Buffer (*open)(py::handle)) {
+  return target.claim ? Buffers(object, open) : Buffers(py::make_tuple(object), open);
+}
+
 uint64_t write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
   const Target target(object);
   const uint64_t start = to_unsigned(offset, "offset");
-  Buffer buffer = Buffer::to_send(data);
-  const auto bytes = buffer.bytes();
-  return self.start({target.worker, std::move(buffer)}, [&](auto done) {
-    target.claim ? target.claim->write_async(start, bytes, done, to_timeout(timeout))
-                 : target.worker->store_async(start, bytes, done, to_timeout(timeout));
+  Buffers buffers = buffers_for(target, data, Buffer::to_send);
+  const auto parts = buffers.parts<const std::byte>();
+  return self.start({target.worker, std::move(buffers)}, [&](auto done) {
+    target.claim ? target.claim->write_async(start, parts, done, to_timeout(timeout))
+                 : target.worker->store_async(start, parts.front(), done, to_timeout(timeout));
   });
 }
 
-uint64_t fill(Completions& self, const Target& target, py::handle offset, std::span<std::byte> into,
-              Call call, double timeout) {
+uint64_t fill(Completions& self, const Target& target, py::handle offset,
+              const std::vector<std::span<std::byte>>& parts, Call call, double timeout) {
   const uint64_t start = to_unsigned(offset, "offset");
   return self.start(std::move(call), [&](auto done) {
-    target.claim ? target.claim->read_async(start, into, done, to_timeout(timeout))
-                 : target.worker->load_async(start, into, done, to_timeout(timeout));
+    target.claim ? target.claim->read_async(start, parts, done, to_timeout(timeout))
+                 : target.worker->load_async(start, parts.front(), done, to_timeout(timeout));
   });
 }
 
 uint64_t read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
   const Target target(object);
   const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kMaxAccessBytes);
-  return fill(self, target, offset, result.bytes(), {target.worker, std::nullopt, result.object()}, timeout);
+  return fill(self, target, offset, {result.bytes()}, {target.worker, {}, result.object()}, timeout);
 }
 
 uint64_t read_into(Completions& self, py::handle object, py::handle offset, py::handle into, double timeout) {
   const Target target(object);
-  Buffer buffer = Buffer::to_fill(into);
-  const auto bytes = buffer.bytes();
-  return fill(self, target, offset, bytes, {target.worker, std::move(buffer), py::int_(bytes.size())},
-              timeout);
+  Buffers buffers = buffers_for(target, into, Buffer::to_fill);
+  const auto parts = buffers.parts<std::byte>();
+  const py::int_ size(buffers.size());
+  return fill(self, target, offset, parts, {target.worker, std::move(buffers), size}, timeout);
 }
 
 }  // namespace

@@ -67,6 +67,15 @@ std::span<T> span_at(Pointer* first, size_t count, const char* name) {
   return {static_cast<T*>(count == 0 ? first : required(first, name)), count};
 }
 
+template <typename Byte>
+std::vector<std::span<Byte>> spans_at(const iovec* parts, size_t count) {
+  std::vector<std::span<Byte>> spans;
+  for (const iovec& part : span_at<const iovec>(parts, count, "parts")) {
+    spans.push_back(span_at<Byte>(part.iov_base, part.iov_len, "iov_base"));
+  }
+  return spans;
+}
+
 void connect(tenure::ConnectOptions options, const char* name, int64_t timeout, tenure_worker** worker) {
   required(worker, "worker");
   if (name != nullptr) options.name = name;
@@ -165,6 +174,19 @@ tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const voi
   return guarded([&] {
     required(claim, "claim")->write(offset, span_at<const std::byte>(data, size, "data"), Timeout(timeout));
   });
+}
+
+tenure_status tenure_claim_writev(tenure_claim* claim, uint64_t offset, const iovec* parts, size_t count,
+                                  int64_t timeout) {
+  return guarded([&] {
+    required(claim, "claim")->write(offset, spans_at<const std::byte>(parts, count), Timeout(timeout));
+  });
+}
+
+tenure_status tenure_claim_readv(tenure_claim* claim, uint64_t offset, const iovec* parts, size_t count,
+                                 int64_t timeout) {
+  return guarded(
+      [&] { required(claim, "claim")->read(offset, spans_at<std::byte>(parts, count), Timeout(timeout)); });
 }
 
 tenure_status tenure_claim_read(tenure_claim* claim, uint64_t offset, void* into, size_t size,

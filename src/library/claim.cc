@@ -101,8 +101,16 @@ void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout time
   engine().block<std::monostate>(timeout, accessing(holding_, offset, data)).value();
 }
 
+void Claim::write(uint64_t offset, std::span<const worker::Source> parts, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, parts)).value();
+}
+
 void Claim::read(uint64_t offset, std::span<std::byte> into, Timeout timeout) {
   engine().block<std::monostate>(timeout, accessing(holding_, offset, into)).value();
+}
+
+void Claim::read(uint64_t offset, std::span<const worker::Target> parts, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, parts)).value();
 }
 
 bool Claim::release(Timeout timeout) {
@@ -139,8 +147,18 @@ void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callba
   engine().start<std::monostate>(timeout, accessing(holding_, offset, data), std::move(done));
 }
 
+void Claim::write_async(uint64_t offset, std::span<const worker::Source> parts, Callback<> done,
+                        Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, parts), std::move(done));
+}
+
 void Claim::read_async(uint64_t offset, std::span<std::byte> into, Callback<> done, Timeout timeout) {
   engine().start<std::monostate>(timeout, accessing(holding_, offset, into), std::move(done));
+}
+
+void Claim::read_async(uint64_t offset, std::span<const worker::Target> parts, Callback<> done,
+                       Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, parts), std::move(done));
 }
 
 void Claim::release_async(Callback<bool> done, Timeout timeout) {

@@ -30,6 +30,10 @@ static void claims_are_written_read_and_released(tenure_worker* worker) {
   CHECK(tenure_worker_store(worker, blocks[1] * TENURE_BLOCK_SIZE, "LL", 2, WAIT) == TENURE_OK);
   CHECK(tenure_claim_read(claim, TENURE_BLOCK_SIZE - 2, text, 5, WAIT) == TENURE_OK &&
         strcmp(text, "heLLo") == 0);
+  const struct iovec parts[] = {{text + 3, 2}, {NULL, 0}, {text, 3}, {NULL, 1}};
+  CHECK(tenure_claim_writev(claim, 7, parts, 3, WAIT) == TENURE_OK);
+  CHECK(tenure_claim_readv(claim, 8, parts, 1, WAIT) == TENURE_OK && strcmp(text, "heLoh") == 0);
+  CHECK(tenure_claim_writev(claim, 7, parts, 4, WAIT) == TENURE_BAD_ARGUMENT);
 
   uint64_t count = 0;
   bool released = false;
