@@ -14,6 +14,9 @@ constexpr BlockCount kSlackDivisor = 1000;
 // A host gets room for this many times its gain in the last few rounds. So its room grows exponentially, even
 // if it gets only a part of what is given up.
 constexpr BlockCount kRamp = 2;
+// A host within this part of its share gets no room for growth. In a pool that stays full half the hosts are,
+// and their ups and downs would keep several percent of it empty.
+constexpr BlockCount kNearDivisor = 20;
 constexpr Duration kMemory = 1s;
 constexpr BlockCount kMostReach = BlockCount{kMaxHeads} * kMaxSlots;
 
@@ -109,9 +112,9 @@ class RoomPlanner::Round {
     host.headroom = usage.quota ? beyond(*usage.quota, host.held) : capacity_;
     if (const auto known = planner_.hosts_.find(usage.head); known != planner_.hosts_.end()) {
       const HostMemory& before = known->second;
-      if (before.wanted) host.gain = faded(before.gain) + beyond(host.held, before.held);
+      if (before.wanted) host.gain = beyond(faded(before.gain) + host.held, before.held);
       if (before.wanted_live)
-        host.live_gain = faded(before.live_gain) + beyond(host.held - host.cached, before.held_live);
+        host.live_gain = beyond(faded(before.live_gain) + host.held - host.cached, before.held_live);
       host.wants_cached = before.wanted && host.held > before.held;
       host.wants_live = before.wanted_live && host.held - host.cached > before.held_live;
       const bool still_busy = now_ < before.busy_until && host.held != before.held;
@@ -202,8 +205,9 @@ class RoomPlanner::Round {
       host.spare = beyond(host.held, share);
       if (wants_more(host) || now_ < host.busy_until) owed += due;
       if (wants_more(host)) {
+        const BlockCount gain = any_live_want_ ? host.live_gain : host.gain;
         room.add(any_live_want_ ? host.live_wants : host.cache_wants, due,
-                 any_live_want_ ? host.live_gain : host.gain);
+                 std::min(gain, beyond(due, share / kNearDivisor) / kRamp));
       }
       for (size_t device = 0; device < devices_.size(); ++device) {
         const BlockCount here = sum_of(host.usage->owned[device]);
