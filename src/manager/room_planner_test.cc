@@ -89,7 +89,8 @@ TEST_F(RoomPlannerTest, MakesNoRoomForAClaimThatWouldPassItsHostsShare) {
 TEST_F(RoomPlannerTest, RoomGrowsWithTheHostUntilItHasItsWeightedShare) {
   add(900);
   add(0, 1).weight = 2;
-  for (int round = 0; round < 12; ++round) {
+  for (int round = 0; round < 40; ++round) {
+    EXPECT_TRUE(round < 12 || usage.hosts[1].owned[0][0] >= 570) << round;
     plan();
     const BlockCount given = asked(0);
     usage.hosts[0].owned[0][0] -= given;
