@@ -6,6 +6,14 @@
 
 namespace tenure {
 
+inline constexpr uint64_t kMostClaimsAtOnce = 65'536;  // in one claim_many
+
+struct ClaimRequest {
+  uint64_t blocks = 1;      // 1 to 65,536
+  bool contiguous = false;  // one run of adjacent blocks
+  bool wait = false;        // for room, until the timeout, instead of being refused
+};
+
 // An operator or a manager would like blocks back. A worker that ignores it loses nothing.
 struct ReleaseRequest {
   uint64_t amount = 0;           // how many blocks of this worker's

@@ -6,9 +6,10 @@
 //
 // An `_async` call returns at once, and its callback runs exactly once, with no lock held, on the library's
 // thread or on one that is inside a call to this worker. A callback may make any call, but must not throw.
-// Its buffer must stay valid until then.
+// Its buffer must stay valid until then. A blocking call that a callback makes runs no other callback.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
@@ -16,6 +17,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -47,7 +49,8 @@ struct Permit {
   uint64_t era = 0;
 };
 
-// Blocks that this worker holds. Dropping a claim releases it in the background.
+// Blocks that this worker holds. Dropping a claim releases it in the background: with the worker's next
+// request, or after 5 ms.
 class Claim {
  public:
   Claim() = default;  // holds nothing
@@ -107,16 +110,32 @@ class Claim {
  private:
   friend class library::Engine;
   friend class Worker;
-  Claim(std::shared_ptr<library::Engine> engine, std::shared_ptr<worker::Holding> holding);
+  Claim(std::shared_ptr<library::Engine> engine, worker::Holding* holding);
   library::Engine& engine() const;
 
   std::shared_ptr<library::Engine> engine_;
-  std::shared_ptr<worker::Holding> holding_;
+  worker::Holding* holding_ = nullptr;
 };
 
-struct ClaimRequest {
-  uint64_t blocks = 1;      // 1 to 65,536
-  bool contiguous = false;  // one run of adjacent blocks
+// Names some claims for one call, without owning them. It is made from any range of Claim, of Claim* or of
+// Result<Claim>, and passes over null pointers and errors.
+class ClaimList {
+ public:
+  template <std::ranges::range Claims>
+  ClaimList(Claims&& claims) {  // NOLINT(google-explicit-constructor,bugprone-forwarding-reference-overload)
+    for (auto&& each : claims) add(each);
+  }
+
+ private:
+  friend class Worker;
+  void add(Claim& claim) { claims_.push_back(&claim); }
+  void add(Claim* claim) {
+    if (claim != nullptr) add(*claim);
+  }
+  void add(Result<Claim>& result) {
+    if (result.ok()) add(result.value());
+  }
+  std::vector<const Claim*> claims_;
 };
 
 struct AcceptRequest {
@@ -166,6 +185,17 @@ class Worker {
   Claim claim(ClaimRequest request, Timeout timeout = kDefaultTimeout);
   void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
 
+  // Up to 65,536 claims, whose CASes share a request. Each is granted or fails on its own, and has its result
+  // at its own index. The call returns when all have one.
+  std::vector<Result<Claim>> claim_many(std::span<const ClaimRequest> requests,
+                                        Timeout timeout = kDefaultTimeout);
+  void claim_many_async(std::span<const ClaimRequest> requests, Callback<std::vector<Result<Claim>>> done,
+                        Timeout timeout = kDefaultTimeout);
+  // Releases claims of this worker together, and returns for how many of them release() would have been true.
+  uint64_t release_many(const ClaimList& claims, Timeout timeout = kDefaultTimeout);
+  void release_many_async(const ClaimList& claims, Callback<uint64_t> done,
+                          Timeout timeout = kDefaultTimeout);
+
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
   // However short its timeout, it takes an offer that is waiting, and it may run 100 ms late to do so.
   Claim accept(const AcceptRequest& request, Timeout timeout = kDefaultTimeout);
@@ -199,6 +229,12 @@ class Worker {
   // an answer or until `until`, and runs the callbacks that are due.
   void poll(std::chrono::steady_clock::time_point until);
 
+  // For an event loop that would rather wait some microseconds than wake a thread: runs `begin`, which makes
+  // asynchronous calls, and then does their work on this thread until a callback has set `done`, or until
+  // `until`. What is unfinished then goes on as usual.
+  void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done,
+                std::chrono::steady_clock::time_point until);
+
   // Adds to a count that the agent exports with the worker's metrics, such as "cache_hits".
   void count(const std::string& name, uint64_t amount = 1);
 
@@ -208,6 +244,8 @@ class Worker {
  private:
   friend Worker connect(const ConnectOptions& options);
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
+  std::vector<worker::Holding*> holdings_of(const ClaimList& claims) const;
+
   std::shared_ptr<library::Engine> engine_;
 };
 

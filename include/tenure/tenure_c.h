@@ -60,6 +60,23 @@ tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_
 tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
                                   tenure_claim** claim);
 
+typedef struct tenure_claim_request {
+  uint64_t blocks;
+  bool contiguous;
+  bool wait; /* for room, until the timeout, instead of being refused */
+} tenure_claim_request;
+
+/* Makes up to 65,536 claims, whose CASes share a request. Each is granted or fails on its own: `claims[i]` is
+ * its claim or NULL, and `statuses[i]`, unless `statuses` is NULL, says why. The call itself is then
+ * TENURE_OK. */
+tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim_request* requests,
+                                       size_t count, int64_t timeout, tenure_claim** claims,
+                                       tenure_status* statuses);
+/* Releases claims of this worker together, and passes over NULLs. Each must still be freed. `released`,
+ * unless NULL, is how many this call released. */
+tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* const* claims, size_t count,
+                                         int64_t timeout, uint64_t* released);
+
 /* Waits for an offer under `tag`, and takes at most `most_blocks` (UINT64_MAX: all). The rest of an extent
  * goes back. A larger hand-over is TENURE_UNAVAILABLE, and stays on offer. */
 tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,

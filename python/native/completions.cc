@@ -1,9 +1,13 @@
 // Asynchronous calls for an event loop. Callbacks only queue their outcomes and ring a descriptor; Python
 // objects are made later, by drain(), on the loop's own thread.
+//
+// That way costs two thread wake-ups and a turn of the event loop, which is many times a quick call. So while
+// the loop makes one call after another, each is first awaited on the spot.
 #include <unordered_map>
 
 #include "binding.h"
 #include "mailbox.h"
+#include "many.h"
 #include "protocol/wire.h"
 
 namespace tenure::python {
@@ -11,20 +15,47 @@ namespace {
 
 using namespace py::literals;
 
-using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, Error>;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Timeout kLongestWaitOnTheSpot = 200us;
+// After this long, a call goes through the event loop again, so that other tasks run.
+constexpr Timeout kLongestStreak = 2ms;
+constexpr size_t kLargestQuickAccess = 64 << 10;
+
+using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, std::vector<Result<Claim>>, Error>;
 using Outcomes = Mailbox<std::pair<uint64_t, Outcome>>;  // by serial
 
 // What must outlive a call.
-struct Call {
+struct PendingCall {
   SharedWorker worker;
   Buffers buffers;
-  py::object result = py::none();      // of a call that delivers no value of its own
-  std::function<void()> stop = [] {};  // ends a wait for something that may never come
+  py::object result = py::none();  // of a call that delivers no value of its own
+  bool quick = true;               // it usually takes one round trip
+  std::function<void()> stop;      // ends a wait for something that may never come
 };
 
 // Copies of an exception share its text, by a count inside libstdc++ that TSan cannot see. This one shares
 // nothing, so another thread may have it.
 Error unshared(const Error& error) { return {error.failure(), error.what(), Fenced(error).cause()}; }
+
+template <typename T>
+Outcome to_outcome(Result<T> result) {
+  if (!result.ok()) return unshared(result.error());
+  if constexpr (std::is_same_v<T, std::vector<Result<Claim>>>) {
+    for (Result<Claim>& each : result.value()) {
+      if (!each.ok()) each = unshared(each.error());
+    }
+  }
+  return std::move(result.value());
+}
+
+// Where the callback of a call that is awaited on the spot leaves its outcome. Whichever side sets `taken`
+// second deals with the outcome: the caller returns it, or the callback posts it.
+struct Spot {
+  Outcome outcome;
+  std::atomic<bool> taken = false;
+};
 
 class Completions {
  public:
@@ -39,35 +70,40 @@ class Completions {
       return;
     }
     const GilReleased released;
-    for (const auto& [serial, call] : calls_) call.stop();
+    for (const auto& [serial, call] : calls_) {
+      if (call.stop) call.stop();
+    }
     mailbox_->wait_for(calls_.size(), std::chrono::steady_clock::time_point::max());
     mailbox_.reset();
   }
 
   int fileno() const { return mailbox_->fileno(); }
 
-  // `begin` is given the callback, and makes the library's call. Returns the serial that drain() will name.
+  // `begin` is given the callback, and makes the library's call. Returns a list with the outcome if the call
+  // has ended, or else the serial that drain() will name.
   template <typename T = std::monostate, typename Begin>
-  uint64_t start(Call call, Begin begin) {
+  py::object start(PendingCall call, Begin begin) {
     const uint64_t serial = ++last_serial_;
-    calls_.emplace(serial, std::move(call));
-    try {
+    const Clock::time_point now = Clock::now();
+    if (!call.quick || !calls_.empty() || now >= streak_ends_) {
       const GilReleased released;
       begin([mailbox = mailbox_.get(), serial](Result<T> result) {
-        mailbox->post(
-            {serial, result.ok() ? Outcome(std::move(result.value())) : Outcome(unshared(result.error()))});
+        mailbox->post({serial, to_outcome(std::move(result))});
       });
-    } catch (const std::exception&) {
-      calls_.erase(serial);
-      throw;
+    } else if (await_on_the_spot<T>(*call.worker, serial, begin, now + kLongestWaitOnTheSpot)) {
+      py::list box(1);
+      box[0] = to_python(call, spot_.outcome);
+      return box;
     }
-    return serial;
+    calls_.emplace(serial, std::move(call));
+    return py::int_(serial);
   }
 
   void set_stop(uint64_t serial, std::function<void()> stop) { calls_.at(serial).stop = std::move(stop); }
 
   void stop(uint64_t serial) {
-    if (const auto call = calls_.find(serial); call != calls_.end()) without_gil(call->second.stop);
+    if (const auto call = calls_.find(serial); call != calls_.end() && call->second.stop)
+      without_gil(call->second.stop);
   }
 
   py::list drain() {
@@ -77,15 +113,31 @@ class Completions {
       const auto call = calls_.extract(serial);
       finished.append(py::make_tuple(serial, to_python(call.mapped(), outcome)));
     }
+    streak_ends_ =
+        finished.size() == 1 && calls_.empty() ? Clock::now() + kLongestStreak : Clock::time_point();
     return finished;
   }
 
  private:
-  static py::object to_python(const Call& call, Outcome& outcome) {
+  // No other call is under way, so this one has the spot to itself.
+  template <typename T, typename Begin>
+  bool await_on_the_spot(Worker& worker, uint64_t serial, Begin& begin, Clock::time_point until) {
+    const GilReleased released;
+    spot_.taken = false;
+    const auto done = [this, serial](Result<T> result) {
+      spot_.outcome = to_outcome(std::move(result));
+      if (spot_.taken.exchange(true)) mailbox_->post({serial, std::move(spot_.outcome)});
+    };
+    worker.poll_for([&] { begin(done); }, spot_.taken, until);
+    return spot_.taken.exchange(true);
+  }
+
+  static py::object to_python(const PendingCall& call, Outcome& outcome) {
     if (const auto* error = std::get_if<Error>(&outcome)) return to_exception(*error);
     if (auto* claim = std::get_if<Claim>(&outcome)) {
       return py::cast(BoundClaim(call.worker, std::move(*claim)));
     }
+    if (auto* many = std::get_if<std::vector<Result<Claim>>>(&outcome)) return to_list(call.worker, *many);
     if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
     if (const auto* number = std::get_if<uint64_t>(&outcome)) return py::int_(*number);
     return call.result;
@@ -93,8 +145,10 @@ class Completions {
 
   const pid_t process_ = getpid();
   std::unique_ptr<Outcomes> mailbox_ = std::make_unique<Outcomes>();
-  std::unordered_map<uint64_t, Call> calls_;  // guarded by the GIL
+  std::unordered_map<uint64_t, PendingCall> calls_;  // guarded by the GIL
   uint64_t last_serial_ = 0;
+  Clock::time_point streak_ends_;
+  Spot spot_;
 };
 
 // A claim, for offsets, or a worker, for raw addresses.
@@ -113,40 +167,55 @@ struct Target {
   Claim* claim = nullptr;
 };
 
-uint64_t claim(Completions& self, const SharedWorker& worker, py::handle blocks, bool contiguous,
-               double timeout) {
-  const ClaimRequest request{.blocks = to_unsigned(blocks, "blocks"), .contiguous = contiguous};
+py::object claim(Completions& self, const SharedWorker& worker, py::handle blocks, bool contiguous,
+                 double timeout, bool wait) {
+  const ClaimRequest request{to_unsigned(blocks, "blocks"), contiguous, wait};
   return self.start<Claim>({worker},
                            [&](auto done) { worker->claim_async(request, done, to_timeout(timeout)); });
 }
 
-uint64_t release(Completions& self, const BoundClaim& bound, double timeout) {
+py::object claim_many(Completions& self, const SharedWorker& worker, const py::iterable& sizes,
+                      bool contiguous, double timeout, bool wait) {
+  const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
+  return self.start<std::vector<Result<Claim>>>(
+      {worker}, [&](auto done) { worker->claim_many_async(requests, done, to_timeout(timeout)); });
+}
+
+py::object release_many(Completions& self, const SharedWorker& worker, const py::iterable& claims,
+                        double timeout) {
+  const HeldClaims held(claims);
+  return self.start<uint64_t>(
+      {worker}, [&](auto done) { worker->release_many_async(held.claims, done, to_timeout(timeout)); });
+}
+
+py::object release(Completions& self, const BoundClaim& bound, double timeout) {
   return self.start<bool>({bound.worker},
                           [&](auto done) { bound.claim->release_async(done, to_timeout(timeout)); });
 }
 
-uint64_t accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
-                double timeout) {
+py::object accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
+                  double timeout) {
   const AcceptRequest request = to_accept_request(tag, blocks);
   std::function<void()> stop;
-  const uint64_t serial = self.start<Claim>(
-      {worker}, [&](auto done) { stop = worker->accept_async(request, done, to_timeout(timeout)); });
-  self.set_stop(serial, std::move(stop));
+  py::object serial = self.start<Claim>({.worker = worker, .quick = false}, [&](auto done) {
+    stop = worker->accept_async(request, done, to_timeout(timeout));
+  });
+  self.set_stop(serial.cast<uint64_t>(), std::move(stop));
   return serial;
 }
 
-uint64_t release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
-                        double timeout) {
+py::object release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
+                          double timeout) {
   const std::vector<uint64_t> blocks = to_blocks(numbers);
   return self.start<uint64_t>({bound.worker}, [&](auto done) {
     bound.claim->release_blocks_async(blocks, done, to_timeout(timeout));
   });
 }
 
-uint64_t give(Completions& self, const BoundClaim& bound, py::handle head, const std::string& tag,
-              double timeout, double lifetime) {
+py::object give(Completions& self, const BoundClaim& bound, py::handle head, const std::string& tag,
+                double timeout, double lifetime) {
   const auto receiver = to_unsigned<unsigned>(head, "head");
-  return self.start({bound.worker}, [&](auto done) {
+  return self.start({.worker = bound.worker, .quick = false}, [&](auto done) {
     bound.claim->give_async(receiver, tag, done, to_timeout(timeout), to_timeout(lifetime, "lifetime"));
   });
 }
@@ -156,19 +225,21 @@ Buffers buffers_for(const Target& target, py::handle object, Buffer (*open)(py::
   return target.claim ? Buffers(object, open) : Buffers(py::make_tuple(object), open);
 }
 
-uint64_t write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
+py::object write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
   const Target target(object);
   const uint64_t start = to_unsigned(offset, "offset");
   Buffers buffers = buffers_for(target, data, Buffer::to_send);
   const auto parts = buffers.parts<const std::byte>();
-  return self.start({target.worker, std::move(buffers)}, [&](auto done) {
+  const bool quick = buffers.size() <= kLargestQuickAccess;
+  return self.start({.worker = target.worker, .buffers = std::move(buffers), .quick = quick}, [&](auto done) {
     target.claim ? target.claim->write_async(start, parts, done, to_timeout(timeout))
                  : target.worker->store_async(start, parts.front(), done, to_timeout(timeout));
   });
 }
 
-uint64_t fill(Completions& self, const Target& target, py::handle offset,
-              const std::vector<std::span<std::byte>>& parts, Call call, double timeout) {
+py::object fill(Completions& self, const Target& target, py::handle offset,
+                const std::vector<std::span<std::byte>>& parts, PendingCall call, double timeout) {
+  call.quick = parts.size() == 1 && parts.front().size() <= kLargestQuickAccess;
   const uint64_t start = to_unsigned(offset, "offset");
   return self.start(std::move(call), [&](auto done) {
     target.claim ? target.claim->read_async(start, parts, done, to_timeout(timeout))
@@ -176,13 +247,14 @@ uint64_t fill(Completions& self, const Target& target, py::handle offset,
   });
 }
 
-uint64_t read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
+py::object read(Completions& self, py::handle object, py::handle offset, py::handle size, double timeout) {
   const Target target(object);
   const NewBytes result(to_unsigned(size, "size"), target.claim ? target.claim->size() : kMaxAccessBytes);
   return fill(self, target, offset, {result.bytes()}, {target.worker, {}, result.object()}, timeout);
 }
 
-uint64_t read_into(Completions& self, py::handle object, py::handle offset, py::handle into, double timeout) {
+py::object read_into(Completions& self, py::handle object, py::handle offset, py::handle into,
+                     double timeout) {
   const Target target(object);
   Buffers buffers = buffers_for(target, into, Buffer::to_fill);
   const auto parts = buffers.parts<std::byte>();
@@ -201,7 +273,9 @@ void bind_completions(py::module_& module) {
       .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)
       .def("release_blocks", release_blocks, "claim"_a, "blocks"_a, "timeout"_a)
       .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a, "lifetime"_a)
-      .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a)
+      .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a, "wait"_a)
+      .def("claim_many", claim_many, "worker"_a, "sizes"_a, "contiguous"_a, "timeout"_a, "wait"_a)
+      .def("release_many", release_many, "worker"_a, "claims"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
       .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)
       .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a)

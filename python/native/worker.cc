@@ -2,6 +2,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "binding.h"
+#include "many.h"
 #include "protocol/wire.h"
 
 namespace tenure::python {
@@ -36,9 +37,22 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
           }};
 }
 
-BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout) {
-  const ClaimRequest request{.blocks = to_unsigned(blocks, "blocks"), .contiguous = contiguous};
+BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout, bool wait) {
+  const ClaimRequest request{to_unsigned(blocks, "blocks"), contiguous, wait};
   return {self, without_gil([&] { return self->claim(request, to_timeout(timeout)); })};
+}
+
+py::list claim_many(const SharedWorker& self, const py::iterable& sizes, bool contiguous, double timeout,
+                    bool wait) {
+  const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
+  std::vector<Result<Claim>> outcomes =
+      without_gil([&] { return self->claim_many(requests, to_timeout(timeout)); });
+  return to_list(self, outcomes);
+}
+
+uint64_t release_many(Worker& self, const py::iterable& claims, double timeout) {
+  const HeldClaims held(claims);
+  return without_gil([&] { return self.release_many(held.claims, to_timeout(timeout)); });
 }
 
 BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
@@ -98,8 +112,15 @@ WorkerClass bind_worker(py::module_& module) {
       .def_property_readonly("incarnations", get<&Worker::incarnations>, "The host's, on each device.")
       .def_property_readonly("pool_blocks", get<&Worker::pool_blocks>)
       .def_property_readonly("pool_hosts", get<&Worker::pool_hosts>)
-      .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(),
-           "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused.")
+      .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(), py::kw_only(),
+           "wait"_a = false,
+           "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused. With `wait`, it waits for "
+           "room.")
+      .def("claim_many", claim_many, "sizes"_a, "contiguous"_a = false, timeout_argument(), py::kw_only(),
+           "wait"_a = false,
+           "Makes a claim of each size together. Returns a list with each one's Claim, or its tenure.Error.")
+      .def("release_many", release_many, "claims"_a, timeout_argument(),
+           "Releases the claims together, and returns how many this call released. It passes over errors.")
       .def("accept", accept, "tag"_a, timeout_argument(), py::kw_only(), "blocks"_a = py::none(),
            "Waits for an extent or a hand-over under that tag, and takes it. Of an extent it takes at most "
            "the "

@@ -39,24 +39,38 @@ class _Calls:
                 future.set_result([outcome])
 
 
+# Weak both ways, so that a loop which is dropped takes its calls with it.
 _calls: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, weakref.ref[_Calls]] = (
     weakref.WeakKeyDictionary()
 )
 
 
-async def _call(
-    start: Callable[[Completions], int], *, lends_buffer: bool = False, accepts: bool = False
-) -> Any:
+def _current_calls() -> _Calls:
     loop = asyncio.get_running_loop()
-    calls = _calls[loop]() if loop in _calls else None
+    known = _calls.get(loop)
+    calls = known() if known else None
     if calls is None:
         calls = _Calls(loop)
         _calls[loop] = weakref.ref(calls)
-    future = loop.create_future()
-    serial = start(calls.completions)
+    return calls
+
+
+async def _call(
+    start: Callable[[Completions], int | list[Any]], *, lends_buffer: bool = False, accepts: bool = False
+) -> Any:
+    calls = _current_calls()
+    started = start(calls.completions)
+    box = started if isinstance(started, list) else await _wait(calls, started, lends_buffer, accepts)
+    if isinstance(box[0], Error):
+        raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
+    return box.pop()
+
+
+async def _wait(calls: _Calls, serial: int, lends_buffer: bool, accepts: bool) -> list[Any]:
+    future: asyncio.Future[list[Any]] = asyncio.get_running_loop().create_future()
     calls.futures[serial] = future
     try:
-        box = await (asyncio.shield(future) if lends_buffer or accepts else future)
+        return await (asyncio.shield(future) if lends_buffer or accepts else future)
     except asyncio.CancelledError:
         calls.completions.stop(serial)
         while not future.done():
@@ -67,27 +81,23 @@ async def _call(
         if not future.cancelled():
             future.result().clear()  # the traceback keeps `future`, which must not keep a claim
         raise
-    if isinstance(box[0], Error):
-        raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
-    return box.pop()
 
 
 class _Memory:
     """Reads and writes of a claim, by offset, or of a worker, by address."""
 
-    def __init__(self, target: _native.Claim | _native.Worker) -> None:
-        self._target = target
+    blocking: _native.Claim | _native.Worker
 
     async def _write(self, offset: int, data: Buffer, timeout: float) -> None:
-        await _call(lambda calls: calls.write(self._target, offset, data, timeout), lends_buffer=True)
+        await _call(lambda calls: calls.write(self.blocking, offset, data, timeout), lends_buffer=True)
 
     async def _read(self, offset: int, size: int, timeout: float) -> bytes:
-        data: bytes = await _call(lambda calls: calls.read(self._target, offset, size, timeout))
+        data: bytes = await _call(lambda calls: calls.read(self.blocking, offset, size, timeout))
         return data
 
     async def _read_into(self, offset: int, buffer: Buffer, timeout: float) -> int:
         size: int = await _call(
-            lambda calls: calls.read_into(self._target, offset, buffer, timeout), lends_buffer=True
+            lambda calls: calls.read_into(self.blocking, offset, buffer, timeout), lends_buffer=True
         )
         return size
 
@@ -95,8 +105,9 @@ class _Memory:
 class Claim(_Memory):
     """`tenure.Claim` with calls to await. `blocking` is that claim itself."""
 
+    blocking: _native.Claim
+
     def __init__(self, blocking: _native.Claim) -> None:
-        super().__init__(blocking)
         self.blocking = blocking
 
     @property
@@ -146,8 +157,9 @@ class Claim(_Memory):
 class Worker(_Memory):
     """`tenure.Worker` with calls to await. `blocking` is that worker itself, and may be used alongside."""
 
+    blocking: _native.Worker
+
     def __init__(self, blocking: _native.Worker) -> None:
-        super().__init__(blocking)
         self.blocking = blocking
 
     @property
@@ -159,9 +171,31 @@ class Worker(_Memory):
         return self.blocking.incarnation
 
     async def claim(
-        self, blocks: int = 1, contiguous: bool = False, timeout: float = DEFAULT_TIMEOUT
+        self,
+        blocks: int = 1,
+        contiguous: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        wait: bool = False,
     ) -> Claim:
-        return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout)))
+        return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout, wait)))
+
+    async def claim_many(
+        self,
+        sizes: Iterable[int],
+        contiguous: bool = False,
+        timeout: float = DEFAULT_TIMEOUT,
+        *,
+        wait: bool = False,
+    ) -> list[Claim | Error]:
+        outcomes = await _call(
+            lambda calls: calls.claim_many(self.blocking, sizes, contiguous, timeout, wait)
+        )
+        return [each if isinstance(each, Error) else Claim(each) for each in outcomes]
+
+    async def release_many(self, claims: Iterable[Claim | Error], timeout: float = DEFAULT_TIMEOUT) -> int:
+        blocking = [each.blocking if isinstance(each, Claim) else each for each in claims]
+        return int(await _call(lambda calls: calls.release_many(self.blocking, blocking, timeout)))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
         return Claim(

@@ -124,6 +124,37 @@ tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool c
   });
 }
 
+tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim_request* requests,
+                                       size_t count, int64_t timeout, tenure_claim** claims,
+                                       tenure_status* statuses) {
+  return guarded([&] {
+    const auto granted = span_at<tenure_claim*>(claims, count, "claims");
+    std::vector<tenure::ClaimRequest> asked;
+    for (const auto& [blocks, contiguous, wait] :
+         span_at<const tenure_claim_request>(requests, count, "requests")) {
+      asked.push_back({blocks, contiguous, wait});
+    }
+    auto outcomes = required(worker, "worker")->claim_many(asked, Timeout(timeout));
+    for (size_t index = 0; index < count; ++index) {
+      granted[index] = nullptr;
+      const tenure_status status = guarded([&] {
+        tenure::Claim& claim = outcomes[index].value();
+        granted[index] = new tenure_claim{std::move(claim)};
+      });
+      if (statuses != nullptr) statuses[index] = status;
+    }
+  });
+}
+
+tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* const* claims, size_t count,
+                                         int64_t timeout, uint64_t* released) {
+  return guarded([&] {
+    const auto listed = span_at<tenure_claim* const>(claims, count, "claims");
+    const uint64_t by_this_call = required(worker, "worker")->release_many(listed, Timeout(timeout));
+    if (released != nullptr) *released = by_this_call;
+  });
+}
+
 tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,
                                    int64_t timeout, tenure_claim** claim) {
   return guarded([&] {

@@ -6,36 +6,37 @@ namespace tenure {
 namespace {
 
 using worker::Client;
-using worker::Handle;
+using worker::Holding;
 
-auto accessing(const Handle& handle, uint64_t offset, worker::Buffer buffer) {
-  return [=, &handle](Client& client, Timeout left, worker::Done<> done) {
+// These make a Handle of the pointer only when they run, under the lock.
+auto accessing(Holding* handle, uint64_t offset, worker::Buffer buffer) {
+  return [=](Client& client, Timeout left, worker::Done<> done) {
     return client.access(handle, offset, buffer, left, std::move(done));
   };
 }
 
-auto releasing(const Handle& handle) {
-  return [=, &handle](Client& client, Timeout left, worker::Done<bool> done) {
+auto releasing(Holding* handle) {
+  return [=](Client& client, Timeout left, worker::Done<bool> done) {
     client.release(handle, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-auto releasing(const Handle& handle, std::span<const uint64_t> blocks) {
-  return [=, &handle](Client& client, Timeout left, worker::Done<uint64_t> done) {
+auto releasing(Holding* handle, std::span<const uint64_t> blocks) {
+  return [=](Client& client, Timeout left, worker::Done<uint64_t> done) {
     client.release_part(handle, blocks, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-auto giving(const Handle& handle, unsigned head, const std::string& tag, Timeout lifetime) {
-  return [=, &handle, &tag](Client& client, Timeout left, worker::Done<> done) {
+auto giving(Holding* handle, unsigned head, const std::string& tag, Timeout lifetime) {
+  return [=, &tag](Client& client, Timeout left, worker::Done<> done) {
     client.extents().give(handle, head, tag, lifetime, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-const worker::Entry& entry_at(const Handle& handle, size_t index) {
+const worker::Entry& entry_at(Holding* handle, size_t index) {
   const size_t count = handle ? handle->entries.size() : 0;
   if (index >= count) {
     throw std::invalid_argument(fmt::format("a claim of {} blocks has no block {}", count, index));
@@ -45,10 +46,11 @@ const worker::Entry& entry_at(const Handle& handle, size_t index) {
 
 }  // namespace
 
-Claim::Claim(std::shared_ptr<library::Engine> engine, Handle holding)
-    : engine_(std::move(engine)), holding_(std::move(holding)) {}
+Claim::Claim(std::shared_ptr<library::Engine> engine, Holding* holding)
+    : engine_(std::move(engine)), holding_(holding) {}
 
-Claim::Claim(Claim&& other) noexcept = default;
+Claim::Claim(Claim&& other) noexcept
+    : engine_(std::move(other.engine_)), holding_(std::exchange(other.holding_, nullptr)) {}
 
 Claim& Claim::operator=(Claim&& other) noexcept {
   Claim taken(std::move(other));
@@ -58,7 +60,7 @@ Claim& Claim::operator=(Claim&& other) noexcept {
 }
 
 Claim::~Claim() {
-  if (holding_) engine_->drop(std::move(holding_));
+  if (holding_) engine_->drop(holding_);
 }
 
 library::Engine& Claim::engine() const {

@@ -1,79 +1,119 @@
-// Shares one event loop among a program's threads, so that a blocking call costs no hand-over between
-// threads.
+// Shares one event loop among a program's threads.
 //
-// Whichever thread is waiting turns the loop, and the rest wait for it. A background thread turns it when
-// nobody else does, and stays out of the way while blocking calls keep coming.
+// One thread at a time turns the loop. A blocking call that finds nobody there turns it itself, so it costs
+// no hand-over between threads. One that finds another thread there posts its work to that thread, and polls
+// its own flag: it never touches the lock, and the calls of many threads share a request. A background thread
+// turns the loop when nobody else does, and stays out of the way while one thread keeps making blocking
+// calls. When many do, it turns the loop for all of them, so that its memory stays in one cache.
 #pragma once
 
-#include <condition_variable>
 #include <list>
 #include <thread>
 
+#include "base/mutex.h"
 #include "library/callbacks.h"
+#include "library/dropped_claims.h"
 #include "net/loop.h"
 
 namespace tenure::library {
 
 class Driver {
  public:
-  using Lock = std::unique_lock<std::mutex>;
-  using Callback = UserCallback;
-
-  // A thread inside a blocking call.
-  struct Waiter {
-    bool done = false;
-    std::condition_variable woken;
+  // What a blocked thread polls. Nothing else shares its cache line, or the line that is fetched along with
+  // it.
+  struct alignas(128) DoneFlag {
+    std::atomic<bool> set = false;
   };
 
-  Lock lock() { return Lock(mutex_); }
-  Lock try_lock() { return {mutex_, std::try_to_lock}; }
+  class BlockingCall {
+   public:
+    explicit BlockingCall(DoneFlag& flag) : flag_(flag) {}
+    virtual ~BlockingCall() = default;
+    bool done() const { return flag_.set.load(std::memory_order_acquire); }
+
+   private:
+    friend class Driver;
+    // Runs once, under the lock, on whichever thread has it. It must lead to Driver::finish.
+    virtual void begin(Duration /*queued*/) noexcept {}
+
+    DoneFlag& flag_;
+    Instant posted_at_;
+    std::condition_variable* sleeper_ = nullptr;
+  };
+
+  explicit Driver(DroppedClaims& dropped) : dropped_(dropped) {}
 
   // `owner` is kept alive until the thread has ended.
-  void start_background(std::shared_ptr<void> owner);
+  void start_background(std::shared_ptr<void> owner) ABSL_LOCKS_EXCLUDED(mutex);
   // Runs the callbacks that are left, and ends the thread.
-  void stop(Lock lock);
+  void stop() ABSL_LOCKS_EXCLUDED(mutex);
 
-  // All that follows REQUIRES the lock.
-  net::Loop& loop() { return loop_; }
+  // Begins the call and waits for it. Returns whether it is done, as opposed to `patience` having passed.
+  bool perform(BlockingCall& call, Duration patience) ABSL_LOCKS_EXCLUDED(mutex);
+  // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
+  void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
+      ABSL_LOCKS_EXCLUDED(mutex);
+  // Takes over a detached Handle, and releases it in the background.
+  void drop(worker::Holding* holding) ABSL_LOCKS_EXCLUDED(mutex);
 
-  // Returns whether the waiter is done, as opposed to `until` having come.
-  bool wait(Lock& lock, Waiter& waiter, Instant until);
-  void finish(Waiter& waiter);
+  // Goes on waiting for a call that has begun. Returns as `perform` does.
+  bool wait(BlockingCall& call, Duration patience = Duration::max()) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // The call may be destroyed as soon as this has marked it done.
+  void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
-  void expect_callback() { ++callbacks_expected_; }
-  void post_callback(Callback callback) {
+  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { ++callbacks_expected_; }
+  void post_callback(UserCallback callback) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     callbacks_.push_back(std::move(callback));
-    loop_.hurry();
+    loop.hurry();
   }
   // After a call that nobody will wait for: sees to it that its requests leave, and that its answer is
   // noticed.
-  void dispatch(Lock& lock);
+  void dispatch() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
-  void poll(Lock& lock, Instant until);
+  void poll(Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+
+  Mutex mutex;
+  net::Loop loop;  // guarded by `mutex`, but for the calls that say otherwise
 
  private:
-  void turn(Lock& lock, Instant until, unsigned nesting = 0);
-  // `nesting`: how many callbacks the thread may already be inside.
-  bool may_run_callbacks(unsigned nesting) const {
+  static constexpr size_t kMostPosted = 32;
+
+  bool post(BlockingCall& call);
+  bool spin_until_done(const BlockingCall& call) const;
+  bool turning() const { return turner_.load(std::memory_order_relaxed) != std::thread::id(); }
+  bool may_turn() const { return !turning() || turner_.load() == std::this_thread::get_id(); }
+  void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // `nesting` is how many callbacks this thread may already be inside, and still run more.
+  void turn(Instant until, unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool may_run_callbacks(unsigned nesting) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     return !callbacks_.empty() && callback_depth() <= nesting;
   }
-  void run_callbacks(Lock& lock, unsigned nesting = 0);
-  void hand_over();
-  void run_background();
+  void run_callbacks(unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void step_aside() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool background_should_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void await_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
-  std::mutex mutex_;
-  net::Loop loop_;
-  std::thread::id turner_;  // none between turns
-  std::list<Waiter*> followers_;
-  std::vector<Callback> callbacks_;
-  std::vector<Callback> spare_;  // only its room
-  size_t callbacks_expected_ = 0;
+  DroppedClaims& dropped_;
+  std::list<std::condition_variable*> sleepers_ ABSL_GUARDED_BY(mutex);
+  std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
+  std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
+  size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
 
-  std::thread background_;
+  std::thread background_ ABSL_GUARDED_BY(mutex);
   std::condition_variable background_woken_;
-  uint64_t waits_ = 0;
-  bool stopped_ = false;
+  uint64_t turns_ ABSL_GUARDED_BY(mutex) = 0;
+  bool caller_expected_ ABSL_GUARDED_BY(mutex) = false;  // the latest call blocked, so another soon may
+  Instant send_drops_at_ ABSL_GUARDED_BY(mutex) = Instant::max();
+  Instant crowded_until_ ABSL_GUARDED_BY(mutex);
+  bool stopped_ ABSL_GUARDED_BY(mutex) = false;
+
+  // Other threads poll or write these without the lock, so each has its own cache line.
+  alignas(64) std::atomic<std::thread::id> turner_;  // written under the lock; none once it has stepped aside
+  alignas(64) std::atomic<bool> any_posted_ = false;
+  alignas(64) std::array<std::atomic<BlockingCall*>, kMostPosted> posted_{};
 };
 
 }  // namespace tenure::library

@@ -21,23 +21,24 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // lock.
   bool inert() const;
 
-  // `begin(client, time_left, done)` starts the operation; it returns a Cancel unless it may simply be left
-  // to finish.
+  // `begin(client, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
+  // unless the operation may simply be left to finish.
   template <typename T, typename Begin>
   Result<T> block(Timeout timeout, Begin begin) {
-    Driver::Lock lock = enter(timeout);
-    struct Blocked : Driver::Waiter {
-      std::optional<Result<T>> result;
-    };
-    const auto blocked = make_recycled<Blocked>();
-    const worker::Cancel cancel = begin(client_, timeout, [this, blocked](Result<T> result) {
-      blocked->result.emplace(std::move(result));
-      driver_.finish(*blocked);
-    });
-    if (!wait(lock, *blocked)) {
-      if (const auto call = cancel.lock()) call->cancel();
+    check_process();
+    Driver::DoneFlag flag;
+    auto call = std::make_unique<BlockedCall<T, Begin>>(flag, *this, worker::checked_timeout(timeout),
+                                                        std::move(begin));
+    if (!driver_.perform(*call, patience()) && !wait_unless_interrupted(*call)) {
+      const MutexLock lock(driver_.mutex);
+      if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
+      if (!call->done()) {
+        call.release()->abandoned = true;
+        return worker::interrupted();
+      }
     }
-    return blocked->result ? std::move(*blocked->result) : worker::interrupted();
+    if (call->thrown) std::rethrow_exception(call->thrown);
+    return std::move(*call->result);  // NOLINT(bugprone-unchecked-optional-access)
   }
 
   template <typename T, typename Begin, typename Finish>
@@ -50,16 +51,19 @@ class Engine : public std::enable_shared_from_this<Engine> {
     // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
     std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     std::shared_ptr<Engine> alive;
-    Driver::Lock lock = enter(timeout);
+    const Timeout left = lock_within(timeout);
+    const MutexLock lock(driver_.mutex, std::adopt_lock);
     if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
-    worker::Cancel cancel = begin(client_, timeout, [this, started = owned.get()](Result<T> result) {
+    dropped_.release();
+    worker::Cancel cancel = begin(client_, left, [this, started = owned.get()](Result<T> result) {
+      driver_.mutex.assume_held();
       started->result.emplace(std::move(result));
       driver_.post_callback(
           [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
     });
     std::ignore = owned.release();  // nothing was thrown, so the client will answer, and that takes it over
     driver_.expect_callback();
-    driver_.dispatch(lock);
+    driver_.dispatch();
     return cancel;
   }
   void cancel(const worker::Cancel& cancel);
@@ -67,39 +71,87 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // Runs `use(client)` under the lock, for what needs no answer from a device.
   template <typename Use>
   auto with_client(Use use) {
-    const Driver::Lock lock = enter();
+    check_process();
+    const MutexLock lock(driver_.mutex);
     return use(client_);
   }
 
+  // Outside the lock, a Handle may only be moved, and must end up here.
   Result<Claim> to_claim(Result<worker::Handle> result);
   auto wrapping_claim(Callback<Claim> done) {
     return
         [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
   }
-  void drop(worker::Handle handle);
+  Result<std::vector<Result<Claim>>> to_claims(Result<worker::Outcomes> result);
+  void drop(worker::Holding* detached);
   void listen(std::function<void(const ReleaseRequest&)> listener);
   void poll(Instant until);
+  void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until);
   void count(const std::string& name, uint64_t amount);
 
  private:
+  template <typename T, typename Begin>
+  struct BlockedCall final : Driver::BlockingCall, Recycled {
+    BlockedCall(Driver::DoneFlag& flag, Engine& owner, Timeout limit, Begin how)
+        : BlockingCall(flag), engine(owner), timeout(limit), operation(std::move(how)) {}
+
+    void begin(Duration queued) noexcept override {
+      engine.driver_.mutex.assume_held();
+      try {
+        cancel = operation(engine.client_, std::max<Duration>(timeout - queued, 0s),
+                           [this](Result<T> outcome) { answer(std::move(outcome)); });
+        begun = true;
+        if (!result) return;
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      engine.driver_.finish(*this);
+    }
+
+    void answer(Result<T> outcome) {
+      engine.driver_.mutex.assume_held();
+      result.emplace(std::move(outcome));
+      cancel.reset();  // so that its memory is freed by the thread that will use it again
+      if (abandoned) {
+        delete this;
+      } else if (begun) {
+        engine.driver_.finish(*this);
+      }
+    }
+
+    Engine& engine;
+    const Timeout timeout;
+    Begin operation;
+    worker::Cancel cancel;
+    std::optional<Result<T>> result;
+    std::exception_ptr thrown;
+    bool begun = false;      // until then it must not be finished, since its caller would destroy it
+    bool abandoned = false;  // by a caller that was interrupted, so its answer destroys it
+  };
+
   explicit Engine(const ConnectOptions& options);
-  Driver::Lock enter();
-  // Takes any wait for the lock out of `timeout`.
-  Driver::Lock enter(Timeout& timeout);
-  bool wait(Driver::Lock& lock, Driver::Waiter& waiter);
+  void check_process() const;
+  // Returns what is left of `timeout`.
+  Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(driver_.mutex);
+  Duration patience() const;
+  bool wait_unless_interrupted(Driver::BlockingCall& call) ABSL_LOCKS_EXCLUDED(driver_.mutex);
+  void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(driver_.mutex);
   void await_first_grant(const ConnectOptions& options);
 
   const unsigned forks_at_birth_;
   const std::function<bool()> interrupted_;
-  Driver driver_;
-  worker::Client client_;
-  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_;
-  std::map<std::string, uint64_t> counts_;
-  Driver::Waiter joined_;
-  std::string join_obstacle_ = "no answer";
-  Runtime::Timer join_deadline_;
-  bool closing_ = false;
-  std::optional<agent::Client> agent_;
+  Driver driver_{dropped_};
+  worker::Client client_ ABSL_GUARDED_BY(driver_.mutex);
+  DroppedClaims dropped_{client_};
+  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(driver_.mutex);
+  std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(driver_.mutex);
+  Driver::DoneFlag joined_flag_;
+  Driver::BlockingCall joined_{joined_flag_};
+  std::string join_obstacle_ ABSL_GUARDED_BY(driver_.mutex) = "no answer";
+  Runtime::Timer join_deadline_ ABSL_GUARDED_BY(driver_.mutex);
+  bool closing_ ABSL_GUARDED_BY(driver_.mutex) = false;
+  std::optional<agent::Client> agent_ ABSL_GUARDED_BY(driver_.mutex);
 };
 
 }  // namespace tenure::library

@@ -29,7 +29,20 @@ auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer) {
 
 auto claiming(ClaimRequest request) {
   return [=](Client& client, Timeout left, worker::Done<worker::Handle> done) {
-    return client.claim(request.blocks, request.contiguous, left, std::move(done));
+    return client.claim(request, left, std::move(done));
+  };
+}
+
+auto claiming(std::span<const ClaimRequest> requests) {
+  return [=](Client& client, Timeout left, worker::Done<worker::Outcomes> done) {
+    return client.claim_many(requests, left, std::move(done));
+  };
+}
+
+auto releasing(std::span<worker::Holding* const> holdings) {
+  return [=](Client& client, Timeout left, worker::Done<uint64_t> done) {
+    client.release_many(holdings, left, std::move(done));
+    return worker::Cancel();
   };
 }
 
@@ -105,6 +118,41 @@ void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout tim
   engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
 }
 
+std::vector<Result<Claim>> Worker::claim_many(std::span<const ClaimRequest> requests, Timeout timeout) {
+  return std::move(engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests))).value());
+}
+
+void Worker::claim_many_async(std::span<const ClaimRequest> requests,
+                              Callback<std::vector<Result<Claim>>> done, Timeout timeout) {
+  auto finish = [engine = engine_.get(), done = std::move(done)](Result<worker::Outcomes> outcomes) {
+    done(engine->to_claims(std::move(outcomes)));
+  };
+  engine_->start<worker::Outcomes>(timeout, claiming(requests), std::move(finish));
+}
+
+std::vector<worker::Holding*> Worker::holdings_of(const ClaimList& claims) const {
+  std::vector<worker::Holding*> holdings;
+  holdings.reserve(claims.claims_.size());
+  for (const Claim* claim : claims.claims_) {
+    if (claim->holding_ != nullptr && claim->engine_ != engine_) {
+      throw std::invalid_argument("one of those claims is another worker's");
+    }
+    holdings.push_back(claim->holding_);
+  }
+  return holdings;
+}
+
+uint64_t Worker::release_many(const ClaimList& claims, Timeout timeout) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  return engine_->inert() ? 0 : engine_->block<uint64_t>(timeout, releasing(holdings)).value();
+}
+
+void Worker::release_many_async(const ClaimList& claims, Callback<uint64_t> done, Timeout timeout) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  if (engine_->inert()) return library::run_callback_unnested([done = std::move(done)] { done(0); });
+  engine_->start<uint64_t>(timeout, releasing(holdings), std::move(done));
+}
+
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
   return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request))).value());
 }
@@ -158,6 +206,11 @@ void Worker::load_async(const Permit& permit, uint64_t offset, std::span<std::by
 }
 
 void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }
+
+void Worker::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done,
+                      std::chrono::steady_clock::time_point until) {
+  engine_->poll_for(begin, done, until);
+}
 
 void Worker::count(const std::string& name, uint64_t amount) { engine_->count(name, amount); }
 

@@ -65,7 +65,7 @@ std::unique_ptr<Loop::Watch> Loop::watch(int fd, Callback callback) {
   return std::make_unique<FdWatch>(parts_->hub.poller, fd, std::move(callback));
 }
 
-void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
+void Loop::turn(Instant until, Mutex* lock) {
   Hub& hub = parts_->hub;
   flush();
   if (std::exchange(parts_->hurried, false)) {
@@ -87,6 +87,7 @@ void Loop::turn(Instant until, std::unique_lock<std::mutex>* lock) {
 void Loop::hurry() { parts_->hurried = true; }
 
 void Loop::flush() {
+  run_timers_due_by(kBeforeWaiting);
   const Waiter& waiter = parts_->waiter;
   bool rewait = waiter.waits_past(next_timer().value_or(Instant::max()));
   for (PipeLink* link : parts_->hub.unsent) {
@@ -100,7 +101,13 @@ void Loop::flush() {
   if (rewait) wake();
 }
 
-void Loop::wake() { parts_->hub.poller.wake(); }
+void Loop::wake() { parts_->waiter.wake(); }
+
+bool Loop::replies_are_quick() const { return parts_->waiter.replies_are_quick(); }
+
+bool Loop::awaits_replies() const {
+  return parts_->hub.awaited_on_rings + parts_->hub.awaited_on_sockets > 0;
+}
 
 void Loop::run_until_stopped() {
   const sigset_t signals = stop_signals();

@@ -1,8 +1,7 @@
 // The real Runtime: epoll, the steady clock, and links over TCP or shared-memory rings.
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "base/system.h"
 #include "runtime/task.h"
 
@@ -30,9 +29,9 @@ class Loop : public Runtime {
   std::unique_ptr<Watch> watch(int fd, Callback callback);
 
   // Sends what links have queued, waits for something to happen or for `until`, runs the callbacks, and sends
-  // what they queued. Threads that share a loop guard it with one mutex and pass its lock, which is
+  // what they queued. Threads that share a loop guard it with one mutex and pass it, held. It is
   // let go for the wait alone. One thread turns at a time. It may return early with nothing done.
-  void turn(Instant until, std::unique_lock<std::mutex>* lock = nullptr);
+  void turn(Instant until, Mutex* lock = nullptr);
 
   // Sends what links have queued. If another thread is waiting in turn() and now has cause to wait
   // differently (an earlier timer, a reply to poll for, output left over), wakes it.
@@ -41,8 +40,13 @@ class Loop : public Runtime {
   // From a callback: a caller has its answer, so this turn ends soon, and leaves its timers to the next.
   void hurry();
 
-  // Ends the wait of turn(). The one call that is safe from any thread with no lock.
+  // Whether a request that a caller waits for is unanswered on an open link.
+  bool awaits_replies() const;
+
+  // Ends the wait of turn(). This call and the next are safe from any thread with no lock.
   void wake();
+  // Whether replies lately come so soon that polling for one costs less than sleeping.
+  bool replies_are_quick() const;
 
   // Turns until the task has ended.
   template <typename T>

@@ -63,17 +63,18 @@ TEST(Loop, AnEventForADestroyedWatchReachesNeitherItNorItsSuccessor) {
 
 TEST(Loop, FlushWakesTheTurningThreadForAnEarlierTimer) {
   Loop loop;
-  std::mutex mutex;
+  Mutex mutex;
   bool fired = false;
   Runtime::Timer timer;
-  std::unique_lock lock(mutex);
+  mutex.lock();
   const std::jthread other([&] {
-    const std::lock_guard held(mutex);
+    const MutexLock held(mutex);
     timer = loop.after(1ms, [&] { fired = true; });
     loop.flush();
   });
   const Instant limit = loop.now() + 60s;
-  while (!fired) loop.turn(limit, &lock);
+  while (!fired) loop.turn(limit, &mutex);
+  mutex.unlock();
   EXPECT_LT(loop.now(), limit);
 }
 

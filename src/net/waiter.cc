@@ -20,55 +20,64 @@ constexpr Duration kSocketInterval = 50us;
 // Lets go of the loop's lock, if it has one, for a wait.
 class Waiter::Away {
  public:
-  Away(Waiter& waiter, Instant until, Lock* lock) : waiter_(waiter), lock_(lock) {
+  Away(Waiter& waiter, Instant until, Mutex* lock) ABSL_NO_THREAD_SAFETY_ANALYSIS : waiter_(waiter),
+                                                                                    lock_(lock) {
     waiter_.until_ = until;
     if (lock_ != nullptr) lock_->unlock();
   }
   Away(const Away&) = delete;
   Away& operator=(const Away&) = delete;
-  ~Away() {
+  ~Away() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (lock_ != nullptr) lock_->lock();
     waiter_.until_.reset();
   }
 
  private:
   Waiter& waiter_;
-  Lock* lock_;
+  Mutex* lock_;
 };
 
-void Waiter::wait(Instant deadline, Lock* lock) {
+void Waiter::wait(Instant deadline, Mutex* lock) {
   std::erase(hub_.rings, nullptr);
   const Instant now = steady_now();
   const bool awaited = hub_.awaited_on_rings + hub_.awaited_on_sockets > 0;
   if (std::exchange(hub_.moved, false) && awaited) {
     last_moved_ = now;
-    const bool worth_trying = misses_ < kMissesAllowed || misses_ % kRetryEvery == 0;
-    spin_until_ = worth_trying && spinner_.allowed(now) ? now + kSpin : now;
+    const bool quick = misses_ < kMissesAllowed;
+    if (replies_are_quick() != quick) replies_are_quick_ = quick;
+    spin_until_ = (quick || misses_ % kRetryEvery == 0) && spinner_.allowed(now) ? now + kSpin : now;
     ++misses_;
   }
   napping_ = false;
   const bool spins = awaited && now < std::min(deadline, spin_until_);
   spins ? spin(now, deadline, lock) : sleep(now, deadline, lock);
+  if (woken_.load(std::memory_order_relaxed)) woken_.exchange(false);
 }
 
-void Waiter::spin(Instant now, Instant deadline, Lock* lock) {
+// Here and in sleep(), each side writes its flag and then reads the other's, so no wake-up is lost.
+void Waiter::wake() {
+  if (!woken_.exchange(true) && asleep_) hub_.poller.wake();
+}
+
+void Waiter::spin(Instant now, Instant deadline, Mutex* lock) {
   for (const PipeLink* link : hub_.rings) probes_.push_back(link->pipe().ring()->probe());
   const Duration socket_interval = hub_.awaited_on_sockets > 0 ? 0s : kSocketInterval;
   const Instant end = std::min(deadline, spin_until_);
   const Away away(*this, end, lock);
   for (spinner_.reset(now); now < end; now = steady_now()) {
-    const bool look = now >= sockets_seen_ + socket_interval || hub_.poller.woken();
+    const bool look = now >= sockets_seen_ + socket_interval;
     if (look) sockets_seen_ = now;
     if ((look && hub_.poller.wait(0s)) || std::ranges::any_of(probes_, &Ring::Probe::fired)) {
       misses_ = 0;
       break;
     }
+    if (woken_.load(std::memory_order_relaxed)) break;
     spinner_.pause(now);
   }
   probes_.clear();
 }
 
-void Waiter::sleep(Instant now, Instant deadline, Lock* lock) {
+void Waiter::sleep(Instant now, Instant deadline, Mutex* lock) {
   const Duration waited = now - last_moved_;
   napping_ = hub_.awaited_on_rings > 0 && waited < kNapsFor;
   if (napping_) deadline = std::min(deadline, now + std::max(kShortestNap, waited));
@@ -78,7 +87,10 @@ void Waiter::sleep(Instant now, Instant deadline, Lock* lock) {
   };
   if (deadline <= now || !std::ranges::all_of(hub_.rings, quiet)) deadline = now;
   const Away away(*this, deadline, lock);
+  asleep_ = true;
+  if (woken_) deadline = now;
   hub_.poller.wait(deadline == Instant::max() ? Duration::max() : deadline - now);
+  asleep_.store(false, std::memory_order_relaxed);
   sockets_seen_ = steady_now();
 }
 

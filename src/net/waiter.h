@@ -2,8 +2,7 @@
 // so a reply that is due is polled for first.
 #pragma once
 
-#include <mutex>
-
+#include "base/mutex.h"
 #include "net/link.h"
 #include "net/spinner.h"
 
@@ -11,12 +10,14 @@ namespace tenure::net {
 
 class Waiter {
  public:
-  using Lock = std::unique_lock<std::mutex>;
-
   explicit Waiter(Hub& hub) : hub_(hub) {}
 
   // Returns when a ring or the poller has news, at `deadline`, or earlier. `lock` may be null.
-  void wait(Instant deadline, Lock* lock);
+  void wait(Instant deadline, Mutex* lock);
+  // Ends the current wait, or else the next. Any thread may call it. Only a sleeper costs a system call.
+  void wake();
+  // Whether polling has lately paid. Any thread may ask.
+  bool replies_are_quick() const { return replies_are_quick_.load(std::memory_order_relaxed); }
 
   // These tell other threads about the one that is in wait(), if there is one.
   bool waits_past(Instant when) const { return until_ && when < *until_; }
@@ -26,8 +27,8 @@ class Waiter {
  private:
   class Away;
 
-  void spin(Instant now, Instant deadline, Lock* lock);
-  void sleep(Instant now, Instant deadline, Lock* lock);
+  void spin(Instant now, Instant deadline, Mutex* lock);
+  void sleep(Instant now, Instant deadline, Mutex* lock);
 
   Hub& hub_;
   Spinner spinner_;
@@ -38,6 +39,9 @@ class Waiter {
   Instant spin_until_{};
   Instant sockets_seen_{};
   unsigned misses_ = 0;  // waits since a spin last found anything
+  alignas(64) std::atomic<bool> replies_are_quick_ = true;
+  alignas(64) std::atomic<bool> woken_ = false;
+  std::atomic<bool> asleep_ = false;
 };
 
 }  // namespace tenure::net

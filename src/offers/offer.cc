@@ -141,11 +141,9 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool ex
 }
 
 Task<> cas_all(Channel& channel, std::vector<Cas> batch) {
-  for (size_t first = 0; first < batch.size(); first += kMaxBatch) {
-    Future<Reply> sent =
-        channel.cas(std::span(batch).subspan(first, std::min<size_t>(kMaxBatch, batch.size() - first)));
-    co_await sent;
-  }
+  if (batch.empty()) co_return;
+  Future<Reply> sent = channel.cas(batch);
+  co_await sent;
 }
 
 }  // namespace tenure::offers

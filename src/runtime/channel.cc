@@ -11,13 +11,52 @@ constexpr Duration kLongestBackoff = 100ms;
 // A failure before an idle spell says nothing about the device now.
 constexpr Duration kFailureMemory = 1s;
 
+Channel::Handler resolving(const Future<Reply>& future) {
+  return [set = future.setter()](const ReplyView& reply) {
+    set({reply.status, reply.cause, reply.now, copy_of(reply.payload)});
+  };
+}
+
 }  // namespace
 
 Channel::Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience)
     : runtime_(runtime), endpoint_(std::move(endpoint)), credential_(credential), patience_(patience) {}
 
 void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
-  waiting_.push_back(std::move(handler));
+  begin_request();
+  send_open_cases();
+  waiting_.push_back({std::move(handler)});
+  transmit(op, first, second);
+}
+
+void Channel::send_cases(std::span<const Cas> cases, Handler handler) {
+  if (cases.empty()) return send(Op::kCas, {}, {}, std::move(handler));
+  begin_request();
+  // CASes that fit in one request are not split, so that the device runs them together.
+  if (open_cases_.size() + cases.size() > kMaxBatch) send_open_cases();
+  for (uint32_t first = 0; first < cases.size(); first += kMaxBatch) {
+    const auto some = cases.subspan(first, std::min<size_t>(kMaxBatch, cases.size() - first));
+    if (first > 0) send_open_cases();
+    open_cases_.insert(open_cases_.end(), some.begin(), some.end());
+    waiting_.push_back({nullptr, first, static_cast<uint16_t>(some.size()), true});
+  }
+  waiting_.back().handler = std::move(handler);
+  if (!is_set()) set(runtime_, Runtime::kBeforeWaiting);
+}
+
+void Channel::begin_request() {
+  if (before_next_request_) std::exchange(before_next_request_, nullptr)();
+}
+
+void Channel::send_open_cases() {
+  if (open_cases_.empty()) return;
+  waiting_.back().shares = false;
+  transmit(Op::kCas, bytes_of_all(open_cases_), {});
+  open_cases_.clear();
+}
+
+void Channel::transmit(Op op, ByteView first, ByteView second) {
+  if (on_silence_) overdue_.expect();
   ++requests_sent_;
   if (state_ == State::kOpen) {
     link_->send(op, first, second);
@@ -38,9 +77,13 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
 
 Future<Reply> Channel::call(Op op, ByteView first, ByteView second) {
   Future<Reply> future(runtime_);
-  send(op, first, second, [set = future.setter()](const ReplyView& reply) {
-    set({reply.status, reply.cause, reply.now, copy_of(reply.payload)});
-  });
+  send(op, first, second, resolving(future));
+  return future;
+}
+
+Future<Reply> Channel::cas(std::span<const Cas> batch) {
+  Future<Reply> future(runtime_);
+  send_cases(batch, resolving(future));
   return future;
 }
 
@@ -53,7 +96,7 @@ Future<Reply> Channel::store(Address address, ByteView bytes) {
 }
 
 Future<Reply> Channel::cas(Address address, uint64_t expect, uint64_t desired) {
-  return call(Op::kCas, bytes_of(Cas{address, expect, desired}));
+  return cas(std::array{Cas{address, expect, desired}});
 }
 
 void Channel::shut(Status status, FenceCause cause) {
@@ -77,6 +120,7 @@ void Channel::watch() {
   if (quiet_ >= patience_ && !link_->looking_up()) on_close(Status::kBroken, FenceCause::kNone);
   watching_ = !waiting_.empty() || moved;
   if (watching_) watch_timer_ = runtime_.after(kTick, [this] { watch(); });
+  if (overdue() && seems_down()) on_silence_();
 }
 
 void Channel::on_open(const DeviceInfo& device) {
@@ -85,6 +129,7 @@ void Channel::on_open(const DeviceInfo& device) {
   failures_ = 0;
   quiet_ = {};
   ++links_opened_;
+  if (on_silence_) overdue_.hear();
   for (const auto& [op, payload] : std::exchange(unsent_, {})) link_->send(op, payload, {});
 }
 
@@ -94,15 +139,49 @@ void Channel::on_reply(const ReplyView& reply) {
     if (on_ring_) on_ring_();
     return;
   }
-  if (waiting_.empty() || reply.status == Status::kReplaced) {
+  if (replies_ == requests_sent_ - abandoned_ || reply.status == Status::kReplaced) {
     return on_close(Status::kBroken, FenceCause::kNone);
   }
   ++replies_;
   quiet_ = {};
   device_time_ = reply.now;
-  const Handler handler = std::move(waiting_.front());
+  if (on_silence_) overdue_.hear();
+  if (waiting_.front().cases > 0) return share_out(reply);
+  next_awaited().handler(reply);
+}
+
+Channel::Awaited Channel::next_awaited() {
+  Awaited next = std::move(waiting_.front());
   waiting_.pop_front();
-  handler(reply);
+  if (waiting_.empty()) overdue_.stop();
+  return next;
+}
+
+// Gives each sender of a request's CASes its own misses, counted from its own first CAS.
+void Channel::share_out(const ReplyView& reply) {
+  const size_t all_misses = reply.payload.size() / sizeof(Miss);
+  size_t next_miss = 0;
+  uint32_t start = 0;
+  for (bool more = true; more;) {
+    const Awaited part = next_awaited();
+    for (; next_miss < all_misses; ++next_miss) {
+      Miss miss = read_as<Miss>(reply.payload, next_miss);
+      if (miss.index - start >= part.cases) break;
+      miss.index += part.first - start;
+      misses_.push_back(miss);
+    }
+    if (reply.status != Status::kOk) {
+      cases_outcome_ = {reply.status, reply.cause};
+      for (uint32_t index = 0; index < part.cases; ++index)
+        misses_.push_back({part.first + index, reply.status});
+    }
+    start += part.cases;
+    more = part.shares;
+    if (!part.handler) continue;
+    const auto [status, cause] = std::exchange(cases_outcome_, {});
+    const std::vector<Miss> misses = std::exchange(misses_, {});
+    part.handler({status, cause, reply.now, bytes_of_all(misses)});
+  }
 }
 
 void Channel::on_close(Status status, FenceCause cause) {
@@ -113,7 +192,14 @@ void Channel::on_close(Status status, FenceCause cause) {
   if (!waiting_.empty()) ++failures_;
   failed_at_ = runtime_.now();
   unsent_.clear();
-  for (const Handler& handler : std::exchange(waiting_, {})) handler({status, cause, device_time_});
+  open_cases_.clear();
+  misses_.clear();
+  cases_outcome_ = {};
+  abandoned_ = requests_sent_ - replies_;
+  for (const Awaited& part : std::exchange(waiting_, {})) {
+    if (part.handler) part.handler({status, cause, device_time_});
+  }
+  if (waiting_.empty()) overdue_.stop();
 }
 
 }  // namespace tenure

@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/recycler.h"
 #include "protocol/identity.h"
@@ -52,27 +53,38 @@ class Runtime {
  public:
   using Callback = std::function<void()>;
 
-  // Cancels its callback when destroyed or assigned to. It must not outlive the runtime.
-  class [[nodiscard]] Timer {
+  // An alarm for this time rings before the runtime next sends or waits.
+  static constexpr Instant kBeforeWaiting = Instant::min();
+
+  // A place in the runtime's one queue of deadlines, for an object to derive from. It allocates nothing.
+  // Alarms ring in the order of their times, and then of their setting. One that is set must not outlive the
+  // runtime.
+  class Alarm {
    public:
-    Timer() = default;
-    Timer(Timer&& other) noexcept
-        : runtime_(std::exchange(other.runtime_, nullptr)), key_(std::move(other.key_)) {}
-    Timer& operator=(Timer other) noexcept {
-      std::swap(runtime_, other.runtime_);
-      std::swap(key_, other.key_);
-      return *this;
+    Alarm() = default;
+    Alarm(const Alarm&) = delete;
+    Alarm& operator=(const Alarm&) = delete;
+    virtual ~Alarm() { unset(); }
+
+    void set(Runtime& runtime, Instant when);  // in place of any earlier time
+    void unset() {
+      if (is_set()) runtime_->remove(*this);
     }
-    ~Timer() {
-      if (runtime_ != nullptr) runtime_->timers_.erase(key_);
-    }
+    bool is_set() const { return runtime_ != nullptr; }
 
    private:
     friend class Runtime;
-    using Key = std::pair<Instant, uint64_t>;
-    Timer(Runtime* runtime, Key key) : runtime_(runtime), key_(std::move(key)) {}
+    // The alarm is no longer set. This may set it again, or destroy it.
+    virtual void ring() = 0;
+
     Runtime* runtime_ = nullptr;
-    Key key_;
+    size_t index_ = 0;
+  };
+
+  // Cancels its callback when destroyed or assigned to. It must not outlive the runtime.
+  class [[nodiscard]] Timer {
+    friend class Runtime;
+    std::unique_ptr<Alarm> alarm_;
   };
 
   virtual ~Runtime() = default;
@@ -86,11 +98,27 @@ class Runtime {
 
  protected:
   std::optional<Instant> next_timer() const;
-  void run_due_timers();
+  void run_due_timers() {
+    if (!queue_.empty()) run_timers_due_by(now());
+  }
+  void run_timers_due_by(Instant due);
 
  private:
-  std::map<Timer::Key, Callback, std::less<>, Recycling<std::pair<const Timer::Key, Callback>>> timers_;
-  uint64_t timers_made_ = 0;
+  class CallbackAlarm;
+  struct Queued {
+    bool before(const Queued& other) const {
+      return when != other.when ? when < other.when : order < other.order;
+    }
+    Instant when;
+    uint64_t order = 0;
+    Alarm* alarm = nullptr;
+  };
+
+  void remove(Alarm& alarm);
+  void place(Queued entry, size_t gap);
+
+  std::vector<Queued> queue_;  // a binary heap
+  uint64_t alarms_set_ = 0;
 };
 
 }  // namespace tenure

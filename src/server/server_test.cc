@@ -395,11 +395,11 @@ TEST_P(ServerTest, ALinkMayBeDestroyedWhileItsRepliesAreDelivered) {
 }
 
 TEST_P(ServerTest, OtherThreadsSendAndHangUpWhileOneTurns) {
-  std::mutex mutex;
+  Mutex mutex;
   bool done = false;
   std::thread turner([&] {
-    std::unique_lock lock(mutex);
-    while (!done) loop_.turn(Instant::max(), &lock);
+    const MutexLock lock(mutex);
+    while (!done) loop_.turn(Instant::max(), &mutex);
   });
   const auto send_many = [&](unsigned head) {
     std::optional<Channel> client;

@@ -39,30 +39,31 @@ Cancel fail(Done<T>& done, Error error) {
 }
 
 template <typename T = std::monostate>
-class Call final : public Cancellable {
+class Call final : public Cancellable, private Runtime::Alarm {
  public:
   explicit Call(Done<T> done) : done_(std::move(done)) {}
-  Call(const Call&) = delete;
-  Call& operator=(const Call&) = delete;
 
   // Unless answered first, it is Unavailable at `deadline`, because of `obstacle` as it then stands.
   void limit(Runtime& runtime, Instant deadline, const Status& obstacle) {
-    deadline_ = runtime.at(deadline, [this, &obstacle] {
-      answer(unavailable(std::string("timed out: ").append(explain(obstacle))));
-    });
+    obstacle_ = &obstacle;
+    set(runtime, deadline);
   }
+  // For a call whose deadline something else now keeps.
+  void lift_limit() { unset(); }
 
   void cancel() override { answer(interrupted()); }
 
   bool answered() const { return !done_; }
   void answer(Result<T> result) {
-    deadline_ = {};
+    unset();
     if (done_) std::exchange(done_, nullptr)(std::move(result));
   }
 
  private:
+  void ring() override { answer(unavailable(std::string("timed out: ").append(explain(*obstacle_)))); }
+
   Done<T> done_;
-  Runtime::Timer deadline_;
+  const Status* obstacle_ = nullptr;
 };
 
 }  // namespace tenure::worker

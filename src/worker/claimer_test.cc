@@ -139,6 +139,7 @@ TEST_F(FullDevice, TheLastBlocksAreLeftWhileARivalWorksAndGrantedOnceItStops) {
   };
   EXPECT_EQ(other.claim(100).refusal(), "full");
   const Task<> churning = churn();
+  pool.pass(0s);  // the rival's turn ends, and its first release leaves
   EXPECT_EQ(other.claim(2).refusal(), "full");
   pool.pass(3 * kRoundTrip);
   ASSERT_FALSE(churning.running());

@@ -9,11 +9,52 @@ namespace {
 
 constexpr Duration kClosePoll = 200us;
 
+ClaimOrder order_for(const ClaimRequest& request, Instant now, Duration timeout) {
+  if (request.blocks < 1 || request.blocks > kMaxClaimBlocks) {
+    throw std::invalid_argument(
+        fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, request.blocks));
+  }
+  return {request.blocks, request.contiguous && request.blocks > 1, request.wait, now, now + timeout};
+}
+
+// The claims of one claim_many. It keeps itself until the last of them has its answer.
+struct ManyClaims final : Cancellable {
+  void cancel() override {
+    for (const Cancel& each : claims) {
+      if (const auto claim = each.lock()) claim->cancel();
+    }
+  }
+  void count_answer() {
+    if (--unanswered > 0) return;
+    const std::shared_ptr<ManyClaims> last = std::move(self);
+    done(std::move(outcomes));
+  }
+
+  Done<Outcomes> done;
+  Outcomes outcomes;
+  std::vector<Cancel> claims;
+  size_t unanswered = 1;  // until all have begun
+  std::shared_ptr<ManyClaims> self;
+};
+
+struct ManyReleases {
+  void count_answer(Result<bool> freed) {
+    if (outcome.ok())
+      outcome = freed.ok() ? Result(outcome.value() + (freed.value() ? 1 : 0)) : freed.error();
+    if (--unanswered == 0) done(std::move(outcome));
+  }
+
+  Done<uint64_t> done;
+  size_t unanswered = 1;  // until all have begun
+  Result<uint64_t> outcome = 0;
+};
+
 }  // namespace
 
 // A transfer keeps its tenant alive from inside the tenant's channel, so the channels must be emptied.
 Client::~Client() {
   closed_ = true;
+  direct_claims_.close();
   claimer_.close();
   extents_.close();
   router_.end_all(FenceCause::kWorkerGone);
@@ -22,43 +63,100 @@ Client::~Client() {
 void Client::update(const Grant& grant) {
   if (closed_) return;
   router_.update(grant);
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (!router_.is_live(device)) continue;
+    router_.tenant(device)->port.claims().on_silence(
+        [this, device] { direct_claims_.try_elsewhere(device); });
+  }
   claimer_.regranted();
   for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
 }
 
-Cancel Client::claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
-  if (blocks < 1 || blocks > kMaxClaimBlocks) {
-    throw std::invalid_argument(fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, blocks));
-  }
-  const Instant began = runtime_.now();
-  const ClaimOrder order{blocks, contiguous && blocks > 1, false, began, began + timeout};
-  return claimer_.carry_on(order, [this, began, done = std::move(done)](Result<WonBlocks> won) mutable {
-    if (won.ok()) {
-      tally_.granted(runtime_.now() - began);
-      return done(ledger_.add(std::move(won.value().tenant), std::move(won.value().entries)));
-    }
-    if (won.error().failure() < Failure::kFenced) ++tally_.refusals[Refused(won.error()).reason()];
-    done(won.error());
-  });
+Cancel Client::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
+  return direct_claims_.claim(order_for(request, runtime_.now(), timeout), std::move(done));
 }
 
-void Client::release(Handle handle, Duration timeout, Done<bool> done) {
+Cancel Client::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done) {
+  if (requests.size() > kMostClaimsAtOnce) {
+    throw std::invalid_argument(
+        fmt::format("one call makes at most {} claims, not {}", kMostClaimsAtOnce, requests.size()));
+  }
+  const Instant now = runtime_.now();
+  for (const ClaimRequest& request : requests) order_for(request, now, timeout);  // all are checked first
+  const auto many = std::make_shared<ManyClaims>();
+  many->self = many;
+  many->done = std::move(done);
+  many->outcomes.assign(requests.size(), Handle());
+  many->unanswered += requests.size();
+  many->claims.reserve(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const auto keep = [all = many.get(), index](Result<Handle> outcome) {
+      all->outcomes[index] = std::move(outcome);
+      all->count_answer();
+    };
+    many->claims.push_back(direct_claims_.claim(order_for(requests[index], now, timeout), keep));
+  }
+  many->count_answer();
+  return many;
+}
+
+void Client::release(const Handle& handle, Duration timeout, Done<bool> done) {
+  release_by(handle, runtime_.now() + timeout, std::move(done));
+}
+
+void Client::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
   if (!ledger_.remove(*handle)) return done(false);
-  Entries entries = handle->held();
-  free_entries(std::move(handle), std::move(entries), timeout, std::move(done));
+  if (handle->accesses > 0 || handle->extras) {
+    free_when_drained(handle, handle->held(), deadline, std::move(done));
+    return;
+  }
+  ++tally_.releases;
+  handle->tenant->releases.release(handle->entries, deadline, std::move(done));
+}
+
+void Client::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
+  const Instant deadline = runtime_.now() + timeout;
+  const auto many = std::make_shared<ManyReleases>(std::move(done));
+  for (Holding* holding : holdings) {
+    if (holding == nullptr) continue;
+    ++many->unanswered;
+    release_by(holding, deadline, [many](Result<bool> freed) { many->count_answer(std::move(freed)); });
+  }
+  many->count_answer(false);
+}
+
+void Client::release_later(const Handle& handle) {
+  if (handle->accesses > 0 || handle->extras) return release_by(handle, Instant::max(), [](const auto&) {});
+  if (!ledger_.remove(*handle)) return;
+  ++tally_.releases;
+  handle->tenant->releases.release_later(handle->entries);
+}
+
+void Client::send_releases() {
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.is_live(device)) router_.tenant(device)->releases.send();
+  }
 }
 
 // Answers with how many it freed, or with whether it freed any.
 template <typename Freed>
-Job Client::free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done) {
+Job Client::free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done) {
   Call<Freed> call(std::move(done));
-  const Port& port = handle->tenant->port;
-  const BlockCount count = entries.size();
-  call.limit(runtime_, runtime_.now() + timeout, port.obstacle());
+  call.limit(runtime_, deadline, handle->tenant->port.obstacle());
+  tally_.releases += entries.empty() ? 0 : 1;
   co_await handle->drained();
-  co_await give_back(*handle->tenant, std::move(entries));
-  tally_.releases += count > 0 ? 1 : 0;
-  call.answer(static_cast<Freed>(port.lost() ? 0 : count));
+  AwaitedRelease freeing(*handle->tenant, entries);
+  Result<bool> freed = co_await freeing;
+  if (!freed.ok()) call.answer(freed.error());
+  if (freed.ok()) call.answer(static_cast<Freed>(freed.value() ? entries.size() : 0));
+}
+
+size_t Client::calls_in_progress() const {
+  size_t calls = jobs_.size() + direct_claims_.in_flight();
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.is_live(device) && router_.tenant(device)->releases.pending_blocks() > 0) ++calls;
+  }
+  return calls;
 }
 
 void Client::release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
@@ -72,7 +170,7 @@ void Client::release_part(const Handle& handle, std::span<const PoolBlock> block
     handle->extras->gaps[index] = true;
     part.push_back(entry);
   }
-  free_entries(handle, std::move(part), timeout, std::move(done));
+  free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
 }
 
 Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
@@ -111,11 +209,13 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
 
 Job Client::close(Duration timeout, Done<> done) {
   closed_ = true;
+  direct_claims_.close();
   claimer_.close();
   extents_.close();
-  while (!ledger_.handles().empty()) release(ledger_.handles().back(), timeout, [](auto) {});
+  for (const Handle& handle : ledger_.handles()) release_later(handle);
+  send_releases();
   const Instant deadline = runtime_.now() + timeout;
-  while (jobs_.size() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
+  while (calls_in_progress() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
   router_.end_all(FenceCause::kWorkerGone);
   while (jobs_.size() > 1) co_await sleep(runtime_, kClosePoll);
   done(std::monostate());

@@ -7,7 +7,8 @@
 #pragma once
 
 #include "runtime/job.h"
-#include "worker/claimer.h"
+#include "tenure/request.h"
+#include "worker/direct_claims.h"
 #include "worker/extent_calls.h"
 #include "worker/router.h"
 #include "worker/tally.h"
@@ -21,6 +22,8 @@ struct Condition {
   uint64_t era = 0;  // Port::era()
 };
 
+using Outcomes = std::vector<Result<Handle>>;
+
 class Client {
  public:
   explicit Client(Runtime& runtime, bool is_cache = false)
@@ -30,14 +33,25 @@ class Client {
   // The agent's latest word. Claims wait for the first.
   void update(const Grant& grant);
 
-  // These three throw std::invalid_argument, and then drop `done`.
-  Cancel claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done);
+  // These throw std::invalid_argument, and then drop `done`.
+  Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done);
+  Cancel claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
+    return claim({blocks, contiguous}, timeout, std::move(done));
+  }
+  // Each is granted or refused on its own, and the answer comes when all have been.
+  Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done);
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
   Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done,
                     std::optional<Condition> condition = {});
 
   // True if this call freed the blocks. After a timeout it goes on until they are free.
-  void release(Handle handle, Duration timeout, Done<bool> done);
+  void release(const Handle& handle, Duration timeout, Done<bool> done);
+  // Answers how many of them this call freed, or with the first error. Null ones are passed over.
+  void release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done);
+  // For a release that nobody waits for. It leaves with the next request to its device, or after 5 ms.
+  void release_later(const Handle& handle);
+  // Sends those now.
+  void send_releases();
   // Releases those of `blocks` that the handle holds, and answers how many. The others keep their offsets.
   void release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
                     Done<BlockCount> done);
@@ -49,15 +63,18 @@ class Client {
   Job close(Duration timeout, Done<> done);
 
   const Router& router() const { return router_; }
+  Ledger& ledger() { return ledger_; }
   const Ledger& ledger() const { return ledger_; }
   const Tally& tally() const { return tally_; }
   Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
-  size_t calls_in_progress() const { return jobs_.size(); }
+  // Not 0 while the table and the ledger may differ.
+  size_t calls_in_progress() const;
   Jobs& jobs() { return jobs_; }
 
  private:
+  void release_by(const Handle& handle, Instant deadline, Done<bool> done);
   template <typename Freed>
-  Job free_entries(Handle handle, Entries entries, Duration timeout, Done<Freed> done);
+  Job free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done);
 
   Runtime& runtime_;
   Router router_;
@@ -65,6 +82,7 @@ class Client {
   Tally tally_;
   bool closed_ = false;
   Claimer claimer_;
+  DirectClaims direct_claims_{router_, claimer_, ledger_, tally_, runtime_};
   ExtentCalls extents_{runtime_, router_, ledger_, jobs_};
   Jobs jobs_;
 };

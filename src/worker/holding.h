@@ -1,33 +1,17 @@
 // What stands behind a claim's handle.
 #pragma once
 
-#include <string>
-
-#include "worker/placement.h"
+#include "worker/tenant.h"
 
 namespace tenure::worker {
 
-// A port, with what the worker knows of its device's free blocks.
-struct Tenant {
-  Tenant(Runtime& runtime, const Ticket& ticket) : port(runtime, ticket), placement(port) {}
-  Port port;
-  Placement placement;
-};
-
-// Frees blocks that are mine. A miss can only mean that an earlier sending of the same CAS won.
-inline Task<> give_back(Tenant& tenant, Entries entries) {
-  Port::Pass freeing = tenant.port.pass(entries, Owner());
-  tenant.placement.count_release(entries.size());
-  co_await freeing;
-  tenant.placement.pass_on(entries);
-}
-
+struct HoldingSlab;
 struct Origin;
 
 // A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
 // one, or for one whose give is under way.
 struct Holding {
-  struct Waiter {
+  struct DrainWait {
     uint64_t turn = 0;
     uint32_t accesses = 0;  // that began before it, and have not ended
     std::coroutine_handle<> coroutine;
@@ -35,10 +19,9 @@ struct Holding {
 
   // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
   struct Extras {
-    std::string tag;
     std::shared_ptr<Origin> origin;  // the offer that it came from, if any
     std::vector<bool> gaps;          // by entry: released on its own. Empty if none was
-    std::vector<Waiter> waiters;
+    std::vector<DrainWait> waiters;
     uint64_t turns = 0;         // how many have ever waited
     bool let_go_twice = false;  // so if a give of it is refused, nobody wants it back
   };
@@ -47,7 +30,8 @@ struct Holding {
   std::shared_ptr<Tenant> tenant;
   std::unique_ptr<Extras> extras;
   uint64_t id = 0;
-  uint32_t place = 0;  // in the ledger
+  HoldingSlab* slab = nullptr;
+  uint32_t handles = 0;
   uint32_t accesses : 31 = 0;
   uint32_t let_go : 1 = 0;
 
@@ -74,8 +58,8 @@ struct Holding {
   void end_access(uint64_t turns_before) {
     --accesses;
     if (!extras) return;
-    std::vector<Waiter>& waiters = extras->waiters;
-    for (Waiter& waiter : waiters) waiter.accesses -= waiter.turn > turns_before ? 1 : 0;
+    std::vector<DrainWait>& waiters = extras->waiters;
+    for (DrainWait& waiter : waiters) waiter.accesses -= waiter.turn > turns_before ? 1 : 0;
     while (!waiters.empty() && waiters.front().accesses == 0) {
       const std::coroutine_handle<> first = waiters.front().coroutine;
       waiters.erase(waiters.begin());
@@ -95,43 +79,105 @@ struct Holding {
   };
   Drained drained() { return {*this}; }
 };
-using Handle = std::shared_ptr<Holding>;
 
-// The handles that have not been let go.
-class Ledger {
+// A counted reference to a Holding. The count is not atomic: like all of this logic, it is for one thread at
+// a time.
+class Handle {
  public:
-  Handle add(std::shared_ptr<Tenant> tenant, Entries entries) {
-    Handle handle = make_recycled<Holding>();
-    handle->id = ++ids_;
-    handle->tenant = std::move(tenant);
-    handle->entries = std::move(entries);
-    handle->place = handles_.size();
-    return handles_.emplace_back(std::move(handle));
+  Handle() = default;
+  Handle(Holding* holding) : holding_(holding) {  // NOLINT(google-explicit-constructor)
+    if (holding_ != nullptr) ++holding_->handles;
+  }
+  Handle(const Handle& other) : Handle(other.holding_) {}
+  Handle(Handle&& other) noexcept : holding_(other.detach()) {}
+  Handle& operator=(Handle other) noexcept {
+    std::swap(holding_, other.holding_);
+    return *this;
+  }
+  ~Handle();
+
+  // These two let a reference be kept as a bare pointer.
+  Holding* detach() { return std::exchange(holding_, nullptr); }
+  static Handle adopt(Holding* detached) {
+    Handle handle;
+    handle.holding_ = detached;
+    return handle;
   }
 
-  // False if it was let go before.
+  Holding* get() const { return holding_; }
+  Holding* operator->() const { return holding_; }
+  Holding& operator*() const { return *holding_; }
+  explicit operator bool() const { return holding_ != nullptr; }
+  bool operator==(const Handle&) const = default;
+
+ private:
+  Holding* holding_ = nullptr;
+};
+
+// Keeps the holdings, in slabs. One lives until it has been let go and has no Handle, even past the ledger.
+class Ledger {
+ public:
+  Ledger();
+  ~Ledger();
+
+  Handle add(std::shared_ptr<Tenant> tenant, Entries entries);
+
+  // False if it was let go before. REQUIRES: the caller has a Handle to it.
   bool remove(Holding& holding) {
     if (holding.let_go && holding.extras) holding.extras->let_go_twice = true;
     if (holding.let_go) return false;
     holding.let_go = true;
-    handles_.back()->place = holding.place;
-    std::swap(handles_[holding.place], handles_.back());
-    handles_.pop_back();
+    --size_;
     return true;
   }
 
   // Undoes remove(), for a give that was refused.
-  void restore(Handle handle) {
+  void restore(const Handle& handle) {
     handle->let_go = false;
-    handle->place = handles_.size();
-    handles_.push_back(std::move(handle));
+    ++size_;
   }
 
-  const std::deque<Handle>& handles() const { return handles_; }
+  // Gives back the memory of empty slabs, if they are many. Not during a walk over handles().
+  void trim() {
+    if (empty_slabs_ > 1 + slabs_.size() / 4) free_empty_slabs();
+  }
+
+  class Iterator {
+   public:
+    explicit Iterator(const Ledger& ledger) : ledger_(&ledger) { ++*this; }
+    Handle operator*() const { return &rest_.front(); }
+    Iterator& operator++();
+    bool operator==(std::default_sentinel_t /*end*/) const { return rest_.empty(); }
+
+   private:
+    const Ledger* ledger_;
+    std::span<Holding> rest_;  // of the current slab
+    size_t next_slab_ = 0;
+  };
+  struct Handles {
+    Iterator begin() const { return Iterator(ledger); }
+    static std::default_sentinel_t end() { return {}; }
+    size_t size() const { return ledger.size_; }
+    const Ledger& ledger;
+  };
+  // Those that have not been let go, in no order. They may be let go during the walk.
+  Handles handles() const { return {*this}; }
 
  private:
-  std::deque<Handle> handles_;  // growing a vector would stall a claim
+  friend class Handle;
+  static void recycle(Holding& holding);
+  Holding& take_spare();
+  void free_empty_slabs();
+
+  std::vector<std::unique_ptr<HoldingSlab>> slabs_;
+  std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
+  size_t empty_slabs_ = 0;
+  size_t size_ = 0;
   uint64_t ids_ = 0;
 };
+
+inline Handle::~Handle() {
+  if (holding_ != nullptr && --holding_->handles == 0 && holding_->let_go) Ledger::recycle(*holding_);
+}
 
 }  // namespace tenure::worker

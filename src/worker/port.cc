@@ -33,6 +33,7 @@ bool Port::should_retry(Status status, FenceCause cause) {
     case Status::kBroken:
     case Status::kBadVersion:
     case Status::kNotReady:
+    case Status::kReplaced:
       obstacle_ = status;
       return !lost();
     default:
@@ -65,58 +66,63 @@ Task<bool> Port::reachable() {
   co_return reply.has_value();
 }
 
-Port::Pass::Pass(Port& port, std::span<Entry> entries, Owner next)
-    : port_(port), entries_(entries), next_(next) {
-  if (port_.lost()) return;
-  if (port_.cas_counts_.sent == 0) {
-    port_.mine_.populate();  // or later claims would meet the faults one by one
+void Port::send_cases(std::span<const Entry> entries, Owner next, Channel::Handler handler) {
+  if (cas_counts_.sent == 0) mine_.populate();  // or later claims would meet the faults one by one
+  cas_counts_.sent += entries.size();
+  absl::InlinedVector<Cas, 16> cases;
+  cases.reserve(entries.size());
+  for (const Entry& entry : entries) {
+    cases.push_back(
+        {layout_.table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next).bits()});
   }
-  port_.cas_counts_.sent += entries_.size();
-  for (uint32_t first = 0; first < entries_.size(); first += kMaxBatch) {
-    ++unanswered_;
-    send(first);
-  }
+  claims_.send_cases(cases, std::move(handler));
 }
 
-void Port::Pass::send(uint32_t first) {
-  port_.batch_.clear();
-  for (const Entry& entry : entries_.subspan(first, std::min<size_t>(kMaxBatch, entries_.size() - first))) {
-    port_.batch_.push_back(
-        {port_.layout_.table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next_).bits()});
-  }
-  port_.claims_.send(Op::kCas, bytes_of_all(port_.batch_), {},
-                     [this, first](const ReplyView& reply) { settle(first, reply); });
+bool Port::must_resend(const ReplyView& reply) {
+  if (reply.status == Status::kOk) return false;
+  // A refused handshake lists no misses, and says nothing about CASes that went over an earlier link.
+  const bool unknown = should_retry(reply.status, reply.cause) || reply.payload.empty();
+  return unknown && !lost();
 }
 
-void Port::Pass::settle(uint32_t first, const ReplyView& reply) {
-  if (reply.status != Status::kOk) {
-    if (port_.should_retry(reply.status, reply.cause)) {
-      resent_ = true;
-      return send(first);
-    }
-    const size_t end = port_.lost() ? first : std::min<size_t>(first + kMaxBatch, entries_.size());
-    for (uint32_t index = first; index < end; ++index) {
-      misses_.push_back({index, reply.status, {}, entries_[index].word.bits()});
-    }
+void Port::TableChange::begin(Port& port, std::span<Entry> entries, Owner next) {
+  port_ = &port;
+  entries_ = entries;
+  next_ = next;
+  send();
+}
+
+void Port::TableChange::send() {
+  port_->send_cases(entries_, next_, [this](const ReplyView& reply) { settle(reply); });
+}
+
+void Port::TableChange::settle(const ReplyView& reply) {
+  if (port_->must_resend(reply)) {
+    resent_ = true;
+    return send();
   }
-  for (Miss miss : read_all<Miss>(reply.payload)) {
-    miss.index += first;
+  std::vector<Miss> misses;
+  const bool outcome_matters = reply.status == Status::kOk || !port_->lost();
+  for (Miss miss : read_all<Miss>(outcome_matters ? reply.payload : ByteView())) {
+    const Word expected = entries_[miss.index].word;
+    if (miss.status == reply.status) miss.seen = expected.bits();  // the device did not look
     // Two managers that offer one block to one head write the same word.
-    const bool won_earlier = resent_ && Word(miss.seen) == entries_[miss.index].word.passed_to(next_);
-    if (!won_earlier) misses_.push_back(miss);
+    const bool won_earlier = resent_ && Word(miss.seen) == expected.passed_to(next_);
+    if (!won_earlier) misses.push_back(miss);
   }
-  if (--unanswered_ == 0) waiter_.resume();
+  for (Entry& entry : entries_) entry.word = entry.word.passed_to(next_);
+  for (const Miss& miss : misses) entries_[miss.index].word = Word(miss.seen);
+  port_->cas_counts_.missed += misses.size();
+  finished(std::move(misses));
 }
 
-std::vector<Miss> Port::Pass::await_resume() {
-  port_.cas_counts_.missed += misses_.size();
-  std::ranges::sort(misses_, {}, &Miss::index);
-  auto miss = misses_.begin();
-  for (uint32_t index = 0; index < entries_.size(); ++index) {
-    Word& word = entries_[index].word;
-    word = miss != misses_.end() && miss->index == index ? Word(miss++->seen) : word.passed_to(next_);
-  }
-  return std::move(misses_);
+Port::Pass::Pass(Port& port, std::span<Entry> entries, Owner next) : sent_(!port.lost() && !entries.empty()) {
+  if (sent_) begin(port, entries, next);
+}
+
+void Port::Pass::finished(std::vector<Miss> misses) {
+  misses_ = std::move(misses);
+  waiter_.resume();
 }
 
 }  // namespace tenure::worker

@@ -36,32 +36,54 @@ class Port {
   // REQUIRES: the ticket has a credential.
   Port(Runtime& runtime, const Ticket& ticket);
 
-  // Awaitable. CASes each entry's word on to `next`, and resumes with the misses once every outcome is known,
-  // or once the port is lost. Each entry then holds the word that it won or saw. If the device rejects a
-  // whole request, each of its CASes is a miss with that status. It is sent at once, and must be awaited
-  // before anything else is.
-  class Pass {
+  // CASes each entry's word on to `next`, until every outcome is known or the port is lost. Each entry then
+  // holds the word that it won or saw. If the device rejects a whole request, each CAS in it is a miss with
+  // that status.
+  class TableChange {
    public:
-    Pass(Port& port, std::span<Entry> entries, Owner next);
-    Pass(const Pass&) = delete;
-    Pass& operator=(const Pass&) = delete;
-    bool await_ready() const { return unanswered_ == 0; }
-    void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
-    std::vector<Miss> await_resume();
+    TableChange() = default;
+    TableChange(const TableChange&) = delete;
+    TableChange& operator=(const TableChange&) = delete;
+    virtual ~TableChange() = default;
+
+   protected:
+    // REQUIRES: there are entries, and they and this object last until `finished`.
+    void begin(Port& port, std::span<Entry> entries, Owner next);
+    // The misses are in order. This may destroy the object.
+    virtual void finished(std::vector<Miss> misses) = 0;
 
    private:
-    void send(uint32_t first);
-    void settle(uint32_t first, const ReplyView& reply);
+    void send();
+    void settle(const ReplyView& reply);
 
-    Port& port_;
+    Port* port_ = nullptr;
     std::span<Entry> entries_;
     Owner next_;
-    std::vector<Miss> misses_;
-    unsigned unanswered_ = 0;
     bool resent_ = false;
+  };
+
+  // A TableChange to await, which resumes with the misses. It is sent at once, and must be awaited before
+  // anything else is.
+  class Pass final : private TableChange {
+   public:
+    Pass(Port& port, std::span<Entry> entries, Owner next);
+    bool await_ready() const { return !sent_; }
+    void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
+    std::vector<Miss> await_resume() { return std::move(misses_); }
+
+   private:
+    void finished(std::vector<Miss> misses) override;
+
+    const bool sent_;
+    std::vector<Miss> misses_;
     std::coroutine_handle<> waiter_;
   };
   Pass pass(std::span<Entry> entries, Owner next) { return {*this, entries, next}; }
+
+  // Sends those CASes once. TableChange and ReleaseQueue see them through.
+  void send_cases(std::span<const Entry> entries, Owner next, Channel::Handler handler);
+  // Whether CASes with that reply have an unknown outcome, and must be sent again.
+  bool must_resend(const ReplyView& reply);
 
   // Sends a request that is safe to repeat, until the device answers. Nothing, if the port is lost.
   Task<std::optional<Reply>> ask(Op op, Bytes payload);
@@ -106,7 +128,6 @@ class Port {
   std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
   std::optional<FenceCause> loss_;
   Status obstacle_ = Status::kBroken;
-  std::vector<Cas> batch_;  // kept, to spare an allocation for each request
   CasCounts cas_counts_;
 };
 

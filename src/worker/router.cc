@@ -3,8 +3,6 @@
 namespace tenure::worker {
 namespace {
 
-constexpr Duration kQuietMeansDown = 50ms;
-
 void add(Traffic& sum, Port& port) {
   sum.requests += port.claims().requests_sent();
   sum.cases.sent += port.cas_counts().sent;
@@ -49,7 +47,7 @@ void Router::retire(std::shared_ptr<Tenant> tenant, FenceCause cause) {
 }
 
 bool Router::answers(size_t device) const {
-  return is_live(device) && !tenants_[device]->port.claims().seems_down(kQuietMeansDown);
+  return is_live(device) && !tenants_[device]->port.claims().seems_down();
 }
 
 Traffic Router::traffic() const {

@@ -106,6 +106,50 @@ TEST(Library, ManyThreadsNeverShareABlock) {
   EXPECT_TRUE(pool_empties());
 }
 
+TEST(Library, ThreadsClaimAndReleaseManyAtOnceBesideAPendingAccept) {
+  Worker worker = join();
+  std::promise<Result<Claim>> accepted;
+  worker.accept_async(
+      {.tag = "late"}, [&](Result<Claim> result) { accepted.set_value(std::move(result)); }, kPatient);
+  std::vector<std::atomic<bool>> held(worker.pool_blocks());
+  on_threads([&](unsigned index) {
+    const std::vector<ClaimRequest> requests{{1 + index}, {2}, {3, true}};
+    for (unsigned round = 0; round < 100; ++round) {
+      std::vector<Result<Claim>> claims = worker.claim_many(requests, kPatient);
+      for (const bool holding : {true, false}) {
+        for (Result<Claim>& claim : claims) {
+          for (const uint64_t block : claim.value().blocks())
+            EXPECT_NE(held[block].exchange(holding), holding);
+        }
+      }
+      EXPECT_THROW(worker.claim({.blocks = 0}), std::invalid_argument);
+      if (round % 3 != 0) {
+        EXPECT_EQ(worker.release_many(claims, kPatient), 3U);
+      }
+    }
+  });
+  join(1).claim({.blocks = 2}, kPatient).give(0, "late", kPatient);
+  EXPECT_EQ(accepted.get_future().get().value().block_count(), 2U);
+}
+
+TEST(Library, AnInterruptedReleaseGoesOnInTheBackground) {
+  std::atomic<bool> interrupt = false;
+  Worker worker =
+      connect({.directory = std::getenv("TENURE_DIR"), .head = 0, .timeout = kPatient, .interrupted = [&] {
+                 return interrupt.load();
+               }});
+  std::vector<Result<Claim>> claims = worker.claim_many(std::vector<ClaimRequest>(kThreads), kPatient);
+  {
+    const Cut cut(worker);
+    interrupt = true;
+    on_threads([&](unsigned index) {
+      EXPECT_THROW(claims[index].value().release(kPatient), Unavailable);
+      EXPECT_FALSE(worker.claim_many(std::vector<ClaimRequest>(2), kPatient).back().ok());
+    });
+  }
+  EXPECT_TRUE(pool_empties());
+}
+
 TEST(Library, OneOfManyReleasesOfAClaimWins) {
   Worker worker = join();
   for (unsigned round = 0; round < 30; ++round) {

@@ -44,6 +44,19 @@ static void claims_are_written_read_and_released(tenure_worker* worker) {
   tenure_claim_free(claim);
 }
 
+static void many_claims_have_each_its_own_status(tenure_worker* worker) {
+  const tenure_claim_request requests[3] = {{1, false, false}, {2049, false, false}, {4, true, false}};
+  tenure_claim* claims[3];
+  tenure_status statuses[3];
+  uint64_t released = 0;
+  CHECK(tenure_worker_claim_many(worker, requests, 3, WAIT, claims, statuses) == TENURE_OK);
+  CHECK(statuses[0] == TENURE_OK && statuses[1] == TENURE_FULL && claims[1] == NULL);
+  CHECK(tenure_claim_blocks(claims[2], NULL, 0) == 4);
+  CHECK(tenure_worker_release_many(worker, claims, 3, WAIT, &released) == TENURE_OK && released == 2);
+  for (int index = 0; index < 3; ++index) tenure_claim_free(claims[index]);
+  CHECK(tenure_worker_claim_many(worker, NULL, 3, WAIT, claims, NULL) == TENURE_BAD_ARGUMENT);
+}
+
 static void mistakes_are_statuses(tenure_worker* worker) {
   tenure_claim* claim = NULL;
   CHECK(tenure_worker_claim(worker, 2049, false, WAIT, &claim) == TENURE_FULL);
@@ -86,6 +99,7 @@ int main(int argc, char** argv) {
   CHECK(tenure_connect_head(argv[1], 1, "in C", WAIT, &second) == TENURE_OK);
   CHECK(tenure_worker_describe(second, &info) == TENURE_OK && info.head == 1 && info.pool_blocks == 2048);
   claims_are_written_read_and_released(first);
+  many_claims_have_each_its_own_status(first);
   mistakes_are_statuses(first);
 
   tenure_claim* claim = handed_over(first, second);

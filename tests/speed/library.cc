@@ -1,0 +1,109 @@
+// Times the worker library on a running cluster: `library_speed DIR [CASE...]`. It prints a line for each
+// case.
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "tenure/tenure.h"
+
+namespace tenure {
+namespace {
+
+using namespace std::chrono_literals;  // NOLINT(google-build-using-namespace)
+using Clock = std::chrono::steady_clock;
+using Seconds = std::chrono::duration<double>;
+
+double cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
+long resident_mib() {
+  long size = 0;
+  long resident = 0;
+  std::ifstream("/proc/self/statm") >> size >> resident;
+  return resident * sysconf(_SC_PAGESIZE) >> 20;
+}
+
+// Each thread claims a block and releases it, again and again, and waits for both.
+void time_threads(Worker& worker, std::string_view name, unsigned count) {
+  constexpr Seconds kLength = 1s;
+  std::vector<std::vector<Clock::duration>> times(count);
+  const double cpu_before = cpu_seconds();
+  const uint64_t requests_before = worker.counters().requests;
+  {
+    const auto end = Clock::now() + kLength;
+    std::vector<std::jthread> threads;
+    threads.reserve(count);
+    for (auto& result : times) {
+      threads.emplace_back([&] {
+        std::vector<Clock::duration> own;
+        for (auto began = Clock::now(); began < end; began = Clock::now()) {
+          Claim claim = worker.claim({});
+          own.push_back(Clock::now() - began);
+          claim.release();
+        }
+        result = std::move(own);
+      });
+    }
+  }
+  const double cores = (cpu_seconds() - cpu_before) / kLength.count();
+  std::vector<Clock::duration> all;
+  for (const auto& own : times) all.insert(all.end(), own.begin(), own.end());
+  std::ranges::sort(all);
+  const auto operations = static_cast<double>(2 * all.size());
+  fmt::print("{} ops_per_s={:.0f} p50_us={:.1f} p99_us={:.1f} cores={:.1f} requests_per_op={:.2f}\n", name,
+             operations / kLength.count(), all[all.size() / 2] / 1.0us, all[all.size() * 99 / 100] / 1.0us,
+             cores, static_cast<double>(worker.counters().requests - requests_before) / operations);
+}
+
+void time_threads_alone(Worker& worker) {
+  for (const unsigned count : {1, 2, 4, 16, 64})
+    time_threads(worker, fmt::format("threads-{}", count), count);
+}
+
+void time_beside_an_accept(Worker& worker) {
+  const auto stop = worker.accept_async(
+      {.tag = "nobody gives this"}, [](const Result<Claim>&) {}, 1h);
+  time_threads(worker, "beside-accept", 1);
+  stop();
+}
+
+// It needs a pool of 4 TiB.
+void time_close(Worker& worker) {
+  std::vector<Claim> claims(1'000'000);
+  std::atomic<size_t> granted = 0;
+  for (size_t index = 0; index < claims.size(); ++index) {
+    worker.claim_async({}, [&, index](Result<Claim> result) {
+      claims[index] = std::move(result.value());
+      ++granted;
+    });
+    while (granted + 256 < index) std::this_thread::yield();
+  }
+  while (granted < claims.size()) std::this_thread::yield();
+  const long held = resident_mib();
+  const auto began = Clock::now();
+  worker.close(60s);
+  const Seconds took = Clock::now() - began;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  claims = std::vector<Claim>();
+  fmt::print("close seconds={:.2f} mib_before={} mib_at_most={} mib_after={}\n", took.count(), held,
+             usage.ru_maxrss >> 10, resident_mib());
+}
+
+}  // namespace
+}  // namespace tenure
+
+int main(int argc, char** argv) {
+  const std::map<std::string_view, void (*)(tenure::Worker&)> cases{{"threads", tenure::time_threads_alone},
+                                                                    {"accept", tenure::time_beside_an_accept},
+                                                                    {"close", tenure::time_close}};
+  for (const char* name : std::span(argv, argc).subspan(2)) {
+    tenure::Worker worker = tenure::connect({.directory = argv[1], .head = 0});
+    cases.at(name)(worker);
+  }
+}
