@@ -190,6 +190,17 @@ def cost(bench: Bench, targets: list[str]) -> None:
             )
 
 
+def refill(bench: Bench, targets: list[str]) -> None:
+    """refill.toml, shortened, on one device and with few claims written: the p99 of each second."""
+    workload = load("refill", {"seconds": 4}, {"name": "storm", "seconds": 6})
+    workload["pool"]["devices"] = 1
+    workload["claim"][0]["touch_share"] = 0.02
+    workload["fault"][0] |= {"at": 4, "seconds": 3.5}
+    for target in targets:
+        seconds = bench.run(workload, target)["claim_p99_us_by_second"]
+        show(f"refill/{target}", **{f"s{second}": p99 for second, p99 in enumerate(seconds)})
+
+
 def large(bench: Bench, targets: list[str]) -> None:
     """One worker's claims, one at a time."""
     for target in targets:
@@ -220,6 +231,7 @@ JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "search": (search, ["tenure", "valkey"]),
     "curve": (curve, TARGETS),
     "cost": (cost, ["tenure", "echo"]),
+    "refill": (refill, ["tenure"]),
     "large": (large, ["tenure"]),
     "untuned": (untuned, ["tenure"]),
 }

@@ -78,7 +78,7 @@ def repeating(makers: list[Callable[[], Step]]) -> Iterator[Callable[[], float]]
         while not all(counts[::16]) and all(process.is_alive() for process in processes):
             time.sleep(0.01)
         time.sleep(0.3)
-        yield lambda: sum(counts[::16])
+        yield lambda: float(sum(counts[::16]))
         if not all(process.is_alive() for process in processes):
             raise RuntimeError("a load has ended by itself")
     finally:
@@ -119,7 +119,11 @@ def moving(folder: str, head: int, size: int, writes: bool) -> Step:
     worker = tenure.connect(folder, head=head)
     claim, data = worker.claim(), bytearray(os.urandom(size))
     claim.write(0, data)
-    return lambda: (worker, claim.write(0, data) if writes else claim.read_into(0, data))
+
+    def step(_kept: tenure.Worker = worker) -> object:  # a claim lasts only as long as its worker
+        return (claim.write if writes else claim.read_into)(0, data)
+
+    return step
 
 
 def idle() -> None:
@@ -188,7 +192,9 @@ def tls_contexts() -> tuple[ssl.SSLContext, ssl.SSLContext]:
 
 
 def bare() -> None:
-    for name, (server, client) in [("plain", (None, None)), ("encrypted", tls_contexts())]:
+    contexts = tls_contexts()
+    for name in ("plain", "encrypted"):
+        server, client = contexts if name == "encrypted" else (None, None)
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
             ends: list[Callable[[], Step]] = [
