@@ -143,7 +143,7 @@ def flood() -> None:
     """The bystander claims and releases a block, while others do so with many as fast as they can."""
     with cluster(21) as (folder, _):
         for name, heads, blocks in [
-            ("none", [], 0),
+            ("none", list[int](), 0),
             ("one-host", [1] * 30, 512),
             ("twenty-hosts", list(range(1, 21)), 512),
             ("twenty-large", list(range(1, 21)), 20_000),

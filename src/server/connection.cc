@@ -7,7 +7,7 @@ namespace {
 
 // One connection's share of a round: it begins no more requests after this long, and it receives and sends
 // this much at most. The clock is read only once requests and replies of some size have passed.
-constexpr Duration kSlice = 25us;
+constexpr Duration kSlice = 60us;
 constexpr size_t kSliceBytes = 130 << 10;  // half of a transfer's piece, and its header
 constexpr size_t kBytesPerClockRead = 512;
 constexpr size_t kLargeRequest = 16 << 10;
