@@ -18,15 +18,15 @@ uint64_t key_mark_of(const AgentOptions& options) {
 }  // namespace
 
 Agent::Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved)
-    : shared_(new Shared{runtime, std::move(options), environment, std::move(saved)}) {
-  extend(std::exchange(shared_->options.devices, {}), shared_->options.hosts);
+    : context_(new AgentContext{runtime, std::move(options), environment, std::move(saved)}) {
+  extend(std::exchange(context_->options.devices, {}), context_->options.hosts);
   watch_task_ = watch_workers().in_background();
   grant_task_ = send_grants().in_background();
 }
 
 Agent::~Agent() = default;
 
-const State& Agent::state() const { return shared_->state; }
+const State& Agent::state() const { return context_->state; }
 
 std::vector<Status> Agent::standings() const {
   std::vector<Status> standings;
@@ -38,20 +38,20 @@ std::vector<Status> Agent::standings() const {
 }
 
 void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
-  shared_->options.hosts = hosts;
+  context_->options.hosts = hosts;
   while (devices_.size() < devices.size()) {
     const size_t index = devices_.size();
     devices_.push_back(
-        std::make_unique<DeviceAgent>(*shared_, static_cast<DeviceIndex>(index), devices[index]));
+        std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), devices[index]));
   }
   for (size_t index = 0; index < devices.size(); ++index) {
     if (devices[index].removed) devices_[index]->give_up();
   }
-  shared_->grants_due.notify();
+  context_->grants_due.notify();
 }
 
-Agent::Admission Agent::join(Member member, Library library) {
-  member.key_mark = key_mark_of(shared_->options);
+Agent::Admission Agent::join(AgentMember member, Library library) {
+  member.key_mark = key_mark_of(context_->options);
   const auto known =
       std::ranges::find(state().members, member.use, [](const auto& entry) { return entry.second.use; });
   std::optional<Slot> slot;
@@ -71,11 +71,11 @@ Agent::Admission Agent::join(Member member, Library library) {
   if (lost_its_key && library == Library::kFirstRelease) {
     for (auto& [device, attachment] : next.attachments) attachment.seats.erase(*slot);
   }
-  if (!shared_->commit(std::move(next))) return Admission::kUnsaved;
+  if (!context_->commit(std::move(next))) return Admission::kUnsaved;
   members_changed();
   joined_[member.use] = library;
   sent_.erase(member.use);
-  shared_->grants_due.notify();
+  context_->grants_due.notify();
   return Admission::kJoined;
 }
 
@@ -95,10 +95,10 @@ std::optional<Slot> Agent::vacant_slot() const {
 
 // A death needs no saving: a restarted agent would find it out again.
 void Agent::check_workers() {
-  const size_t died = std::erase_if(shared_->state.members, [this](const auto& entry) {
+  const size_t died = std::erase_if(context_->state.members, [this](const auto& entry) {
     const auto& [slot, member] = entry;
-    if (shared_->environment.lives(member.use)) return false;
-    shared_->environment.forget(member.use);
+    if (context_->environment.lives(member.use)) return false;
+    context_->environment.forget(member.use);
     sent_.erase(member.use);
     joined_.erase(member.use);
     return true;
@@ -115,19 +115,19 @@ void Agent::members_changed() {
 Task<> Agent::watch_workers() {
   for (;;) {
     check_workers();
-    co_await sleep(shared_->runtime, kWorkerPoll);
+    co_await sleep(context_->runtime, kWorkerPoll);
   }
 }
 
 Task<> Agent::send_grants() {
-  co_await sleep(shared_->runtime, 0s);  // never from inside the constructor
+  co_await sleep(context_->runtime, 0s);  // never from inside the constructor
   for (;;) {
-    co_await shared_->grants_due.wait(1h);
+    co_await context_->grants_due.wait(1h);
     const bool relieved = stopping_ && can_all_stand_in();
     for (const auto& [slot, member] : state().members) {
-      Grant grant{shared_->options.head, slot, shared_->options.hosts, {}, relieved};
+      Grant grant{context_->options.head, slot, context_->options.hosts, {}, relieved};
       for (const auto& device : devices_) grant.devices.push_back(device->ticket(slot, member.use));
-      if (std::exchange(sent_[member.use], grant) != grant) shared_->environment.grant(member.use, grant);
+      if (std::exchange(sent_[member.use], grant) != grant) context_->environment.grant(member.use, grant);
     }
   }
 }
@@ -140,7 +140,7 @@ bool Agent::can_all_stand_in() const {
 // An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If no worker
 // would tell a device that is away, the agent serves on until it can, for at most the grace itself.
 Task<> Agent::stop() {
-  Runtime& runtime = shared_->runtime;
+  Runtime& runtime = context_->runtime;
   const Instant began = runtime.now();
   check_workers();
   while (joined_.size() < state().members.size() && runtime.now() < began + kRejoining) {
@@ -154,7 +154,7 @@ Task<> Agent::stop() {
       return device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
     };
     const bool all_told = std::ranges::count_if(devices_, is_told) == std::ssize(devices_);
-    shared_->grants_due.notify();
+    context_->grants_due.notify();
     co_await sleep(runtime, kStopPoll);
     if (all_told || runtime.now() >= began + (relieved ? kQuickStop : kGrace)) break;
   }

@@ -36,7 +36,7 @@ class AgentEnvironment {
 };
 
 class DeviceAgent;
-struct Shared;
+struct AgentContext;
 
 class Agent {
  public:
@@ -48,7 +48,7 @@ class Agent {
   // The first release's library neither stands in for a stopped agent nor keeps its claims under a new key.
   enum class Library : uint8_t { kFirstRelease, kCurrent };
   // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
-  Admission join(Member member, Library library = Library::kCurrent);
+  Admission join(AgentMember member, Library library = Library::kCurrent);
 
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
@@ -71,7 +71,7 @@ class Agent {
   Task<> send_grants();
   std::optional<Slot> vacant_slot() const;
 
-  std::unique_ptr<Shared> shared_;
+  std::unique_ptr<AgentContext> context_;
   std::vector<std::unique_ptr<DeviceAgent>> devices_;
   std::map<Use, Grant> sent_;
   std::map<Use, Library> joined_;  // with this run of the agent

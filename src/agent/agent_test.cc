@@ -225,7 +225,7 @@ TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
   host.agent.reset();
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
   host.agent.emplace(pool, AgentOptions{.hosts = kMaxHeads, .devices = pool.sites}, host, host.saved);
-  const Address tended = control::Board::at(rig.layout, offsetof(control::Board, tended));
+  const Address tended = control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended));
   for (int word = 0; word < 8; ++word) {
     const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();
     ASSERT_EQ(rig.manager.send_store(tended, bytes_of(now)).status(), Status::kOk);

@@ -170,7 +170,7 @@ void Daemon::handle(Peer& peer, Letter& letter) {
 }
 
 // A worker becomes a member only once it holds its lock, so from then on a free lock means that it is gone.
-void Daemon::join(Peer& peer, const Member& member, Agent::Library library) {
+void Daemon::join(Peer& peer, const AgentMember& member, Agent::Library library) {
   if (!folder_.is_locked(member.use)) {
     drop_unused_lock(peer);
     peer.use = Use{loop_.random() | 1};

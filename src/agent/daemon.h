@@ -50,7 +50,7 @@ class Daemon : private AgentEnvironment {
   void accept();
   void receive(std::list<Peer>::iterator peer);
   void handle(Peer& peer, Letter& letter);
-  void join(Peer& peer, const Member& member, Agent::Library library);
+  void join(Peer& peer, const AgentMember& member, Agent::Library library);
   void drop_unused_lock(const Peer& peer);
   Task<> answer(Peer& peer, std::string topic);
   Peer* peer_of(Use use);

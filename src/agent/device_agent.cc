@@ -23,21 +23,21 @@ bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
 
 }  // namespace
 
-DeviceAgent::DeviceAgent(Shared& shared, DeviceIndex index, control::Site site)
-    : shared_(shared), index_(index), site_(std::move(site)), layout_(site_.blocks) {
-  shared_.state.attachments.try_emplace(index_);
+DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site)
+    : context_(context), index_(index), site_(std::move(site)), layout_(site_.blocks) {
+  context_.state.attachments.try_emplace(index_);
   task_ = run().in_background();
 }
 
 Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
   return {{.device = device,
            .incarnation = incarnation,
-           .key_generation = shared_.options.key_generation,
-           .head = shared_.options.head,
+           .key_generation = context_.options.key_generation,
+           .head = context_.options.head,
            .role = Role::kAgent,
            .purpose = Purpose::kWatch,
            .device_index = index_},
-          shared_.options.key};
+          context_.options.key};
 }
 
 void DeviceAgent::give_up() {
@@ -61,18 +61,18 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
   worker.slot = slot;
   worker.epoch = *epoch;
   worker.purpose = {};
-  ticket.credential = {worker, slot_key(shared_.options.key, worker)};
+  ticket.credential = {worker, slot_key(context_.options.key, worker)};
   return ticket;
 }
 
 Task<> DeviceAgent::run() {
   for (;;) {
-    const uint64_t earlier_nonce = shared_.state.attachments.at(index_).nonce;
+    const uint64_t earlier_nonce = context_.state.attachments.at(index_).nonce;
     const Look look = co_await attach();
     const Incarnation incarnation = look.record.tenancy.number();
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
-    keeper_ = std::make_unique<IncarnationKeeper>(shared_, site_, credential(look.device, incarnation),
+    keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, credential(look.device, incarnation),
                                                   look.record, look.record.nonce == earlier_nonce);
     const Reply last = co_await keeper_->beat();
     keeper_.reset();
@@ -81,12 +81,12 @@ Task<> DeviceAgent::run() {
     if (last.status != Status::kBadKey || cause_ != FenceCause::kNone) {
       report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
     }
-    shared_.grants_due.notify();
+    context_.grants_due.notify();
   }
 }
 
 Task<DeviceAgent::Look> DeviceAgent::attach() {
-  Channel channel(shared_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  Channel channel(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
   for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
     const Look look = co_await try_to_attach(channel);
     if (look.status == Status::kOk) co_return look;
@@ -96,13 +96,13 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
       // Only a rival keeps an agent fenced, and claiming again would not help its workers.
       set_obstacle(look.status == Status::kFenced ? Status::kHeadTaken : look.status);
     }
-    co_await sleep(shared_.runtime, pause);
+    co_await sleep(context_.runtime, pause);
   }
 }
 
 // kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
 Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
-  const uint64_t head = raw(shared_.options.head);
+  const uint64_t head = raw(context_.options.head);
   const std::array<Range, 3> ranges{{{layout_.header.start + offsetof(ControlHeader, admitting), 8},
                                      {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
                                      {layout_.heads.at(head), sizeof(HeadRecord)}}};
@@ -110,12 +110,12 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   if (!reply.ok()) co_return Look{reply.status};
   const Look look{Status::kOk, channel.device().id, read_as<HeadRecord>(ByteView(reply.payload).subspan(16))};
 
-  State next = shared_.state;
+  State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
-  if (!shared_.commit(next)) co_return Look{kUnsaved};
+  if (!context_.commit(next)) co_return Look{kUnsaved};
   if (ours) co_return look;
 
   if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
@@ -136,24 +136,24 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
 
 // An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce.
 std::optional<Attach> DeviceAgent::prepare(const Look& look) {
-  State next = shared_.state;
+  State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);
   const Incarnation incarnation = look.record.tenancy.number() + 1;
   if (attachment.device != look.device || attachment.incarnation != incarnation) {
-    attachment = {look.device, incarnation, shared_.runtime.random() | 1, attachment.served};
+    attachment = {look.device, incarnation, context_.runtime.random() | 1, attachment.served};
   }
   const Attach request{look.record.tenancy, attachment.nonce};
-  return shared_.commit(std::move(next)) ? std::optional(request) : std::nullopt;
+  return context_.commit(std::move(next)) ? std::optional(request) : std::nullopt;
 }
 
 void DeviceAgent::set_obstacle(Status obstacle) {
   if (std::exchange(obstacle_, obstacle) == obstacle) return;
-  shared_.grants_due.notify();
+  context_.grants_due.notify();
   if (obstacle != Status::kOk) report(fmt::format("cannot attach: {}", explain(obstacle)));
 }
 
 void DeviceAgent::report(const std::string& event) const {
-  shared_.environment.report(fmt::format("device {}: {}", raw(index_), event));
+  context_.environment.report(fmt::format("device {}: {}", raw(index_), event));
 }
 
 }  // namespace tenure::agent

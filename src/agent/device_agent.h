@@ -8,7 +8,7 @@ namespace tenure::agent {
 
 class DeviceAgent {
  public:
-  DeviceAgent(Shared& shared, DeviceIndex index, control::Site site);
+  DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site);
 
   // The device has left the pool.
   void give_up();
@@ -32,7 +32,7 @@ class DeviceAgent {
   void report(const std::string& event) const;
   Credential credential(DeviceId device, Incarnation incarnation) const;
 
-  Shared& shared_;
+  AgentContext& context_;
   const DeviceIndex index_;
   const control::Site site_;
   const Layout layout_;

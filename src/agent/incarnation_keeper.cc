@@ -15,31 +15,31 @@ bool ends_incarnation(Status status) {
 
 }  // namespace
 
-IncarnationKeeper::IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
-                                     const HeadRecord& record, bool resumed)
-    : shared_(shared),
+IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site& site,
+                                     const Credential& credential, const HeadRecord& record, bool resumed)
+    : context_(context),
       layout_(site.blocks),
-      record_(layout_.heads.at(raw(shared.options.head))),
+      record_(layout_.heads.at(raw(context.options.head))),
       beat_(record.beat),
       owes_grace_(record.grace_until != DeviceTime()),
-      rung_(shared.runtime),
-      beats_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kBeatPatience),
-      commands_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kPatience),
-      bulk_(shared.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
-      slots_(shared, layout_, commands_, bulk_),
+      rung_(context.runtime),
+      beats_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kBeatPatience),
+      commands_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kPatience),
+      bulk_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
+      slots_(context, layout_, commands_, bulk_),
       offers_(bulk_, layout_) {
   beats_.on_ring([this] {
     rung_.notify();
-    shared_.environment.ring(identity().device_index);
+    context_.environment.ring(identity().device_index);
   });
-  duties_.push_back(sweep_up(shared, layout_, bulk_, control::needs_sweep(record)).in_background());
-  duties_.push_back(offers_.run(shared.options.head).in_background());
+  duties_.push_back(sweep_up(context, layout_, bulk_, control::needs_sweep(record)).in_background());
+  duties_.push_back(offers_.run(context.options.head).in_background());
   if (resumed) duties_.push_back(look_for_late_grace().in_background());
 }
 
 Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
-    const Instant next = shared_.runtime.now() + shared_.until_tick(kBeatInterval);
+    const Instant next = context_.runtime.now() + context_.until_tick(kBeatInterval);
     ++beat_;
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
     if (reply.ok() && owes_grace_) {
@@ -47,10 +47,10 @@ Task<Reply> IncarnationKeeper::beat() {
       if (reply.ok()) owes_grace_ = false;
     }
     if (ends_incarnation(reply.status)) co_return reply;
-    if (reply.ok()) heard_ = shared_.runtime.now();
+    if (reply.ok()) heard_ = context_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
-    co_await rung_.wait(std::max<Duration>(0s, next - shared_.runtime.now()));
+    co_await rung_.wait(std::max<Duration>(0s, next - context_.runtime.now()));
   }
 }
 
@@ -58,7 +58,7 @@ Task<Reply> IncarnationKeeper::beat() {
 void IncarnationKeeper::beat_patiently() {
   ++beat_;  // a value stored twice could, by arriving late, look like no change
   commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
-    if (reply.status == Status::kOk) heard_ = shared_.runtime.now();
+    if (reply.status == Status::kOk) heard_ = context_.runtime.now();
     if (ends_incarnation(reply.status)) last_word_ = Reply{reply.status, reply.cause};
   });
 }
@@ -70,7 +70,7 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 // The last run's request may arrive after this one has begun, and would put off a fence if the host died.
 Task<> IncarnationKeeper::look_for_late_grace() {
   for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
-    co_await sleep(shared_.runtime, shared_.until_tick(kGraceLook));
+    co_await sleep(context_.runtime, context_.until_tick(kGraceLook));
     const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
     if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && grace_length_ == 0s)
       owes_grace_ = true;

@@ -10,7 +10,7 @@ class IncarnationKeeper {
  public:
   // `record`: the head's, showing the incarnation of `credential` as live. `resumed`: an earlier run of
   // the agent began it.
-  IncarnationKeeper(Shared& shared, const control::Site& site, const Credential& credential,
+  IncarnationKeeper(AgentContext& context, const control::Site& site, const Credential& credential,
                     const HeadRecord& record, bool resumed);
 
   // Beats until the device says that the incarnation is over, and returns that reply.
@@ -19,7 +19,7 @@ class IncarnationKeeper {
   bool seek_grace(Duration length);
 
   // Whether the device has answered a beat in the last few seconds.
-  bool is_heard() const { return shared_.runtime.now() - heard_ < 3s; }
+  bool is_heard() const { return context_.runtime.now() - heard_ < 3s; }
 
   const Identity& identity() const { return beats_.identity(); }
   Slots& slots() { return slots_; }
@@ -32,11 +32,11 @@ class IncarnationKeeper {
   Task<> ask_for_grace();
   Future<Reply> store_grace(DeviceTime until);
 
-  Shared& shared_;
+  AgentContext& context_;
   const Layout layout_;
   const Address record_;
   uint64_t beat_;
-  Instant heard_ = shared_.runtime.now();
+  Instant heard_ = context_.runtime.now();
   bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
   std::optional<Reply> last_word_;
   Signal rung_;    // a fence rings too, and the next beat finds it

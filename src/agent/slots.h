@@ -4,14 +4,14 @@
 // lost reply or a restart needs no handling of its own.
 #pragma once
 
-#include "agent/shared.h"
+#include "agent/context.h"
 #include "control/sweep.h"
 
 namespace tenure::agent {
 
 class Slots {
  public:
-  Slots(Shared& shared, const Layout& layout, Channel& commands, Channel& bulk);
+  Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk);
 
   void members_changed() { due_.notify(); }
   // The epoch that is open for this worker, if one is.
@@ -27,7 +27,7 @@ class Slots {
   std::bitset<kMaxSlots> unswept() const;
   std::vector<Slot> seat_newcomers();
 
-  Shared& shared_;
+  AgentContext& context_;
   const Layout& layout_;
   Channel& commands_;
   Channel& bulk_;

@@ -12,12 +12,12 @@ namespace tenure::agent {
 // One worker's stay in one slot. Random, and never 0.
 enum class Use : uint64_t {};
 
-struct Member {
+struct AgentMember {
   Use use{};
   std::string name;
   std::string version;
   uint64_t key_mark = 0;  // tells which of the head's keys its credentials came from; 0 if unknown
-  bool operator==(const Member&) const = default;
+  bool operator==(const AgentMember&) const = default;
 };
 
 // For whom an epoch of a slot is opened.
@@ -39,7 +39,7 @@ struct Attachment {
 
 // Empty after a boot.
 struct State {
-  std::map<Slot, Member> members;
+  std::map<Slot, AgentMember> members;
   std::map<DeviceIndex, Attachment> attachments;
 
   // What must be known for as long as the worker in `slot` lives. It is also kept in that worker's file.

@@ -48,63 +48,64 @@ bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Head
 
 // Reading every head record is 128 KiB at 1,024 heads. A manager's word for it is 8 bytes.
 Task<bool> is_tended(Channel& bulk, const Layout& layout) {
-  const Reply reply =
-      co_await bulk.load(control::Board::at(layout, offsetof(control::Board, tended)), sizeof(DeviceTime));
+  const Reply reply = co_await bulk.load(
+      control::ManagersBoard::at(layout, offsetof(control::ManagersBoard, tended)), sizeof(DeviceTime));
   co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < 1s;
 }
 
 // Returns whether nothing is left of what `heads` shows.
-Task<bool> sweep(const Shared& shared, const Layout& layout, Channel& bulk, const control::Heads& heads) {
+Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bulk,
+                 const control::Heads& heads) {
   const control::Swept swept =
-      co_await control::sweep_heads(bulk, layout, heads, control::random_start(shared.runtime));
+      co_await control::sweep_heads(bulk, layout, heads, control::random_start(context.runtime));
   if (swept.freed != 0) {
-    shared.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
-                                          raw(bulk.identity().device_index), swept.freed));
+    context.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
+                                           raw(bulk.identity().device_index), swept.freed));
   }
   co_return heads.ok() && swept.status == Status::kOk;
 }
 
 // Does at once what the agent's earlier runs left overdue, since this one may not live for two looks either.
-Task<> catch_up(const Shared& shared, const Layout& layout, Channel& bulk) {
+Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk) {
   const bool tended = co_await is_tended(bulk, layout);
   if (tended) co_return;
   const control::Heads heads = co_await control::read_heads(bulk, layout);
-  const Head own = shared.options.head;
-  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(shared.runtime, heads, nullptr, own)) {
-    co_await sweep(shared, layout, bulk, heads);
+  const Head own = context.options.head;
+  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context.runtime, heads, nullptr, own)) {
+    co_await sweep(context, layout, bulk, heads);
   }
 }
 
 }  // namespace
 
-Task<> sweep_up(const Shared& shared, const Layout& layout, Channel& bulk, bool succeeds) {
-  Runtime& runtime = shared.runtime;
-  const Head own = shared.options.head;
-  co_await catch_up(shared, layout, bulk);
-  Duration pause = succeeds ? kLook : shared.until_tick(shared.scan_interval());
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool succeeds) {
+  Runtime& runtime = context.runtime;
+  const Head own = context.options.head;
+  co_await catch_up(context, layout, bulk);
+  Duration pause = succeeds ? kLook : context.until_tick(context.scan_interval());
   uint64_t count = 0;
   int quick_looks = succeeds ? kQuickLooks : 0;
   for (;;) {
     co_await sleep(runtime, pause);
     // In a small cluster, one that has reason to hurry can afford to see for itself.
     bool tended = false;
-    if (pause != kLook || shared.is_large()) tended = co_await is_tended(bulk, layout);
+    if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
     if (tended) {
       pause = quick_looks > 0 && --quick_looks > 0
                   ? kLook
-                  : shared.until_tick(std::max(kTendedLook, shared.scan_interval()));
+                  : context.until_tick(std::max(kTendedLook, context.scan_interval()));
       continue;
     }
     const control::Heads first = co_await control::read_heads(bulk, layout, count);
     count = std::max<uint64_t>(count, first.records.size());
-    pause = shared.until_tick(shared.scan_interval());
+    pause = context.until_tick(context.scan_interval());
     if (!is_our_turn(first, own, 0s)) continue;
 
     co_await sleep(runtime, kLook);
     const control::Heads second = co_await control::read_heads(bulk, layout, count);
     if (!wins_lot(runtime, second, &first, own)) continue;
     bool done = false;
-    if (!in_hand(first.stale(), second.stale())) done = co_await sweep(shared, layout, bulk, second);
+    if (!in_hand(first.stale(), second.stale())) done = co_await sweep(context, layout, bulk, second);
     if (!done) pause = kLook;
   }
 }

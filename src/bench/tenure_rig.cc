@@ -191,8 +191,8 @@ class TenureRig : public Rig {
     if (earlier.running()) co_await earlier;
     earlier = {};
     for (bool again = true; again;) {
-      Task<control::Outcome> change = banned ? pool_.ban(head, 1s) : pool_.unban(head, 1s);
-      const control::Outcome outcome = co_await change;
+      Task<control::ChangeOutcome> change = banned ? pool_.ban(head, 1s) : pool_.unban(head, 1s);
+      const control::ChangeOutcome outcome = co_await change;
       again = !outcome.complete() && bans_[raw(head)].wanted == banned;
     }
   }

@@ -58,7 +58,7 @@ std::string describe(const cluster::HostConfig& host) {
   return fmt::format("{} (head {})", host.name, raw(host.head));
 }
 
-std::string explain_shortfall(const cluster::Path& dir, control::Outcome outcome) {
+std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome) {
   if (outcome.saved || !outcome.recorded) return outcome.shortfall();
   Console console({.dir = dir});
   const std::vector<control::DeviceReport> reports =
@@ -75,7 +75,7 @@ std::string explain_shortfall(const cluster::Path& dir, control::Outcome outcome
                           outcome.shortfall(), causes)));
 }
 
-int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,
+int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
              nlohmann::json facts) {
   if (common.json) {
     facts["complete"] = outcome.complete();

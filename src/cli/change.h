@@ -47,10 +47,10 @@ CLI::Option* add_time(CLI::App& app, const std::string& name, Time& time, const 
 std::string describe(const cluster::HostConfig& host);
 
 // Why a change is not complete. If no manager saved it, this asks the devices what the managers say.
-std::string explain_shortfall(const cluster::Path& dir, control::Outcome outcome);
+std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome);
 
 // Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
-int conclude(const Common& common, const control::Outcome& outcome, const std::string& done,
+int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
              nlohmann::json facts);
 
 }  // namespace tenure::cli

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "agent/messages.h"
+#include "agent_link/messages.h"
 #include "cli/change.h"
 #include "cli/options.h"
 #include "cluster/keys.h"

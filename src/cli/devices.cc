@@ -33,13 +33,13 @@ class DeviceConsole {
         blocks_(console_.config.device(flags.index.value_or(0)).blocks) {}
 
   unsigned index() const { return raw(index_); }
-  control::Outcome set_draining(bool draining) {
+  control::ChangeOutcome set_draining(bool draining) {
     return console_.loop.run(console_.pool.set_draining(index_, draining));
   }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
   void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
-    control::Port& port = console_.pool.port(index_);
+    control::ManagerPort& port = console_.pool.port(index_);
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
       if (heads.of(head).owned == 0) continue;
       offers::Request request{.incarnation = heads.of(head).tenancy.number(),
@@ -84,7 +84,7 @@ BlockCount held_in(const control::Heads& heads) {
 
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
-  const control::Outcome outcome = device.set_draining(true);
+  const control::ChangeOutcome outcome = device.set_draining(true);
   if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
@@ -141,7 +141,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   if (!flags.force) refuse_if_held(device.look(), device.index());
 
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
-  const control::Outcome outcome = device.set_draining(true);
+  const control::ChangeOutcome outcome = device.set_draining(true);
   if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
   const control::Heads heads = device.look();
   if (!flags.force) refuse_if_held(heads, device.index());

@@ -1,7 +1,7 @@
 // `tenure extent add`, `release`, `reclaim` and `list`.
 #include <fmt/format.h>
 
-#include "agent/messages.h"
+#include "agent_link/messages.h"
 #include "base/text.h"
 #include "cli/change.h"
 #include "cli/options.h"

@@ -6,7 +6,7 @@
 namespace tenure::cli {
 namespace {
 
-using Change = std::function<Task<control::Outcome>(control::Operator&, Head, Duration)>;
+using Change = std::function<Task<control::ChangeOutcome>(control::Operator&, Head, Duration)>;
 
 std::function<Action(CLI::App&)> on_one_host(const Change& change, const std::string& result) {
   return [=](CLI::App& app) -> Action {
@@ -16,20 +16,21 @@ std::function<Action(CLI::App&)> on_one_host(const Change& change, const std::st
     return [=](const Common& common) {
       Console console(common);
       const cluster::HostConfig& host = console.config.host(options->host);
-      const control::Outcome outcome = console.loop.run(change(console.pool, host.head, options->timeout));
+      const control::ChangeOutcome outcome =
+          console.loop.run(change(console.pool, host.head, options->timeout));
       return conclude(common, outcome, fmt::format("{} {}.", describe(host), result),
                       {{"head", host.head}, {"name", host.name}});
     };
   };
 }
 
-Task<control::Outcome> fence(control::Operator& pool, Head head, Duration timeout) {
+Task<control::ChangeOutcome> fence(control::Operator& pool, Head head, Duration timeout) {
   return pool.fence(head, FenceCause::kOperator, timeout);
 }
 
 // A running agent needs a moment to notice, and until then its workers would be told that they are banned.
-Task<control::Outcome> unban(control::Operator& pool, Head head, Duration timeout) {
-  control::Outcome outcome = co_await pool.unban(head, timeout);
+Task<control::ChangeOutcome> unban(control::Operator& pool, Head head, Duration timeout) {
+  control::ChangeOutcome outcome = co_await pool.unban(head, timeout);
   const auto is_back = [head](const control::DeviceStatus& device) {
     return device.heads.is_removed() || device.heads.of(head).tenancy.is_live();
   };

@@ -67,8 +67,8 @@ class HostOnPool {
   bool complete() const { return shortfall_.empty(); }
 
  private:
-  void change(Task<control::Outcome> task) {
-    const control::Outcome outcome = loop_.run(std::move(task));
+  void change(Task<control::ChangeOutcome> task) {
+    const control::ChangeOutcome outcome = loop_.run(std::move(task));
     if (!outcome.complete()) shortfall_ = explain_shortfall(dir_, outcome);
     if (!outcome.recorded) conclude();
   }

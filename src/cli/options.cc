@@ -5,7 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
-#include "agent/messages.h"
+#include "agent_link/messages.h"
 #include "base/text.h"
 #include "cluster/toml.h"
 

@@ -31,7 +31,7 @@ std::string default_in_words(std::optional<BlockCount> blocks) {
 int set_default(const Common& common, const std::string& size, Duration timeout) {
   Console console(common);
   const std::optional<BlockCount> blocks = parse_quota(size);
-  const control::Outcome outcome = console.loop.run(console.pool.set_default_quota(blocks, timeout));
+  const control::ChangeOutcome outcome = console.loop.run(console.pool.set_default_quota(blocks, timeout));
   return conclude(common, outcome, default_in_words(blocks), {{"default_quota", or_null(blocks)}});
 }
 
@@ -65,7 +65,7 @@ int quota(const Common& common, const QuotaOptions& options) {
   Console console(common);
   const cluster::HostConfig& host = console.config.host(options.host);
   std::optional<BlockCount> blocks;
-  control::Outcome outcome{.recorded = true, .saved = true};
+  control::ChangeOutcome outcome{.recorded = true, .saved = true};
   if (options.size) {
     blocks = parse_quota(*options.size);
     outcome = console.loop.run(console.pool.set_quota(host.head, blocks, options.timeout));

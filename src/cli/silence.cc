@@ -13,7 +13,7 @@ struct SilenceOptions : ChangeOptions {
 
 int silence(const Common& common, const SilenceOptions& options) {
   Console console(common);
-  control::Outcome outcome{.recorded = true, .saved = true};
+  control::ChangeOutcome outcome{.recorded = true, .saved = true};
   if (options.silence) {
     outcome = console.loop.run(console.pool.set_silence(*options.silence, options.timeout));
   } else if (options.suspension) {

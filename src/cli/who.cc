@@ -88,7 +88,7 @@ BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const
 Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock block) {
   net::Loop loop;
   control::Operator pool(loop, config);
-  control::Port& port = pool.port(device);
+  control::ManagerPort& port = pool.port(device);
   Present present;
   const auto read = [&]<typename Record>(const Region<Record>& region, uint64_t index) {
     const auto loaded = loop.run(control::read_region(port.reader, Region<Record>{region.at(index), 1}, 1));

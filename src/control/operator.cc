@@ -97,7 +97,7 @@ class FenceOrder {
 
 }  // namespace
 
-std::string Outcome::shortfall() const {
+std::string ChangeOutcome::shortfall() const {
   std::string text;
   for (const Unreached& device : unreached) {
     text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
@@ -117,23 +117,23 @@ Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& man
   replicas_.extend(sites);
 }
 
-Task<Outcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
+Task<ChangeOutcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
   return change(FenceOrder(runtime_, head, cause), false, timeout);
 }
 
-Task<Outcome> Operator::ban(Head head, Duration timeout) {
+Task<ChangeOutcome> Operator::ban(Head head, Duration timeout) {
   return change(assign(head, &HeadPolicy::banned, 1), true, timeout);
 }
 
-Task<Outcome> Operator::unban(Head head, Duration timeout) {
+Task<ChangeOutcome> Operator::unban(Head head, Duration timeout) {
   return change(assign(head, &HeadPolicy::banned, 0), true, timeout);
 }
 
-Task<Outcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
+Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
   return change(assign(head, &HeadPolicy::quota, quota_value(blocks)), true, timeout, {head});
 }
 
-Task<Outcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
+Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
   auto edit = [value = quota_value(blocks), assignment = Assignment()](Policy& policy,
                                                                        const Copies& /*copies*/) mutable {
     assignment.apply(policy, policy.default_quota, value);
@@ -143,7 +143,7 @@ Task<Outcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Dura
   return change(edit, true, timeout, std::move(all));
 }
 
-Task<Outcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
+Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
   check(head);
   auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
     Setting& quota = policy.heads[head].quota;
@@ -153,7 +153,7 @@ Task<Outcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
   return change(edit, true, timeout, {head});
 }
 
-Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
+Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
   auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
                                                                                const Copies& copies) mutable {
     Setting& floor = policy.heads[head].key_floor;
@@ -164,7 +164,7 @@ Task<Outcome> Operator::revoke_keys(Head head, uint32_t generation, Duration tim
   return change(std::move(edit), true, timeout);
 }
 
-Task<Outcome> Operator::set_draining(DeviceIndex device, bool draining, Duration timeout) {
+Task<ChangeOutcome> Operator::set_draining(DeviceIndex device, bool draining, Duration timeout) {
   auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
     const uint32_t bit = 1U << raw(device);
     assignment.apply(policy, policy.draining, (policy.draining.value() & ~bit) | (draining ? bit : 0));
@@ -172,7 +172,7 @@ Task<Outcome> Operator::set_draining(DeviceIndex device, bool draining, Duration
   return change(edit, true, timeout);
 }
 
-Task<Outcome> Operator::set_silence(Duration silence, Duration timeout) {
+Task<ChangeOutcome> Operator::set_silence(Duration silence, Duration timeout) {
   if (silence < kShortestSilence || silence > kLongestSilence) {
     throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
   }
@@ -182,7 +182,7 @@ Task<Outcome> Operator::set_silence(Duration silence, Duration timeout) {
   return change(edit, true, timeout);
 }
 
-Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
+Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout) {
   if (period < 0s || period > kLongestSilence) {
     throw std::invalid_argument("a suspension lasts at most 24 hours");
   }
@@ -196,8 +196,9 @@ Task<Outcome> Operator::suspend_silence(Duration period, Duration timeout) {
   return change(edit, true, timeout);
 }
 
-Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited) {
-  Outcome outcome;
+Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
+                                     std::vector<Head> limited) {
+  ChangeOutcome outcome;
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
     if (!replicas_.sites()[device].removed) outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
   }
@@ -207,7 +208,7 @@ Task<Outcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std
   co_return outcome;
 }
 
-Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Outcome& outcome) {
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
   Policy policy;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
@@ -247,13 +248,15 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
 // Managers have no address: they learn of the question, and answer it, through a device.
 Task<bool> Operator::ask_for_disk(const Copies& copies) {
   const auto copy = std::ranges::find_if(copies, &Replica::serves);
-  const Port& port = replicas_.ports()[copy - copies.begin()];
+  const ManagerPort& port = replicas_.ports()[copy - copies.begin()];
   Channel channel = port.pinned(copy->heads.id, Purpose::kBulk);
   const DeviceTime asked = copy->heads.now;
-  Reply reply = co_await channel.store(Board::at(port.layout, offsetof(Board, asked)), bytes_of(asked));
+  Reply reply =
+      co_await channel.store(ManagersBoard::at(port.layout, offsetof(ManagersBoard, asked)), bytes_of(asked));
   for (unsigned poll = 0; reply.ok() && poll < kDiskPolls; ++poll) {
     co_await sleep(runtime_, kDiskPoll);
-    reply = co_await channel.load(Board::at(port.layout, offsetof(Board, saved)), sizeof(DeviceTime));
+    reply = co_await channel.load(ManagersBoard::at(port.layout, offsetof(ManagersBoard, saved)),
+                                  sizeof(DeviceTime));
     if (reply.ok() && read_as<DeviceTime>(reply.payload) >= asked) co_return true;
   }
   co_return false;

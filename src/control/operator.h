@@ -1,7 +1,7 @@
 // What commands do to a pool, with the managers' key:
 //
 //   control::Operator op(loop, config);
-//   const control::Outcome outcome = loop.run(op.fence(Head{3}));
+//   const control::ChangeOutcome outcome = loop.run(op.fence(Head{3}));
 //
 // Every call ends by its timeout, and says which devices it could not reach. Calls may overlap, and must end
 // or be destroyed before the Operator is. A value out of range is std::invalid_argument.
@@ -16,7 +16,7 @@ struct Unreached {
   Status why = Status::kBroken;
 };
 
-struct Outcome {
+struct ChangeOutcome {
   std::vector<Unreached> unreached;
   bool recorded = false;  // some device has it, so managers finish it when the others return
   bool saved = false;     // a manager's disk has it too, or it needs none
@@ -70,25 +70,25 @@ class Operator {
 
   // Changes keep trying until they are complete.
   // Fences the incarnation that each device has now. `cause` is kOperator or kReclaim. It needs no manager.
-  Task<Outcome> fence(Head head, FenceCause cause = FenceCause::kOperator, Duration timeout = kTimeout);
-  Task<Outcome> ban(Head head, Duration timeout = kTimeout);
-  Task<Outcome> unban(Head head, Duration timeout = kTimeout);
-  Task<Outcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  Task<ChangeOutcome> fence(Head head, FenceCause cause = FenceCause::kOperator, Duration timeout = kTimeout);
+  Task<ChangeOutcome> ban(Head head, Duration timeout = kTimeout);
+  Task<ChangeOutcome> unban(Head head, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // For every head that has none of its own.
-  Task<Outcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // A drained head has a quota of 0, and gets its own back afterwards. set_quota also ends a drain.
-  Task<Outcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
   // Refuses the head's keys below `generation` for good, and fences it.
-  Task<Outcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
+  Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   // A draining device grants no claims. Those that it has stay.
-  Task<Outcome> set_draining(DeviceIndex device, bool draining, Duration timeout = kTimeout);
-  Task<Outcome> set_silence(Duration silence, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_draining(DeviceIndex device, bool draining, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
-  Task<Outcome> suspend_silence(Duration period, Duration timeout = kTimeout);
+  Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
 
   Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.
-  Port& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
+  ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
 
  private:
   // Makes the policy as the caller wants it. It runs after each reading of the devices, until it changes
@@ -96,8 +96,8 @@ class Operator {
   using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
 
   // `limited` are the heads whose quota it changes.
-  Task<Outcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {});
-  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Outcome& outcome);
+  Task<ChangeOutcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {});
+  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome);
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;

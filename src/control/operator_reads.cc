@@ -8,7 +8,7 @@
 namespace tenure::control {
 namespace {
 
-Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
+Task<Loaded<WorkerStatus>> read_workers(ManagerPort& port, const Heads& heads) {
   const uint64_t count = heads.records.size() * kMaxSlots;
   const Loaded<SlotRecord> slots = co_await read_region(port.reader, port.layout.slots, count);
   Loaded<WorkerStatus> workers{slots.status};
@@ -35,7 +35,7 @@ Task<Loaded<WorkerStatus>> read_workers(Port& port, const Heads& heads) {
   co_return workers;
 }
 
-Task<DeviceStatus> read_device(Port& port, Policy& policy) {
+Task<DeviceStatus> read_device(ManagerPort& port, Policy& policy) {
   Replica copy = co_await read_replica(port.reader, port.layout);
   Policy own = copy.ok() ? copy.policy() : Policy();
   policy.merge(own);
@@ -75,7 +75,7 @@ Duration PoolStatus::suspension() const {
 Task<PoolStatus> Operator::status(Duration timeout) {
   PoolStatus pool;
   std::vector<Task<std::optional<DeviceStatus>>> reads;
-  for (Port& port : replicas_.ports()) {
+  for (ManagerPort& port : replicas_.ports()) {
     reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));
   }
   for (size_t index = 0; index < reads.size(); ++index) {

@@ -68,7 +68,7 @@ struct Policy {
 };
 
 // The first words of ControlHeader::managers.
-struct Board {
+struct ManagersBoard {
   PoolPolicy policy;
   DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
   DeviceTime saved;  // the latest `asked` that a manager has served
@@ -78,7 +78,9 @@ struct Board {
   uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
   Setting draining;
 
-  static Board of(const ControlHeader& header) { return read_as<Board>(bytes_of(header.managers)); }
+  static ManagersBoard of(const ControlHeader& header) {
+    return read_as<ManagersBoard>(bytes_of(header.managers));
+  }
   static Address at(const Layout& layout, size_t offset) {
     return layout.header.start + offsetof(ControlHeader, managers) + offset;
   }

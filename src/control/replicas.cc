@@ -88,7 +88,7 @@ class Settlement {
   void fail(size_t device, Status why) { copies_[device] = {.heads = {why}}; }
 
   Task<> read(size_t device) {
-    Port& port = ports_[device];
+    ManagerPort& port = ports_[device];
     const Duration limit = port.reader.seems_down(1s) ? kReadLimitIfDown : kReadLimit;
     Task<std::optional<Replica>> reading =
         within(port.reader.runtime(), limit, read_replica(port.reader, port.layout));
@@ -144,15 +144,16 @@ class Settlement {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
     std::vector<Cas> writes = shares_too_high(device);
-    const Board board = Board::of(copy.heads.header);
-    raise_to(writes, Board::at(layout, offsetof(Board, default_quota)), board.default_quota,
+    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, default_quota)), board.default_quota,
              policy_.default_quota);
-    raise_to(writes, Board::at(layout, offsetof(Board, draining)), board.draining, policy_.draining);
+    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, draining)), board.draining,
+             policy_.draining);
     if (copy.admitting() && admission(device).desired != copy.heads.header.admitting) {
       writes.push_back(admission(device));
     }
     for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
-      raise_to(writes, Board::at(layout, offsetof(Board, policy) + index * sizeof(Setting)),
+      raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, policy) + index * sizeof(Setting)),
                read_as<Setting>(bytes_of(board.policy), index),
                read_as<Setting>(bytes_of(policy_.pool), index));
     }
@@ -173,9 +174,10 @@ class Settlement {
     const Cas admit = admission(device);
     if (survivor_) return admit;
     if (party_ == kOperator) return std::nullopt;
-    const Board board = Board::of(copies_[device].heads.header);
+    const ManagersBoard board = ManagersBoard::of(copies_[device].heads.header);
     if (board.merged.at(raw(party_)) == 0) {
-      return Cas{Board::at(layout, offsetof(Board, merged) + raw(party_) * sizeof(uint64_t)), 0, 1};
+      return Cas{ManagersBoard::at(layout, offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t)),
+                 0, 1};
     }
     const auto merged = std::span(board.merged).first(managers_);
     return std::ranges::count(merged, 0) == 0 ? std::optional(admit) : std::nullopt;
@@ -207,7 +209,7 @@ class Settlement {
     if (status != Status::kOk) fail(device, status);
   }
 
-  std::deque<Port>& ports_;
+  std::deque<ManagerPort>& ports_;
   Policy& policy_;
   const Head party_;
   const unsigned managers_;
@@ -228,7 +230,7 @@ Credential for_memory(Credential credential, DeviceId id) {
 }  // namespace
 
 Policy Replica::policy() const {
-  const Board board = Board::of(heads.header);
+  const ManagersBoard board = ManagersBoard::of(heads.header);
   Policy policy{.pool = board.policy, .default_quota = board.default_quota, .draining = board.draining};
   for (size_t head = 0; head < records.size(); ++head) {
     const PolicyRecord& record = records[head];
@@ -254,7 +256,7 @@ Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) 
           seen.changed_to(limit).bits()};
 }
 
-Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
+ManagerPort::ManagerPort(Runtime& runtime, const Site& where, const Credential& credential)
     : site(where),
       layout(where.blocks),
       reader(runtime, where.tcp(), for_memory(credential.for_purpose(Purpose::kBulk), kAnyMemory)),
@@ -262,11 +264,11 @@ Port::Port(Runtime& runtime, const Site& where, const Credential& credential)
   if (site.removed) reader.shut(Status::kRemoved, FenceCause::kNone);
 }
 
-Channel Port::pinned(DeviceId id, Purpose purpose) const {
+Channel ManagerPort::pinned(DeviceId id, Purpose purpose) const {
   return {reader.runtime(), site.tcp(), for_memory(credential_.for_purpose(purpose), id)};
 }
 
-Task<Status> Port::fence(DeviceId id, std::vector<Fence> fences) const {
+Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
   Channel channel = pinned(id, Purpose::kWatch);
   std::vector<Future<Reply>> replies;
   replies.reserve(fences.size());

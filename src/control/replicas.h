@@ -25,9 +25,9 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout);
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
 
 // One device, for a party with the managers' key.
-class Port {
+class ManagerPort {
  public:
-  Port(Runtime& runtime, const Site& where, const Credential& credential);
+  ManagerPort(Runtime& runtime, const Site& where, const Credential& credential);
 
   // A channel that fails with kWrongDevice once the memory `id` is gone. Whatever was decided from a read
   // goes through one of these, since incarnations and policy start over in new memory.
@@ -52,8 +52,8 @@ class Replicas {
 
   // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.
   void extend(std::span<const Site> sites);
-  std::deque<Port>& ports() { return ports_; }
-  const std::deque<Port>& ports() const { return ports_; }
+  std::deque<ManagerPort>& ports() { return ports_; }
+  const std::deque<ManagerPort>& ports() const { return ports_; }
   const std::vector<Site>& sites() const { return sites_; }
 
   // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
@@ -65,7 +65,7 @@ class Replicas {
   Runtime& runtime_;
   const Credential credential_;
   const unsigned managers_;
-  std::deque<Port> ports_;
+  std::deque<ManagerPort> ports_;
   std::vector<Site> sites_;
 };
 

@@ -104,7 +104,7 @@ class Round {
   }
 
   Task<> lower_and_count(size_t device, Channel& channel) {
-    const Port& port = replicas_.ports()[device];
+    const ManagerPort& port = replicas_.ports()[device];
     Replica& copy = copies_[device];
     co_await write(device, channel);
     if (wanted_.empty()) co_return;

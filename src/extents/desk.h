@@ -46,7 +46,7 @@ class Desk {
     offers::Offer offer;
   };
 
-  control::Port& port(size_t device) { return pool_.port(static_cast<DeviceIndex>(device)); }
+  control::ManagerPort& port(size_t device) { return pool_.port(static_cast<DeviceIndex>(device)); }
   template <typename T>
   static T reached(std::optional<T> answer, size_t device) {
     if (!answer) unreachable(device);

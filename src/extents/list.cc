@@ -36,7 +36,7 @@ Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
 }
 
 Task<std::optional<Extent>> Desk::describe(Head head, Found found) {
-  control::Port& on = pool_.port(found.device);
+  control::ManagerPort& on = pool_.port(found.device);
   const offers::Terms& terms = found.offer.terms;
   Extent extent{raw(head),
                 raw(found.device),
@@ -60,7 +60,7 @@ Task<std::optional<Extent>> Desk::describe(Head head, Found found) {
 }
 
 Task<> Desk::list_device(DeviceIndex device, control::Heads heads, Listing& listing) {
-  control::Port& on = pool_.port(device);
+  control::ManagerPort& on = pool_.port(device);
   for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
     const Tenancy<Incarnation> tenancy = heads.records[raw(head)].tenancy;
     if (!tenancy.is_live()) continue;

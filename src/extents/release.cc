@@ -60,7 +60,7 @@ Task<bool> Desk::withdraw_by_tag(Head head, std::string tag) {
       if (offer.terms.tag.view() != tag) continue;
       if (first) first_seen.emplace(found.device, offer.terms.deadline);
       if (!offer.is_open() || !first_seen.contains({found.device, offer.terms.deadline})) continue;
-      control::Port& on = pool_.port(found.device);
+      control::ManagerPort& on = pool_.port(found.device);
       bool withdrawn = false;
       if (offer.state.stage() == OfferStage::kReady)
         withdrawn = co_await offers::withdraw(on.reader, on.layout, offer);
@@ -130,7 +130,7 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
   if (!known) known = co_await withdraw_by_tag(head, order.tag);
   std::vector<Posted> planned = co_await plan_release(head, order);
   for (Posted& posted : planned) {
-    control::Port& on = pool_.port(posted.device);
+    control::ManagerPort& on = pool_.port(posted.device);
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
     if (status == Status::kQuota) {
@@ -163,7 +163,7 @@ Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {
 }
 
 Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
-  control::Port& on = pool_.port(device);
+  control::ManagerPort& on = pool_.port(device);
   auto reading = request.wish == Wish::kTag ? offers::read_standing(on.reader, on.layout, head)
                                             : offers::read_inbox(on.reader, on.layout, head, false);
   auto read = co_await reading;
@@ -197,7 +197,7 @@ Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
 }
 
 Task<> Desk::reclaim(Head head) {
-  const control::Outcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
+  const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
   if (!outcome.complete()) worker::unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
     while (!port(device).site.removed) {

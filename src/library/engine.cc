@@ -44,7 +44,7 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
       driver_.finish(joined_);
     });
   };
-  agent::Client::Events events;
+  agent::AgentLink::Events events;
   events.granted = [this, give_up_after](const Grant& grant) {
     driver_.mutex.assume_held();
     const bool first = credentials_in(client_.router().grant()) == 0;

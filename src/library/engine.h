@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "agent/client.h"
+#include "agent_link/agent_link.h"
 #include "library/driver.h"
 #include "tenure/tenure.h"
 #include "worker/client.h"
@@ -151,7 +151,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   std::string join_obstacle_ ABSL_GUARDED_BY(driver_.mutex) = "no answer";
   Runtime::Timer join_deadline_ ABSL_GUARDED_BY(driver_.mutex);
   bool closing_ ABSL_GUARDED_BY(driver_.mutex) = false;
-  std::optional<agent::Client> agent_ ABSL_GUARDED_BY(driver_.mutex);
+  std::optional<agent::AgentLink> agent_ ABSL_GUARDED_BY(driver_.mutex);
 };
 
 }  // namespace tenure::library

@@ -17,15 +17,15 @@ constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
 
-DeviceManager::DeviceManager(control::Port& port, ManagerEnvironment& environment, Signal& policy_due,
+DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due,
                              control::Start sweep_start)
     : runtime_(port.reader.runtime()),
       port_(port),
       environment_(environment),
       policy_due_(policy_due),
       sweep_start_(sweep_start),
-      polls_(port.pinned(control::Port::kAnyMemory, Purpose::kWatch)),
-      chores_(port.pinned(control::Port::kAnyMemory, Purpose::kBulk)),
+      polls_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch)),
+      chores_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kBulk)),
       offers_(chores_, port.layout),
       sweep_due_(runtime_),
       link_broke_(runtime_) {
@@ -71,11 +71,11 @@ Task<> DeviceManager::watch() {
 
 void DeviceManager::take_in(control::Heads poll, bool reconnected) {
   if (poll.status != latest_.status) report(poll.ok() ? "connected" : std::string(explain(poll.status)));
-  const control::Board before = control::Board::of(latest_.header);
+  const control::ManagersBoard before = control::ManagersBoard::of(latest_.header);
   const BlockCount stale_before = latest_.stale();
   latest_ = std::move(poll);
   if (!latest_.ok()) return;
-  const control::Board board = control::Board::of(latest_.header);
+  const control::ManagersBoard board = control::ManagersBoard::of(latest_.header);
   if (reconnected || latest_.header.admitting == 0 || board.asked != before.asked ||
       board.asked > board.saved) {
     policy_due_.notify();
@@ -84,8 +84,9 @@ void DeviceManager::take_in(control::Heads poll, bool reconnected) {
   if (work) sweep_due_.notify();
   if (!work || latest_.stale() < stale_before) gained_at_ = latest_.now;
   if (latest_.now - board.tended >= kTendedInterval && is_coping()) {
-    std::ignore = polls_.store(control::Board::at(port_.layout, offsetof(control::Board, tended)),
-                               bytes_of(latest_.now));
+    std::ignore =
+        polls_.store(control::ManagersBoard::at(port_.layout, offsetof(control::ManagersBoard, tended)),
+                     bytes_of(latest_.now));
   }
 }
 

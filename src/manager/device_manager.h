@@ -11,7 +11,7 @@ namespace tenure::manager {
 class DeviceManager {
  public:
   // Notifies `policy_due` when the device may lack some of the policy, or have news of it.
-  DeviceManager(control::Port& port, ManagerEnvironment& environment, Signal& policy_due,
+  DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due,
                 control::Start sweep_start);
 
   const control::Heads& latest_poll() const { return latest_; }
@@ -25,7 +25,7 @@ class DeviceManager {
   void report(const std::string& event);
 
   Runtime& runtime_;
-  control::Port& port_;
+  control::ManagerPort& port_;
   ManagerEnvironment& environment_;
   Signal& policy_due_;
   const control::Start sweep_start_;

@@ -58,7 +58,9 @@ Task<> FairShares::play_round() {
   std::vector<Task<std::optional<Reading>>> reads;
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
     // One device is enough to learn which workers are caches.
-    const auto is_down = [](const control::Port& port) { return port.reader.seems_down(kDevicePatience); };
+    const auto is_down = [](const control::ManagerPort& port) {
+      return port.reader.seems_down(kDevicePatience);
+    };
     const bool first = std::all_of(replicas_.ports().begin(),
                                    replicas_.ports().begin() + static_cast<ptrdiff_t>(device), is_down);
     reads.push_back(control::within(runtime_, kDevicePatience, read(device, first)));
@@ -89,7 +91,7 @@ Task<> FairShares::play_round() {
 }
 
 Task<FairShares::Reading> FairShares::read(size_t device, bool every_record) {
-  control::Port& port = replicas_.ports()[device];
+  control::ManagerPort& port = replicas_.ports()[device];
   Reading reading;
   if (port.reader.seems_down(kDevicePatience)) co_return reading;
   reading.heads = co_await control::read_heads(port.reader, port.layout);
@@ -164,17 +166,18 @@ PoolUsage FairShares::usage_in(const std::vector<Reading>& readings) const {
 // Two managers at once would be safe, but would ask for the same room twice. So each leaves the work to the
 // one that last dated the board, for as long as that one goes on.
 Task<bool> FairShares::take_turn(size_t device, const control::Heads& heads) {
-  const DatedCount seen(control::Board::of(heads.header).sharing);
+  const DatedCount seen(control::ManagersBoard::of(heads.header).sharing);
   if (seen != turn_ && seen.age(heads.now) < kTurnLasts) co_return false;
-  control::Port& port = replicas_.ports()[device];
+  control::ManagerPort& port = replicas_.ports()[device];
   turn_ = DatedCount(heads.now, runtime_.random() % kMaxClaimBlocks);
   const Reply reply = co_await port.reader.cas(
-      control::Board::at(port.layout, offsetof(control::Board, sharing)), seen.bits(), turn_.bits());
+      control::ManagersBoard::at(port.layout, offsetof(control::ManagersBoard, sharing)), seen.bits(),
+      turn_.bits());
   co_return won(reply);
 }
 
 Task<bool> FairShares::carry_out(size_t device, const Reading& reading, const DevicePlan& plan) {
-  control::Port& port = replicas_.ports()[device];
+  control::ManagerPort& port = replicas_.ports()[device];
   // A CAS that misses tells what stands, so a second batch mends what another manager or a restart left.
   for (int pass = 0; pass < 2 && plan.kept > 0; ++pass) {
     std::vector<Head> heads;

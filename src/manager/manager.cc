@@ -64,14 +64,15 @@ Task<> Manager::keep_policy() {
     }
     on_disk_ = policy_;
     for (size_t device = 0; device < questions.size(); ++device) {
-      const control::Board board = control::Board::of(questions[device].header);
+      const control::ManagersBoard board = control::ManagersBoard::of(questions[device].header);
       if (board.asked <= board.saved || !copies[device].ok() ||
           copies[device].heads.id != questions[device].id) {
         continue;
       }
-      control::Port& port = replicas_.ports()[device];
-      co_await port.reader.store(control::Board::at(port.layout, offsetof(control::Board, saved)),
-                                 bytes_of(board.asked));
+      control::ManagerPort& port = replicas_.ports()[device];
+      co_await port.reader.store(
+          control::ManagersBoard::at(port.layout, offsetof(control::ManagersBoard, saved)),
+          bytes_of(board.asked));
     }
   }
 }

@@ -13,7 +13,7 @@ namespace {
 
 constexpr Head kHead{5};
 
-struct Disk : ManagerEnvironment {
+struct FakeDisk : ManagerEnvironment {
   bool save(const control::Policy& saved) override {
     if (!full) policy = saved;
     return !full;
@@ -28,19 +28,19 @@ class ManagerTest : public testing::Test {
     pool.add(1024);
     pool.add(1024);
   }
-  std::unique_ptr<Manager> start(Disk& its) {
+  std::unique_ptr<Manager> start(FakeDisk& its) {
     return std::make_unique<Manager>(pool, ManagerOptions{.managers = 2, .devices = pool.sites}, its,
                                      its.policy);
   }
   template <typename Change>
-  control::Outcome command(Change change) {
+  control::ChangeOutcome command(Change change) {
     control::Operator op(pool, pool.sites, {});
     return pool.run(change(op));
   }
-  control::Outcome fence() {
+  control::ChangeOutcome fence() {
     return command([](control::Operator& op) { return op.fence(kHead); });
   }
-  control::Outcome set_quota(BlockCount blocks) {
+  control::ChangeOutcome set_quota(BlockCount blocks) {
     return command([=](control::Operator& op) { return op.set_quota(kHead, blocks); });
   }
   PolicyRecord policy_on(size_t device) {
@@ -68,7 +68,7 @@ class ManagerTest : public testing::Test {
   }
 
   control::TestPool pool;
-  Disk disk;
+  FakeDisk disk;
 };
 
 TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) {
@@ -97,7 +97,7 @@ TEST_F(ManagerTest, SweepsWhatItMissedAsSoonAsABrokenLinkIsBack) {
 TEST_F(ManagerTest, AChangeIsNotCompleteUntilADiskHasIt) {
   const auto manager = start(disk);
   disk.full = true;
-  const control::Outcome outcome = set_quota(10);
+  const control::ChangeOutcome outcome = set_quota(10);
   EXPECT_TRUE(outcome.recorded && outcome.unreached.empty() && !outcome.complete());
   disk.full = false;
   EXPECT_TRUE(set_quota(10).complete());
@@ -167,7 +167,7 @@ TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
     control::Policy old;
     const std::vector<control::Replica> copies = pool.run(late.settle(old));
     control::Operator op(pool, pool.sites, {});
-    Task<control::Outcome> change = op.set_quota(kHead, 100);
+    Task<control::ChangeOutcome> change = op.set_quota(kHead, 100);
     pool.pass(lead);
     pool.run(control::share_out(late, old, copies, {kHead}));
     ASSERT_TRUE(pool.run(std::move(change)).complete());
@@ -188,7 +188,7 @@ TEST_F(ManagerTest, WithADeviceAwayAQuotaCanBeLoweredOrLiftedButNotRaised) {
 }
 
 TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {
-  Disk stopped;
+  FakeDisk stopped;
   pool.down[1] = true;
   {
     const auto manager = start(stopped);

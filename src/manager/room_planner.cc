@@ -25,7 +25,7 @@ BlockCount faded(BlockCount gain) { return gain * 3 / 4; }
 BlockCount sum_of(const BySlot& counts) { return std::reduce(counts.begin(), counts.end()); }
 
 // Room to be made. The largest claim must find its part of it on one device.
-struct Room {
+struct NeededRoom {
   BlockCount total = 0;
   BlockCount largest = 0;
 
@@ -171,14 +171,14 @@ class RoomPlanner::Round {
   void make_room_under_quota(Host& host) {
     if (!host.usage->quota) return;
     const BlockCount quota = *host.usage->quota;
-    Room room;
+    NeededRoom room;
     room.add(host.live_wants, beyond(quota, host.held - host.cached), host.live_gain);
     BlockCount wanted = host.spare = beyond(host.held + room.total, quota);
     for (size_t device = 0; device < devices_.size(); ++device) ask(host, device, true, wanted, wanted);
   }
 
   void make_room_for_live_claims() {
-    Room room;
+    NeededRoom room;
     for (Host& host : hosts_) {
       host.spare = host.cached;
       if (host.wants_live) room.add(host.live_wants, host.headroom, host.live_gain);
@@ -197,7 +197,7 @@ class RoomPlanner::Round {
     const std::optional<double> level = control::fair_level(capacity_ - slack, appetites);
     if (!level) return;
 
-    Room room;
+    NeededRoom room;
     BlockCount owed = 0;
     for (Host& host : hosts_) {
       const BlockCount share = control::share_at(*level, host.usage->weight);
@@ -222,7 +222,7 @@ class RoomPlanner::Round {
   }
 
   // How much of the room to make on each device: in proportion to what is free there, or could be asked for.
-  std::vector<BlockCount> spread(Room room, bool caches_only) const {
+  std::vector<BlockCount> spread(NeededRoom room, bool caches_only) const {
     std::vector<BlockCount> within_reach;
     for (size_t device = 0; device < devices_.size(); ++device) {
       BlockCount& blocks = within_reach.emplace_back(devices_[device].free);

@@ -15,7 +15,7 @@ void Silence::start_over() {
 }
 
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
-  const control::PoolPolicy policy = control::Board::of(poll.header).policy;
+  const control::PoolPolicy policy = control::ManagersBoard::of(poll.header).policy;
   if (std::exchange(device_, poll.id) != poll.id || poll.now < policy.suspension_end()) heads_.clear();
   const bool counts = !std::exchange(interrupted_, false);
 

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "agent/daemon.h"
-#include "agent/query.h"
+#include "agent_link/query.h"
 #include "monitor/metrics.h"
 #include "monitor/mirror.h"
 #include "monitor/monitor.h"

@@ -21,7 +21,7 @@ struct Suspect {
 
 class LeakSearch {
  public:
-  LeakSearch(std::deque<control::Port>& ports, control::ServiceLinks& services, CheckOptions options)
+  LeakSearch(std::deque<control::ManagerPort>& ports, control::ServiceLinks& services, CheckOptions options)
       : ports_(ports),
         services_(services),
         options_(std::move(options)),
@@ -157,7 +157,7 @@ class LeakSearch {
   }
 
   Task<> drop_changed(size_t device) {
-    control::Port& port = ports_[device];
+    control::ManagerPort& port = ports_[device];
     std::vector<Suspect> unchanged;
     control::Loaded<Word> piece;
     BlockCount first = 0;
@@ -221,7 +221,7 @@ class LeakSearch {
     return std::move(findings_);
   }
 
-  std::deque<control::Port>& ports_;
+  std::deque<control::ManagerPort>& ports_;
   control::ServiceLinks& services_;
   const CheckOptions options_;
   std::vector<control::Heads> heads_;           // by device
@@ -237,7 +237,7 @@ class LeakSearch {
 
 Findings check(const cluster::Config& config, Credential credential, CheckOptions options) {
   net::Loop loop;
-  std::deque<control::Port> ports;
+  std::deque<control::ManagerPort> ports;
   for (const control::Site& site : control::sites_of(config)) {
     credential.identity.device_index = DeviceIndex{} + ports.size();
     ports.emplace_back(loop, site, credential);

@@ -40,7 +40,7 @@ class DeviceSite {
 
   Task<Page> scrape() {
     const control::Heads heads = co_await pool_.heads(index_, kReadLimit);
-    control::Port& port = pool_.port(index_);
+    control::ManagerPort& port = pool_.port(index_);
     const control::Loaded<Backing> backing =
         co_await control::read_region(port.reader, port.layout.backing, 1);
     const control::DeviceReport report = co_await control::read_report(services_, index_);

@@ -4,7 +4,7 @@
 
 namespace tenure::monitor {
 
-Task<Status> scan_table(control::Port& port, Visit visit) {
+Task<Status> scan_table(control::ManagerPort& port, Visit visit) {
   BlockCount next = 0;
   const auto pass_empty = [&](BlockCount end) {
     if (end > next) visit(port.site.first_block + next, end - next, {});

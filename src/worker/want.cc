@@ -45,7 +45,7 @@ Task<WantSignal::Prospect> WantSignal::look_at_quota(const std::vector<Port*>& p
     const Reply reply = co_await future;
     if (!reply.ok()) co_return Prospect::kNone;
     const auto reading = read_as<QuotaReading>(reply.payload);
-    const control::Board board = control::Board::of(reading.header);
+    const control::ManagersBoard board = control::ManagersBoard::of(reading.header);
     policy.merge(
         {.heads = {{Head{}, {.quota = reading.policy.quota}}}, .default_quota = board.default_quota});
     const BlockCount here = reading.head.owned + reading.head.offered;

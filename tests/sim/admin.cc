@@ -52,7 +52,7 @@ void Admin::fence(Head head) {
 Task<> Admin::order_fence(control::Operator& op, Head head) {
   std::vector<std::optional<Identity>> before;
   for (const Server& server : world_.servers) before.push_back(server.witness.live(head));
-  const control::Outcome outcome = co_await op.fence(head);
+  const control::ChangeOutcome outcome = co_await op.fence(head);
   if (!outcome.complete()) co_return;
   world_.scheduler.count("commands completed");
   for (const std::optional<Identity>& agent : before) {
@@ -88,11 +88,11 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   const bool first = decision.open++ == 0;
   const uint64_t number = ++decision.commands;
 
-  Task<control::Outcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
-                                  : topic == Topic::kKey ? op.revoke_keys(head, limit.value_or(0))
-                                  : limit                ? op.ban(head)
-                                                         : op.unban(head);
-  const control::Outcome outcome = co_await change;
+  Task<control::ChangeOutcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
+                                        : topic == Topic::kKey ? op.revoke_keys(head, limit.value_or(0))
+                                        : limit                ? op.ban(head)
+                                                               : op.unban(head);
+  const control::ChangeOutcome outcome = co_await change;
   world_.scheduler.trace("the command on head {} is {}", raw(head),
                          outcome.complete() ? "complete" : outcome.shortfall());
   if (!outcome.complete() || !first || number != decision.commands) co_return;

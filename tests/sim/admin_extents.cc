@@ -24,7 +24,7 @@ Task<> ask_back(extents::Desk& desk, Head head, ReleaseOrder order) {
   co_await desk.outstanding(head, posted);
 }
 
-Task<> withdraw_unfinished(control::Port& port, Head head) {
+Task<> withdraw_unfinished(control::ManagerPort& port, Head head) {
   const std::optional<offers::Inbox> inbox = co_await offers::read_inbox(port.reader, port.layout, head);
   if (!inbox) co_return;
   for (const offers::Offer& offer : inbox->offers) {

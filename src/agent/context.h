@@ -7,7 +7,7 @@
 
 namespace tenure::agent {
 
-struct Shared {
+struct AgentContext {
   Runtime& runtime;
   AgentOptions options;
   AgentEnvironment& environment;

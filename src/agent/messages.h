@@ -1,3 +1,0 @@
-#pragma once
-
-#include "agent_link/messages.h"
