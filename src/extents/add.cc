@@ -148,7 +148,7 @@ Task<std::optional<Failure>> Desk::pick(worker::Tenant& tenant, const AddOrder& 
   if (order.ranges.empty()) {
     const auto wanted = [] { return true; };
     const worker::Need need{order.blocks, order.contiguous, tenant.port.runtime().now()};
-    worker::Placement::Gather gathering(tenant.placement, need, entries, wanted);
+    worker::Placement::Gather gathering{tenant.placement, need, entries, wanted};
     co_return co_await gathering;
   }
 

@@ -4,6 +4,8 @@
 // all of it is lost and built again when the device's server restarts.
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 
 namespace tenure {
@@ -25,6 +27,12 @@ struct Mark {
 
   constexpr uint32_t standing_at(DeviceTime now) const {
     return until - millis(now) <= kLongest / 1ms ? blocks : 0;
+  }
+  // What stands of it, for at least `life` more.
+  constexpr Mark renewed(DeviceTime now, Duration life) const {
+    const uint32_t standing = standing_at(now);
+    const uint32_t left = standing == 0 ? 0 : until - millis(now);
+    return {standing, std::max(millis(now + life - 1ms) - millis(now), left) + millis(now)};
   }
 
   uint32_t blocks = 0;  // a bit for each

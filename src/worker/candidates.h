@@ -2,27 +2,28 @@
 // the worker's CAS then misses.
 #pragma once
 
-#include <deque>
+#include <absl/functional/function_ref.h>
 
-#include "worker/port.h"
+#include "worker/free_space.h"
 
 namespace tenure::worker {
 
+// For contiguous claims, each batch is one run.
+using Batches = std::vector<std::vector<FreeBlock>>;
+
 class Candidates {
  public:
-  // For contiguous claims, each batch is one run.
-  Candidates(Port& port, bool runs) : port_(port), runs_(runs) {}
+  Candidates(Port& port, const FreeSpace& space, bool runs) : port_(port), space_(space), runs_(runs) {}
 
-  void add(Entries batch, Instant until);
-  void clear() { drop_lapsing(Instant::max()); }
+  // They are candidates at once. The future says when those whose marks went to another have been dropped.
+  Future<bool> add(const Batches& batches, Duration life);
   void drop_lapsing(Instant by);
-  // Drops those in the groups whose marks another worker has won. REQUIRES: `groups` is sorted.
-  void drop_groups(std::span<const uint32_t> groups);
+  void clear() { drop_lapsing(Instant::max()); }
 
   BlockCount size() const { return size_; }
   // Whether a claim of that size would find its blocks, and none of those here lapses by then.
   bool lasts(BlockCount blocks, Instant until) const;
-  // Appends that many to `out` and makes them mine, or does nothing.
+  // Appends that many to `out` and makes them mine, or leaves `out` as it was.
   bool take(BlockCount blocks, Instant now, Entries& out);
 
  private:
@@ -30,8 +31,10 @@ class Candidates {
     Entries entries;  // taken from the back
     Instant until;
   };
+  void drop_if(absl::FunctionRef<bool(const Entry&)> lost);
 
   Port& port_;
+  const FreeSpace& space_;
   const bool runs_;
   std::deque<Batch, Recycling<Batch>> batches_;  // the first to lapse come first
   BlockCount size_ = 0;

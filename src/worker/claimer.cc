@@ -86,11 +86,12 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
   if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
     device = choice_.choose(need, claiming->tried, true);
   }
-  if (device && router_.devices() > 1 && need.blocks > Placement::kLargestSmall &&
-      !std::exchange(claiming->weighed, true)) {
+  const bool weighs = router_.devices() > 1 && need.blocks > Placement::kLargestSmall;
+  if (device && weighs && !std::exchange(claiming->weighed, true)) {
     weigh_devices(claiming, *device);
-  } else if (device)
+  } else if (device) {
     attempt(claiming, {*device, router_.tenant(*device), {}, {}});
+  }
 
   if (device || (claiming->under_way.any() && !claiming->refusal)) {
     if (router_.devices() > 1) watch(claiming);
@@ -119,7 +120,6 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   }
   if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
     failure = Failure::kFragmented;
-  if (failure == Failure::kFull) choice_.note_refusal();
   const Error error = failure == Failure::kUnavailable ? unavailable(explain(Status::kBadRequest))
                                                        : refused(failure, order.blocks);
   const auto could_hold = [&](const Ticket& device) { return device.blocks >= order.blocks; };
@@ -208,13 +208,13 @@ void Claimer::look_for_silence() {
   if (watched_.any_open() || parked_.any_open()) look_soon();
 }
 
+// A large claim can take much of a device's room, so it first asks every device how much it has.
 Job Claimer::weigh_devices(std::shared_ptr<Claiming> claiming, size_t device) {
   const std::shared_ptr<Tenant> tenant = router_.tenant(device);
   claiming->under_way[device] = true;
   choice_.probe(DeviceSet().set());
   co_await tenant->port.reachable();
   claiming->under_way[device] = false;
-  choice_.prefer_roomiest(claiming->need());
   if (claiming->under_way.none() && !claiming->queued) route(claiming);
 }
 
@@ -234,9 +234,10 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   for (size_t first = 0;;) {
     if (!pass.misses.empty()) {
       failure = drop_misses(port, won, first, pass.misses);
-      if (!failure && ++lost_races > 1) placement.missed(need);
-      // To lose a block that was free after the claim began shows a rival as well as another look would.
-      if (!failure && searched && placement.space().scarce(0, 2)) {
+      // One miss may be chance. Two mean that another worker has had to take this one's candidates.
+      if (!failure && ++lost_races > 1) placement.drop_candidates(need);
+      // In a lean device a second search would most likely meet the same rivals.
+      if (!failure && searched && placement.space().lean() && placement.space().has_rival(need)) {
         failure = Failure::kFull;
         claiming->gave_way = true;
       }
@@ -248,10 +249,9 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
     first = won.size();
     searched = !placement.has_at_hand(need);
     won.reserve(order.blocks);
-    Placement::Gather gathering(placement, need, won, wanted);
+    Placement::Gather gathering{placement, need, won, wanted};
     failure = co_await gathering;
     if (failure) break;
-    searched = searched && placement.space().looked_at() >= need.since;
     Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
     sent(device, runtime_.now());
     pass.misses = co_await taking;

@@ -47,7 +47,9 @@ class Claimer {
   // not at hand, it does nothing. The caller sends their CASes at once, and then calls `sent`.
   std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
   // Lets the search for later claims' candidates travel behind those CASes.
-  void sent(size_t device, Instant now) { choice_.look_ahead(device, now); }
+  void sent(size_t device, Instant now) {
+    if (choice_.is_current(device)) router_.tenant(device)->placement.look_ahead(now);
+  }
 
   // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is
   // stuck on a silent device comes here without it, and its caller gives back what that pass wins.
@@ -102,7 +104,7 @@ class Claimer {
   Router& router_;
   Jobs& jobs_;
   WantSignal want_;
-  DeviceChoice choice_{runtime_, router_};
+  DeviceChoice choice_{router_};
   Waiting waiting_;  // for room
   Duration pause_{};
   std::optional<Runtime::Timer> next_retry_;

@@ -8,16 +8,15 @@ namespace tenure::worker {
 
 class DeviceChoice {
  public:
-  DeviceChoice(Runtime& runtime, const Router& router) : runtime_(runtime), router_(router) {}
+  explicit DeviceChoice(const Router& router) : router_(router) {}
 
   // A device that is live and not in `tried`. One that seems down only if `desperate`.
   std::optional<size_t> choose(const Need& need, DeviceSet tried, bool desperate);
   // Later claims of that kind start here.
-  void prefer(const Need& need, size_t device) { current(need) = device; }
+  void prefer(const Need& need, size_t device) { moved_to_[need.contiguous ? 1 : 0] = device; }
+  // On other devices the worker only uses up the candidates that it has.
+  bool is_current(size_t device) const { return device == current(false) || device == current(true); }
 
-  void look_ahead(size_t device, Instant now);
-  void note_refusal();
-  void prefer_roomiest(const Need& need);
   // Asks those devices at once how much is free.
   void probe(DeviceSet devices);
   // The devices that were lately seen to be all but full. A claim that has given way on one need not try
@@ -28,14 +27,16 @@ class DeviceChoice {
 
  private:
   Placement& placement(size_t device) const { return router_.tenant(device)->placement; }
-  size_t usual() const;
-  std::optional<size_t>& current(const Need& need) { return current_[Placement::is_small(need) ? 0 : 1]; }
+  BlockCount free_on(size_t device) const {
+    return router_.answers(device) ? placement(device).space().free() : 0;
+  }
+  size_t usual() const { return (raw(router_.grant().head) + raw(router_.grant().slot)) % router_.devices(); }
+  size_t current(bool contiguous) const { return moved_to_[contiguous ? 1 : 0].value_or(usual()); }
   void seek_room(Instant now);
 
-  Runtime& runtime_;
   const Router& router_;
-  std::array<std::optional<size_t>, 2> current_;
-  size_t probed_ = 0;
+  std::array<std::optional<size_t>, 2> moved_to_;
+  std::optional<size_t> probed_;
   Instant next_probe_;
 };
 

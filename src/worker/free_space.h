@@ -4,7 +4,7 @@
 // leaves them while others are at work there. One that is alone still gets every block.
 #pragma once
 
-#include "protocol/summaries.h"
+#include "worker/port.h"
 
 namespace tenure::worker {
 
@@ -16,65 +16,56 @@ struct Need {
 
 class FreeSpace {
  public:
-  explicit FreeSpace(BlockCount blocks)
-      : fewest_last_(blocks / kLastBlocksDivisor), free_(blocks), unmarked_(blocks) {}
+  explicit FreeSpace(Port& port) : port_(port), room_{port.layout().blocks, port.layout().blocks, {}} {}
 
-  struct Look {
-    Instant sent;
-    int64_t own_balance = 0;
-  };
-  Look begin_look(Instant now) const { return {now, own_balance_}; }
-  void end_look(const Look& look, const Room& room, Instant now, uint64_t chance) {
-    last_blocks_ = fewest_last_ + chance % (fewest_last_ + 1);
-    look_ = look;
-    free_ = room.free;
-    unmarked_ = room.unmarked;
-    round_trip_ = std::min(round_trip_, now - look.sent);
-    // A change that came before the claim was answered before it too, so it is a whole round trip old.
-    rival_seen_ = look.sent - room.quiet + (++looks_ > kLooksToTime ? round_trip_ / 2 : 0s);
-  }
+  // Loads the device's Room with the ranges, whose bytes it returns. Nothing, if the port is lost or the
+  // device refuses.
+  Task<std::optional<Reply>> look(std::vector<Range> ranges);
   // The worker is sending CASes that free this many blocks, or that claim them if it is negative.
   void count_own(int64_t blocks) { own_balance_ += blocks; }
 
-  Instant looked_at() const { return look_.sent; }
-  BlockCount free() const { return free_; }
-  BlockCount unmarked() const { return unmarked_; }
-  // How many of the unmarked blocks are not needed to keep searches from meeting.
-  BlockCount spare() const { return unmarked_ - std::min(unmarked_, free_ / 4 + 2 * fewest_last_); }
+  Instant looked_at() const { return looked_at_; }
+  BlockCount free() const { return room_.free; }
+  BlockCount unmarked() const { return room_.unmarked; }
   Duration round_trip() const { return round_trip_; }
-  bool crowded(BlockCount blocks, BlockCount times = 1) const {
-    return unmarked_ < times * last_blocks_ + blocks;
-  }
-  // Whether a claim would leave less than `times` the last blocks. Marked ones count once they are nearly 1%.
-  bool scarce(BlockCount blocks = 0, BlockCount times = 1) const {
-    return unmarked_ < times * last_blocks_ + blocks && free_ < 16 * fewest_last_ + blocks;
+  DeviceTime device_time() const {
+    return DeviceTime(port_.runtime().now().time_since_epoch() + clock_lead_);
   }
 
+  // Whether a claim would leave fewer than the last blocks unmarked.
+  bool crowded(BlockCount blocks) const { return unmarked() < last_blocks_ + blocks; }
+  // Whether it would leave under 1% free, marked or not. Competing workers then refuse instead of trying
+  // twice.
+  bool lean(BlockCount blocks = 0) const { return free() < port_.layout().blocks / 128 + blocks; }
+  bool scarce(BlockCount blocks = 0) const { return crowded(blocks) && lean(blocks); }
+  // How many blocks may yet be marked for later claims. The rest keep searches from meeting.
+  BlockCount spare() const { return unmarked() - std::min(unmarked(), free() / 4 + most_last_blocks()); }
+  // The 0.1% of a device that competing workers may be refused.
+  BlockCount most_last_blocks() const { return port_.layout().blocks / 1024; }
+
+  // Whether the last look came after the claim, and the worker has freed nothing since.
   bool is_current(const Need& need) const {
-    return look_.sent >= need.since && own_balance_ <= look_.own_balance;
+    return looked_at_ >= need.since && own_balance_ <= balance_seen_;
   }
   bool lacks(const Need& need) const {
-    const int64_t left = static_cast<int64_t>(free_) + own_balance_ - look_.own_balance;
-    return look_.sent >= need.since && left < static_cast<int64_t>(need.blocks);
+    return looked_at_ >= need.since &&
+           std::cmp_less(static_cast<int64_t>(free()) + own_balance_ - balance_seen_, need.blocks);
   }
-  // A change from before the claim will not do: it may be the very release that made room for it.
-  bool gives_way(const Need& need) const { return scarce(need.blocks) && rival_seen_ >= need.since; }
+  // Work from before the claim will not do: it may be the very release that made room for it.
+  bool has_rival(const Need& need) const { return rival_seen_ >= need.since; }
+  bool gives_way(const Need& need) const { return scarce(need.blocks) && has_rival(need); }
 
  private:
-  // Half of the 0.1% of a pool that competing workers may be refused. The rest is slack between devices.
-  static constexpr BlockCount kLastBlocksDivisor = 2048;
-  // The first looks may all be slow.
-  static constexpr uint64_t kLooksToTime = 16;
-
-  const BlockCount fewest_last_;
+  Port& port_;
+  Room room_;
   BlockCount last_blocks_ = 0;
-  BlockCount free_;
-  BlockCount unmarked_;
+  Instant looked_at_ = Instant::min();
+  Instant rival_seen_ = Instant::min();  // another party was at work at this time or later
   int64_t own_balance_ = 0;
-  Duration round_trip_ = Mark::kLongest / 8;  // the shortest
+  int64_t balance_seen_ = 0;
   uint64_t looks_ = 0;
-  Look look_{Instant::min()};
-  Instant rival_seen_ = Instant::min();  // another party claimed or released at this time or later
+  Duration round_trip_ = Mark::kLongest / 8;  // the shortest
+  Duration clock_lead_{};
 };
 
 }  // namespace tenure::worker

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 namespace tenure::worker {
 
@@ -25,30 +26,26 @@ std::vector<Stretch> stretches_in(std::span<const Gaps> segments, Segment first,
   return found;
 }
 
-std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, uint32_t most,
+std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, uint32_t most, uint32_t unit,
                                uint32_t passed) {
-  const auto fitting = std::ranges::partition(stretches, [&](Stretch each) { return each.blocks < least; });
+  const auto usable = [unit](Stretch each) {
+    return each.blocks - std::min(each.blocks, (each.first + each.blocks) % unit);
+  };
+  const auto places_in = [&](Stretch each) { return std::max(usable(each) / most, 1U); };
+  const auto fitting = std::ranges::partition(stretches, [&](Stretch each) { return usable(each) < least; });
   if (fitting.empty()) return std::nullopt;
-  uint64_t places = 0;
-  for (const Stretch& each : fitting) places += std::max(each.blocks / most, 1U);
-  passed %= places;
+  passed %= std::transform_reduce(fitting.begin(), fitting.end(), 0U, std::plus(), places_in);
   std::ranges::partial_sort(fitting, fitting.begin() + std::min<ptrdiff_t>(passed + 1, std::ssize(fitting)),
                             {},
                             [](Stretch each) { return std::pair(std::bit_width(each.blocks), ~each.first); });
   auto chosen = fitting.begin();
-  for (; passed >= std::max(chosen->blocks / most, 1U); ++chosen)
-    passed -= std::max(chosen->blocks / most, 1U);
+  for (; passed >= places_in(*chosen); ++chosen) passed -= places_in(*chosen);
 
-  // Whole segments keep to the segments' ends where they can, or each would spoil two.
-  const uint32_t excess = least % kSegmentBlocks == 0 ? (chosen->first + chosen->blocks) % kSegmentBlocks : 0;
-  if (excess > 0 && chosen->blocks >= excess + least) {
-    chosen->blocks -= excess;
-    return cut_run(stretches, least, most, 0);
-  }
-  const uint32_t blocks = std::min(most, chosen->blocks);
-  chosen->blocks -= passed * most + blocks;
+  const uint32_t end = chosen->first + chosen->blocks;
+  const uint32_t blocks = std::min(most, usable(*chosen) / unit * unit);
+  chosen->blocks = usable(*chosen) - passed * most - blocks;
   const Stretch run{chosen->first + chosen->blocks, blocks};
-  stretches.push_back({run.first + blocks, passed * most});
+  stretches.push_back({run.first + blocks, end - run.first - blocks});
   return run;
 }
 

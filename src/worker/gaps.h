@@ -21,8 +21,9 @@ std::vector<Stretch> stretches_in(std::span<const Gaps> segments, Segment first,
 
 // Cuts a run of `least` to `most` blocks from the high end of a stretch. It prefers a stretch that is not
 // much longer, so that long ones survive, and then the highest, far from small claims. It passes over the
-// first `passed` places that would do, or as many as leave one.
-std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, uint32_t most,
+// first `passed` places that would do, or as many as leave one. REQUIRES: both lengths are multiples of
+// `unit`, as the run's ends will be.
+std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, uint32_t most, uint32_t unit,
                                uint32_t passed);
 
 }  // namespace tenure::worker

@@ -1,5 +1,5 @@
-// Runs a workload's claims and releases against real devices and real placement, on a simulated clock. Nothing
-// queues, so a claim's time is the round trips that placement cost it, and a seed repeats exactly.
+// Runs a workload's claims and releases against real devices and real placement, on a simulated clock.
+// Nothing queues, so a claim's time is the round trips that placement cost it, and a seed repeats exactly.
 //
 //   placement_speed WORKLOAD ROUND_TRIP_MICROSECONDS [MOST_SECONDS_A_PHASE]
 #include <fmt/core.h>
@@ -200,7 +200,8 @@ Traffic traffic_of(const std::deque<SimulatedWorker>& workers) {
   Traffic sum;
   for (const SimulatedWorker& worker : workers) {
     const Traffic one = worker.traffic();
-    sum = {sum.requests + one.requests, {sum.cases.sent + one.cases.sent, sum.cases.missed + one.cases.missed}};
+    sum = {sum.requests + one.requests,
+           {sum.cases.sent + one.cases.sent, sum.cases.missed + one.cases.missed}};
   }
   return sum;
 }
@@ -235,11 +236,13 @@ void run_phase(Run& run, const bench::Phase& phase, const std::deque<SimulatedWo
 void simulate(const char* file, Duration round_trip, double most_seconds) {
   Run run(file);
   run.pool.round_trip = round_trip;
-  std::erase_if(run.workload.phases, [](const bench::Phase& phase) { return phase.rate == bench::kClosedLoop; });
+  std::erase_if(run.workload.phases,
+                [](const bench::Phase& phase) { return phase.rate == bench::kClosedLoop; });
   for (bench::Phase& phase : run.workload.phases) phase.seconds = std::min(phase.seconds, most_seconds);
   run.demand.emplace(run.workload);
   std::deque<SimulatedWorker> workers = join_workers(run);
   while (std::ranges::count_if(workers, &SimulatedWorker::fill) > 0) run.pool.pass(round_trip / 8);
+  run.pool.pass(200ms);
   run.start = run.pool.now();
   for (SimulatedWorker& worker : workers) worker.call_when_due();
   for (const bench::Phase& phase : run.workload.phases) run_phase(run, phase, workers);

@@ -1,0 +1,45 @@
+// Finds free blocks in a device's summaries. Each search ends with nothing if `FreeSpace::look` does.
+//
+// Small claims keep to the lowest free blocks, and all others to those above, so that long stretches stay
+// free. Within its part each search starts at random, so that workers seldom see the same blocks.
+#pragma once
+
+#include "worker/candidates.h"
+
+namespace tenure::worker {
+
+// Each search that finds too little is followed by a wider one.
+enum class Reach : uint8_t { kUsual, kWider, kMarkedToo, kAskedToo };
+
+class Finder {
+ public:
+  Finder(Port& port, FreeSpace& space) : port_(port), space_(space) {}
+
+  // One batch, of up to `count` blocks.
+  Task<std::optional<Batches>> scattered(BlockCount count, bool small, Reach reach);
+  // A batch for each run that it can place. A run may come longer, up to its `most`.
+  struct RunLength {
+    BlockCount least;
+    BlockCount most;
+  };
+  Task<std::optional<Batches>> runs(std::vector<RunLength> lengths, Reach reach);
+
+  // The worker has been asked to give these back, so until then only the widest search finds them.
+  void avoid(std::span<const PoolBlock> blocks, Instant until);
+  bool avoids(Block first, uint32_t blocks = 1) const;
+  Reach widest() const {
+    return port_.runtime().now() < avoided_until_ ? Reach::kAskedToo : Reach::kMarkedToo;
+  }
+
+ private:
+  BlockCount small_part() const;
+  uint64_t random_to(uint64_t most) const { return port_.runtime().random() % (most + 1); }
+
+  Port& port_;
+  FreeSpace& space_;
+  Segment above_small_{};
+  std::set<Block> avoided_;
+  Instant avoided_until_ = Instant::min();
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,28 @@
+#include "worker/free_space.h"
+
+namespace tenure::worker {
+
+Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
+  constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
+  Runtime& runtime = port_.runtime();
+  const Instant sent = runtime.now();
+  const int64_t balance = own_balance_;
+  ranges.push_back({port_.layout().room.start, sizeof(Room)});
+  std::optional<Reply> reply = co_await port_.read(ranges);
+  if (!reply) co_return reply;
+
+  const size_t rest = reply->payload.size() - sizeof(Room);
+  room_ = read_as<Room>(ByteView(reply->payload).subspan(rest));
+  reply->payload.resize(rest);
+  looked_at_ = sent;
+  balance_seen_ = balance;
+  clock_lead_ = reply->now.time_since_epoch() - runtime.now().time_since_epoch();
+  round_trip_ = std::min(round_trip_, runtime.now() - sent);
+  // Work that was answered before the claim began is a whole round trip old by the time of the look.
+  rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? round_trip_ / 2 : 0s);
+  // With one line for all, everyone who looked within a round trip would cross it together.
+  last_blocks_ = most_last_blocks() - runtime.random() % (most_last_blocks() / 2 + 1);
+  co_return reply;
+}
+
+}  // namespace tenure::worker
