@@ -22,17 +22,28 @@ constexpr Duration kGrace = 2us;
 constexpr Duration kLongestSpin = 500us;
 // While calls are posted several at a time, the background thread turns the loop for all of them. It stays
 // for this long after the last such batch, and polls this long for the next call.
-constexpr Duration kCrowdMemory = 1ms;
+constexpr size_t kCrowd = 3;
+constexpr Duration kCrowdMemory = 2ms;
 constexpr Duration kLinger = 20us;
 // A callback that calls poll() is waiting for other callbacks, so they run inside it, up to this depth.
 constexpr unsigned kPollNesting = 16;
 constexpr unsigned kAnyNesting = UINT_MAX;
+constexpr unsigned kPausesPerLook = 32;
 constexpr size_t kCallBytes = 256;
 constexpr size_t kRoomKept = 4096;
 
 // The driver whose loop this thread is about to turn, so that its asynchronous calls need wake nobody.
 constinit thread_local const Driver* about_to_turn = nullptr;
 constinit thread_local net::Spinner spinner;
+
+// Without this instruction the line would be fetched twice: to be read, and then to be written.
+void prefetch_to_write(const char* address) {
+#ifdef __x86_64__
+  asm volatile("prefetchw (%0)" : : "r"(address));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
 
 }  // namespace
 
@@ -61,21 +72,79 @@ void Driver::stop() {
   if (background.joinable()) background.join();
 }
 
-bool Driver::perform(BlockingCall& call, Duration patience) {
+bool Driver::perform(BlockingCall& call, Instant until) {
   if (!turning() && mutex.try_lock()) {
-    const MutexLock lock(mutex, std::adopt_lock);
-    begin_posted();
-    call.begin(0s);
-    return wait(call, patience);
+    {
+      const MutexLock lock(mutex, std::adopt_lock);
+      begin_posted();
+      call.begin(0s);
+      if (lead(call, until)) return call.done();
+    }
+    return follow(call, until) || wait(call, until);
   }
   call.posted_at_ = loop.now();
-  const bool posted = loop.replies_are_quick() && spinner.allowed(call.posted_at_) && post(call);
-  if (posted && spin_until_done(call)) return true;
-  const MutexLock lock(mutex);
-  begin_posted();
-  if (!posted) call.begin(loop.now() - call.posted_at_);
-  return wait(call, patience);
+  if (post(call)) return follow(call, until) || wait(call, until);
+  {
+    const MutexLock lock(mutex);
+    begin_posted();
+    call.begin(loop.now() - call.posted_at_);
+  }
+  return wait(call, until);
 }
+
+bool Driver::wait(BlockingCall& call, Instant until) {
+  do {
+    const MutexLock lock(mutex);
+    taking_over_ = false;
+    if (lead(call, until)) break;
+  } while (!follow(call, until));
+  return call.done();
+}
+
+// Turns the loop until the call is done or `until` has come. False if another thread is turning it instead.
+bool Driver::lead(BlockingCall& call, Instant until) {
+  caller_expected_ = true;
+  begin_posted();
+  std::erase(followers_, &call.flag_);
+  for (; !call.done() && (until == Instant::max() || loop.now() < until); begin_posted()) {
+    if (!may_turn()) {
+      followers_.push_back(&call.flag_);
+      loop.flush();
+      return false;
+    }
+    turn(until);
+  }
+  run_callbacks();
+  step_aside();
+  return true;
+}
+
+// Waits while another thread turns the loop. True if the call is done; otherwise this thread must take the
+// lock.
+bool Driver::follow(BlockingCall& call, Instant until) {
+  Instant now = loop.now();
+  const Instant spin_until = loop.replies_are_quick() && spinner.allowed(now) ? now + kLongestSpin : now;
+  spinner.reset(now);
+  for (Instant last_turned = now; now < spin_until; now = loop.now()) {
+    // Reading the clock all the time would slow the thread that shares this core.
+    for (unsigned pauses = 0; pauses < kPausesPerLook && !call.done(); ++pauses) relax_cpu();
+    if (call.done()) return true;
+    if (turning()) last_turned = now;
+    if (now - last_turned > kGrace && wins_vacant_loop()) return false;
+    spinner.pause(now);
+  }
+  // Those who finish a call or step aside look at this count afterwards, so no wake-up is lost.
+  ++sleepers_;
+  const absl::Cleanup awake = [this] { --sleepers_; };
+  for (; !call.done(); call.flag_.sleep(until)) {
+    call.flag_.clear_nudge();
+    if (wins_vacant_loop() || loop.now() >= until) return false;
+  }
+  return true;
+}
+
+// Only one follower goes for the lock. The others would queue for it long after their calls were done.
+bool Driver::wins_vacant_loop() { return !turning() && !taking_over_ && !taking_over_.exchange(true); }
 
 // False if every place is taken.
 bool Driver::post(BlockingCall& call) {
@@ -87,19 +156,6 @@ bool Driver::post(BlockingCall& call) {
     return true;
   }
   return false;
-}
-
-// Returns false once this thread had better turn the loop, or sleep.
-bool Driver::spin_until_done(const BlockingCall& call) const {
-  const Instant end = call.posted_at_ + kLongestSpin;
-  Instant last_turned = call.posted_at_;
-  for (spinner.reset(last_turned); !call.done();) {
-    const Instant now = loop.now();
-    if (turning()) last_turned = now;
-    if (now >= end || now - last_turned > kGrace) return false;
-    spinner.pause(now);
-  }
-  return true;
 }
 
 void Driver::begin_posted() {
@@ -114,7 +170,7 @@ void Driver::begin_posted() {
       // Its lines are in another core's cache, and fetching them one by one would take most of this thread's
       // time.
       for (size_t offset = 0; offset < kCallBytes; offset += 64) {
-        __builtin_prefetch(reinterpret_cast<const char*>(call) + offset, 1);
+        prefetch_to_write(reinterpret_cast<const char*>(call) + offset);
       }
     }
   }
@@ -123,37 +179,30 @@ void Driver::begin_posted() {
   if (calls.empty()) return;
   const Instant now = loop.now();
   caller_expected_ = true;
-  if (calls.size() > 1) crowded_until_ = now + kCrowdMemory;
-  for (BlockingCall* call : calls) call->begin(now - call->posted_at_);
-}
-
-bool Driver::wait(BlockingCall& call, Duration patience) {
-  const Instant until = patience == Duration::max() ? Instant::max() : loop.now() + patience;
-  caller_expected_ = true;
-  for (begin_posted(); !call.done() && (until == Instant::max() || loop.now() < until); begin_posted()) {
-    if (may_turn()) {
-      turn(until);
-      continue;
-    }
-    loop.flush();
-    std::condition_variable woken;
-    call.sleeper_ = &woken;
-    const auto place = sleepers_.insert(sleepers_.end(), &woken);
-    mutex.wait(woken, until);
-    sleepers_.erase(place);
-    call.sleeper_ = nullptr;
+  if (calls.size() + followers_.size() >= kCrowd) crowded_until_ = now + kCrowdMemory;
+  for (BlockingCall* call : calls) {
+    followers_.push_back(&call->flag_);
+    call->begin(now - call->posted_at_);
   }
-  run_callbacks();
-  step_aside();
-  return call.done();
 }
 
 void Driver::finish(BlockingCall& call) {
   loop.hurry();
-  if (call.sleeper_ != nullptr) call.sleeper_->notify_one();
-  call.flag_.set.store(true, std::memory_order_release);
-  // Outside a turn's own callbacks, the caller may be the very thread that is asleep in the loop.
-  if (!may_turn()) loop.wake();
+  std::erase(followers_, &call.flag_);
+  finished_.push_back(&call.flag_);
+  // Setting a flag that another core polls is slow, and several that are set together take no longer than
+  // one.
+  if (in_turn_ && may_turn()) return;
+  mark_finished_done();
+  if (!may_turn()) loop.wake();  // its caller may be the very thread that is asleep in the loop
+}
+
+void Driver::mark_finished_done() {
+  if (finished_.empty()) return;
+  for (CallerFlag* flag : finished_) flag->set_done();
+  // A change of nothing, which unlike a load cannot overtake those stores.
+  if (sleepers_.fetch_add(0) > 0) std::ranges::for_each(finished_, CallerFlag::wake);
+  finished_.clear();
 }
 
 void Driver::drop(worker::Holding* holding) {
@@ -216,7 +265,10 @@ void Driver::poll_for(const std::function<void()>& begin, const std::atomic<bool
 void Driver::turn(Instant until, unsigned nesting) {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
+  in_turn_ = true;
   loop.turn(may_run_callbacks(nesting) ? Instant() : until, &mutex);
+  in_turn_ = false;
+  mark_finished_done();
   run_callbacks(nesting);
 }
 
@@ -235,13 +287,15 @@ void Driver::run_callbacks(unsigned nesting) {
 // Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
 // Callers that are spinning notice by themselves.
 void Driver::step_aside() {
-  loop.flush();
-  if (!may_turn()) return;
+  if (!may_turn()) return loop.flush();
   if (turning()) turner_ = std::thread::id();
-  if (!sleepers_.empty()) {
-    sleepers_.front()->notify_one();
+  if (any_posted_) begin_posted();
+  loop.flush();
+  if (!followers_.empty() && sleepers_ > 0) {
+    followers_.front()->nudge();
+    CallerFlag::wake(followers_.front());
   }
-  if (crowded() || (sleepers_.empty() && callbacks_expected_ > 0 && background_should_turn())) {
+  if (crowded() || (followers_.empty() && callbacks_expected_ > 0 && background_should_turn())) {
     background_woken_.notify_one();
   }
 }

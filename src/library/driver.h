@@ -7,11 +7,11 @@
 // calls. When many do, it turns the loop for all of them, so that its memory stays in one cache.
 #pragma once
 
-#include <list>
 #include <thread>
 
 #include "base/mutex.h"
 #include "library/callbacks.h"
+#include "library/caller_flag.h"
 #include "library/dropped_claims.h"
 #include "net/loop.h"
 
@@ -19,26 +19,19 @@ namespace tenure::library {
 
 class Driver {
  public:
-  // What a blocked thread polls. Nothing else shares its cache line, or the line that is fetched along with
-  // it.
-  struct alignas(128) DoneFlag {
-    std::atomic<bool> set = false;
-  };
-
   class BlockingCall {
    public:
-    explicit BlockingCall(DoneFlag& flag) : flag_(flag) {}
+    explicit BlockingCall(CallerFlag& flag) : flag_(flag) {}
     virtual ~BlockingCall() = default;
-    bool done() const { return flag_.set.load(std::memory_order_acquire); }
+    bool done() const { return flag_.done(); }
 
    private:
     friend class Driver;
     // Runs once, under the lock, on whichever thread has it. It must lead to Driver::finish.
     virtual void begin(Duration /*queued*/) noexcept {}
 
-    DoneFlag& flag_;
+    CallerFlag& flag_;
     Instant posted_at_;
-    std::condition_variable* sleeper_ = nullptr;
   };
 
   explicit Driver(DroppedClaims& dropped) : dropped_(dropped) {}
@@ -48,16 +41,16 @@ class Driver {
   // Runs the callbacks that are left, and ends the thread.
   void stop() ABSL_LOCKS_EXCLUDED(mutex);
 
-  // Begins the call and waits for it. Returns whether it is done, as opposed to `patience` having passed.
-  bool perform(BlockingCall& call, Duration patience) ABSL_LOCKS_EXCLUDED(mutex);
+  // Begins the call and waits for it. Returns whether it is done, as opposed to `until` having come.
+  bool perform(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
+  // The same for a call that has begun.
+  bool wait(BlockingCall& call, Instant until = Instant::max()) ABSL_LOCKS_EXCLUDED(mutex);
   // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
       ABSL_LOCKS_EXCLUDED(mutex);
   // Takes over a detached Handle, and releases it in the background.
   void drop(worker::Holding* holding) ABSL_LOCKS_EXCLUDED(mutex);
 
-  // Goes on waiting for a call that has begun. Returns as `perform` does.
-  bool wait(BlockingCall& call, Duration patience = Duration::max()) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // The call may be destroyed as soon as this has marked it done.
   void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
@@ -77,12 +70,15 @@ class Driver {
   net::Loop loop;  // guarded by `mutex`, but for the calls that say otherwise
 
  private:
-  static constexpr size_t kMostPosted = 32;
+  static constexpr size_t kMostPosted = 64;
 
   bool post(BlockingCall& call);
-  bool spin_until_done(const BlockingCall& call) const;
-  bool turning() const { return turner_.load(std::memory_order_relaxed) != std::thread::id(); }
+  bool lead(BlockingCall& call, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool follow(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
+  bool wins_vacant_loop();
+  bool turning() const { return turner_.load() != std::thread::id(); }
   bool may_turn() const { return !turning() || turner_.load() == std::this_thread::get_id(); }
+  void mark_finished_done() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // `nesting` is how many callbacks this thread may already be inside, and still run more.
   void turn(Instant until, unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
@@ -97,7 +93,9 @@ class Driver {
   void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
   DroppedClaims& dropped_;
-  std::list<std::condition_variable*> sleepers_ ABSL_GUARDED_BY(mutex);
+  std::vector<CallerFlag*> followers_ ABSL_GUARDED_BY(mutex);  // begun, and left to another thread
+  std::vector<CallerFlag*> finished_ ABSL_GUARDED_BY(mutex);   // and not yet marked done
+  bool in_turn_ ABSL_GUARDED_BY(mutex) = false;
   std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
   std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
   size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
@@ -112,6 +110,8 @@ class Driver {
 
   // Other threads poll or write these without the lock, so each has its own cache line.
   alignas(64) std::atomic<std::thread::id> turner_;  // written under the lock; none once it has stepped aside
+  alignas(64) std::atomic<unsigned> sleepers_ = 0;
+  std::atomic<bool> taking_over_ = false;  // a follower is on its way to the lock
   alignas(64) std::atomic<bool> any_posted_ = false;
   alignas(64) std::array<std::atomic<BlockingCall*>, kMostPosted> posted_{};
 };

@@ -80,7 +80,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
     const MutexLock lock(driver_.mutex);
     begin_joining(options, socket);
   }
-  if (!driver_.perform(joined_, patience())) wait_unless_interrupted(joined_);
+  if (!driver_.perform(joined_, next_interrupt_check())) wait_unless_interrupted(joined_);
   const MutexLock lock(driver_.mutex);
   join_deadline_ = {};
   if (credentials_in(client_.router().grant()) > 0) return;
@@ -93,16 +93,19 @@ void Engine::close(Timeout timeout) {
   if (inert()) return;
   timeout = worker::checked_timeout(timeout);
   listen(nullptr);
+  CallerFlag flag;
+  Driver::BlockingCall closed(flag);
   {
     const MutexLock lock(driver_.mutex);
     if (std::exchange(closing_, true)) return;
-    Driver::DoneFlag flag;
-    Driver::BlockingCall closed(flag);
     client_.close(timeout, [&](const Result<>&) {
       driver_.mutex.assume_held();
       driver_.finish(closed);
     });
-    driver_.wait(closed);
+  }
+  driver_.wait(closed);
+  {
+    const MutexLock lock(driver_.mutex);
     agent_.reset();
   }
   driver_.stop();
@@ -125,12 +128,13 @@ Timeout Engine::lock_within(Timeout timeout) {
   return std::max<Duration>(deadline - driver_.loop.now(), 0s);
 }
 
-Duration Engine::patience() const { return interrupted_ ? kInterruptCheck : Duration::max(); }
+Instant Engine::next_interrupt_check() const {
+  return interrupted_ ? driver_.loop.now() + kInterruptCheck : Instant::max();
+}
 
 bool Engine::wait_unless_interrupted(Driver::BlockingCall& call) {
   while (!interrupted_()) {
-    const MutexLock lock(driver_.mutex);
-    if (driver_.wait(call, kInterruptCheck)) return true;
+    if (driver_.wait(call, next_interrupt_check())) return true;
   }
   return false;
 }

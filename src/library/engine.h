@@ -26,16 +26,19 @@ class Engine : public std::enable_shared_from_this<Engine> {
   template <typename T, typename Begin>
   Result<T> block(Timeout timeout, Begin begin) {
     check_process();
-    Driver::DoneFlag flag;
+    CallerFlag flag;
     auto call = std::make_unique<BlockedCall<T, Begin>>(flag, *this, worker::checked_timeout(timeout),
                                                         std::move(begin));
-    if (!driver_.perform(*call, patience()) && !wait_unless_interrupted(*call)) {
-      const MutexLock lock(driver_.mutex);
-      if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
-      if (!call->done()) {
-        call.release()->abandoned = true;
-        return worker::interrupted();
+    if (!driver_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
+      {
+        const MutexLock lock(driver_.mutex);
+        if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
+        if (!call->result && !call->thrown) {
+          call.release()->abandoned = true;
+          return worker::interrupted();
+        }
       }
+      driver_.wait(*call);  // the turning thread may have yet to mark it done
     }
     if (call->thrown) std::rethrow_exception(call->thrown);
     return std::move(*call->result);  // NOLINT(bugprone-unchecked-optional-access)
@@ -92,7 +95,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
  private:
   template <typename T, typename Begin>
   struct BlockedCall final : Driver::BlockingCall, Recycled {
-    BlockedCall(Driver::DoneFlag& flag, Engine& owner, Timeout limit, Begin how)
+    BlockedCall(CallerFlag& flag, Engine& owner, Timeout limit, Begin how)
         : BlockingCall(flag), engine(owner), timeout(limit), operation(std::move(how)) {}
 
     void begin(Duration queued) noexcept override {
@@ -133,7 +136,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   void check_process() const;
   // Returns what is left of `timeout`.
   Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(driver_.mutex);
-  Duration patience() const;
+  Instant next_interrupt_check() const;
   bool wait_unless_interrupted(Driver::BlockingCall& call) ABSL_LOCKS_EXCLUDED(driver_.mutex);
   void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(driver_.mutex);
@@ -146,7 +149,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   DroppedClaims dropped_{client_};
   std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(driver_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(driver_.mutex);
-  Driver::DoneFlag joined_flag_;
+  CallerFlag joined_flag_;
   Driver::BlockingCall joined_{joined_flag_};
   std::string join_obstacle_ ABSL_GUARDED_BY(driver_.mutex) = "no answer";
   Runtime::Timer join_deadline_ ABSL_GUARDED_BY(driver_.mutex);
