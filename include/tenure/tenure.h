@@ -31,8 +31,9 @@ namespace library {
 class Engine;
 }
 namespace worker {
+class ReservedBlocks;
 struct Holding;
-}
+}  // namespace worker
 
 using Timeout = std::chrono::nanoseconds;
 inline constexpr Timeout kDefaultTimeout = std::chrono::seconds(10);
@@ -50,7 +51,7 @@ struct Permit {
 };
 
 // Blocks that this worker holds. Dropping a claim releases it in the background: with the worker's next
-// request, or after 5 ms.
+// request, or after 5 ms. While the worker has blocks in a Reserve, that is 25 ms.
 class Claim {
  public:
   Claim() = default;  // holds nothing
@@ -138,6 +139,36 @@ class ClaimList {
   std::vector<const Claim*> claims_;
 };
 
+// Blocks that a worker holds ahead of need, so that small claims cost no round trip. It refills in the
+// background, and shrinks when it is little used, when an operator asks for blocks and when the pool runs
+// short. Its blocks count as held. Dropping it releases them in the background.
+class Reserve {
+ public:
+  Reserve();  // holds nothing
+  Reserve(Reserve&& other) noexcept;
+  Reserve& operator=(Reserve&& other) noexcept;
+  ~Reserve();
+
+  // An ordinary claim of scattered blocks. If they are not in hand, this is Worker::claim. If they are, the
+  // device is not asked, so a fence that the worker has not yet heard of shows only when the claim is used.
+  Claim take(uint64_t blocks = 1, Timeout timeout = kDefaultTimeout);
+  void take_async(uint64_t blocks, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+  // Nothing, unless they are in hand. It never waits for a device.
+  std::optional<Claim> try_take(uint64_t blocks = 1);
+  uint64_t block_count() const;  // in hand
+
+  // Releases the blocks in hand, and holds no more. Claims that were taken stay as they are.
+  void close(Timeout timeout = kDefaultTimeout);
+
+ private:
+  friend class Worker;
+  explicit Reserve(std::shared_ptr<library::Engine> engine);
+  library::Engine& engine() const;
+
+  std::shared_ptr<library::Engine> engine_;
+  std::unique_ptr<worker::ReservedBlocks> reserve_;
+};
+
 struct AcceptRequest {
   std::string tag;  // 1 to 127 bytes
   // The most to take. The rest of an extent goes back, so 0 declines it. A hand-over is taken whole: if it is
@@ -195,6 +226,10 @@ class Worker {
   uint64_t release_many(const ClaimList& claims, Timeout timeout = kDefaultTimeout);
   void release_many_async(const ClaimList& claims, Callback<uint64_t> done,
                           Timeout timeout = kDefaultTimeout);
+
+  // A reserve of at most `blocks`, from 1 to 65,536. Returns once it has those that the pool can spare, or at
+  // `timeout`, and it then goes on filling.
+  Reserve reserve(uint64_t blocks, Timeout timeout = kDefaultTimeout);
 
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
   // However short its timeout, it takes an offer that is waiting, and it may run 100 ms late to do so.

@@ -20,6 +20,7 @@ extern "C" {
 
 typedef struct tenure_worker tenure_worker;
 typedef struct tenure_claim tenure_claim;
+typedef struct tenure_reserve tenure_reserve;
 
 typedef enum tenure_status {
   TENURE_OK = 0,
@@ -76,6 +77,15 @@ tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim
  * unless NULL, is how many this call released. */
 tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* const* claims, size_t count,
                                          int64_t timeout, uint64_t* released);
+
+/* Holds up to `blocks` ahead of need, and refills in the background. */
+tenure_status tenure_worker_reserve(tenure_worker* worker, uint64_t blocks, int64_t timeout,
+                                    tenure_reserve** reserve);
+/* A claim of scattered blocks: with no round trip if they are in hand, and else as tenure_worker_claim. */
+tenure_status tenure_reserve_take(tenure_reserve* reserve, uint64_t blocks, int64_t timeout,
+                                  tenure_claim** claim);
+/* Frees the reserve. The blocks in hand are released in the background, and claims that were taken stay. */
+void tenure_reserve_free(tenure_reserve* reserve);
 
 /* Waits for an offer under `tag`, and takes at most `most_blocks` (UINT64_MAX: all). The rest of an extent
  * goes back. A larger hand-over is TENURE_UNAVAILABLE, and stays on offer. */

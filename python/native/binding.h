@@ -28,6 +28,12 @@ struct BoundClaim {
   std::unique_ptr<Claim, DropWithoutGil> claim;
 };
 
+// It keeps its worker open, as a claim does.
+struct BoundReserve {
+  SharedWorker worker;
+  Reserve reserve;
+};
+
 inline py::arg_v timeout_argument() { return py::arg("timeout") = kDefaultSeconds; }
 
 // An instance of the class in tenure.errors that fits.
@@ -35,6 +41,7 @@ py::object to_exception(const Error& error);
 
 void bind_claim(py::module_& module);
 WorkerClass bind_worker(py::module_& module);
+void bind_reserve(py::module_& module, WorkerClass& worker);
 void bind_requests(py::module_& module, WorkerClass& worker);
 void bind_completions(py::module_& module);
 void bind_values(py::module_& module);

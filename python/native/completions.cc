@@ -188,6 +188,12 @@ py::object release_many(Completions& self, const SharedWorker& worker, const py:
       {worker}, [&](auto done) { worker->release_many_async(held.claims, done, to_timeout(timeout)); });
 }
 
+py::object take(Completions& self, BoundReserve& bound, py::handle blocks, double timeout) {
+  const uint64_t count = to_unsigned(blocks, "blocks");
+  return self.start<Claim>({bound.worker},
+                           [&](auto done) { bound.reserve.take_async(count, done, to_timeout(timeout)); });
+}
+
 py::object release(Completions& self, const BoundClaim& bound, double timeout) {
   return self.start<bool>({bound.worker},
                           [&](auto done) { bound.claim->release_async(done, to_timeout(timeout)); });
@@ -276,6 +282,7 @@ void bind_completions(py::module_& module) {
       .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a, "wait"_a)
       .def("claim_many", claim_many, "worker"_a, "sizes"_a, "contiguous"_a, "timeout"_a, "wait"_a)
       .def("release_many", release_many, "worker"_a, "claims"_a, "timeout"_a)
+      .def("take", take, "reserve"_a, "blocks"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
       .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)
       .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a)

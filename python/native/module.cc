@@ -45,6 +45,7 @@ PYBIND11_MODULE(_native, module) {
   py::register_local_exception_translator(translate);
   bind_claim(module);
   WorkerClass worker = bind_worker(module);
+  bind_reserve(module, worker);
   bind_requests(module, worker);
   bind_completions(module);
   bind_values(module);

@@ -14,6 +14,7 @@ from tenure._native import (
     Fabric,
     ReleaseRequest,
     ReleaseRequests,
+    Reserve,
     Worker,
     connect,
 )
@@ -35,6 +36,7 @@ __all__ = [
     "Refused",
     "ReleaseRequest",
     "ReleaseRequests",
+    "Reserve",
     "Unavailable",
     "Worker",
     "connect",

@@ -21,7 +21,7 @@ from tenure._native import DEFAULT_TIMEOUT, Completions
 from tenure._types import Buffer, StrPath
 from tenure.errors import Error, Unavailable
 
-__all__ = ["Claim", "Worker", "connect"]
+__all__ = ["Claim", "Reserve", "Worker", "connect"]
 
 
 class _Calls:
@@ -154,6 +154,30 @@ class Claim(_Memory):
             await self.release()
 
 
+class Reserve:
+    """`tenure.Reserve` with calls to await. `blocking` is that reserve itself."""
+
+    def __init__(self, blocking: _native.Reserve) -> None:
+        self.blocking = blocking
+
+    @property
+    def block_count(self) -> int:
+        return self.blocking.block_count
+
+    async def take(self, blocks: int = 1, timeout: float = DEFAULT_TIMEOUT) -> Claim:
+        taken = self.blocking.try_take(blocks)
+        return Claim(taken or await _call(lambda calls: calls.take(self.blocking, blocks, timeout)))
+
+    async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
+        await asyncio.shield(asyncio.to_thread(self.blocking.close, timeout))
+
+    async def __aenter__(self) -> Reserve:
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        await self.close()
+
+
 class Worker(_Memory):
     """`tenure.Worker` with calls to await. `blocking` is that worker itself, and may be used alongside."""
 
@@ -196,6 +220,9 @@ class Worker(_Memory):
     async def release_many(self, claims: Iterable[Claim | Error], timeout: float = DEFAULT_TIMEOUT) -> int:
         blocking = [each.blocking if isinstance(each, Claim) else each for each in claims]
         return int(await _call(lambda calls: calls.release_many(self.blocking, blocking, timeout)))
+
+    async def reserve(self, blocks: int, timeout: float = DEFAULT_TIMEOUT) -> Reserve:
+        return Reserve(await asyncio.to_thread(self.blocking.reserve, blocks, timeout))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
         return Claim(

@@ -8,6 +8,7 @@
 
 struct tenure_worker : tenure::Worker {};
 struct tenure_claim : tenure::Claim {};
+struct tenure_reserve : tenure::Reserve {};
 
 namespace {
 
@@ -154,6 +155,24 @@ tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* co
     if (released != nullptr) *released = by_this_call;
   });
 }
+
+tenure_status tenure_worker_reserve(tenure_worker* worker, uint64_t blocks, int64_t timeout,
+                                    tenure_reserve** reserve) {
+  return guarded([&] {
+    required(reserve, "reserve");
+    *reserve = new tenure_reserve{required(worker, "worker")->reserve(blocks, Timeout(timeout))};
+  });
+}
+
+tenure_status tenure_reserve_take(tenure_reserve* reserve, uint64_t blocks, int64_t timeout,
+                                  tenure_claim** claim) {
+  return guarded([&] {
+    required(claim, "claim");
+    *claim = new tenure_claim{required(reserve, "reserve")->take(blocks, Timeout(timeout))};
+  });
+}
+
+void tenure_reserve_free(tenure_reserve* reserve) { delete reserve; }
 
 tenure_status tenure_worker_accept(tenure_worker* worker, const char* tag, uint64_t most_blocks,
                                    int64_t timeout, tenure_claim** claim) {

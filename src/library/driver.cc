@@ -320,7 +320,7 @@ void Driver::run_background() {
   const MutexLock lock(mutex);
   while (!stopped_) {
     if (send_drops_at_ != Instant::max() && loop.now() >= send_drops_at_) {
-      send_drops_at_ = dropped_.send() ? loop.now() + worker::ReleaseQueue::kLongestHold : Instant::max();
+      send_drops_at_ = dropped_.send() ? loop.now() + dropped_.hold() : Instant::max();
     }
     if (may_turn() && background_should_turn()) {
       if (crowded() && !loop.awaits_replies()) await_posted();

@@ -63,6 +63,11 @@ class Driver {
   // After a call that nobody will wait for: sees to it that its requests leave, and that its answer is
   // noticed.
   void dispatch() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // The same for work that has no callback, and yet should not wait for the end of a lull.
+  void dispatch_now() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    dispatch();
+    background_woken_.notify_one();
+  }
 
   void poll(Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 

@@ -22,7 +22,7 @@ class DroppedClaims {
   // Takes over a detached Handle. Any thread may call it.
   Duty add(worker::Holding* holding);
 
-  // These two REQUIRE the engine's lock.
+  // These three REQUIRE the engine's lock.
   // Passes them to the client, which sends them with its next request.
   void release() {
     if (any_.load(std::memory_order_relaxed)) release_all();
@@ -30,6 +30,7 @@ class DroppedClaims {
   // For the background thread: sends them now. True if it should come again soon, since more are likely; if
   // not, the next drop wakes it.
   bool send();
+  Duration hold() const { return client_.release_hold(); }
 
  private:
   void release_all();

@@ -79,6 +79,14 @@ class Engine : public std::enable_shared_from_this<Engine> {
     return use(client_);
   }
 
+  // The same, for a `use` that returns whether it has left the loop work that should not wait.
+  template <typename Use>
+  void prompt(Use use) {
+    check_process();
+    const MutexLock lock(driver_.mutex);
+    if (use(client_)) driver_.dispatch_now();
+  }
+
   // Outside the lock, a Handle may only be moved, and must end up here.
   Result<Claim> to_claim(Result<worker::Handle> result);
   auto wrapping_claim(Callback<Claim> done) {

@@ -129,7 +129,7 @@ void Client::release_later(const Handle& handle) {
   if (handle->accesses > 0 || handle->extras) return release_by(handle, Instant::max(), [](const auto&) {});
   if (!ledger_.remove(*handle)) return;
   ++tally_.releases;
-  handle->tenant->releases.release_later(handle->entries);
+  handle->tenant->releases.release_later(handle->entries, release_hold_);
 }
 
 void Client::send_releases() {

@@ -48,8 +48,10 @@ class Client {
   void release(const Handle& handle, Duration timeout, Done<bool> done);
   // Answers how many of them this call freed, or with the first error. Null ones are passed over.
   void release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done);
-  // For a release that nobody waits for. It leaves with the next request to its device, or after 5 ms.
+  // For a release that nobody waits for. It leaves with the next request to its device, or after the hold.
   void release_later(const Handle& handle);
+  Duration release_hold() const { return release_hold_; }
+  void set_release_hold(Duration hold) { release_hold_ = hold; }
   // Sends those now.
   void send_releases();
   // Releases those of `blocks` that the handle holds, and answers how many. The others keep their offsets.
@@ -65,6 +67,10 @@ class Client {
   const Router& router() const { return router_; }
   Ledger& ledger() { return ledger_; }
   const Ledger& ledger() const { return ledger_; }
+  bool closed() const { return closed_; }
+  Runtime& runtime() const { return runtime_; }
+  Claimer& claimer() { return claimer_; }
+  Tally& tally() { return tally_; }
   const Tally& tally() const { return tally_; }
   Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
   // Not 0 while the table and the ledger may differ.
@@ -80,6 +86,7 @@ class Client {
   Router router_;
   Ledger ledger_;
   Tally tally_;
+  Duration release_hold_ = ReleaseQueue::kLongestHold;
   bool closed_ = false;
   Claimer claimer_;
   DirectClaims direct_claims_{router_, claimer_, ledger_, tally_, runtime_};

@@ -22,11 +22,11 @@ void ReleaseQueue::release(std::span<const Entry> entries, Instant deadline, Don
   send();
 }
 
-void ReleaseQueue::release_later(std::span<const Entry> entries) {
+void ReleaseQueue::release_later(std::span<const Entry> entries, Duration hold) {
   if (entries.empty() || port_.lost()) return;
   add(entries);
   if (is_set()) return;
-  set(port_.runtime(), port_.runtime().now() + kLongestHold);
+  set(port_.runtime(), port_.runtime().now() + hold);
   port_.claims().before_next_request([this] { send(); });
 }
 

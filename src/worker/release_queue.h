@@ -13,7 +13,8 @@ namespace tenure::worker {
 
 class ReleaseQueue final : private Runtime::Alarm {
  public:
-  // The longest that a release which nobody waits for is held, in the hope of a request to travel with.
+  // The longest that a release which nobody waits for is usually held, in the hope of a request to travel
+  // with.
   static constexpr Duration kLongestHold = 5ms;
 
   ReleaseQueue(Port& port, Placement& placement) : port_(port), placement_(placement) {}
@@ -21,8 +22,8 @@ class ReleaseQueue final : private Runtime::Alarm {
   // Frees blocks that are mine. The answer is true once the device has freed them, and false if there are
   // none or the port is lost. After `deadline` the release goes on with nobody waiting.
   void release(std::span<const Entry> entries, Instant deadline, Done<bool> done);
-  // The same with nobody waiting. The CASes leave ahead of the next request, or after kLongestHold.
-  void release_later(std::span<const Entry> entries);
+  // The same with nobody waiting. The CASes leave ahead of the next request, or after `hold`.
+  void release_later(std::span<const Entry> entries, Duration hold = kLongestHold);
   // Sends what is being held.
   void send();
 

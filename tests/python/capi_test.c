@@ -57,6 +57,17 @@ static void many_claims_have_each_its_own_status(tenure_worker* worker) {
   CHECK(tenure_worker_claim_many(worker, NULL, 3, WAIT, claims, NULL) == TENURE_BAD_ARGUMENT);
 }
 
+static void a_reserve_gives_claims_that_outlive_it(tenure_worker* worker) {
+  tenure_reserve* reserve = NULL;
+  tenure_claim* claim = NULL;
+  CHECK(tenure_worker_reserve(worker, 0, WAIT, &reserve) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_reserve(worker, 16, WAIT, &reserve) == TENURE_OK);
+  CHECK(tenure_reserve_take(reserve, 3, 0, &claim) == TENURE_OK && tenure_claim_blocks(claim, NULL, 0) == 3);
+  tenure_reserve_free(reserve);
+  CHECK(tenure_claim_write(claim, 0, "kv", 2, WAIT) == TENURE_OK);
+  tenure_claim_free(claim);
+}
+
 static void mistakes_are_statuses(tenure_worker* worker) {
   tenure_claim* claim = NULL;
   CHECK(tenure_worker_claim(worker, 2049, false, WAIT, &claim) == TENURE_FULL);
@@ -100,6 +111,7 @@ int main(int argc, char** argv) {
   CHECK(tenure_worker_describe(second, &info) == TENURE_OK && info.head == 1 && info.pool_blocks == 2048);
   claims_are_written_read_and_released(first);
   many_claims_have_each_its_own_status(first);
+  a_reserve_gives_claims_that_outlive_it(first);
   mistakes_are_statuses(first);
 
   tenure_claim* claim = handed_over(first, second);

@@ -17,7 +17,8 @@ User::User(World& world, Machine machine, Head of)
       chance_(world.chance),
       pace_(chance_.spread(200ms, 2s)),
       appetite_(chance_.spread(1, std::clamp<uint64_t>(world.blocks / 8, 1, 16))),
-      client_(process, is_cache) {
+      client_(process, is_cache),
+      reserving_(chance_.one_in(3)) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
   client_.extents().on_release_request(
@@ -56,6 +57,7 @@ void User::call_at_random() {
   const uint64_t roll = chance_.below(world_.trading ? 20 : 16);
   if (roll >= 16) return trade_at_random();
   if (roll == 0 && client_.router().devices() > 0) return access_raw();
+  if (reserving_ && chance_.one_in(reserve_ ? 64 : 4)) return change_reserve();
   if (roll == 1 && !dead_.empty()) {
     const ClaimRef claim = chance_.pick(dead_);
     return chance_.one_in(2) ? release(claim) : access(claim, true, some_timeout());
@@ -79,8 +81,12 @@ void User::perhaps_cancel(worker::Cancel call) {
 }
 
 void User::claim(BlockCount blocks, bool contiguous, Duration timeout, bool surely) {
-  world_.scheduler.trace("{} claims {}{}", process.name, blocks, contiguous ? " in a run" : "");
-  const auto judge = [=, this, since = world_.now()](Result<worker::Handle>& result) {
+  const bool takes = reserve_ && !contiguous && !surely && !chance_.one_in(4);
+  world_.scheduler.trace("{} {} {}{}", process.name, takes ? "takes" : "claims", blocks,
+                         contiguous ? " in a run" : "");
+  // Only a take may be granted blocks that were won before it began.
+  const auto judge = [=, this, began = world_.now(),
+                      since = takes ? Time() : world_.now()](Result<worker::Handle>& result) {
     if (!result.ok()) {
       if (surely) world_.scheduler.fail("promise 9: {} was told: {}", process.name, result.error().what());
       return world_.scheduler.count("claims not granted");
@@ -91,10 +97,26 @@ void User::claim(BlockCount blocks, bool contiguous, Duration timeout, bool sure
         (contiguous && std::ranges::adjacent_find(entries, apart) != entries.end())) {
       return world_.scheduler.fail("{} was granted other blocks than it asked for", process.name);
     }
-    world_.scheduler.count("claims granted");
+    world_.scheduler.count(takes && began == world_.now() ? "claims taken from a reserve" : "claims granted");
     acquired(result.value(), since, std::make_shared<Stamps>());
   };
-  perhaps_cancel(client_.claim(blocks, contiguous, timeout, answer<worker::Handle>("claim", timeout, judge)));
+  worker::Done<worker::Handle> done = answer<worker::Handle>("claim", timeout, judge);
+  perhaps_cancel(takes ? reserve_->take(blocks, timeout, std::move(done))
+                       : client_.claim(blocks, contiguous, timeout, std::move(done)));
+}
+
+// A reserve that is open when the storm ends must empty by itself, or the census finds its blocks.
+void User::change_reserve() {
+  world_.scheduler.trace("{} changes its reserve", process.name);
+  const Duration timeout = some_timeout();
+  if (!reserve_) {
+    reserve_.emplace(client_, chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4)), timeout,
+                     answer("reserve", timeout, [](Result<>&) {}));
+    return;
+  }
+  if (chance_.one_in(2))
+    reserve_->close(timeout, answer<uint64_t>("close", timeout, [](Result<uint64_t>&) {}));
+  reserve_.reset();
 }
 
 User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr<Stamps> stamps) {

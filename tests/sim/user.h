@@ -1,7 +1,7 @@
 // A worker process: the real library, under a program that makes calls at random and judges every answer.
 #pragma once
 
-#include "worker/client.h"
+#include "worker/reserved_blocks.h"
 #include "world.h"
 
 namespace tenure::sim {
@@ -57,6 +57,7 @@ class User {
   void act();
   void call_at_random();
   void claim(BlockCount blocks, bool contiguous, Duration timeout, bool surely);
+  void change_reserve();
   ClaimRef acquired(worker::Handle handle, Time since, std::shared_ptr<Stamps> stamps);
   void release(const ClaimRef& claim);
   void release_part(const ClaimRef& claim, const std::vector<PoolBlock>& blocks);
@@ -96,6 +97,8 @@ class User {
   bool closing_ = false;
   bool dying_ = false;
   worker::Client client_;
+  const bool reserving_;
+  std::optional<worker::ReservedBlocks> reserve_;
 };
 
 template <typename T, typename Then>

@@ -72,6 +72,33 @@ void time_beside_an_accept(Worker& worker) {
   stop();
 }
 
+// One thread takes 4 blocks and drops them, at each of several paces.
+void time_reserve(Worker& worker) {
+  constexpr Seconds kLength = 2s;
+  Reserve reserve = worker.reserve(4096);
+  for (const Clock::duration pause : {100us, 10us, 0us}) {
+    std::vector<Clock::duration> times;
+    const double cpu_before = cpu_seconds();
+    const uint64_t requests_before = worker.counters().requests;
+    const auto end = Clock::now() + kLength;
+    for (auto began = Clock::now(); began < end; began = Clock::now()) {
+      const Claim claim = reserve.take(4);
+      times.push_back(Clock::now() - began);
+      while (Clock::now() < began + pause) {
+      }
+    }
+    const double cores = (cpu_seconds() - cpu_before) / kLength.count();
+    std::ranges::sort(times);
+    const auto operations = static_cast<double>(2 * times.size());
+    fmt::print(
+        "reserve ops_per_s={:.0f} p50_us={:.2f} p99_us={:.1f} cores={:.1f} requests_per_op={:.3f} "
+        "in_hand={}\n",
+        operations / kLength.count(), times[times.size() / 2] / 1.0us, times[times.size() * 99 / 100] / 1.0us,
+        cores, static_cast<double>(worker.counters().requests - requests_before) / operations,
+        reserve.block_count());
+  }
+}
+
 // It needs a pool of 4 TiB.
 void time_close(Worker& worker) {
   std::vector<Claim> claims(1'000'000);
@@ -101,6 +128,7 @@ void time_close(Worker& worker) {
 int main(int argc, char** argv) {
   const std::map<std::string_view, void (*)(tenure::Worker&)> cases{{"threads", tenure::time_threads_alone},
                                                                     {"accept", tenure::time_beside_an_accept},
+                                                                    {"reserve", tenure::time_reserve},
                                                                     {"close", tenure::time_close}};
   for (const char* name : std::span(argv, argc).subspan(2)) {
     tenure::Worker worker = tenure::connect({.directory = argv[1], .head = 0});
