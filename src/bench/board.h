@@ -36,6 +36,7 @@ struct alignas(128) Seat {
   alignas(128) std::atomic<Stage> stage;
   std::atomic<Instant> clear_at_seen;  // what clear_at was when it last had nothing under way
   std::atomic<Slot> slot;
+  std::atomic<BlockCount> reserved;
   Counts<Check> checks;
 };
 

@@ -51,6 +51,8 @@ class Client {
   virtual Slot slot() const { return Slot{0}; }
   virtual std::vector<uint64_t> incarnations() const { return {1}; }
   virtual Counters counters() const { return {}; }
+  virtual BlockCount blocks_in_reserve() const { return 0; }
+  virtual void close_reserve() {}
 
  protected:
   void answer(uint32_t id, bool is_access, Outcome outcome) {

@@ -65,15 +65,18 @@ Results Conductor::run() {
   const Instant start = board_.cues().start;
   Injector injector(venue_, *rig_, part_ ? std::vector<Blow>() : plan_faults(workload_, demand_));
   Collector collector(venue_, demand_, *rig_, workers_);
+  ReserveUse reserves;
   for (Duration due{}; due != Duration::max(); due = std::min(injector.next_due(), collector.next_due())) {
     turn(start + due);
     collector.advance(now() - start, injector.standing());
     injector.advance(now() - start);
+    if (options_.reserve > 0 && now() >= start) reserves.add(blocks_in_reserves());
   }
 
   show_status("settling");
   const bool drained = wait(now() + kDrainLimit, [this] { return workers_are(Stage::kDone); });
   Results results = collector.finish();
+  if (options_.reserve > 0) results.reserves = reserves;
   if (!drained) {
     results.problems.emplace_back(
         "some workers had not rejoined, or still had calls under way, 30 s after the end");
@@ -101,7 +104,8 @@ void Conductor::start_workers() {
           .target = options_.target,
           .board = board_.path(),
           .ledger = ledger_.path(),
-          .device_blocks = {workload_.blocks}};
+          .device_blocks = {workload_.blocks},
+          .reserve = options_.reserve};
   part_ ? describe_cluster(cluster::load_config(part_->dir), job) : rig_->describe(job);
   if (job.target != Target::kTenure) job.device_blocks = {workload_.blocks};
   device_blocks_ = job.device_blocks;
@@ -127,6 +131,12 @@ void Conductor::settle(Results& results) {
   rig_->conclude(results);
   results.breaches = ledger_.breaches();
   crew_.check();
+}
+
+BlockCount Conductor::blocks_in_reserves() const {
+  BlockCount blocks = 0;
+  for (const uint32_t worker : workers_) blocks += board_.seat(worker).reserved;
+  return blocks;
 }
 
 bool Conductor::workers_are(Stage stage) const {

@@ -52,6 +52,7 @@ void Driver::run() {
     drive(start);
     drain();
   }
+  client_.close_reserve();
   idle();
 }
 
@@ -83,6 +84,7 @@ void Driver::drive(Instant start) {
     }
     if (!client_.answers().empty() && time - counted_at > kCountEvery) {
       recorder_.count_requests(counted_at = time, client_.counters());
+      seat_.reserved = client_.blocks_in_reserve();
     }
     holdings_.settle();
   }

@@ -179,7 +179,9 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   Entry& entry = entries_[id];
   entry.life = view.life;
   entry.state = State::kHeld;
-  ledger_.enter(entry.life, blocks, entry.call.sent);
+  // A reserve claimed its blocks at some earlier time, perhaps before a fence.
+  const bool taken = job_.reserve > 0 && !kind_of(entry).contiguous;
+  ledger_.enter(entry.life, blocks, taken ? Instant() : entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
   if (entry.stamp != 0) {
     touch(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);

@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swin
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Request, at, ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, blocks, devices, hosts, workers_per_host, skew, refill,
                                    kinds, phases, replays, requests)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, workload, worker, target, dir, address, board, ledger, device_blocks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Job, workload, worker, target, dir, address, board, ledger, device_blocks,
+                                   reserve)
 
 void save_job(const std::filesystem::path& file, const Job& job) {
   std::ofstream out(file);

@@ -16,6 +16,7 @@ struct Job {
   std::string board;    // Board::path()
   std::string ledger;   // Ledger::path()
   std::vector<BlockCount> device_blocks;
+  BlockCount reserve = 0;  // Options::reserve
 };
 
 void save_job(const std::filesystem::path& file, const Job& job);

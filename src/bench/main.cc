@@ -62,6 +62,12 @@ void declare(CLI::App& app, Arguments& args) {
                  "Cores that the target has to itself; 0 shares all")
       ->capture_default_str();
   auto* encrypt = app.add_flag("--encrypt", args.options.encrypt, "Encrypt TCP traffic, as between machines");
+  auto* reserve =
+      app.add_option(
+             "--reserve", args.options.reserve,
+             "Take scattered claims from a reserve of at most this size, and release in the background")
+          ->type_name("BLOCKS")
+          ->check(CLI::Range(BlockCount{1}, kMaxClaimBlocks));
   app.add_option("--map", args.map, "Write who owns which blocks at the end, as CSV")->type_name("OUT");
   app.add_option("--keep", args.options.keep, "Run in this new folder, and leave the logs there")
       ->type_name("DIR");
@@ -75,7 +81,7 @@ void declare(CLI::App& app, Arguments& args) {
   app.option_defaults()->group("On separate machines");
   auto* dir = app.add_option("--dir", args.dir, "The folder of a cluster that is running")
                   ->type_name("DIR")
-                  ->excludes(search, transport, threads, encrypt);
+                  ->excludes(search, transport, threads, encrypt, reserve);
   auto* hosts = app.add_option("--hosts", args.hosts, "Run only these hosts' workers, such as 3 or 0-7,12")
                     ->needs(dir)
                     ->excludes("--json", "--map");
@@ -148,6 +154,9 @@ int deliver(const Arguments& args, Json report, std::span<const Owner> table) {
 int run_here(const Arguments& args, const Workload& workload) {
   const Target target = args.options.target;
   if (!args.dir.empty()) throw std::invalid_argument("--dir goes with --hosts, --merge or --serve-echo");
+  if (args.options.reserve > 0 && target != Target::kTenure) {
+    throw std::invalid_argument(fmt::format("--reserve: the {} target has no reserves", args.target));
+  }
   if (target == Target::kValkey) check_fits_valkey(workload);
   if (target == Target::kValkey && args.transport != "tcp") {
     throw std::invalid_argument("the valkey target has only --transport tcp");

@@ -151,20 +151,26 @@ Json make_report(const Workload& workload, const Results& results) {
   Json by_second = Json::array();
   for (const Histogram& second : results.seconds) by_second.push_back(rounded(second.quantile_us(0.99)));
 
-  return {{"version", kReportVersion},
-          {"total", figures(workload, total, workload.seconds(), results.seconds, results.room_judged)},
-          {"phases", phases},
-          {"violations", results.violations()},
-          {"leaked_blocks", results.leaked_blocks},
-          {"healthy_hosts_fenced", results.healthy_hosts_fenced()},
-          {"fences", fences_of(results)},
-          {"workload", workload.name},
-          {"promises_held", results.promises_held()},
-          {"problems", results.problems},
-          {"checks", checks_of(results)},
-          {"audit", audit_of(results.audit)},
-          {"claim_p99_us_by_second", by_second},
-          {"resources", samples_of(results)}};
+  Json report = {
+      {"version", kReportVersion},
+      {"total", figures(workload, total, workload.seconds(), results.seconds, results.room_judged)},
+      {"phases", phases},
+      {"violations", results.violations()},
+      {"leaked_blocks", results.leaked_blocks},
+      {"healthy_hosts_fenced", results.healthy_hosts_fenced()},
+      {"fences", fences_of(results)},
+      {"workload", workload.name},
+      {"promises_held", results.promises_held()},
+      {"problems", results.problems},
+      {"checks", checks_of(results)},
+      {"audit", audit_of(results.audit)},
+      {"claim_p99_us_by_second", by_second},
+      {"resources", samples_of(results)}};
+  if (const std::optional<ReserveUse>& use = results.reserves) {
+    report["reserves"] = {{"mean_share", ratio(use->sum, use->samples * workload.blocks)},
+                          {"peak_share", ratio(use->peak, workload.blocks)}};
+  }
+  return report;
 }
 
 }  // namespace tenure::bench

@@ -43,6 +43,18 @@ struct Sample {
   uint64_t disk_bytes = 0;  // their logs
 };
 
+// The blocks in all workers' reserves, sampled every few milliseconds.
+struct ReserveUse {
+  void add(BlockCount blocks) {
+    ++samples;
+    sum += blocks;
+    peak = std::max(peak, blocks);
+  }
+  uint64_t samples = 0;
+  BlockCount sum = 0;
+  BlockCount peak = 0;
+};
+
 struct Results {
   std::vector<PhaseResult> phases;
   std::vector<Histogram> seconds;  // claims, by the second in which they were due
@@ -54,6 +66,7 @@ struct Results {
   std::vector<HostFence> fences;
   std::optional<AuditResult> audit;
   std::vector<Sample> samples;
+  std::optional<ReserveUse> reserves;
   std::vector<std::string> problems;  // anything else that fails the run, and the audit's own words
 
   uint64_t violations() const;

@@ -145,6 +145,12 @@ std::string summarize(const Json& report) {
   text += fmt::format(kRow, "phase", "claim p99.9", "max", "worst second", "refusal p99", "trips/op",
                       "CAS failed", "device cores") +
           rows(report, detail_row);
+  if (report.contains("reserves")) {
+    text += fmt::format(
+        "These are takes from reserves, with releases in the background. The reserves held {} of the pool on "
+        "average, and {} at most\n",
+        percent(report["reserves"]["mean_share"]), percent(report["reserves"]["peak_share"]));
+  }
   text += calls(report["total"]) + streams(report["phases"]) + resources(report["resources"]) +
           fences(report["fences"]) + checks(report);
   return text + fmt::format("{}: {} violations, {} leaked blocks, {} healthy hosts fenced\n",

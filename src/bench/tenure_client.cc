@@ -42,6 +42,7 @@ class TenureClient : public Client {
     if (std::ranges::any_of(job.workload.kinds, &Kind::answers_requests)) {
       worker_.on_release_request([this](const ReleaseRequest& request) { hear(request); });
     }
+    if (job.reserve > 0) reserve_ = worker_.reserve(job.reserve);
   }
   // One close releases all the claims together.
   ~TenureClient() override { worker_.close(); }
@@ -49,13 +50,20 @@ class TenureClient : public Client {
   void reserve(size_t claims) override { claims_.resize(claims); }
 
   void claim(ClaimId id, ClaimRequest request) override {
-    worker_.claim_async(request, [this, id](Result<Claim> result) {
+    const auto keep = [this, id](Result<Claim> result) {
       answer(id, false, outcome_of(result));
       if (result.ok()) claims_[id] = std::move(result.value());
-    });
+    };
+    if (!reserve_ || request.contiguous) return worker_.claim_async(request, keep);
+    std::optional<Claim> taken = reserve_->try_take(request.blocks);
+    taken ? keep(std::move(*taken)) : reserve_->take_async(request.blocks, keep);
   }
 
   void release(ClaimId id, BlockCount /*blocks*/) override {
+    if (reserve_) {
+      drop(id);
+      return answer(id, false, Outcome::kDone);
+    }
     claims_[id].release_async([this, id](Result<bool> result) {
       answer(id, false, result.ok() && !result.value() ? Outcome::kLost : outcome_of(result));
     });
@@ -85,6 +93,8 @@ class TenureClient : public Client {
   Slot slot() const override { return static_cast<Slot>(worker_.slot()); }
   std::vector<uint64_t> incarnations() const override { return worker_.incarnations(); }
   Counters counters() const override { return worker_.counters(); }
+  BlockCount blocks_in_reserve() const override { return reserve_ ? reserve_->block_count() : 0; }
+  void close_reserve() override { reserve_.reset(); }
 
  private:
   void hear(const ReleaseRequest& request) {
@@ -101,6 +111,7 @@ class TenureClient : public Client {
   }
 
   Worker worker_;
+  std::optional<Reserve> reserve_;
   std::vector<Claim> claims_;
 };
 

@@ -301,3 +301,9 @@ class TestSeparateMachines:
             report, *_ = machines.map(play, ["127.0.0.1", "a", "b"])
         assert "Every promise held" in report.stdout
         assert "daemons' cores in only" in report.stdout
+
+
+def test_with_reserves_every_promise_holds_while_hosts_fail_and_the_report_says_what_they_hold(bench):
+    report = bench(QUICK / "hosts.toml", "--reserve", "32")
+    assert 0 < report["reserves"]["mean_share"] <= report["reserves"]["peak_share"] < 0.5
+    assert report["fences"]
