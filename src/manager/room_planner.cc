@@ -203,11 +203,15 @@ class RoomPlanner::Round {
       const BlockCount share = control::share_at(*level, host.usage->weight);
       const BlockCount due = std::min(beyond(share, host.held), host.headroom);
       host.spare = beyond(host.held, share);
-      if (wants_more(host) || now_ < host.busy_until) owed += due;
+      const BySlot& wants = any_live_want_ ? host.live_wants : host.cache_wants;
+      // Room that was kept for a claim beyond the share would only stand in that claim's way.
+      const bool too_large = sum_of(wants) > 0 && std::ranges::none_of(wants, [due](BlockCount want) {
+                               return want > 0 && want <= due;
+                             });
+      if (!too_large && (wants_more(host) || now_ < host.busy_until)) owed += due;
       if (wants_more(host)) {
         const BlockCount gain = any_live_want_ ? host.live_gain : host.gain;
-        room.add(any_live_want_ ? host.live_wants : host.cache_wants, due,
-                 std::min(gain, beyond(due, share / kNearDivisor) / kRamp));
+        room.add(wants, due, std::min(gain, beyond(due, share / kNearDivisor) / kRamp));
       }
       for (size_t device = 0; device < devices_.size(); ++device) {
         const BlockCount here = sum_of(host.usage->owned[device]);

@@ -86,6 +86,16 @@ TEST_F(RoomPlannerTest, MakesNoRoomForAClaimThatWouldPassItsHostsShare) {
   EXPECT_TRUE(plans[0].asks.empty());
 }
 
+TEST_F(RoomPlannerTest, KeepsNoSlackInTheWayOfAClaimOfTheWholePool) {
+  usage.devices = {{2048}};
+  add(0);
+  add(0, 2048);
+  for (int round = 0; round < 3; ++round) {
+    plan();
+    EXPECT_EQ(plans[0].kept, 0);
+  }
+}
+
 TEST_F(RoomPlannerTest, RoomGrowsWithTheHostUntilItHasItsWeightedShare) {
   add(900);
   add(0, 1).weight = 2;

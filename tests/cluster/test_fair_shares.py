@@ -82,6 +82,15 @@ def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices)
     cluster.audit()
 
 
+def test_a_host_that_keeps_asking_for_the_whole_pool_gets_it_once_it_is_free(configure):
+    cluster = configure().start()
+    claim, greedy = cluster.connect(0).claim(blocks=100), cluster.connect(1)
+    assert not granted(greedy, 2048)
+    time.sleep(0.5)
+    assert claim.release()
+    assert greedy.claim(blocks=2048).release()
+
+
 def test_shares_follow_weights(configure):
     cluster = configure()
     cluster.set_config("host", 1, weight=3)
