@@ -31,3 +31,18 @@ waits; it used to take effect on the others at once.
 - **A round must read the quota again before it opens.** It read the quota along with the shares that it expects, so if a newer round came
   first it has already lost. If the newer one comes later, that one has the last word.
 - **Split the room evenly.** With 20 blocks left and two devices open, a claim of 20 fits the quota and either part, and would be refused by both.
+
+## Moving the parts
+
+Fixed parts refused a 600 MiB claim under an unused 1 GiB quota on two devices. Now a worker that fits the quota but no part says so, and waits. A manager runs
+the same round with the whole of what is left on one device, so the argument for safety did not change.
+
+| Option | Why not |
+|---|---|
+| Parts that overlap | Two devices could both grant the last of the quota |
+| The worker runs the round | The device would have to trust a host with its own limit |
+| Parts stay where they were moved | A worker with the 0.1.0 library cannot ask for them back. They return after 5 s |
+| Move only the size of the claim | A host that lives on one device would wait for a manager on every claim |
+
+A worker that evicts at its quota is refused all the time, often with a few blocks left on each device. Waiting for a move each time would cost it a
+manager's round for each insert. So it waits only for its first refusal in a second, or for a claim of at least a sixteenth of the quota.

@@ -35,6 +35,7 @@ BOUNDS = {
     "generation_rises": "OPS=4 FAULTS=0",
     "store_atomic": "OPS=4 FAULTS=0",
     "reconnect_drains": "OPS=3 FAULTS=1 WRAP=1",
+    "fenced_only_if_so": "OPS=2 FAULTS=1",
     "handle_dies_once": "OPS=4 FAULTS=0 WRAP=1",
     "serial_rises": "BLOCKS=1",
     "party_is_unique": "BLOCKS=1 ACCEPTS=1",

@@ -44,6 +44,7 @@ mtype = {
   resend_looks,        /* ... and a claim that then misses has won if it sees its own word */
   reconnect_drains,    /* a new connection first cuts and drains the one that it replaces */
   one_cas_a_word,      /* a slot never claims a word that it holds or is changing */
+  fenced_only_if_so,   /* the library gives up its claims for a new key only if the agent has fenced its slot */
   handle_dies_once     /* the library never sends a released handle, and a release waits for its stores */
 };
 #define GENS (!ON(generation_rises) -> 1 : (WRAP -> 2 : 16))
@@ -289,6 +290,8 @@ end: do
        faults--; die(0); die(1); sstate = FENCING; sdraining = 1 }
   :: d_step { MAY_FENCE_SLOT -> printf("FAULT worker only seems dead; its slot's fence begins\n");
        faults--; sstate = FENCING; sdraining = 1 }
+  :: d_step { !ON(fenced_only_if_so) && MAY_FENCE_SLOT -> printf("FAULT worker takes a new key for a fence\n");
+       faults--; die(0); die(1) }
   :: d_step { sdraining && (!ON(slot_fence_drains) || WORKERS_DRAINED) ->
        printf("slot fenced\n"); sstate = FENCED; sdraining = 0 }
   :: d_step { ops + faults > 0 && hstate == LIVE && sstate == FENCED && (!ON(open_needs_sweep) || SLOT_COUNT == 0) ->
