@@ -50,7 +50,10 @@ ClaimId Holdings::claim(const Wish& wish) {
                   .stamp = wish.stamped ? stamps_.next() : 0,
                   .state = State::kClaiming,
                   .pinned = wish.pinned};
-  client_.claim(id, {wish.blocks, job_.workload.kinds[wish.kind].contiguous});
+  const Kind& kind = job_.workload.kinds[wish.kind];
+  // Filling the pool before the first phase must end when the pool is full.
+  const bool waits = kind.when_refused == WhenRefused::kWait && wish.due != Instant();
+  client_.claim(id, {wish.blocks, kind.contiguous, waits});
   holding_[wish.kind] += wish.blocks;
   ++calls_;
   return id;

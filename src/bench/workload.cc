@@ -25,7 +25,7 @@ constexpr uint32_t kMostTouchedBlocks = 1024;  // each needs a buffer while it i
 
 // In the order of their enumerations.
 constexpr std::array<std::string_view, 3> kVictims{"oldest", "newest", "random"};
-constexpr std::array<std::string_view, 3> kWhenRefused{"give-up", "retry", "evict"};
+constexpr std::array<std::string_view, 4> kWhenRefused{"give-up", "retry", "evict", "wait"};
 constexpr std::array<std::string_view, 5> kActions{"kill", "pause", "cut", "fence", "wipe"};
 constexpr std::array<std::string_view, 5> kParties{"host", "agent", "worker", "manager", "device"};
 

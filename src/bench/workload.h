@@ -14,7 +14,7 @@
 namespace tenure::bench {
 
 enum class Victim : uint8_t { kOldest, kNewest, kRandom };
-enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict };
+enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict, kWait };
 
 struct Kind {
   std::string name;

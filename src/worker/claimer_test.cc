@@ -124,6 +124,16 @@ TEST_F(FullDevice, AWorkerThatEvictsGetsWhatItFreedWithoutASearch) {
   EXPECT_EQ(again.took, kRoundTrip);
 }
 
+TEST_F(FullDevice, ReleasesThatAnOutageHeldBackAreNoGroundForARefusal) {
+  pool.down[0] = true;
+  const Task<> releasing = holder.release(held);
+  pool.pass(1500ms);
+  const Outcome& all = holder.begin({kBlocks});
+  pool.down[0] = false;
+  pool.pass(3s);
+  EXPECT_TRUE(all.granted()) << all.refusal();
+}
+
 TEST_F(FullDevice, AClaimThatTheReleaseCannotCoverIsRefused) {
   const Task<> releasing = release({0, 1, 2});
   EXPECT_EQ(holder.claim(5).refusal(), "full");

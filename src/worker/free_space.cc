@@ -6,7 +6,7 @@ Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
   Runtime& runtime = port_.runtime();
   const Instant sent = runtime.now();
-  const int64_t balance = own_balance_;
+  const BlockCount claimed = claimed_;
   ranges.push_back({port_.layout().room.start, sizeof(Room)});
   std::optional<Reply> reply = co_await port_.read(ranges);
   if (!reply) co_return reply;
@@ -15,7 +15,8 @@ Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   room_ = read_as<Room>(ByteView(reply->payload).subspan(rest));
   reply->payload.resize(rest);
   looked_at_ = sent;
-  balance_seen_ = balance;
+  claimed_seen_ = claimed;
+  freed_seen_ = freed_;
   clock_lead_ = reply->now.time_since_epoch() - runtime.now().time_since_epoch();
   round_trip_ = std::min(round_trip_, runtime.now() - sent);
   // Work that was answered before the claim began is a whole round trip old by the time of the look.

@@ -21,8 +21,11 @@ class FreeSpace {
   // Loads the device's Room with the ranges, whose bytes it returns. Nothing, if the port is lost or the
   // device refuses.
   Task<std::optional<Reply>> look(std::vector<Range> ranges);
-  // The worker is sending CASes that free this many blocks, or that claim them if it is negative.
-  void count_own(int64_t blocks) { own_balance_ += blocks; }
+  // The worker's own CASes: claims as they are sent, and releases as they are queued and as they are
+  // answered.
+  void count_claim(BlockCount blocks) { claimed_ += blocks; }
+  void count_release(BlockCount blocks) { released_ += blocks; }
+  void count_freed(BlockCount blocks) { freed_ += blocks; }
 
   Instant looked_at() const { return looked_at_; }
   BlockCount free() const { return room_.free; }
@@ -43,26 +46,27 @@ class FreeSpace {
   // The 0.1% of a device that competing workers may be refused.
   BlockCount most_last_blocks() const { return port_.layout().blocks / 1024; }
 
-  // Whether the last look came after the claim, and the worker has freed nothing since.
-  bool is_current(const Need& need) const {
-    return looked_at_ >= need.since && own_balance_ <= balance_seen_;
-  }
+  // Whether the last look came after the claim, and shows at least the room that there is about to be.
+  bool is_current(const Need& need) const { return looked_at_ >= need.since && gained() <= spent(); }
   bool lacks(const Need& need) const {
-    return looked_at_ >= need.since &&
-           std::cmp_less(static_cast<int64_t>(free()) + own_balance_ - balance_seen_, need.blocks);
+    return looked_at_ >= need.since && free() + gained() < spent() + need.blocks;
   }
   // Work from before the claim will not do: it may be the very release that made room for it.
   bool has_rival(const Need& need) const { return rival_seen_ >= need.since; }
   bool gives_way(const Need& need) const { return scarce(need.blocks) && has_rival(need); }
 
  private:
+  // What the last look did not show of the worker's own releases and claims.
+  BlockCount gained() const { return released_ - freed_seen_; }
+  BlockCount spent() const { return claimed_ - claimed_seen_; }
+
   Port& port_;
   Room room_;
   BlockCount last_blocks_ = 0;
   Instant looked_at_ = Instant::min();
   Instant rival_seen_ = Instant::min();  // another party was at work at this time or later
-  int64_t own_balance_ = 0;
-  int64_t balance_seen_ = 0;
+  BlockCount claimed_ = 0, released_ = 0, freed_ = 0;
+  BlockCount claimed_seen_ = 0, freed_seen_ = 0;
   uint64_t looks_ = 0;
   Duration round_trip_ = Mark::kLongest / 8;  // the shortest
   Duration clock_lead_{};

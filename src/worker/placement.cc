@@ -20,7 +20,7 @@ bool Placement::take(const Need& need, Entries& out) {
   Search& search = search_for(need);
   if (need.blocks <= kLargestSmall) search.largest = std::max(search.largest, need.blocks);
   if (!is_turn_of(search) || !search.found.take(need.blocks, need.since, out)) return false;
-  space_.count_own(-static_cast<int64_t>(need.blocks));
+  space_.count_claim(need.blocks);
   evicted_until_ = {};
   if (&search == &small_) taken_ += need.blocks;
   if (&search == &runs_ && need.blocks <= kLargestSmall) last_run_ = need.blocks;
@@ -170,6 +170,7 @@ Task<std::optional<Batches>> Placement::find_runs(Reach reach, bool ahead) {
 
 // In a scarce device a search may end in a refusal, so a worker that evicts to make room keeps what it freed.
 void Placement::pass_on(std::span<const Entry> freed) {
+  space_.count_freed(freed.size());
   for (const Entry& entry : freed) port_.set_mine(entry.block, false);
   if (!space_.lean() || port_.lost()) return;
   small_.found.drop_lapsing(port_.runtime().now());

@@ -42,8 +42,8 @@ class Placement {
   };
   void drop_candidates(const Need& need) { search_for(need).found.clear(); }
 
-  // Call the first as a release is sent, and the second when it has been answered.
-  void count_release(BlockCount blocks) { space_.count_own(static_cast<int64_t>(blocks)); }
+  // Call the first as a release is queued, and the second when it has been answered.
+  void count_release(BlockCount blocks) { space_.count_release(blocks); }
   void pass_on(std::span<const Entry> freed);
   // Whether it has just freed blocks of a scarce device. The next claim may then add to them from the last
   // blocks.
