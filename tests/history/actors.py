@@ -67,13 +67,13 @@ def save_log(tape, command, device, audit=True):
         wanted = (record for record in records if record["result"] == "not-owner")
         return [[record[key] for key in ("time", "head", "op", "block")] for record in wanted]
 
-    def fences():
+    def events(op):
         done = command("events", "--json", "--device", str(device))
         done.check_returncode()
-        records = map(json.loads, done.stdout.splitlines())
-        return [
-            [seconds(each["time"]), each["head"], each["cause"]] for each in records if each["op"] == "fence"
-        ]
+        return [record for record in map(json.loads, done.stdout.splitlines()) if record["op"] == op]
+
+    def fences():
+        return [[seconds(each["time"]), each["head"], each["cause"]] for each in events("fence")]
 
     def verdict():
         done = command("audit", "--device", str(device))
@@ -81,5 +81,6 @@ def save_log(tape, command, device, audit=True):
 
     tape.call("log", rejections, device=device)
     tape.call("events", fences, device=device)
+    tape.call("losses", lambda: [seconds(each["time"]) for each in events("memory-lost")], device=device)
     if audit:
         tape.call("audit", verdict, dict, device=device)

@@ -25,7 +25,11 @@ class BrimLoad(Load):
 
     def jobs(self):
         mixers = [BrimUser(self, number).mix for number in range(MIXERS)]
-        return [*mixers, BrimUser(self, "ballast").weigh_down, VolleyUser(self, "volley").play], []
+        return [
+            *mixers,
+            BrimUser(self, "ballast").weigh_down,
+            VolleyUser(self, "volley").play,
+        ], self.reserve_jobs()
 
     def in_lull(self):
         return now() % PERIOD > PERIOD - LULL
@@ -45,6 +49,10 @@ class BrimUser(User):
     def take(self):
         if not self.load.in_lull():
             super().take()
+
+    def batch(self):
+        if not self.load.in_lull():
+            super().batch()
 
     def end(self):
         if not self.load.in_lull():

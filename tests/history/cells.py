@@ -1,5 +1,6 @@
 """Cuts each block into five cells. A write fills whole cells with words that name the write and the cell."""
 
+import bisect
 import itertools
 from array import array
 
@@ -11,6 +12,11 @@ HEAD, SCRATCH, PAGE, BULK, TAIL = range(PER_BLOCK)  # raw stores go to SCRATCH a
 
 def offset(cell):
     return cell // PER_BLOCK * BLOCK + STARTS[cell % PER_BLOCK]
+
+
+def at(address):
+    """The cell that has that offset of a claim."""
+    return address // BLOCK * PER_BLOCK + bisect.bisect(STARTS, address % BLOCK) - 1
 
 
 def size(first, count=1):

@@ -7,6 +7,7 @@ from collections import defaultdict, namedtuple
 from check_calls import recorded_until
 from check_contents import readings
 from check_recovery import longest_run
+from check_shares import kept_from
 from excuses import spans
 from history import ENDINGS, NEVER, UNSYNCED, proves_holding
 from promises import promise, verdict
@@ -18,7 +19,8 @@ AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
 
-# For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them.
+# For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
+# that rivals had for a moment, or that were kept for a host below its share.
 Refusal = namedtuple("Refusal", "call free contested alone")
 
 
@@ -82,7 +84,7 @@ class Contest:
 def refusals(case):
     """Those with no fault near. Only under the brim's workload do the tapes list every block's fate."""
     history = case.history
-    if not history.by_op["brim"] or any(history.calls("set", "add", "give")):
+    if not history.by_op["brim"] or any(history.calls("set", "add", "give", "reserve")):
         return []
     changes = defaultdict(list)
     for call in history.calls("claim", "close", *ENDINGS):
@@ -106,7 +108,9 @@ def refusals(case):
         for block, (since, until) in free.items():
             if since <= start and until > end:
                 by_device[history.device_of(block)].append(block)
-        found.append(Refusal(call, by_device, contest.blocks(call, start, end), alone))
+        found.append(
+            Refusal(call, by_device, contest.blocks(call, start, end) + kept_from(case, call), alone)
+        )
     return found
 
 
@@ -115,7 +119,7 @@ def full_means_full(case):
     """Amid rivals, a claim is refused as `full` only if each device has too few free, or under 0.3%."""
     sizes = [end - start for start, end in itertools.pairwise(case.history.edges)]
     for call, free, contested, alone in case.derive(refusals):
-        if call.detail == "full" and not alone:
+        if (call.detail == "full" or not call.contiguous) and not alone:
             room = [len(blocks) - contested for blocks in free]
             right = all(left < max(call.count, BRIM * size) for left, size in zip(room, sizes, strict=True))
             yield verdict(right, f"the devices had at least {room} blocks free", call)
@@ -126,7 +130,7 @@ def last_blocks_granted(case):
     """As soon as rivals have stopped, a worker is refused nothing that fits, on any device."""
     for call, free, contested, alone in case.derive(refusals):
         if alone:
-            if call.detail == "fragmented":
+            if call.contiguous and call.detail == "fragmented":
                 room = 0 if contested else max(map(longest_run, free))
             else:
                 room = max(map(len, free)) - contested

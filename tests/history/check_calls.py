@@ -3,6 +3,7 @@
 import itertools
 from collections import defaultdict
 
+from history import ACCESSES
 from promises import promise, verdict
 from spans import Spans
 
@@ -11,12 +12,15 @@ USUAL_LATENESS = 0.025
 PROMPT = 1.0  # a claim leaves a silent device after about a tenth of this
 ERRORS = {
     "claim": {"Refused", "Fenced", "Unavailable"},
+    "take": {"Refused", "Fenced", "Unavailable", "LookupError"},  # the last is `try_take`'s None
+    "reserve": {"Fenced", "Unavailable"},
+    "close_reserve": {"Unavailable"},
     "accept": {"Fenced", "Unavailable"},
     "release": {"Unavailable"},
     "release_blocks": {"Unavailable"},
     "give": {"Refused", "Fenced", "NotOwner", "Unavailable"},
     "close": {"Unavailable"},
-    **dict.fromkeys(("read", "write", "load", "store"), frozenset({"Fenced", "NotOwner", "Unavailable"})),
+    **dict.fromkeys((*ACCESSES, "load", "store"), frozenset({"Fenced", "NotOwner", "Unavailable"})),
     **dict.fromkeys(("get", "set", "delete", "clear"), frozenset()),
 }
 
@@ -96,7 +100,7 @@ def no_crash(case):
 
 def judge_answers(case, wanted):
     excuses = case.excuses
-    for call in case.history.calls("claim", "release", "read", "write"):
+    for call in case.history.calls("claim", "take", "release", "read", "write"):
         if call.timeout < 3 or call.error == "no return" or not wanted(call):
             continue
         if not excuses.host_disturbed(call.head).touches(call.earliest, call.latest):

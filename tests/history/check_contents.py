@@ -4,6 +4,7 @@ from collections import defaultdict, namedtuple
 
 import cells
 from check_offers import sources
+from check_ownership import lasting_holds
 from history import NEVER
 from promises import promise, verdict
 
@@ -33,7 +34,15 @@ def writes_by_cell(claim):
     return found
 
 
-def raw_store_fits(stores, value, claim, giver, cell, read):
+def owned_since(case, claim, block):
+    """No later than its host got the block. A reserve may have had it ever since its last known claim."""
+    if claim.grant.op != "take":
+        return claim.grant.earliest
+    earlier = (hold.until for hold in case.derive(lasting_holds)[block] if hold.until < claim.grant.earliest)
+    return max(earlier, default=-NEVER)
+
+
+def raw_store_fits(case, stores, value, claim, giver, cell, read):
     """Any worker of the holder's host may store to a block, so its word may show in the scratch cell."""
     store = stores.get(value)
     owner = store and next((each for each in (claim, giver) if each and each.head == store.head), None)
@@ -43,7 +52,7 @@ def raw_store_fits(stores, value, claim, giver, cell, read):
         and store.block == claim.layout[cell // cells.PER_BLOCK]
         and store.error != "NotOwner"
         and store.earliest < read.latest
-        and not (store.ok and store.latest < (giver or claim).grant.earliest)
+        and not (store.ok and store.latest < owned_since(case, giver or claim, store.block))
     )
 
 
@@ -67,7 +76,7 @@ def readings(case):
                     kind = "fresh"
                 allowed |= {0} if older else set()
                 right = all(
-                    w in allowed or raw_store_fits(stores, w, claim, giver, cell, read) for w in words
+                    w in allowed or raw_store_fits(case, stores, w, claim, giver, cell, read) for w in words
                 )
                 if (
                     not right
@@ -113,10 +122,21 @@ def no_foreign_bytes(case):
             if cell % cells.PER_BLOCK == cells.HEAD:
                 block = claim.layout[cell // cells.PER_BLOCK]
                 written.update({(cells.word(write.stamp, cell), block): heads for write in writes})
+    scribbled = defaultdict(lambda: {0})
+    for claim in case.history.claims:
+        for call in (call for call in claim.calls if call.op == "write_bytes"):
+            for cell in range(call.first, call.first + call.count):
+                if cell % cells.PER_BLOCK == cells.HEAD:
+                    block = claim.blocks[cell // cells.PER_BLOCK]
+                    scribbled[claim.head, block] |= {value for value, _ in call.runs}
     for call in case.history.calls("load"):
         if call.ok:
             unknown = {call.head} if case.history.may_lack_records(call) else ()
-            right = all(not w or call.head in written.get((w, call.block), unknown) for w in call.words[0])
+            right = all(
+                call.head in written.get((word, call.block), unknown)
+                or scribbled[call.head, call.block].issuperset(word.to_bytes(8, "little"))
+                for word in call.words[0]
+            )
             yield verdict(right, "a raw load showed another host's bytes", call)
 
 

@@ -4,6 +4,7 @@ import bisect
 import itertools
 from collections import namedtuple
 
+from check_ownership import may_be_stale
 from excuses import CROWD, SILENCE, spans
 from history import ACCESSES, WIPES, host_in, proves_holding
 from promises import promise, verdict
@@ -34,7 +35,7 @@ def first_sign_of_loss(claim):
 def wrongful_losses(case):
     found = []
     for claim in case.history.claims:
-        if signs := first_sign_of_loss(claim):
+        if (signs := first_sign_of_loss(claim)) and not may_be_stale(case, claim):
             end = max(sign.latest for sign in signs)
             found.append(
                 Loss(claim.head, claim.device, claim.last_proof.earliest, end, [*claim.story(), *signs])

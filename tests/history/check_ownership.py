@@ -12,9 +12,19 @@ from promises import promise, verdict
 Hold = namedtuple("Hold", "since until claim")
 
 
+def may_be_stale(case, claim):
+    """A take does not ask the device, so just after a fence only a later call can show that it got blocks."""
+    grant = claim.grant
+    return (
+        grant.op == "take"
+        and not claim.proofs
+        and case.excuses.unheard(claim.process, claim.device).touches(grant.earliest, grant.latest)
+    )
+
+
 def holds(case):
     by_block = defaultdict(list)
-    for claim in case.history.claims:
+    for claim in (claim for claim in case.history.claims if not may_be_stale(case, claim)):
         for block in claim.blocks:
             by_block[block].append(Hold(claim.grant.latest, claim.held_until(block), claim))
     return {block: sorted(each, key=lambda hold: hold.since) for block, each in by_block.items()}
@@ -69,9 +79,7 @@ def own_host_allowed(case):
             yield verdict(call.ok, "a host was kept from its own block", call, *claim.story())
 
 
-@promise
-def rejections_logged(case):
-    """1. Each rejected raw access is in the device's log."""
+def judge_rejections(case, before_a_loss):
     history = case.history
     dumps = [call for call in history.calls("log") if call.ok]
     records = {(dump.device, *record) for dump in dumps for record in dump.value}
@@ -79,6 +87,7 @@ def rejections_logged(case):
     saved_until = {dump.device: dump.earliest for dump in dumps}
     # A record takes a moment to reach the disk, and a wipe in that moment may take it along.
     unsaved = [spans(history.select("device", f"{WIPES} wipe-disk", device=each)) for each in history.devices]
+    losses = [spans(history.select("device", WIPES, device=each)) for each in history.devices]
     unhurried = [case.excuses.stalls() | case.excuses.device_out(each) for each in history.devices]
     for call in history.calls("load", "store"):
         device = history.device_of(call.block)
@@ -88,7 +97,14 @@ def rejections_logged(case):
             continue
         key = (call.head, call.op, call.block)
         logged[key] -= 1
-        yield verdict(logged[key] >= 0, "the log has too few such rejections", call)
+        if not before_a_loss or losses[device].touches(call.latest, saved_until[device]):
+            yield verdict(logged[key] >= 0, "the log has too few such rejections", call)
+
+
+@promise
+def rejections_logged(case):
+    """1. Each rejected raw access is in the device's log."""
+    return judge_rejections(case, before_a_loss=False)
 
 
 @promise
@@ -104,7 +120,7 @@ def whole_claims(case):
     history = case.history
     for claim in history.claims:
         grant, blocks = claim.grant, claim.blocks
-        if grant.op == "claim":
+        if grant.op != "accept":
             right = len(set(blocks)) == len(blocks) == grant.count and claim.device in history.devices
             right &= history.device_of(min(blocks)) == history.device_of(max(blocks))
             right &= not grant.contiguous or blocks == list(range(blocks[0], blocks[0] + grant.count))

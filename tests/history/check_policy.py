@@ -56,20 +56,15 @@ def judge_quotas(case, wiped):
                     or follows_wipe(history, quota, grant) != wiped
                 ):
                     continue
-                size = history.edges[claim.device + 1] - history.edges[claim.device]
-                # Managers split it anew some time after a device is added. `quota-bounds-total` judges that.
-                devices = max(history.devices_at(quota.start), claim.device + 1)
-                # The most that D'Hondt's method can give. Among equal devices, the even share rounded up.
-                share = (quota.fault.blocks + devices - 1) * size // history.edges[devices]
-                beside = [c for c in claims if c.device == claim.device and c.grant.latest < grant.earliest]
+                beside = [c for c in claims if c.grant.latest < grant.earliest]
                 held = [c.grant for c in beside for block in c.blocks if c.held_until(block) > grant.latest]
-                what = f"it then held {len(held) + grant.count} blocks of a share of {share}"
-                yield verdict(len(held) + grant.count <= share, what, quota.fault, grant, *held)
+                what = f"it then held {len(held) + grant.count} blocks"
+                yield verdict(len(held) + grant.count <= quota.fault.blocks, what, quota.fault, grant, *held)
 
 
 @promise
 def quota_holds(case):
-    """No claim takes a host past its share of its quota."""
+    """No claim takes a host past its quota."""
     return judge_quotas(case, wiped=False)
 
 
@@ -87,10 +82,11 @@ def quota_takes_nothing(case):
 
 @promise
 def true_refusals(case):
-    """`quota` is given as a reason only under a quota, and `fragmented` only to a contiguous claim."""
+    """`quota` is a reason only under a quota, and `fragmented` only if a run or one device can lack room."""
     limited = {h: Spans((q.start, q.gone) for q in case.excuses.quotas(h)) for h in case.history.heads}
-    for call in case.history.calls("claim"):
+    for call in case.history.calls("claim", "take"):
         if call.error == "Refused":
-            reasons = {"full": True, "fragmented": call.contiguous}
+            one_device = call.count > 1 and len(case.history.devices) > 1
+            reasons = {"full": True, "fragmented": call.contiguous or one_device}
             reasons["quota"] = limited[call.head].touches(call.earliest, call.latest)
             yield verdict(reasons.get(call.detail), "the reason cannot be true", call)

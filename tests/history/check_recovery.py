@@ -17,7 +17,8 @@ def totals_add_up(case):
     for status in case.history.statuses_from(-NEVER):
         pool = status.value
         devices = max(len(pool["devices"]), case.history.devices_at(status.earliest))
-        right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"] == case.history.edges[devices]
+        right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"]
+        right &= pool["total"] in case.history.totals_at(status, devices)
         yield verdict(right, "the counts do not add up", status)
 
 
@@ -104,9 +105,11 @@ def census(case):
     if not claims or any(call.error == "no return" for call in claims):
         return None
     start, end = claims[0].earliest, claims[-1].latest
-    work = (c for c in history.calls("claim", "give", "add", "set") if c.process.role != "census")
+    work = (c for c in history.calls("claim", "take", "give", "add", "set") if c.process.role != "census")
     last = max([call.earliest for call in work] + [fault.end for fault in history.faults], default=-NEVER)
     limits = (each for head in history.heads for each in case.excuses.quotas(head) + case.excuses.bans(head))
+    removed = {removal.device for removal in history.select("device", "remove")}
+    limits = [*limits, *(each for each in case.excuses.drains() if each.fault.device not in removed)]
     fenced = any(barrier.by > last + QUIET / 2 for barrier in case.excuses.barriers())
     if last + QUIET > start or fenced or any(limit.gone == NEVER for limit in limits):
         return None
@@ -123,7 +126,7 @@ def no_leak(case):
     found = [(call.process, block) for call in taken.claims if call.ok for block in call.blocks]
     found += [(claim.process, block) for block, claim in taken.held.items()]
     accounted = {block for _, block in found}
-    for block in range(history.edges[-1]):
+    for block in history.remaining_blocks():
         yield verdict(block in accounted, f"block {block} is neither held nor free", taken.claims[-1])
     status = next(history.statuses_from(taken.end), None)
     if not status:
@@ -149,7 +152,8 @@ def fitting_claim_granted(case):
     history, taken = case.history, case.derive(census)
     if not taken:
         return
-    free = [set(range(start, end)) - set(taken.held) for start, end in itertools.pairwise(history.edges)]
+    unheld = history.remaining_blocks() - set(taken.held)
+    free = [unheld.intersection(history.blocks_on(device)) for device in history.devices]
     most, run = max(map(len, free)), max(map(longest_run, free))
     for call in taken.claims:
         if call.ok:
@@ -158,5 +162,5 @@ def fitting_claim_granted(case):
             yield None
         elif call.count <= (run if call.contiguous else most):
             yield verdict(False, f"{most} blocks were free on one device, and {run} side by side", call)
-        elif call.detail != ("fragmented" if call.count <= most else "full"):
-            yield verdict(False, f"the reason is wrong: {most} blocks were free on one device", call)
+        elif call.detail != ("fragmented" if call.count <= sum(map(len, free)) else "full"):
+            yield verdict(False, f"the reason is wrong: {[*map(len, free)]} blocks were free", call)

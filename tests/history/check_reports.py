@@ -78,18 +78,18 @@ def no_false_leak(case):
 def check_asks_everyone(case):
     """`tenure check` confirms every block that is held, or exits with 1, which takes a fault or a leak."""
     history, excuses = case.history, case.excuses
-    # A worker that comes or goes may not answer, and one that is added has no address to be asked at.
+    # A worker that comes or goes may not answer.
     unrest = spans(history.faults) | Spans((c.earliest, c.latest) for c in history.calls("close", "connect"))
     unrest |= Spans(pair for head in history.heads for pair in excuses.may_fence(head))
     unrest |= Spans(pair for each in history.processes for pair in each.stalls if pair[1] - pair[0] > 0.5)
-    unrest, growth = unrest.extended(2), spans(history.select("host", "add"))
+    unrest = unrest.extended(2)
     for call in answers(case, "check"):
         report, count = call.value, held_by(case, call, call.of)
         right = report["complete"] == (not report["unasked"] and not report["unreachable"])
         right &= (report["exit"] == 0) == (report["complete"] and not report["leaks"])
         if report["exit"] == 0:
             right &= report["confirmed"] >= count
-        elif not (call.afar and growth.touches(-NEVER, call.latest)):
+        else:
             right &= unrest.touches(call.earliest, call.latest)
         yield verdict(right, f"workers held at least {count} blocks throughout", call)
 
@@ -196,7 +196,7 @@ def metrics_add_up(case):
     hindered = (excuses.device_out() | excuses.managers_out(False)).extended(3)
     for call in answers(case, "scrape"):
         if pool := counts_in(call, "pool_blocks"):
-            right = pool.total() == history.edges[history.devices_at(call.earliest)]
+            right = pool.total() in history.totals_at(call, history.devices_at(call.earliest))
             stalled = excuses.stalls().measure(call.earliest - 3, call.latest) > 0.5
             right |= pool.total() in sums and (stalled or hindered.touches(call.earliest, call.latest))
             yield verdict(right, f"they are {dict(pool)}", call)
@@ -210,6 +210,9 @@ def metrics_agree(case):
     work = (call for call in work if call.ok or call.op != "accept")
     # A call that never returned ended with its process.
     busy = Spans((c.start, min(c.end, c.start + 10, c.process.last_seen + 1)) for c in work)
+    busy |= Spans(
+        (call.start, call.start + 7) for call in history.calls("take", "reserve")
+    )  # until it empties
     busy = (busy | spans(history.faults)).extended(5)  # an extent stands for 3 s, and a reading for about 1
     for call in answers(case, "scrape"):
         if (pool := counts_in(call, "pool_blocks")) and not busy.touches(call.earliest, call.latest):
@@ -223,7 +226,7 @@ def metrics_count_calls(case):
     """An agent's metrics count each claim and each refusal of its workers once."""
     ended, begun = defaultdict(list), defaultdict(list)
     workers = {process.name for process in case.history.processes if process.role in ("worker", "census")}
-    for call in case.history.calls("claim"):
+    for call in sorted(case.history.calls("claim", "take"), key=lambda call: call.start):
         if call.error in (None, "Refused"):
             ended[call.process.name, call.detail].append(call.latest)
             begun[call.process.name, call.detail].append(call.earliest)

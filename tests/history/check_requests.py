@@ -5,7 +5,11 @@ from collections import Counter, defaultdict
 from check_fencing import wrongful_losses
 from check_ownership import holder
 from excuses import spans
+from history import GRANTS
 from promises import promise, verdict
+from spans import Spans
+
+DRAIN_ASKS = 5.0  # a paused worker may record a drain's request so long after the drain
 
 
 def notes_by_process(case):
@@ -69,13 +73,17 @@ def requests_by_size_heard(case):
         start, due = ask.earliest, ask.latest + 2
         there = [process for process in history.processes if process.head == ask.to]
         notes = (note for process in there for note in case.derive(notes_by_process)[process])
-        if any(start < n.latest and n.earliest < due and n.amount and not n.blocks for n in notes):
+        if any(
+            start < n.latest and n.earliest < due and n.amount and not n.blocks and not n.shortage
+            for n in notes
+        ):
             yield None
             continue
         # Any one worker's part may round to nothing, and the cache's keeper is not recorded.
         holders = (holder(case, block, start, due) for block in range(history.edges[-1]))
         hit = excuses.host_disturbed(ask.to) | spans(history.select("worker", head=ask.to)).extended(2)
         deaf = any(each.role == "cache" or excuses.stalls(each).measure(start, due) > 0.5 for each in there)
+        deaf |= any(call.head == ask.to for call in history.calls("reserve"))  # it may answer by itself
         if any(claim and claim.head == ask.to for claim in holders) and not (deaf or hit.touches(start, due)):
             yield verdict(False, "no worker heard of it", ask)
 
@@ -111,17 +119,25 @@ def requests_heard_once(case):
     history, excuses = case.history, case.excuses
     asks = sorted(history.calls("ask", "ask_by_tag", "ask_by_size"), key=lambda ask: -ask.start)
     named = dict(case.derive(named_claims))
+    drained = [
+        Spans(
+            (each.start, each.gone + DRAIN_ASKS) for each in excuses.drains() if each.fault.device == device
+        )
+        for device in history.devices
+    ]
     for process, notes in case.derive(notes_by_process).items():
-        grants = [call for call in process.calls if call.op in ("claim", "accept")]
+        grants = [call for call in process.calls if call.op in GRANTS]
         hindered = excuses.host_disturbed(process.head) | excuses.stalls(process)
         coming, standing, used = [ask for ask in asks if ask.to == process.head], [], Counter()
-        for note in (note for note in notes if not note.to_defragment):
+        for note in (note for note in notes if not note.to_defragment and not note.shortage):
             while coming and coming[-1].earliest < note.latest:
                 ask = coming.pop()
                 standing.append((hindered.after(ask.latest, ask.lifetime + 2), ask))
             standing = [(until, ask) for until, ask in standing if until > note.earliest]
             right = True
             for block in note.blocks or [None]:
+                if block is not None and drained[history.device_of(block)].touches(note.start, note.start):
+                    continue
                 claim = next((c for c in named[note] if c and block in c.blocks), tuple(note.claims))
                 left = (
                     ask

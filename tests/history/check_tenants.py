@@ -25,9 +25,7 @@ def holdings(history, process):
             held[device] -= count
 
 
-@promise
-def quota_leaves_room(case):
-    """A claim that fits a device's part of the quota is granted, as is one block that fits the whole."""
+def judge_room(case, moved):
     history, excuses = case.history, case.excuses
     for process in {note.process for note in history.calls("tenant")}:
         head = process.head
@@ -45,8 +43,23 @@ def quota_leaves_room(case):
             # The devices are equal, so each one's part is at least this.
             part = quota.fault.blocks // len(history.devices)
             fits = max(most) <= part and min(held) + call.count <= part
-            if fits or (call.count == 1 and sum(most) < quota.fault.blocks):
+            fits |= call.count == 1 and sum(most) < quota.fault.blocks
+            movable = sum(most) + call.count <= quota.fault.blocks
+            movable &= not excuses.managers_out(False).touches(since, call.end)
+            if (movable and not fits) if moved else fits:
                 yield verdict(call.ok, f"the host held {held}, and lately up to {most}", quota.fault, call)
+
+
+@promise
+def quota_leaves_room(case):
+    """A claim that fits a device's part of the quota is granted, as is one block that fits the whole."""
+    return judge_room(case, moved=False)
+
+
+@promise
+def quota_parts_move(case):
+    """While the managers run, a claim that fits the whole quota is granted though it fits no part."""
+    return judge_room(case, moved=True)
 
 
 @promise

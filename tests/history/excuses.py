@@ -8,9 +8,11 @@ from history import NEVER, WIPES, host_in
 from spans import Spans
 
 SILENCE = 3.0
-BEAT = 0.1
+BEAT = 0.1  # an agent that can beat again does so within this
+BEAT_INTERVAL = 0.25  # so its last beat may be this old when a fault begins
 RETRY = 0.25  # an agent retries a lost connection at least this often
 GRACE = 60.0
+STAND_IN = 5.0  # how long the workers that beat for a stopped agent may be silent
 BLACKOUT = 30.0  # what hosts get when most of at least CROWD fall silent together
 CROWD = 8
 
@@ -79,9 +81,9 @@ class Excuses:
         """Anything that may keep a worker's call from being answered at once."""
         return (self.host_hindered(head) | self.device_out()).extended(1.0)
 
-    def settings(self, head, kinds):
+    def settings(self, head, kinds, device=None):
         """The changes to one setting. An incomplete one may take effect until a later one is complete."""
-        changes = self.select("policy", kinds, head=head)
+        changes = self.select("policy", kinds, head=head, device=device)
         return [
             Setting(
                 change,
@@ -98,6 +100,10 @@ class Excuses:
 
     def quotas(self, head):
         return [setting for setting in self.settings(head, "quota") if setting.fault.blocks is not None]
+
+    def drains(self):
+        each = (self.settings(None, "drain undrain", device) for device in self.history.devices)
+        return [setting for settings in each for setting in settings if setting.fault.kind == "drain"]
 
     def known_to_managers(self, moment):
         """When every manager has had a second to read a change that was complete at that moment."""
@@ -164,17 +170,21 @@ class Excuses:
         for fault in self.select("agent", head=head):
             if fault.kind != "stop" or not self.has_grace(fault):
                 own |= spans([fault])
+            else:
+                cut = spans([fault]) & self.link_out("worker", head, device).extended(RETRY + BEAT_INTERVAL)
+                own |= Spans((start, end) for start, end in cut if end - start >= STAND_IN)
         own = own.extended(RETRY + BEAT) | self.stalls().extended(BEAT)
         # A stalled device does not add to the count, but no beat can end it meanwhile.
         stretches = own | spans(self.select("device", device=device)).extended(RETRY + BEAT)
         counted = ((start, end) for start, end in stretches if own.measure(start, end) >= timeout)
-        return Spans((start + timeout - BEAT - self.history.skew, end) for start, end in counted)
+        return Spans((start + timeout - BEAT_INTERVAL - self.history.skew, end) for start, end in counted)
 
     def has_grace(self, stop):
-        """The agent could record its grace: it had a worker, and was attached and in reach as it stopped."""
+        """The agent could record its grace: it had a worker, and was attached as it stopped."""
         head = stop.head
-        others = [fault for fault in self.select("agent host", head=head) if fault is not stop]
-        others += self.select("device") + self.select("link", head=head, role="agent")
+        others = self.select("agent host", head=head)
+        others = [fault for fault in others if fault is not stop and fault.kind != "shutdown"]
+        others += self.select("device", f"{WIPES} add") + self.select("link", head=head, role="agent")
         others += self.select("policy", head=head)
         return (
             stop.end - stop.start < GRACE
@@ -210,6 +220,17 @@ class Excuses:
         bans = [(ban.start, ban.gone) for ban in self.bans(head)]
         wipes = spans(self.select("device", WIPES, device=device))
         return Spans([*orders, *boots, *bans, *wipes, *self.silent(head, device)])
+
+    def deaf(self, process):
+        """When news of a fence may not have reached that worker."""
+        return (
+            self.agent_hindered(process.head) | self.link_out("worker", process.head) | self.stalls(process)
+        )
+
+    def unheard(self, process, device):
+        """When that worker's reserve may have had blocks that a fence had taken."""
+        fences = self.may_fence(process.head, device)
+        return Spans((start, self.deaf(process).after(end, 1.0)) for start, end in fences)
 
     def seen_fences(self):
         """From one status to the next, an incarnation that was live has ended."""

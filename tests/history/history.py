@@ -12,18 +12,20 @@ from tape import VERSION
 
 NEVER = math.inf
 UNSYNCED = 60.0  # the kernel writes a file back well within this, and no offer stands for longer
-ACCESSES = ("read", "write")
-WIPES = "wipe power-loss"
+ACCESSES = ("read", "write", "read_bytes", "write_bytes")
+GRANTS = ("claim", "take", "accept")
+WIPES = "wipe power-loss remove"
 ENDINGS = ("release", "release_blocks", "give", "drop")
 FAULT_KINDS = {
     "worker": {"kill", "stop", "pause"},
-    "keeper": {"kill", "pause"},
+    "keeper": {"kill", "stop", "pause"},
     "agent": {"kill", "stop", "pause"},
-    "host": {"reboot", "pause", "power-loss", "twin", "add"},
+    "host": {"reboot", "pause", "power-loss", "shutdown", "twin", "add"},
     "manager": {"kill", "stop", "pause", "wipe-disk"},
-    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss", "add"},
+    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss", "add", "remove"},
     "link": {"reset", "lose-replies", "hold-requests", "hold-replies", "cut", "slow", "stray"},
-    "policy": {"fence", "reclaim", "ban", "unban", "quota", "revoke", "silence", "suspend", "resume"},
+    "policy": {"fence", "reclaim", "ban", "unban", "quota", "revoke", "silence", "suspend", "resume"}
+    | {"drain", "undrain", "rotate"},
 }
 FAULT_FIELDS = {
     "worker": {"head", "name"},
@@ -37,6 +39,8 @@ KIND_FIELDS = {
     "revoke": {"names"},
     "silence": {"seconds"},
     "suspend": {"seconds"},
+    "drain": {"device"},
+    "undrain": {"device"},
 }
 ABSENT = {"state": "absent", "awaiting_sweep": 0, "workers": [], "in_grace": False, "incarnations": [0] * 16}
 ABSENT |= {"blocks": 0, "offered": 0, "quota": None}
@@ -50,6 +54,7 @@ class Call:
     """Its fields are those of its records. `start` and `end` are by its own machine's clock."""
 
     error = detail = message = value = claim = timeout = None
+    wait = shortage = False
 
     def __init__(self, process, fields):
         self.__dict__ = fields
@@ -214,9 +219,9 @@ class History:
     def claims_of(self, process):
         calls = defaultdict(list)
         for call in process.calls:
-            if call.claim is not None and call.op not in ("claim", "accept"):
+            if call.claim is not None and call.op not in GRANTS:
                 calls[call.claim].append(call)
-        grants = (call for call in process.calls if call.op in ("claim", "accept") and call.ok)
+        grants = (call for call in process.calls if call.op in GRANTS and call.ok)
         return [Claim(grant, calls[grant.claim], self.device_of(grant.blocks[0])) for grant in grants]
 
     def device_of(self, block):
@@ -226,6 +231,23 @@ class History:
         """How many there surely were by then."""
         adds = self.select("device", "add")
         return min([len(self.devices), *(add.device for add in adds if add.end > moment)])
+
+    def blocks_on(self, device):
+        return range(self.edges[device], self.edges[device + 1])
+
+    def totals_at(self, call, devices):
+        """The sizes that a pool of that many devices may have had during the call, as some were removed."""
+        removals = self.select("device", "remove")
+        sizes = [len(self.blocks_on(removal.device)) for removal in removals]
+        surely, maybe = (
+            sum(f.end < call.earliest for f in removals),
+            sum(f.start < call.latest for f in removals),
+        )
+        return {self.edges[devices] - sum(sizes[:count]) for count in range(surely, maybe + 1)}
+
+    def remaining_blocks(self):
+        removed = {removal.device for removal in self.select("device", "remove")}
+        return {block for device in self.devices if device not in removed for block in self.blocks_on(device)}
 
     def calls(self, *ops):
         return itertools.chain.from_iterable(self.by_op[op] for op in ops)

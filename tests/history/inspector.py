@@ -1,4 +1,4 @@
-"""Asks what an operator would: `tenure check`, `tenure who` and the metrics. It only calls and records."""
+"""Asks what an operator would: `tenure check`, `who`, `health` and the metrics. It only calls and records."""
 
 import contextlib
 import http.client
@@ -44,7 +44,6 @@ def scrape(port):
 
 def jobs(tape, options, phases):
     def check(chance):
-        # From afar, it finds no agent's socket, and asks over HTTP.
         folder, head = chance.choice([options.dir, options.afar]), chance.choice([None, None, *options.heads])
         words = ["check"] if head is None else ["check", "--head", head]
         tape.call("check", lambda: run_json(options, folder, *words), of=head, afar=folder == options.afar)
@@ -52,6 +51,9 @@ def jobs(tape, options, phases):
     def who(chance):
         block = chance.randrange(options.blocks)
         tape.call("who", lambda: run_json(options, options.dir, "who", block), with_owners, block=block)
+
+    def health(_):
+        tape.call("health", lambda: run_json(options, options.dir, "health"))
 
     def metrics(chance):
         port = chance.choice(options.scraped)
@@ -64,4 +66,4 @@ def jobs(tape, options, phases):
             ask(chance)
             rest = min(3 * (time.monotonic() - start), 1.0)  # `who` reads the whole log
 
-    return [lambda ask=ask: repeat(ask) for ask in (check, who, metrics)]
+    return [lambda ask=ask: repeat(ask) for ask in (check, who, health, metrics)]

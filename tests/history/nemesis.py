@@ -35,7 +35,7 @@ class Turn:
         self.stage = stage
         self.random = random.Random(seed)
         self.head = self.random.choice(stage.heads)
-        self.index = self.random.randrange(len(stage.cluster.devices))
+        self.index = self.random.choice(stage.serving)
         self.agent = stage.cluster.agents[self.head]
         self.device = stage.cluster.devices[self.index]
         self.managers = stage.cluster.managers
@@ -73,7 +73,7 @@ class Turn:
             # The same program starts and reaches the devices, so this measures how long the daemon needs.
             self.stage.command("status")
             if target == "device":
-                wanted = ["serving"] if kind == "wipe" else ["serving", "new"]
+                wanted = ["serving", "draining"] + ["new"] * (kind != "wipe")
                 wait_until(lambda: self.stage.device_state(self.index) in wanted, 120, "the device serves")
 
     @contextlib.contextmanager

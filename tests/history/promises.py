@@ -13,8 +13,9 @@ Outcome = namedtuple("Outcome", "exercised violations")
 PROMISES = {}
 # The quick form judges the first list. The rest need the long scenarios' faults and calls.
 BASIC_TOPICS = ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls")
+BASIC_TOPICS += ("bytes", "batches", "reserves")
 TOPICS = (*BASIC_TOPICS, "membership", "silence", "quotas", "placed_offers", "cancelling", "budget", "brim")
-TOPICS += ("tenants", "reports")
+TOPICS += ("tenants", "reports", "outages", "upkeep", "shares")
 
 
 def promise(check):

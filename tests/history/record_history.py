@@ -33,7 +33,9 @@ class Recorder:
 
     def spawn(self, role, head, **more):
         name = f"{self.name}-{role}-{next(self.serials)}"
-        shared = {key: getattr(self.options, key) for key in ("dir", "seed", "heads", "tenure", "brim")}
+        shared = {
+            key: getattr(self.options, key) for key in ("dir", "seed", "heads", "tenure", "brim", "reserves")
+        }
         self.actors.append(Actor(self.out, name, role, head, **shared, **more))
 
     def sleep_until(self, offset):
@@ -104,6 +106,7 @@ def parse():
     timed.add_argument("--seed", type=int, default=1)
     timed.add_argument("--heads", type=heads, metavar="H,H,...", help="the hosts that record (default: all)")
     timed.add_argument("--brim", action="store_true", help="keeps the pool all but full; give it to all")
+    timed.add_argument("--reserves", action="store_true", help="workers take most claims from a reserve")
 
     parser = argparse.ArgumentParser(description=__doc__)
     parts = parser.add_subparsers(dest="part", required=True)

@@ -6,6 +6,7 @@ SIGUSR1 ends its load, and SIGTERM ends it.
 import argparse
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -19,6 +20,7 @@ from concurrent.futures import Future
 
 import brim_load
 import inspector
+import share_load
 import tenant_load
 import wide_load
 from tape import Tape
@@ -73,6 +75,7 @@ def join(tape, options, phases):
 
     kind = wide_load.WideLoad if options.wide else brim_load.BrimLoad if options.brim else Load
     kind = tenant_load.TenantLoad if options.tenant else kind
+    kind = share_load.ShareLoad if options.habit else kind
     return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
 
 
@@ -95,7 +98,7 @@ def worker(tape, options, phases):
 
 def census(tape, options, phases):
     load = join(tape, options, phases)
-    leave(load, User(load, 0).take_all(512 if options.brim else 65536))
+    leave(load, User(load, 0).take_all(512 if options.brim or options.habit else 65536))
 
 
 def cache(tape, options, phases):
@@ -118,18 +121,33 @@ def cache(tape, options, phases):
         while not phases.resting.wait(chance.expovariate(1 / (4 * options.pace))):
             step(chance)
 
-    def open_cache():
-        return Cache(options.dir, options.head, capacity=6 << 20, timeout=0.3)
+    def keep_a_value():
+        """In a namespace where nothing evicts it. It is set again only after 4 s of misses."""
+        seen = -math.inf
+        while not phases.resting.wait(0.2):
+            if tape.call("look", lambda: steady.get(tape.name) == b"steady")[0]:
+                seen = time.monotonic()
+            elif time.monotonic() > seen + 4:
+                tape.call("set", lambda: steady.set(tape.name, b"steady"), key=tape.name, digest=None)
 
-    store = keep_trying(tape, phases, "open", open_cache)
-    for job in start_all([lambda: use(0), lambda: use(1)]):
+    def open_cache(**how):
+        return Cache(options.dir, options.head, timeout=0.3, **how)
+
+    store = keep_trying(tape, phases, "open", lambda: open_cache(capacity=6 << 20))
+    stores, jobs = [store], [lambda: use(0), lambda: use(1)]
+    if options.roomy:
+        steady = keep_trying(tape, phases, "open", lambda: open_cache(namespace="steady", capacity=2 << 20))
+        stores, jobs = [*stores, steady], [*jobs, keep_a_value]
+    for job in start_all(jobs):
         job.result()
     # An empty cache holds no blocks, so the census need not know the keeper's.
-    while not tape.call("clear", store.clear)[0] and not phases.closing.wait(0.2):
-        pass
+    for each in stores:
+        while not tape.call("clear", each.clear)[0] and not phases.closing.wait(0.2):
+            pass
     tape.note("rest")
     phases.closing.wait()
-    store.close()
+    for each in stores:
+        each.close()
 
 
 def status(options):
@@ -139,6 +157,7 @@ def status(options):
     # The checks ask what the devices that answered have on record, and these states only add a doubt to that.
     on_record = {"stalled": "live", "fencing": "fenced", "banning": "banned"}
     for host in answer["hosts"]:
+        host["in_doubt"] = host["state"] in on_record
         host["state"] = on_record.get(host["state"], host["state"])
     return answer
 
@@ -181,7 +200,7 @@ def operator(tape, options, phases):
     watching = start_all([watch])
     for number in itertools.count():
         if phases.resting.wait(
-            None if options.brim or options.tenant else 0.08
+            None if options.brim or options.tenant or options.habit else 0.08
         ):  # those are judged without offers
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
@@ -193,7 +212,7 @@ def operator(tape, options, phases):
             time.sleep(0.005)
             add(rushing, "rushed", f"{tape.name}.{number}.second")
         if number % 4 == 0:
-            ask(chance.choice(heads))
+            ask(chance.choice(heads[1:] if options.roomy else heads))  # the first has the cache
         if number % 8 == 1:
             add(keeping := chance.choice(heads), "kept", f"{tape.name}.{number}.kept")
         if number % 8 == 3:
@@ -226,7 +245,7 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    loads = dict.fromkeys(("wide", "tight", "brim", "tenant"), False)
+    loads = dict.fromkeys(("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves"), False)
     options = argparse.Namespace(**(loads | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()

@@ -243,6 +243,7 @@ def grow(turn):
         stage.starter.submit(device.start).result()
         wait_until(lambda: stage.device_state(index) == "serving", 120, "the new device serves")
     cluster.devices.append(device)
+    stage.serving.append(index)
     stage.renew_operator()
 
 
@@ -381,9 +382,14 @@ def drain_past_a_silent_device(turn):
 
 def play_under_quotas(stage, seconds):
     turn = Turn(stage, stage.seed)
+    with contextlib.ExitStack() as stack:
+        for head in stage.heads:
+            stack.enter_context(turn.fault("quota", "policy", head=head, blocks=24, complete=True))
+        stage.command("quota", "--default", "48MiB").check_returncode()
+    nemesis.play(stage, seconds, UNDER_QUOTAS)
     for turn.head in stage.heads:
         turn.insist("quota", 24)
-    nemesis.play(stage, seconds, UNDER_QUOTAS)
+    stage.command("quota", "--default", "none").check_returncode()
     for turn.head in stage.heads:
         turn.insist("quota")
 
@@ -412,6 +418,14 @@ def play_silences(stage, _seconds):
                     stack.enter_context(turn.link("cut", role="agent", head=head))
                 time.sleep(seconds)
             time.sleep(longer)
+    with alone(), turn.paused("agent", [turn.agent.process], head=turn.head):
+        end = now() + 40
+        while now() < end:  # each stall of the others makes the managers suspect the network
+            with contextlib.ExitStack() as stack:
+                for head in set(stage.heads) - {turn.head}:
+                    stack.enter_context(turn.paused("agent", [stage.cluster.agents[head].process], head=head))
+                time.sleep(2)
+            time.sleep(0.5)
     for seconds in (4, 8, 50, 74):
         with alone(), turn.down("stop", "agent", turn.agent, head=turn.head):
             time.sleep(seconds)

@@ -31,6 +31,7 @@ def replace_text(file, text):
 
 class Stage:
     workers = WORKERS
+    reserves = False
     more_options = MappingProxyType({})  # for every actor
 
     def __init__(self, cluster, out, seed):
@@ -38,6 +39,7 @@ class Stage:
         self.out = out
         self.seed = seed
         self.heads = list(range(len(cluster.agents)))
+        self.serving = list(range(len(cluster.devices)))  # the devices that have not been removed
         self.direct = cluster.dir / "direct"  # the same cluster, not through the proxy
         self.afar = cluster.dir / "afar"  # as on another machine, with no agent's socket
         self.scraped = []  # the ports of the first managers' and agents' metrics
@@ -134,7 +136,8 @@ class Stage:
 
     def spawn(self, role, head, directory=None, **more):
         options = {"seed": self.seed, "pace": PACE, "workers": self.workers, "heads": self.heads}
-        options |= {"tenure": TENURE, "has_cache": head == CACHE_HEAD, **self.more_options, **more}
+        options |= {"tenure": TENURE, "has_cache": head == CACHE_HEAD, "reserves": self.reserves}
+        options |= {**self.more_options, **more}
         directory = directory or (self.direct if role == "operator" else self.cluster.dir)
         actor = Actor(self.out, f"{role}-{next(self.serials)}", role, head, dir=directory, **options)
         self.actors.append(actor)
@@ -190,7 +193,7 @@ class Stage:
             for actor in actors:
                 actor.wait()
         self.use_empty_pool()
-        for device in range(len(self.cluster.devices)):
+        for device in self.serving:
             self.save_log(device)
         self.check_daemons()
         assert not [

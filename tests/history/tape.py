@@ -64,8 +64,25 @@ class Tape(Lines):
             failure = error.with_traceback(None)
         return self.finish(number, start, value, failure, describe)
 
-    def finish(self, number, start, value, failure, describe):
+    def call_each(self, op, function, describe, arguments):
+        """Records a batch as one call for each of `arguments`. `function` returns a result for each."""
+        numbers = [next(self.numbers) for _ in arguments]
+        for number, each in zip(numbers, arguments, strict=True):
+            self.write(call=number, op=op, start=now(), batch=numbers[0], **each)
+        start = now()
+        try:
+            results = function()
+        except Exception as error:
+            results = [error.with_traceback(None)] * len(numbers)
         end = now()
+        outcomes = [(None, each) if isinstance(each, Exception) else (each, None) for each in results]
+        return [
+            self.finish(number, start, *outcome, describe, end)[0]
+            for number, outcome in zip(numbers, outcomes, strict=True)
+        ]
+
+    def finish(self, number, start, value, failure, describe, end=None):
+        end = end or now()
         if failure is None:
             outcome = describe(value)
         else:

@@ -380,12 +380,12 @@ def closed_worker(s, bad):
     s.status({"a": int(bad)})
 
 
-def take_census(s, *rest, refuse=None, listed=None, closes=False):
+def take_census(s, *rest, refuse=None, reason="full", listed=None, closes=False):
     claim = s.a.claim(0)
     s.wait(10.1)
     census = s.process("census", "census", 0)
     if refuse:
-        census.fail_claim("Refused", "full", count=refuse)
+        census.fail_claim("Refused", reason, count=refuse)
     census.claim(*range(8, 16))
     census.claim(*rest)
     if closes:
@@ -411,7 +411,7 @@ def counted_for_another_while_one_closes(s, bad):
 
 @story("fitting-claim-granted")
 def refused_with_room(s, bad):
-    take_census(s, *range(1, 8), refuse=8 if bad else 9)
+    take_census(s, *range(1, 8), refuse=8 if bad else 9, reason="fragmented")
 
 
 @story("hand-over-whole")
@@ -607,8 +607,8 @@ for wiped, suffix in ((False, "holds"), (True, "outlives-wipe")):
         s.a.claim(1) if bad else s.a.fail_claim("Fenced")
 
     @story(f"quota-{suffix}")
-    def past_its_share(s, bad, wiped=wiped):
-        restricted(s, "quota", wiped, blocks=4)
+    def past_its_quota(s, bad, wiped=wiped):
+        restricted(s, "quota", wiped, blocks=2)
         first = s.a.claim(1)
         s.a.claim(*range(2, 3 + bad))
         s.a.release(first)
@@ -1285,6 +1285,330 @@ def counted_twice(s, bad):
     s.operator.call("scrape", value=[["worker_claims_total", {"worker": "a"}, 1 + bad]])
 
 
+def scribble(s, claim, *runs, **fields):
+    """Writes those runs from offset 1001."""
+    where = {"claim": claim, "offset": 1001, "first": 2, "count": 1}
+    s.a.call(
+        "write_bytes", runs=runs, size=sum(size for _, size in runs), buffers=len(runs), **where, **fields
+    )
+
+
+def read_back(s, claim, *runs):
+    """Reads those runs from offset 1000."""
+    where = {"claim": claim, "offset": 1000, "first": 2, "count": 1}
+    s.a.call("read_bytes", runs=runs, size=sum(size for _, size in runs), buffers=1, **where)
+
+
+@story("zeros-to-the-byte")
+def old_byte_beside_a_write(s, bad):
+    scribble(s, claim := s.a.claim(1), (7, 10))
+    read_back(s, claim, (0, 1), (7, 10), (0, 500), (9 * bad, 1))
+
+
+@story("writes-to-the-byte")
+def last_byte_is_missing(s, bad):
+    scribble(s, claim := s.a.claim(1), (7, 10))
+    read_back(s, claim, (0, 1), (7, 10 - bad), (0, 5))
+
+
+@story("interrupted-writes")
+def old_byte_under_a_failed_write(s, bad):
+    scribble(s, claim := s.a.claim(1), (7, 4))
+    scribble(s, claim, (8, 10), error="Unavailable")
+    read_back(s, claim, (0, 1), (8, 2), (7, 2), (9 * bad, 6))
+
+
+@story("writes-to-the-byte")
+def failed_write_lands_after_a_later_one(s, bad):
+    scribble(s, claim := s.a.claim(1), (8, 10), error="Unavailable")
+    scribble(s, claim, (7, 10))
+    read_back(s, claim, (0, 1), (7 + bad, 10))
+
+
+@story("lists-of-buffers")
+def buffers_change_places(s, bad):
+    scribble(s, claim := s.a.claim(1), (7, 3), (5, 0), (8, 3))
+    read_back(s, claim, (0, 1), (7 + bad, 3), (8 - bad, 3))
+
+
+@story("no-foreign-bytes")
+def loads_another_hosts_scribble(s, bad):
+    claim = s.a.claim(1)
+    s.a.call("write_bytes", claim=claim, offset=0, size=8, first=0, count=1, runs=[[7, 8]], buffers=1)
+    s.a.release(claim)
+    (s.b if bad else s.a).call("load", block=1, words=[[0x0707]])
+
+
+@story("waiting-claims-wait")
+def refused_without_waiting(s, bad):
+    s.a.fail_claim("Refused", "full", wait=True, timeout=0.2, takes=0.01 if bad else 0.2)
+
+
+def release_together(s, claims, released):
+    for claim in claims:
+        s.a.release(claim, {0: False, len(claims): True}.get(released), batch=1, released=released)
+        s.wait(-0.002)
+    s.wait(0.002)
+
+
+@story("batches-count-releases")
+def leaves_a_claim_uncounted(s, bad):
+    claims = [s.a.claim(block) for block in (1, 2, 3)]
+    s.a.release(claims[0])
+    release_together(s, [*claims, s.a.claim(4)], 3 - bad)
+
+
+@story("batches-count-releases")
+def counts_a_fenced_claim(s, bad):
+    lost = [s.a.claim(1), s.a.claim(2)]
+    s.order("fence")
+    s.wait(2)
+    release_together(s, [*lost, s.a.claim(3)], 1 + bad)
+
+
+@story("takes-are-blank")
+def released_block_goes_straight_to_the_reserve(s, bad):
+    s.a.write(first := s.a.claim(1, op="take"), 7)
+    s.a.release(first)
+    s.a.read(s.a.claim(1, op="take"), 7 * bad)
+
+
+@story("takes-are-blank")
+def raw_store_from_before_the_last_release(s, bad):
+    claim = s.a.claim(1)
+    if not bad:
+        s.a.release(claim)
+    s.a.call("store", block=1, stamp=7)
+    s.a.release(claim, bad)
+    s.a.read(s.a.claim(1, op="take"), 7, cell=1)
+
+
+@story("takes-heed-fences", "one-owner")
+def taken_long_after_a_fence(s, bad):
+    s.a.read(s.a.claim(2, op="take"))
+    s.order("fence")
+    rival = s.b.claim(1)
+    s.wait(0.1 + 2 * bad)
+    s.a.read(s.a.claim(1, op="take"), error="Fenced")
+    s.b.release(rival)
+    s.a.read(s.a.claim(3, op="take"))
+    s.b.claim(1)
+
+
+@story("one-owner")
+def stale_take_still_works(s, bad):
+    s.order("fence")
+    rival = s.b.claim(1)
+    s.a.read(s.a.claim(1, op="take"), **failing("Fenced", not bad))
+    s.b.release(rival)
+    s.b.claim(1)
+
+
+@story("idle-reserves-empty")
+def idle_reserve_stays(s, bad):
+    s.a.call("reserve")
+    s.a.call("in_hand", value=4, ceiling=4)
+    s.wait(8)
+    s.a.call("in_hand", value=int(bad), ceiling=4)
+
+
+@story("reserves-yield")
+def reserve_stays_in_a_full_pool(s, bad):
+    for _ in range(20):
+        s.wait(0.2)
+        s.status()
+    s.a.claim(1, op="take")
+    s.a.call("in_hand", value=int(bad), ceiling=4)
+
+
+def watch_for(s, seconds, **fields):
+    for _ in range(seconds):
+        s.wait(1)
+        s.status(**fields)
+
+
+@story("swept-amid-reboots")
+def never_swept_in_a_storm(s, bad):
+    since = s.now
+    watch_for(s, 12, workers={"a": 1} if bad else {})
+    s.machine.call("storm", since=since)
+
+
+@story("shutdown-frees-blocks")
+def grace_outlives_the_workers(s, bad):
+    s.fault("shutdown", "host", 13, meanwhile=True, head=0)
+    watch_for(s, 12, blocks=int(bad))
+
+
+@story("silence-is-bounded")
+def dead_host_hides_among_stalls(s, bad):
+    s.fault("kill", "agent", 40, meanwhile=True, head=0)
+    s.wait(36)
+    s.status(state="live" if bad else "fenced")
+
+
+@story("grace-outlasts-a-device")
+def stopped_while_a_device_is_paused(s, bad):
+    s.a.call("connect")
+    claim = s.a.claim(1)
+    s.fault("pause", "device", 1, meanwhile=True, device=0)
+    s.fault("stop", "agent", 8, head=0)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("shown-bans-are-true")
+def writes_to_a_device_that_missed_the_ban(s, bad):
+    claim = s.a.claim(9)
+    s.order("ban", complete=False)
+    s.status(pool={"unreachable": [1]}, state="banned", in_doubt=not bad)
+    s.a.write(claim, 7)
+
+
+@story("log-outlives-memory")
+def power_loss_takes_the_whole_log(s, bad):
+    s.a.load(1, error="NotOwner")
+    s.wait(1.5)
+    s.fault("power-loss", "device", device=0)
+    s.machine.call("log", device=0, value=[] if bad else [["t1", 0, "load", 1]])
+
+
+@story("events-list-lost-memory")
+def loss_of_memory_is_missing(s, bad):
+    s.fault("wipe", "device", device=0)
+    s.machine.call("losses", device=0, value=[] if bad else [s.now - 0.05])
+
+
+def health(s, *kinds):
+    problems = [{"kind": kind} for kind in kinds]
+    s.operator.call("health", value={"exit": int(bool(kinds)), "healthy": not kinds, "problems": problems})
+
+
+@story("health-names-outages")
+def stalled_manager_goes_unnamed(s, bad):
+    s.fault("pause", "manager", 9, meanwhile=True, index=0)
+    s.wait(5)
+    health(s, "pool-full" if bad else "manager-stalled")
+
+
+@story("health-raises-no-false-alarm")
+def alarm_in_a_calm(s, bad):
+    s.wait(6)
+    health(s, "host-stalled" if bad else "pool-full")
+
+
+def drain_device(s):
+    s.order("drain", head=None, device=1)
+
+
+@story("drained-device-grants-nothing")
+def claim_on_a_drained_device(s, bad):
+    drain_device(s)
+    s.a.claim(9 if bad else 1)
+
+
+@story("device-drain-asks")
+def holder_is_not_asked(s, bad):
+    claim = s.a.claim(9)
+    drain_device(s)
+    if not bad:
+        s.a.hear(claim, 9)
+    s.wait(3)
+    s.a.read(claim)
+
+
+@story("device-drain-waits")
+def drained_with_a_claim_on_it(s, bad):
+    claim = s.a.claim(9)
+    s.machine.call("device_drain", device=1, value=int(not bad))
+    s.a.read(claim)
+
+
+@story("retiring-costs-nothing")
+def removal_costs_another_devices_claim(s, bad):
+    claim = s.a.claim(1)
+    s.fault("remove", "device", device=1)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("removed-device-is-gone")
+def holder_waits_for_a_removed_device(s, bad):
+    claim = s.a.claim(9)
+    s.fault("remove", "device", device=1)
+    s.wait(2)
+    s.a.read(claim, timeout=0.2, error="Unavailable" if bad else "Fenced")
+
+
+@story("rotation-costs-nothing")
+def rotation_fences(s, bad):
+    claim = s.a.claim(1)
+    s.order("rotate", head=None)
+    s.a.read(claim, **failing("Fenced", bad))
+
+
+@story("old-keys-admit-nobody")
+def old_key_gets_a_status(s, bad):
+    s.order("rotate", head=None)
+    s.machine.call("old_status", value=int(not bad))
+
+
+@story("values-outlive-the-keeper")
+def restart_empties_the_cache(s, bad):
+    s.a.call("look", value=True)
+    s.fault("stop", "keeper", head=0)
+    s.wait(2.5)
+    s.a.call("look", value=not bad)
+
+
+@story("fair-shares")
+def newcomer_starves(s, bad):
+    s.b.call("hoard", takes=0, since=s.now, held=0)
+    s.wait(3.5)
+    s.b.call("hoard", since=s.now - 3.5, held=8 - bad)
+
+
+@story("waiting-claims-get-room")
+def newcomer_waits_in_vain(s, bad):
+    s.b.call("hoard", since=s.now, held=0)
+    s.b.fail_claim("Refused", "full", wait=True, timeout=0.9, takes=0.9) if bad else s.b.claim(1, wait=True)
+
+
+@story("shortages-are-true")
+def asked_while_there_is_room(s, bad):
+    s.b.fail_claim("Refused", "full")
+    s.wait(0.2 + 5 * bad)
+    s.a.hear(amount=1, shortage=True)
+
+
+@story("only-the-rich-are-asked")
+def asked_within_its_share(s, bad):
+    s.a.call("hoard", since=s.now, held=0)
+    watch_for(s, 5, workers={"a": 7 if bad else 12})
+    s.b.fail_claim("Refused", "full")
+    s.a.hear(amount=1, shortage=True)
+
+
+@story("last-blocks-granted")
+def room_is_kept_from_a_host_within_its_share(s, bad):
+    fill_but_for(s, 9)
+    watch_for(s, 2, workers={"a": 15})
+    rich, poor = s.a, s.b
+    (rich if bad else poor).fail_claim("Refused", "full", count=2)
+    s.wait(0.1)
+    (poor if bad else rich).fail_claim("Refused", "full")
+
+
+@story("quota-parts-move")
+def refused_under_an_unused_quota(s, bad):
+    s.a.call("tenant")
+    s.order("quota", blocks=6)
+    s.a.fail_claim("Refused", "quota", count=5) if bad else s.a.claim(*range(5))
+
+
+@story("fitting-claim-granted")
+def full_though_the_devices_together_have_room(s, bad):
+    take_census(s, *range(1, 8), refuse=9, reason="full" if bad else "fragmented")
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)
@@ -1308,7 +1632,7 @@ def test_the_good_telling_passes_and_the_bad_one_is_caught(name, function):
 
 def test_every_promise_has_a_story_and_is_in_the_docs(pytestconfig):
     assert {each.values[0] for each in STORIES} == set(all_promises())
-    page = (pytestconfig.rootpath / "docs" / "history-check.md").read_text()
+    page = (pytestconfig.rootpath / "docs" / "history-promises.md").read_text()
     assert not [name for name in all_promises() if f"`{name}`" not in page]
 
 

@@ -12,6 +12,7 @@ from pathlib import Path
 import nemesis
 import pytest
 import scenarios
+import upkeep
 from actors import HERE
 from check_history import check
 from promises import BASIC_TOPICS, TOPICS, all_promises
@@ -19,15 +20,18 @@ from stage import Stage
 
 from harness import TENURE, run
 
+RESERVES = "reserves"  # in a shape: the workers take most of their claims from reserves
 # Transport, devices, size and seed. Between them, the quick seeds deal nearly every kind of fault early.
 # The last pool has several segments on each device.
-QUICK = [("tcp", 1, "384MiB", 11), ("shm", 3, "384MiB", 17)]
+QUICK = [("tcp", 1, "384MiB", 11), ("shm", 3, "384MiB", 17), ("tcp", 2, "768MiB", 13, RESERVES)]
 LONG = [
     ("tcp", 1, "384MiB", 21),
     ("shm", 1, "384MiB", 22),
     ("tcp", 3, "384MiB", 23),
     ("shm", 3, "384MiB", 24),
     ("tcp", 2, "6GiB", 25),
+    ("tcp", 1, "768MiB", 26, RESERVES),
+    ("shm", 3, "768MiB", 27, RESERVES),
 ]
 # The same, and then how many devices are added.
 CHANGING = [
@@ -35,12 +39,19 @@ CHANGING = [
     ("shm", 1, "384MiB", 32, 0),
     ("tcp", 1, "256MiB", 33, 2),
     ("shm", 2, "256MiB", 34, 2),
+    ("tcp", 2, "768MiB", 35, 1, RESERVES),
 ]
 TIGHT = [("tcp", 2, "384MiB", 41), ("shm", 1, "384MiB", 42)]
 CROWDED = [("tcp", 2, "768MiB", 51), ("shm", 1, "768MiB", 52)]
 # 0.3% of a device is 12 blocks here, and 196 in the last.
 BRIMFUL = [("tcp", 1, "8GiB", 61), ("tcp", 3, "24GiB", 62), ("shm", 2, "16GiB", 63), ("shm", 1, "128GiB", 64)]
+BRIMFUL += [("tcp", 2, "16GiB", 65, RESERVES), ("shm", 1, "8GiB", 66, RESERVES)]
 LIMITED = [("tcp", 3, "3GiB", 71), ("shm", 1, "1GiB", 72)]
+RECOVERING = [("tcp", 2, "2GiB", 81), ("shm", 3, "3GiB", 82)]
+# And whether the device that is removed is dead.
+MAINTAINED = [("tcp", 3, "576MiB", 91, False), ("shm", 3, "576MiB", 92, True)]
+# And what makes a host give blocks up, and the hosts' weights.
+SHARED = [("tcp", 2, "8GiB", 101, "answers", (1, 1, 2)), ("shm", 4, "8GiB", 102, "evicts", (1, 1, 1))]
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
@@ -50,6 +61,7 @@ def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Sta
     folder.mkdir()
     cluster = configure(hosts=hosts, size=size, devices=devices, managers=2, transport=transport)
     stage = make(cluster, folder, int(os.environ.get("HISTORY_SEED", seed)))
+    stage.reserves = RESERVES in shape
     try:
         stage.start(inspected="reports" in topics)
         play(stage, float(os.environ.get("HISTORY_SECONDS", seconds)))
@@ -79,7 +91,7 @@ def describe(daemon):
 
 
 def name(shape):
-    return "-".join(map(str, shape[:3]))
+    return "-".join(map(str, shape[:3] + (RESERVES,) * (RESERVES in shape)))
 
 
 @pytest.mark.parametrize("shape", QUICK, ids=name)
@@ -94,8 +106,10 @@ def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, s
     missed = exercise(configure, tmp_path / "history", shape, 300) & set(
         all_promises([*BASIC_TOPICS, "reports"])
     )
+    needless |= set() if RESERVES in shape else set(all_promises(["reserves"]))
     # Requests to defragment are seen only in the pool that has several segments on each device.
-    assert missed - ({"defragmenting-takes-nothing"} if shape[2] == "384MiB" else set()) == needless
+    rare = {"defragmenting-takes-nothing"} if shape[2] != "6GiB" else set()
+    assert missed - rare - {"reserves-yield"} == needless - {"reserves-yield"}
 
 
 @pytest.mark.long
@@ -121,7 +135,9 @@ def test_a_pool_short_of_memory_keeps_every_promise(configure, tmp_path, shape):
 def test_a_pool_at_the_brim_keeps_every_promise(configure, tmp_path, shape):
     how = {"make": scenarios.BrimStage, "play": scenarios.play_at_the_brim}
     missed = exercise(configure, tmp_path / "history", shape, 130, **how)
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["brim"])])
+    # The tapes do not say which blocks a reserve has, so refusals are judged only without one.
+    wanted = all_promises(["reserves" if RESERVES in shape else "brim"])
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long
@@ -133,6 +149,7 @@ def test_long_silences_keep_every_promise(configure, tmp_path, shape):
     )
     crowds = ["blackouts-fence-nobody", "majorities-are-spared", "minorities-are-fenced"]
     assert missed.isdisjoint([*ALWAYS_EXERCISED, *crowds, "patience-ends", "grace-after-sigterm"])
+    assert "silence-is-bounded" not in missed
 
 
 @pytest.mark.long
@@ -140,7 +157,34 @@ def test_long_silences_keep_every_promise(configure, tmp_path, shape):
 def test_tenants_under_quotas_keep_every_promise(configure, tmp_path, shape):
     how = {"make": scenarios.TenantStage, "play": scenarios.play_under_quotas}
     missed = exercise(configure, tmp_path / "history", shape, 120, **how)
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["tenants"])])
+    wanted = set(all_promises(["tenants"])) - ({"quota-parts-move"} if shape[1] == 1 else set())
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", RECOVERING, ids=name)
+def test_hard_recoveries_keep_every_promise(configure, tmp_path, shape):
+    how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries}
+    missed = exercise(configure, tmp_path / "history", shape, 40, **how)
+    wanted = set(all_promises(["outages"])) - {"silence-is-bounded"}
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", MAINTAINED, ids=name)
+def test_upkeep_under_load_keeps_every_promise(configure, tmp_path, shape):
+    how = {"make": scenarios.WideStage, "play": functools.partial(upkeep.play_upkeep, dead=shape[4])}
+    missed = exercise(configure, tmp_path / "history", shape, 60, **how)
+    wanted = set(all_promises(["upkeep"])) - {"values-outlive-the-keeper"}
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", SHARED, ids=name)
+def test_fair_shares_keep_every_promise(configure, tmp_path, shape):
+    make = functools.partial(upkeep.ShareStage, habit=shape[4], weights=shape[5])
+    missed = exercise(configure, tmp_path / "history", shape, 70, make=make, play=upkeep.play_shares)
+    assert missed.isdisjoint(["one-owner", "holder-keeps", "no-leak", *all_promises(["shares"])])
 
 
 @pytest.mark.long

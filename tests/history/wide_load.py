@@ -43,6 +43,7 @@ class AsyncUser(User):
         # A cancelled release goes on in the background, so a later call may rightly overtake it.
         load = copy.copy(load)
         load.ending = collections.deque(maxlen=0)
+        load.reserve = None
         super().__init__(load, number)
         self.worker = AsyncWorker(Canceller(load.tape, self.random), load.worker)
 
@@ -97,9 +98,20 @@ class AsyncWorker:
         self.worker = tenure.aio.Worker(blocking)
         self.pool_blocks = blocking.pool_blocks
 
-    def claim(self, count, contiguous, timeout):
-        call = self.worker.claim(count, contiguous, timeout)
+    def claim(self, count, contiguous, timeout, wait):
+        call = self.worker.claim(count, contiguous, timeout, wait=wait)
         return AsyncClaim(self.canceller, self.canceller.run("claim", call))
+
+    def claim_many(self, counts, contiguous, timeout):
+        results = self.canceller.run("claim", self.worker.claim_many(counts, contiguous, timeout))
+        return [
+            each if isinstance(each, tenure.Error) else AsyncClaim(self.canceller, each) for each in results
+        ]
+
+    def release_many(self, claims, timeout):
+        claims = [each.claim for each in claims]
+        self.canceller.kept += claims
+        return self.canceller.run("release", self.worker.release_many(claims, timeout))
 
     def accept(self, tag, timeout, blocks):
         call = self.worker.accept(tag, timeout, blocks=blocks)

@@ -1,17 +1,20 @@
 """A worker's workload. It judges nothing: it only makes calls and records them."""
 
 import collections
+import functools
 import os
 import random
 import signal
 import time
 
 import cells
+from byte_load import Scribbler
 
 import tenure
 
 PATIENT = 3.0
 MIXERS = 3
+RESERVE = 24  # blocks
 
 
 class Load:
@@ -23,7 +26,9 @@ class Load:
         self.options = options
         self.phases = phases
         self.scale = max(1, worker.pool_blocks // (32 * worker.pool_hosts * options.workers))
+        self.scale = 1 if options.roomy or options.reserves else self.scale
         self.ending = collections.deque(maxlen=16)  # claims that any thread may release, or use too late
+        self.reserve = None
 
     def user(self, number):
         return User(self, number)
@@ -32,6 +37,7 @@ class Load:
         """Those that end when the load does, and those that go on so that no offer is left standing."""
         users = map(self.user, range(MIXERS + 8))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
+        busy.append(Scribbler(self.user("bytes")).live)
         gift, extent, hasty, rushed, late, kept, listener = users
         return busy, [
             lambda: gift.receive("gift", 1.0, 0),
@@ -41,7 +47,11 @@ class Load:
             lambda: late.receive("late", 0.05, 3.0),
             lambda: kept.receive("kept", 1.0, 0, holds=2.5),
             listener.listen,
+            *self.reserve_jobs(),
         ]
+
+    def reserve_jobs(self):
+        return [self.user("reserve").tend_reserve] if self.options.reserves else []
 
 
 def granted(claim):
@@ -50,6 +60,17 @@ def granted(claim):
 
 def accepted(claim):
     return {"claim": claim.id, "blocks": claim.held_blocks, "layout": claim.blocks}
+
+
+def try_take(reserve, count):
+    if claim := reserve.try_take(count):
+        return claim
+    raise LookupError("too few are in hand")
+
+
+def heard(request):
+    names = ("blocks", "claims", "tag", "amount", "to_defragment", "shortage")
+    return {name: getattr(request, name) for name in names}
 
 
 class User:
@@ -72,7 +93,7 @@ class User:
     # Threads.
 
     def mix(self):
-        steps = {self.take: 20, self.use: 30, self.end: 14, self.use_ended: 12}
+        steps = {self.take: 20, self.use: 30, self.end: 14, self.use_ended: 12, self.batch: 2}
         # A raw store may rightly change any block of its host, a cached value too.
         steps[self.trespass] = 0 if self.load.options.has_cache else 16
         while not self.phases.resting.is_set():
@@ -120,9 +141,19 @@ class User:
         requests = self.worker.release_requests()
         while not self.phases.closing.is_set():
             if request := requests.get(0.2):
-                fields = {"blocks": request.blocks, "claims": request.claims}
-                fields |= {"tag": request.tag, "amount": request.amount}
-                self.load.tape.note("heard", to_defragment=request.to_defragment, **fields)
+                self.load.tape.note("heard", **heard(request))
+
+    def tend_reserve(self):
+        """Keeps one open for the other threads to take from, and now and then closes or drops it."""
+        while not self.phases.closing.wait(0.2):
+            reserve, changes = self.load.reserve, not self.phases.resting.is_set()
+            if reserve is None or (changes and self.random.random() < 0.02):
+                if reserve is not None and self.random.random() < 0.5:
+                    self.call("close_reserve", functools.partial(reserve.close, 0.5), timeout=0.5)
+                opening = functools.partial(self.worker.reserve, RESERVE, 0.2)
+                self.load.reserve = self.call("reserve", opening, lambda _: {}, timeout=0.2)[0]
+            else:
+                self.call("in_hand", lambda reserve=reserve: reserve.block_count, ceiling=RESERVE)
 
     # Steps.
 
@@ -130,11 +161,25 @@ class User:
         if len(self.held) >= 4:
             return
         count = self.random.choice([1, 1, 1, 2, 2, 3, 4, 8, 20]) * self.random.randint(1, self.load.scale)
-        claim = self.claim(count, self.random.random() < 0.3, self.timeout())
+        wait = self.random.random() < 0.04
+        claim = self.claim(
+            count, self.random.random() < 0.3, min(self.timeout(), 0.2 if wait else PATIENT), wait
+        )
         if claim:
             self.held.append(claim)
             self.read(claim, *self.some_cells(claim), self.timeout())
             self.write(claim, *self.some_cells(claim), self.timeout())
+
+    def batch(self):
+        """Claims several at once, and releases them at once, together with some that have ended."""
+        counts = self.random.choices([1, 1, 2, 3, 20], k=self.random.randint(2, 6))
+        claims = self.claim_many(counts, self.random.random() < 0.2, self.timeout())
+        for claim in claims:
+            self.read(claim, *self.some_cells(claim), 0.2)
+            self.write(claim, *self.some_cells(claim), 0.2)
+        if claims := claims + list(self.load.ending)[-1:] * (self.random.random() < 0.3):
+            self.release_many(claims, self.timeout())
+            self.load.ending.append(claims[0])
 
     def use(self):
         if self.held:
@@ -211,9 +256,32 @@ class User:
 
     # Calls. Accesses return their exception, or None.
 
-    def claim(self, count, contiguous, timeout):
+    def claim(self, count, contiguous, timeout, wait=False):
         fields = {"count": count, "contiguous": contiguous, "timeout": timeout}
-        return self.call("claim", lambda: self.worker.claim(count, contiguous, timeout), granted, **fields)[0]
+        reserve = self.load.reserve
+        if reserve is None or contiguous or wait or self.random.random() < 0.2:
+            claim = functools.partial(self.worker.claim, count, contiguous, timeout, wait=wait)
+            return self.call("claim", claim, granted, wait=wait, **fields)[0]
+        if self.random.random() < 0.8:
+            return self.call("take", lambda: reserve.take(count, timeout), granted, **fields)[0]
+        return self.call("take", lambda: try_take(reserve, count), granted, **(fields | {"timeout": 0}))[0]
+
+    def claim_many(self, counts, contiguous, timeout):
+        """Returns those that were granted."""
+        each = [{"count": count, "contiguous": contiguous, "timeout": timeout} for count in counts]
+        claim = functools.partial(self.worker.claim_many, counts, contiguous, timeout)
+        return list(filter(None, self.load.tape.call_each("claim", claim, granted, each)))
+
+    def release_many(self, claims, timeout):
+        def outcome(count):
+            """Only a count of all or of none says what became of each claim."""
+            return {"released": count, "value": {0: False, len(claims): True}.get(count)}
+
+        def release():
+            return [self.worker.release_many(claims, timeout)] * len(claims)
+
+        each = [{"claim": claim.id, "timeout": timeout} for claim in claims]
+        self.load.tape.call_each("release", release, outcome, each)
 
     def accept(self, tag, most, timeout):
         fields = {"tag": tag, "most": most, "timeout": timeout}
@@ -293,6 +361,8 @@ class User:
 
     def take_all(self, most):
         """Asks for every size from `most` down: first for one run, and then for any blocks."""
+        if self.worker.pool_blocks < 65536:  # a batch's claim that cannot fit costs the others nothing
+            self.held += self.claim_many([self.worker.pool_blocks + 1, 1], False, 10.0)
         sizes = range(min(self.worker.pool_blocks, most), 0, -1)
         runs = (self.claim(count, True, 10.0) for count in sizes)
         self.held += [claim] if (claim := next(filter(None, runs), None)) else []

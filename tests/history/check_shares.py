@@ -1,0 +1,149 @@
+"""Promise 12: a full pool is shared fairly."""
+
+import bisect
+from collections import defaultdict
+
+from excuses import spans
+from history import host_in
+from promises import promise, verdict
+from spans import Spans
+
+WITHIN = 3.0  # a host that asks fast enough has nine tenths of its share by then
+MEMORY = 3.0  # a host wants more for a second after a refusal, and a manager's limit lasts for another
+
+
+def wants(case):
+    """When each host may have wanted more: from a claim that failed or waited, while it went on."""
+    found = defaultdict(list)
+    for call in case.history.calls("claim", "take", "set", "reserve"):
+        end = min(call.latest, call.process.last_seen + 1) + MEMORY
+        earlier = found[call.head]
+        if earlier and call.earliest < earlier[-1][1]:
+            earlier[-1][1] = max(end, earlier[-1][1])
+        elif (
+            not call.ok or call.wait or call.op != "claim"
+        ):  # a keeper's and a reserve's claims go unrecorded
+            earlier.append([call.earliest, end])
+    return defaultdict(Spans, {head: Spans(map(tuple, pairs)) for head, pairs in found.items()})
+
+
+def least_share(history, head):
+    """A host's share if every host wants more and every device answers."""
+    weights = defaultdict(lambda: 1, {note.of: note.weight for note in history.calls("weight")})
+    return history.edges[-1] * weights[head] // sum(weights[each] for each in history.heads)
+
+
+def grants_by_host(case):
+    found = defaultdict(list)
+    for call in case.history.calls("claim"):
+        found[call.head].append(call)
+    return found
+
+
+def claims_between(case, head, start, end):
+    calls = case.derive(grants_by_host)[head]
+    first, last = (bisect.bisect(calls, moment, key=lambda call: call.earliest) for moment in (start, end))
+    return calls[first:last]
+
+
+def most_held(case, head, start, end):
+    """No less than the host held at any moment of that time."""
+    history = case.history
+    index = bisect.bisect(history.status_starts, start) - 1
+    statuses = history.statuses[max(index, 0) : bisect.bisect(history.status_starts, end)]
+    if index < 0 or any(status.value["unreachable"] for status in statuses):
+        return history.edges[-1]
+    ends = [*(status.latest for status in statuses[1:]), end]
+    return max(
+        host_in(status, head)["blocks"]
+        + sum(
+            c.count for c in claims_between(case, head, status.earliest - 0.1, until) if c.error != "Refused"
+        )
+        for status, until in zip(statuses, ends, strict=True)
+    )
+
+
+def kept_from(case, call):
+    """The most free blocks that the devices may have kept from that claim, for hosts below their share."""
+    history, start = case.history, call.earliest - MEMORY
+    rivals = [
+        h for h in history.heads if h != call.head and case.derive(wants)[h].touches(call.start, call.end)
+    ]
+    held = most_held(case, call.head, call.earliest - 1, call.latest) if rivals else 0
+    if not rivals or held + call.count <= least_share(history, call.head):
+        return 0
+    asked = sum(each.count for head in rivals for each in claims_between(case, head, start, call.latest))
+    return asked + history.edges[-1] // 1000 + 1
+
+
+def calm(case):
+    """With no fault, and so with every holder able to evict or to answer."""
+    history, excuses = case.history, case.excuses
+    unrest = spans(fault for fault in history.faults if fault.kind != "kill" or fault.target != "worker")
+    for head in history.heads:
+        unrest |= excuses.host_disturbed(head)
+        unrest |= Spans((each.start, each.gone) for each in excuses.quotas(head))
+    return ~unrest.extended(1.0)
+
+
+def hoarders(case):
+    return {note.process for note in case.history.calls("hoard")}
+
+
+@promise
+def fair_shares(case):
+    """12. In a full pool, a host that keeps asking gets nine tenths of its share within 3 s."""
+    stalls = Spans(pair for process in case.derive(hoarders) for pair in case.excuses.stalls(process))
+    for note in case.history.calls("hoard"):
+        for start, _ in case.derive(calm).between(note.since, note.start)[-1:]:
+            if case.derive(calm).touches(note.start, note.start) and stalls.after(start, WITHIN) < note.start:
+                share = least_share(case.history, note.head)
+                yield verdict(note.held >= 0.9 * share, f"the host's share is at least {share}", note)
+
+
+@promise
+def waiting_claims_get_room(case):
+    """12. In a full pool, a waiting claim of a host that is far below its share is granted."""
+    stalls = Spans(pair for process in case.derive(hoarders) for pair in case.excuses.stalls(process))
+    unrest = ~case.derive(calm)
+    for call in case.history.calls("claim"):
+        judged = call.wait and call.process in case.derive(hoarders) and call.error != "no return"
+        if (
+            judged
+            and not unrest.touches(call.earliest, call.latest)
+            and stalls.measure(call.start, call.end) < 0.3
+        ):
+            yield verdict(call.ok, "the others could have made room", call)
+
+
+def shortages(case):
+    return [note for note in case.history.calls("heard") if note.shortage]
+
+
+@promise
+def shortages_are_true(case):
+    """While there is room nobody is asked: a request for a shortage follows a claim that found none."""
+    history, excuses = case.history, case.excuses
+    wanted = Spans(pair for head in history.heads for pair in case.derive(wants)[head])
+    hindered = spans(history.faults) | excuses.stalls()
+    wanted = Spans((start, hindered.after(end, 0)) for start, end in wanted)
+    for note in shortages(case):
+        since = min(
+            [
+                note.earliest,
+                *(first for first, _ in excuses.stalls(note.process).between(note.start - 1, note.start)),
+            ]
+        )
+        right = wanted.touches(since - 1, note.latest) or hindered.touches(since - MEMORY, note.latest)
+        yield verdict(right, "no host wanted more", note)
+
+
+@promise
+def only_the_rich_are_asked(case):
+    """12. A host that is within its share is not asked to make room."""
+    for note in shortages(case):
+        start = note.earliest - MEMORY
+        stalled = case.excuses.stalls(note.process).measure(start, note.start) > 0.5
+        if note.process in case.derive(hoarders) and not (~case.derive(calm)).touches(start, note.latest):
+            held, share = most_held(case, note.head, start, note.latest), least_share(case.history, note.head)
+            yield verdict(stalled or held >= share, f"it held at most {held} of a share of {share}", note)
