@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
+#include <malloc.h>
 
 #include <climits>
 #include <csignal>
@@ -30,6 +31,7 @@ constexpr unsigned kPollNesting = 16;
 constexpr unsigned kAnyNesting = UINT_MAX;
 constexpr unsigned kPausesPerLook = 32;
 constexpr size_t kCallBytes = 256;
+constexpr size_t kLargeBacklog = 16'384;
 constexpr size_t kRoomKept = 4096;
 
 // The driver whose loop this thread is about to turn, so that its asynchronous calls need wake nobody.
@@ -316,9 +318,19 @@ void Driver::await_posted() {
   mutex.lock();
 }
 
+// After an outage in which many calls piled up, malloc would keep their memory for good.
+void Driver::maybe_give_memory_back() {
+  if (most_expected_ < kLargeBacklog || callbacks_expected_ > most_expected_ / 64) return;
+  most_expected_ = 0;
+  step_aside();
+  mutex.unlock();
+  malloc_trim(0);
+  mutex.lock();
+}
+
 void Driver::run_background() {
   const MutexLock lock(mutex);
-  while (!stopped_) {
+  for (; !stopped_; maybe_give_memory_back()) {
     if (send_drops_at_ != Instant::max() && loop.now() >= send_drops_at_) {
       send_drops_at_ = dropped_.send() ? loop.now() + dropped_.hold() : Instant::max();
     }

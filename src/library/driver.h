@@ -55,7 +55,9 @@ class Driver {
   void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
-  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { ++callbacks_expected_; }
+  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    most_expected_ = std::max(most_expected_, ++callbacks_expected_);
+  }
   void post_callback(UserCallback callback) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     callbacks_.push_back(std::move(callback));
     loop.hurry();
@@ -95,6 +97,7 @@ class Driver {
   bool background_should_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void await_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void maybe_give_memory_back() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
   DroppedClaims& dropped_;
@@ -104,6 +107,7 @@ class Driver {
   std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
   std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
   size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
+  size_t most_expected_ ABSL_GUARDED_BY(mutex) = 0;  // since memory was last given back
 
   std::thread background_ ABSL_GUARDED_BY(mutex);
   std::condition_variable background_woken_;

@@ -118,6 +118,44 @@ TEST_F(Batching, ReleasesForASilentDeviceAreNotResentAndDoNotDelayClaimsAfterwar
   EXPECT_EQ(owned(), 1);
 }
 
+TEST_F(Batching, AClaimLeavesASilentDeviceAfterAFewOfItsRoundTrips) {
+  join(2);
+  const size_t before = held.size();
+  pool.down[0] = true;
+  claim();
+  pool.pass(6ms);
+  EXPECT_EQ(held.size(), before + 1);
+  EXPECT_EQ(owned(1), 1);
+  pool.down[0] = false;
+  pool.pass(3s);
+  EXPECT_EQ(owned(0), before);
+}
+
+TEST_F(Batching, AClaimThatMustSearchLeavesASilentDeviceAsSoon) {
+  join(2);
+  pool.down[0] = true;
+  client.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+  pool.pass(6ms);
+  EXPECT_EQ(owned(1), 700);
+}
+
+TEST_F(Batching, ADeviceThatIsOnlyLateStillGrantsWhatTheOthersRefuse) {
+  join(2);
+  for (const BlockCount blocks : {kBlocks, BlockCount{1}}) {
+    client.claim({blocks}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+    pool.pass(1s);
+  }
+  ASSERT_EQ(owned(1), kBlocks);
+  const BlockCount before = owned(0);
+  pool.round_trip = 10ms;
+  claim();
+  client.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+  pool.pass(1ms);
+  pool.round_trip = kTrip;
+  pool.pass(1s);
+  EXPECT_EQ(owned(0), before + 701);
+}
+
 TEST_F(Batching, HandlesKeepTheirBlocksWhileSlabsComeAndGo) {
   join();
   claim(20'000);

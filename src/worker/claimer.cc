@@ -93,7 +93,8 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
     attempt(claiming, {*device, router_.tenant(*device), {}, {}});
   }
 
-  if (device || (claiming->under_way.any() && !claiming->refusal)) {
+  // A device that is only late may yet grant what the others have refused.
+  if (device || (claiming->refusal ? claiming->under_way & router_.answering() : claiming->under_way).any()) {
     if (router_.devices() > 1) watch(claiming);
   } else if (claiming->refusal) {
     refuse(claiming);
@@ -191,15 +192,16 @@ void Claimer::look_soon() {
 
 // Waiting claims cost nothing until a device changes, or a backlog would take the time needed to clear it.
 void Claimer::look_for_silence() {
-  DeviceSet answering;
-  for (size_t device = 0; device < router_.devices(); ++device) answering[device] = router_.answers(device);
-  if (answering != relied_on_) {
+  const DeviceSet answering = router_.answering();
+  DeviceSet prompt;
+  for (size_t device = 0; device < router_.devices(); ++device) prompt[device] = router_.is_prompt(device);
+  if (std::exchange(answered_, answering) != answering || prompt != relied_on_) {
     for (const auto& claiming : watched_.take()) {
       if (claiming->call.answered()) continue;
       claiming->watched = false;
-      (claiming->under_way & answering).any() ? watch(claiming) : route(claiming);
+      (claiming->under_way & prompt).any() ? watch(claiming) : route(claiming);
     }
-    relied_on_ = answering;
+    relied_on_ = prompt;
   }
   if (answering.any()) {
     for (const auto& claiming : parked_.take()) route(claiming);

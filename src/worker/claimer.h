@@ -57,6 +57,8 @@ class Claimer {
 
   // Call it after the router has had a new grant.
   void regranted();
+  // Lets the claims that wait for a late device try the others as well.
+  void look_for_silence();
   // Ends the claims that are not under way, and lets no other be granted.
   void close();
 
@@ -97,7 +99,6 @@ class Claimer {
   void retry(const std::shared_ptr<Claiming>& claiming);
   void watch(const std::shared_ptr<Claiming>& claiming);
   void look_soon();
-  void look_for_silence();
   Job attempt(std::shared_ptr<Claiming> claiming, FirstPass pass);
 
   Runtime& runtime_;
@@ -110,7 +111,8 @@ class Claimer {
   std::optional<Runtime::Timer> next_retry_;
   Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
   Backlog<Claiming> watched_;  // under way, in case their device falls silent
-  DeviceSet relied_on_;        // the devices that answered at the last look, or have had a claim since
+  DeviceSet answered_;         // at the last look
+  DeviceSet relied_on_;        // the devices that were prompt at the last look, or have had a claim since
   std::optional<Runtime::Timer> next_look_;
   Status obstacle_ = Status::kBroken;
   bool closed_ = false;

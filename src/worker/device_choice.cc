@@ -20,6 +20,10 @@ std::optional<size_t> DeviceChoice::choose(const Need& need, DeviceSet tried, bo
     const size_t skip = step == 0 ? 0 : 1 + (raw(router_.grant().head) / devices + step) % (devices - 1);
     const size_t device = (current(need.contiguous) + skip) % devices;
     if (tried[device] || !(desperate ? router_.is_live(device) : router_.answers(device))) continue;
+    if (!router_.is_prompt(device)) {  // it comes after every device that is on time
+      best = best.value_or(device);
+      continue;
+    }
     Placement& there = placement(device);
     if (there.has_at_hand(need)) return device;
     const BlockCount lead = step == 0 ? 0 : there.space().most_last_blocks();

@@ -95,6 +95,7 @@ void DirectClaims::try_elsewhere(size_t device) {
   }
   if (!another_answers) return;
   for (const std::shared_ptr<Attempt>& attempt : in_flight_) attempt->try_elsewhere(device);
+  claimer_.look_for_silence();
 }
 
 Handle DirectClaims::grant(const ClaimOrder& order, WonBlocks won, Instant now) {

@@ -15,7 +15,7 @@ class DirectClaims {
       : router_(router), claimer_(claimer), ledger_(ledger), tally_(tally), runtime_(runtime) {}
 
   Cancel claim(const ClaimOrder& order, Done<Handle> done);
-  // Lets the claims that wait for that device try the others as well.
+  // Lets the claims that wait for that device try the others as well, here and in the Claimer.
   void try_elsewhere(size_t device);
   // No claim is granted from now on.
   void close() { closed_ = true; }

@@ -50,6 +50,12 @@ bool Router::answers(size_t device) const {
   return is_live(device) && !tenants_[device]->port.claims().seems_down();
 }
 
+DeviceSet Router::answering() const {
+  DeviceSet found;
+  for (size_t device = 0; device < devices(); ++device) found[device] = answers(device);
+  return found;
+}
+
 Traffic Router::traffic() const {
   Traffic sum = past_;
   for (const auto& tenant : tenants_) {

@@ -29,6 +29,7 @@ class Router {
   const std::shared_ptr<Tenant>& tenant(size_t device) const { return tenants_[device]; }
   bool is_live(size_t device) const { return tenants_[device] && !tenants_[device]->port.lost(); }
   bool answers(size_t device) const;
+  DeviceSet answering() const;
   // Stricter, and may be a false alarm: so it only decides which device is tried first.
   bool is_prompt(size_t device) const {
     return answers(device) && !tenants_[device]->port.claims().overdue();

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <thread>
@@ -99,9 +100,8 @@ void time_reserve(Worker& worker) {
   }
 }
 
-// It needs a pool of 4 TiB.
-void time_close(Worker& worker) {
-  std::vector<Claim> claims(1'000'000);
+std::vector<Claim> claim_singly(Worker& worker, size_t count) {
+  std::vector<Claim> claims(count);
   std::atomic<size_t> granted = 0;
   for (size_t index = 0; index < claims.size(); ++index) {
     worker.claim_async({}, [&, index](Result<Claim> result) {
@@ -111,6 +111,12 @@ void time_close(Worker& worker) {
     while (granted + 256 < index) std::this_thread::yield();
   }
   while (granted < claims.size()) std::this_thread::yield();
+  return claims;
+}
+
+// It needs a pool of 4 TiB.
+void time_close(Worker& worker) {
+  std::vector<Claim> claims = claim_singly(worker, 1'000'000);
   const long held = resident_mib();
   const auto began = Clock::now();
   worker.close(60s);
@@ -122,6 +128,35 @@ void time_close(Worker& worker) {
              usage.ru_maxrss >> 10, resident_mib());
 }
 
+// Pauses the pool's one device, whose process is $DEVICE_PID, while many releases wait for it.
+void time_outage(Worker& worker) {
+  const pid_t device = std::stoi(std::getenv("DEVICE_PID"));
+  const long idle = resident_mib();
+  std::vector<Claim> claims = claim_singly(worker, 500'000);
+  std::atomic<size_t> waiting = claims.size();
+  kill(device, SIGSTOP);
+  for (Claim& claim : claims) claim.release_async([&waiting](const Result<bool>&) { --waiting; }, 60s);
+  claims = std::vector<Claim>();
+  const double cpu_before = cpu_seconds();
+  std::this_thread::sleep_for(3s);
+  const double cpu = cpu_seconds() - cpu_before;
+  const long during = resident_mib();
+  kill(device, SIGCONT);
+  const auto back = Clock::now();
+  Clock::duration slowest{};
+  while (waiting > 0) {
+    const auto began = Clock::now();
+    worker.claim({});
+    slowest = std::max(slowest, Clock::now() - began);
+  }
+  const Clock::duration cleared = Clock::now() - back;
+  std::this_thread::sleep_for(2500ms);
+  fmt::print(
+      "outage cpu_ms={:.0f} slowest_claim_ms={:.1f} cleared_ms={:.0f} mib_before={} mib_during={} "
+      "mib_after={}\n",
+      cpu * 1e3, slowest / 1.0ms, cleared / 1.0ms, idle, during, resident_mib());
+}
+
 }  // namespace
 }  // namespace tenure
 
@@ -129,7 +164,8 @@ int main(int argc, char** argv) {
   const std::map<std::string_view, void (*)(tenure::Worker&)> cases{{"threads", tenure::time_threads_alone},
                                                                     {"accept", tenure::time_beside_an_accept},
                                                                     {"reserve", tenure::time_reserve},
-                                                                    {"close", tenure::time_close}};
+                                                                    {"close", tenure::time_close},
+                                                                    {"outage", tenure::time_outage}};
   for (const char* name : std::span(argv, argc).subspan(2)) {
     tenure::Worker worker = tenure::connect({.directory = argv[1], .head = 0});
     cases.at(name)(worker);
