@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "tenure/error.h"
+#include "tenure/permit.h"
 #include "tenure/request.h"
 
 namespace tenure {
@@ -42,13 +43,6 @@ inline constexpr uint64_t kBlockSize = 2 << 20;
 
 template <typename T = std::monostate>
 using Callback = std::function<void(Result<T>)>;
-
-// Lets any worker of the same host reach one block of a claim, for exactly as long as that claim holds it.
-struct Permit {
-  uint64_t block = 0;
-  uint64_t word = 0;
-  uint64_t era = 0;
-};
 
 // Blocks that this worker holds. Dropping a claim releases it in the background: with the worker's next
 // request, or after 5 ms. While the worker has blocks in a Reserve, that is 25 ms.
@@ -227,6 +221,10 @@ class Worker {
   void release_many_async(const ClaimList& claims, Callback<uint64_t> done,
                           Timeout timeout = kDefaultTimeout);
 
+  // One claim of the blocks that these hold, in order, so that one give can pass them all on. They end as if
+  // released, but their permits still work. They must lie on one device and hold at most 65,536 blocks.
+  Claim join(const ClaimList& claims);
+
   // A reserve of at most `blocks`, from 1 to 65,536. Returns once it has those that the pool can spare, or at
   // `timeout`, and it then goes on filling.
   Reserve reserve(uint64_t blocks, Timeout timeout = kDefaultTimeout);
@@ -259,6 +257,17 @@ class Worker {
                    Timeout timeout = kDefaultTimeout);
   void load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
+
+  // The same for runs of one device and a list of buffers, each taken end to end and as long as the other.
+  // The timeout starts anew after each run.
+  void store(std::span<const PermitRun> runs, std::span<const std::span<const std::byte>> data,
+             Timeout timeout = kDefaultTimeout);
+  void load(std::span<const PermitRun> runs, std::span<const std::span<std::byte>> into,
+            Timeout timeout = kDefaultTimeout);
+  void store_async(std::span<const PermitRun> runs, std::span<const std::span<const std::byte>> data,
+                   Callback<> done, Timeout timeout = kDefaultTimeout);
+  void load_async(std::span<const PermitRun> runs, std::span<const std::span<std::byte>> into,
+                  Callback<> done, Timeout timeout = kDefaultTimeout);
 
   // For a worker with no background thread: sends the calls made since the last poll, waits until there is
   // an answer or until `until`, and runs the callbacks that are due.

@@ -1,5 +1,3 @@
-#include <fmt/core.h>
-
 #include "cluster/config.h"
 #include "library/engine.h"
 
@@ -8,23 +6,10 @@ namespace {
 
 using worker::Client;
 
-auto accessing(uint64_t address, worker::Buffer buffer, std::optional<worker::Condition> condition = {}) {
+auto accessing(uint64_t address, worker::Buffer buffer) {
   return [=](Client& client, Timeout left, worker::Done<> done) {
-    return client.access_raw(address, buffer, left, std::move(done), condition);
+    return client.access_raw(address, buffer, left, std::move(done));
   };
-}
-
-auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer) {
-  const size_t size = worker::size_of(buffer);
-  if (offset > kBlockBytes || size > kBlockBytes - offset) {
-    throw std::invalid_argument(
-        fmt::format("{} bytes at offset {} pass the end of a permit's block", size, offset));
-  }
-  if (permit.word == 0 || permit.block >= kMaxPoolBlocks) {
-    throw std::invalid_argument("that is not a claim's permit");
-  }
-  return accessing(permit.block * kBlockBytes + offset, buffer,
-                   worker::Condition{Word(permit.word), permit.era});
 }
 
 auto claiming(ClaimRequest request) {
@@ -153,6 +138,12 @@ void Worker::release_many_async(const ClaimList& claims, Callback<uint64_t> done
   engine_->start<uint64_t>(timeout, releasing(holdings), std::move(done));
 }
 
+Claim Worker::join(const ClaimList& claims) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  return std::move(
+      engine_->to_claim(engine_->with_client([&](Client& client) { return client.join(holdings); })).value());
+}
+
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
   return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request))).value());
 }
@@ -185,24 +176,6 @@ void Worker::store_async(uint64_t address, std::span<const std::byte> data, Call
 
 void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> done, Timeout timeout) {
   engine_->start<std::monostate>(timeout, accessing(address, into), std::move(done));
-}
-
-void Worker::store(const Permit& permit, uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
-  engine_->block<std::monostate>(timeout, accessing(permit, offset, data)).value();
-}
-
-void Worker::load(const Permit& permit, uint64_t offset, std::span<std::byte> into, Timeout timeout) {
-  engine_->block<std::monostate>(timeout, accessing(permit, offset, into)).value();
-}
-
-void Worker::store_async(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
-                         Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(permit, offset, data), std::move(done));
-}
-
-void Worker::load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
-                        Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(permit, offset, into), std::move(done));
 }
 
 void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }

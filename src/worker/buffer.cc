@@ -9,6 +9,11 @@ Buffer::Buffer(std::span<const Target> parts) { list(parts); }
 
 template <typename Span>
 void Buffer::list(std::span<const Span> parts) {
+  if (parts.size() == 1) {  // the usual case, which needs no allocation
+    only_ = unconst(parts[0]);
+    size_ = only_.size();
+    return;
+  }
   std::vector<Part> listed;
   listed.reserve(parts.size());
   for (const Span part : parts) {

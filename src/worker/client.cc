@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 
 namespace tenure::worker {
 namespace {
@@ -183,28 +184,81 @@ Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Dura
   return transfer(handle, offset, buffer, timeout, std::move(done));
 }
 
-Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done,
-                          std::optional<Condition> condition) {
+size_t Client::device_at(uint64_t pool_address, uint64_t length) const {
+  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
+    const Ticket& ticket = router_.grant().devices[device];
+    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
+    const uint64_t size = ticket.blocks * kBlockBytes;
+    if (address < size && length <= size - address) return device;
+  }
+  throw std::invalid_argument(
+      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+}
+
+Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
   const uint64_t length = size_of(buffer);
   if (length > kMaxAccessBytes) {
     throw std::invalid_argument(
         fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
   }
   if (closed_) return fail(done, worker_closed());
-  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
-    const Ticket& ticket = router_.grant().devices[device];
-    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
-    const uint64_t size = ticket.blocks * kBlockBytes;
-    if (address >= size || length > size - address) continue;
-    const std::shared_ptr<Tenant>& tenant = router_.tenant(device);
-    if (!tenant) return fail(done, unavailable(explain(obstacle())));
-    if (condition && condition->era != tenant->port.era())
-      return fail(done, error_for(Status::kNotOwner, {}));
-    return transfer_raw(tenant, Address{address}, condition ? condition->word : Word(), buffer, timeout,
-                        std::move(done));
+  const size_t device = device_at(pool_address, length);
+  if (!router_.tenant(device)) return fail(done, unavailable(explain(obstacle())));
+  const Address address{pool_address - router_.grant().devices[device].first_block * kBlockBytes};
+  return transfer_raw(router_.tenant(device), {{0, {address, length}}}, std::move(buffer), timeout,
+                      std::move(done));
+}
+
+Cancel Client::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
+                                Done<> done) {
+  RawRuns ranges;
+  uint64_t position = 0;
+  size_t device = 0;
+  for (const auto& [permit, offset, length] : runs) {
+    if (offset > kBlockBytes || length > kBlockBytes - offset) {
+      throw std::invalid_argument(
+          fmt::format("{} bytes at offset {} pass the end of a permit's block", length, offset));
+    }
+    if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+      throw std::invalid_argument("that is not a claim's permit");
+    const size_t own = device_at(permit.block * kBlockBytes, kBlockBytes);
+    if (std::exchange(device, own) != own && !ranges.empty())
+      throw std::invalid_argument("those runs lie on several devices");
+    const Address address{(permit.block - router_.grant().devices[device].first_block) * kBlockBytes +
+                          offset};
+    ranges.push_back({std::exchange(position, position + length), {address, length, Word(permit.word)}});
   }
-  throw std::invalid_argument(
-      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+  if (runs.empty() || position != size_of(buffer)) {
+    throw std::invalid_argument(fmt::format("there are {} runs of {} bytes, but buffers of {}", runs.size(),
+                                            position, size_of(buffer)));
+  }
+  if (closed_) return fail(done, worker_closed());
+  const std::shared_ptr<Tenant>& tenant = router_.tenant(device);
+  if (!tenant) return fail(done, unavailable(explain(obstacle())));
+  if (std::ranges::any_of(runs, [&](const PermitRun& run) { return run.permit.era != tenant->port.era(); })) {
+    return fail(done, error_for(Status::kNotOwner, {}));
+  }
+  return transfer_raw(tenant, std::move(ranges), std::move(buffer), timeout, std::move(done));
+}
+
+Result<Handle> Client::join(std::span<Holding* const> holdings) {
+  Entries entries;
+  for (const Holding* holding : holdings) {
+    if (holding == nullptr || holding->let_go) return not_held();
+    if (holding->tenant->port.lost()) return fenced(holding->tenant->port.cause());
+    if (holding->tenant != holdings[0]->tenant)
+      throw std::invalid_argument("those claims lie on several devices");
+    holding->for_each_held([&entries](const Entry& entry) { entries.push_back(entry); });
+  }
+  if (entries.empty() || entries.size() > kMaxClaimBlocks) {
+    throw std::invalid_argument(fmt::format("a claim has 1 to 65,536 blocks, not {}", entries.size()));
+  }
+  if (std::set(holdings.begin(), holdings.end()).size() < holdings.size()) {
+    throw std::invalid_argument("a claim cannot be joined with itself");
+  }
+  const std::shared_ptr<Tenant> tenant = holdings[0]->tenant;
+  for (const Handle handle : holdings) ledger_.remove(*handle);
+  return ledger_.add(tenant, std::move(entries));
 }
 
 Job Client::close(Duration timeout, Done<> done) {

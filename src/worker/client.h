@@ -7,6 +7,7 @@
 #pragma once
 
 #include "runtime/job.h"
+#include "tenure/permit.h"
 #include "tenure/request.h"
 #include "worker/direct_claims.h"
 #include "worker/extent_calls.h"
@@ -15,12 +16,6 @@
 #include "worker/transfer.h"
 
 namespace tenure::worker {
-
-// Ties a raw access to one holding of its block, which may be another worker's on this host.
-struct Condition {
-  Word word;
-  uint64_t era = 0;  // Port::era()
-};
 
 using Outcomes = std::vector<Result<Handle>>;
 
@@ -41,8 +36,10 @@ class Client {
   // Each is granted or refused on its own, and the answer comes when all have been.
   Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done);
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
-  Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done,
-                    std::optional<Condition> condition = {});
+  Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done);
+  Cancel access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout, Done<> done);
+  // Lets these go, and puts the blocks that they hold behind one new handle.
+  Result<Handle> join(std::span<Holding* const> holdings);
 
   // True if this call freed the blocks. After a timeout it goes on until they are free.
   void release(const Handle& handle, Duration timeout, Done<bool> done);
@@ -78,6 +75,8 @@ class Client {
   Jobs& jobs() { return jobs_; }
 
  private:
+  // Throws unless those bytes of the pool lie within one device.
+  size_t device_at(uint64_t pool_address, uint64_t length) const;
   void release_by(const Handle& handle, Instant deadline, Done<bool> done);
   template <typename Freed>
   Job free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done);

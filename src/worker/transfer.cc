@@ -10,20 +10,25 @@ namespace {
 constexpr uint64_t kPieceBytes = 256 << 10;
 constexpr unsigned kPiecesAtOnce = 8;
 
+uint64_t piece_at(uint64_t offset, uint64_t rest) {
+  return std::min(rest, kPieceBytes - offset % kPieceBytes);
+}
+
 // It lives for as long as a channel holds one of its handlers.
 class Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(std::shared_ptr<Tenant> tenant, Handle handle, uint64_t start, Word expect, Buffer buffer,
+  Transfer(std::shared_ptr<Tenant> tenant, Handle handle, uint64_t start, RawRuns runs, Buffer buffer,
            Done<> done)
       : tenant_(std::move(tenant)),
         handle_(std::move(handle)),
         start_(start),
-        expect_(expect),
+        runs_(std::move(runs)),
         buffer_(std::move(buffer)),
         call_(std::move(done)) {}
 
   Cancel begin(Duration timeout) {
-    call_.limit(port().runtime(), port().runtime().now() + timeout, port().obstacle());
+    timeout_ = timeout;
+    start_timeout();
     if (handle_) turns_before_ = handle_->begin_access();
     advance();
     return std::shared_ptr<Cancellable>(shared_from_this(), &call_);
@@ -33,13 +38,25 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   Port& port() const { return tenant_->port; }
   bool writes() const { return buffer_.writes(); }
 
+  void start_timeout() {
+    call_.limit(port().runtime(), port().runtime().now() + timeout_, port().obstacle());
+  }
+
+  const RawRun& run_at(uint64_t position) const {
+    return *std::prev(std::ranges::upper_bound(runs_, position, {}, &RawRun::position));
+  }
+
   Range range_at(uint64_t position) const {
-    const uint64_t rest = size_of(buffer_) - position;
+    if (!handle_) {
+      const auto& [first, whole] = run_at(position);
+      const Address address = whole.address + (position - first);
+      const uint64_t rest = whole.length - (position - first);
+      return {address, whole.expect == Word() ? rest : piece_at(raw(address), rest), whole.expect};
+    }
     const uint64_t offset = start_ + position;
-    const uint64_t piece = std::min(rest, kPieceBytes - offset % kPieceBytes);
-    if (!handle_) return {Address{offset}, expect_ == Word() ? rest : piece, expect_};
     const Entry& entry = handle_->entries[offset / kBlockBytes];
-    return {address_of(entry.block) + offset % kBlockBytes, piece, entry.word};
+    return {address_of(entry.block) + offset % kBlockBytes, piece_at(offset, size_of(buffer_) - position),
+            entry.word};
   }
 
   // A store that the link cannot pass on is copied into fresh memory, while every other call waits.
@@ -88,6 +105,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     } else if (!writes() && !call_.answered()) {
       buffer_.fill(position, reply.payload.first(range_at(position).length));
     }
+    if (position > 0 && !handle_ && !call_.answered() && run_at(position).position == position)
+      start_timeout();
     --unanswered_;
     advance();
   }
@@ -95,11 +114,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   const std::shared_ptr<Tenant> tenant_;
   const Handle handle_;  // none for a raw access
   const uint64_t start_;
-  const Word expect_;
+  const RawRuns runs_;
   const Buffer buffer_;
   Call<> call_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
+  Duration timeout_{};
   uint64_t turns_before_ = 0;
   uint64_t sent_ = 0;
   unsigned unanswered_ = 0;
@@ -114,14 +134,14 @@ Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout,
   for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
     if (!handle->holds(index)) return fail(done, not_held());
   }
-  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, Word(), std::move(buffer),
+  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, RawRuns(), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);
 }
 
-Cancel transfer_raw(std::shared_ptr<Tenant> tenant, Address address, Word expect, Buffer buffer,
-                    Duration timeout, Done<> done) {
-  return make_recycled<Transfer>(std::move(tenant), nullptr, raw(address), expect, std::move(buffer),
+Cancel transfer_raw(std::shared_ptr<Tenant> tenant, RawRuns runs, Buffer buffer, Duration timeout,
+                    Done<> done) {
+  return make_recycled<Transfer>(std::move(tenant), nullptr, 0, std::move(runs), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);
 }

@@ -373,5 +373,36 @@ TEST(Library, ACloseWithABadTimeoutChangesNothing) {
   EXPECT_TRUE(pool_empties());
 }
 
+TEST(Library, JoinedClaimsKeepTheirContentsAndPermitsAndCanBeGivenAsOne) {
+  Worker worker = join();
+  std::vector<Claim> claims;
+  for (const uint64_t blocks : {1, 3}) claims.push_back(worker.claim({.blocks = blocks}, kPatient));
+  claims[1].release_blocks(std::array{claims[1].block(1)}, kPatient);
+  const std::vector<PermitRun> runs = {{claims[1].permit(2), 5, 300'000},
+                                       {claims[0].permit(0), kBlockSize - 7, 7}};
+  EXPECT_THROW(worker.join(std::array{&claims[0], &claims[0]}), std::invalid_argument);
+  Claim joined = worker.join(claims);
+  EXPECT_EQ(joined.blocks(), (std::vector{claims[0].block(0), claims[1].block(0), claims[1].block(2)}));
+  EXPECT_FALSE(claims[0].release(kPatient));
+  EXPECT_THROW(worker.join(claims), NotOwner);
+  claims.clear();
+
+  std::vector<std::byte> data(300'007);
+  for (size_t at = 0; at < data.size(); ++at) data[at] = static_cast<std::byte>(at % 251);
+  const std::span<const std::byte> whole = data;
+  Worker other = join();
+  EXPECT_THROW(other.store(runs, std::array{whole.first(9)}, kPatient), std::invalid_argument);
+  other.store(runs, std::array{whole.first(9), whole.subspan(9)}, kPatient);
+  std::vector<std::byte> found(data.size());
+  other.load(runs, std::array{std::span(found)}, kPatient);
+  EXPECT_EQ(found, data);
+
+  joined.give(worker.head(), "joined", kPatient);
+  EXPECT_THROW(other.load(runs, std::array{std::span(found)}, kPatient), NotOwner);
+  found.assign(7, {});
+  other.accept({.tag = "joined"}, kPatient).read(kBlockSize - 7, found, kPatient);
+  EXPECT_TRUE(std::ranges::equal(found, whole.last(7)));
+}
+
 }  // namespace
 }  // namespace tenure
