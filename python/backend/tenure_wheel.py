@@ -4,6 +4,7 @@ import base64
 import hashlib
 import os
 import re
+import shutil
 import subprocess
 import sys
 import sysconfig
@@ -22,15 +23,42 @@ Version: {VERSION}
 Summary: {PROJECT["description"]}
 Requires-Python: {PROJECT["requires-python"]}
 """
+# What CMake needs to build the package.
+SOURCES = ["CMakeLists.txt", "README.md", "pyproject.toml", "cmake", "include", "packaging", "python", "src"]
+EDITABLE_BUILD = Path("build-editable").absolute()
 
 
 def build_wheel(
     wheel_directory: str, config_settings: object = None, metadata_directory: object = None
 ) -> str:
+    with tempfile.TemporaryDirectory() as build:
+        package = _build_package(Path(build))
+        paths = sorted(filter(Path.is_file, package.rglob("*")))
+        return _write_wheel(
+            wheel_directory, {str(p.relative_to(package.parent)): p.read_bytes() for p in paths}
+        )
+
+
+def build_editable(
+    wheel_directory: str, config_settings: object = None, metadata_directory: object = None
+) -> str:
+    """Python reads the package from its sources. After a change to the C++, install again."""
+    source = Path("python/tenure").absolute()
+    for module in _build_package(EDITABLE_BUILD).glob("*.so"):
+        (source / module.name).unlink(missing_ok=True)  # a running program may have the old one mapped
+        shutil.copy(module, source)
+    # A folder that holds the package alone, since python/ holds others that should not become importable.
+    link = EDITABLE_BUILD / "path" / "tenure"
+    link.parent.mkdir(exist_ok=True)
+    link.unlink(missing_ok=True)
+    link.symlink_to(source)
+    return _write_wheel(wheel_directory, {"tenure.pth": os.fsencode(link.parent) + b"\n"})
+
+
+def _write_wheel(wheel_directory: str, files: dict[str, bytes]) -> str:
     python = f"cp{sysconfig.get_config_var('py_version_nodot')}"
     tag = f"{python}-{python}-{re.sub('[-.]', '_', sysconfig.get_platform())}"
     info = f"{STEM}.dist-info"
-    files = _build_package()
     files[f"{info}/METADATA"] = METADATA.encode()
     files[f"{info}/WHEEL"] = (
         f"Wheel-Version: 1.0\nGenerator: tenure\nRoot-Is-Purelib: false\nTag: {tag}\n".encode()
@@ -50,20 +78,21 @@ def build_sdist(sdist_directory: str, config_settings: object = None) -> str:
     with tarfile.open(path, "w:gz") as archive, tempfile.NamedTemporaryFile("w") as metadata:
         print(METADATA, file=metadata, flush=True)
         archive.add(metadata.name, f"{STEM}/PKG-INFO")
-        for name in subprocess.check_output(["git", "ls-files", "-z"], text=True).split("\0")[:-1]:
-            archive.add(name, f"{STEM}/{name}")
+        for name in SOURCES:
+            archive.add(name, f"{STEM}/{name}", filter=_unless_built)
     return path.name
 
 
-def _build_package() -> dict[str, bytes]:
+def _unless_built(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
+    return None if member.name.endswith(("__pycache__", ".so")) else member
+
+
+def _build_package(build: Path) -> Path:
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
-    with tempfile.TemporaryDirectory() as build:
-        options = ["-DTENURE_TESTS=OFF", f"-DPython3_EXECUTABLE={sys.executable}"]
-        subprocess.run(["cmake", "-S", ".", "-B", build, *options], check=True)
-        subprocess.run(["cmake", "--build", build, "--target", "tenure_python", "-j", jobs], check=True)
-        root = Path(build, "python")
-        paths = sorted(filter(Path.is_file, (root / "tenure").rglob("*")))
-        return {str(path.relative_to(root)): path.read_bytes() for path in paths}
+    options = ["-DTENURE_TESTS=OFF", f"-DPython3_EXECUTABLE={sys.executable}"]
+    subprocess.run(["cmake", "-S", ".", "-B", build, *options], check=True)
+    subprocess.run(["cmake", "--build", build, "--target", "tenure_python", "-j", jobs], check=True)
+    return build / "python" / "tenure"
 
 
 def _digest(data: bytes) -> str:

@@ -2,6 +2,7 @@
 
 import re
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -48,6 +49,26 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
     findings = run(*mypy, check=False, **outside).stdout
     assert 'types for + ("bytes" and "int")' in findings
     assert "Found 1 error" in findings
+
+
+@pytest.mark.release_only
+@pytest.mark.timeout(1800)
+def test_an_sdist_is_built_outside_git_and_installs_as_editable(configure, tmp_path):
+    outside = {"env": {"PYTHONPATH": "", "PIP_NO_INDEX": "1", "GIT_DIR": str(tmp_path / "none")}}
+    build = (
+        "import sys; sys.path.append('python/backend'); import tenure_wheel as b; b.build_sdist(sys.argv[1])"
+    )
+    run(sys.executable, "-B", "-c", build, tmp_path, cwd=ROOT, **outside)
+    run("tar", "-xf", *tmp_path.glob("tenure-*.tar.gz"), cwd=tmp_path)
+    (source,) = filter(Path.is_dir, tmp_path.glob("tenure-*"))
+
+    python = tmp_path / "venv" / "bin" / "python"
+    run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)
+    run(python, "-m", "pip", "install", "-e", ".", timeout=1500, cwd=source, **outside)
+    with (source / "python/tenure/__init__.py").open("a") as edited:
+        edited.write("EDITED = True\n")
+    job = MAIN_JOB.replace("tenure.__file__.startswith(sys.prefix)", "tenure.EDITED")
+    assert run(python, "-c", job, configure().up().dir, cwd=tmp_path, **outside).stdout == "hello\n"
 
 
 def test_the_stubs_name_all_that_the_module_has():
