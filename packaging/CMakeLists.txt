@@ -5,8 +5,8 @@ include(CMakePackageConfigHelpers)
 # libtenure: the C++ and C interfaces, with every component that they need inside it.
 set(exports ${CMAKE_CURRENT_SOURCE_DIR}/libtenure.map)
 add_library(tenure SHARED $<TARGET_OBJECTS:tenure_library> $<TARGET_OBJECTS:tenure_extents>
-  $<TARGET_OBJECTS:tenure_capi>)
-target_link_libraries(tenure PRIVATE tenure_library tenure_extents)
+  $<TARGET_OBJECTS:tenure_capi> $<TARGET_OBJECTS:tenure_cache>)
+target_link_libraries(tenure PRIVATE tenure_cache tenure_library tenure_extents)
 target_link_options(tenure PRIVATE LINKER:--version-script=${exports},--no-undefined,--as-needed)
 target_include_directories(tenure INTERFACE $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_compile_features(tenure INTERFACE cxx_std_20)

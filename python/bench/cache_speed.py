@@ -1,65 +1,107 @@
-"""Times a full cache, in which each set evicts. Prints medians for each value, as Markdown tables."""
+"""Times the cache beside a claim's own accesses, and checks every value that it gets. Prints Markdown."""
 
 import itertools
 import multiprocessing
+import random
+import statistics
 import time
+from collections.abc import Callable
 
-from timing import KIB, MIB, cell, median_seconds, own_cluster, row
+from timing import KIB, MIB, cell, own_cluster, row
 
+import tenure
 from tenure.cache import Cache
 
-SIZES = {
-    "64 B": 64,
-    "4 KiB": 4 * KIB,
-    "643 KiB": 643 * KIB,
-    "3.12 MiB": int(3.12 * MIB),
-    "32 MiB + 28 B": 32 * MIB + 28,
-}
-BATCH = 16
-READERS = 7
+SIZES = {"64 B": 64, "643 KiB": 643 * KIB, "3.12 MiB": int(3.12 * MIB), "32 MiB + 28 B": 32 * MIB + 28}
+FULL = 512 * MIB  # of the cache and of the claim, so that neither stays in the processor's caches
+SMALL_KEYS = 100_000
 
 
-def read_for_a_second(directory: str, size: int) -> int:
-    buffer = bytearray(size)
-    with Cache(directory, 0) as cache:
-        end = time.perf_counter() + 1
-        return sum(
-            cache.get_into("0", buffer) == size for _ in iter(lambda: time.perf_counter() < end, False)
-        )
+def small_value(key: str) -> bytes:
+    return key.encode().ljust(64, b".")
+
+
+def get_for_a_while(directory: str, start: float) -> float:
+    """Gets a second, with nine in ten going to a tenth of the keys."""
+    keys = [str(random.randrange(SMALL_KEYS // (10 if n % 10 else 1))) for n in range(50_000)]
+    pairs = [(key, small_value(key)) for key in keys]
+    with Cache(directory, 0, timeout=20) as cache:
+        time.sleep(max(0, start - time.monotonic()))
+        began = time.monotonic()
+        for count, (key, value) in enumerate(itertools.cycle(pairs)):
+            assert cache.get(key) == value
+            if count % 100 == 0 and (took := time.monotonic() - began) > 1.5:
+                return count / took
+    raise AssertionError
+
+
+def time_small_gets(directory: str) -> None:
+    with Cache(directory, 0, timeout=20) as cache:
+        assert all(cache.set_many((key, small_value(key)) for key in map(str, range(SMALL_KEYS))))
+        for processes in (1, 8):
+            with multiprocessing.get_context("spawn").Pool(processes) as pool:
+                rates = pool.starmap(get_for_a_while, [(directory, time.monotonic() + 1)] * processes, 1)
+            row(f"single 64 B gets, {processes} processes", f"{sum(rates):,.0f}/s")
+        cache.clear()
+
+
+def medians(*calls: Callable[[], object]) -> list[float]:
+    """In short turns, so that a slow moment of the machine falls on all alike."""
+    times: list[list[float]] = [[] for _ in calls]
+    for _, (call, taken) in itertools.product(range(5), zip(calls, times, strict=True)):
+        end = time.perf_counter() + 0.08
+        while (began := time.perf_counter()) < end:
+            call()
+            taken.append(time.perf_counter() - began)
+    return [statistics.median(taken) for taken in times]
 
 
 def time_size(directory: str, label: str, size: int) -> None:
-    capacity = min(1024 * MIB, max(2 * MIB, 1024 * size))
-    value = bytearray(b"x") * size
-    fresh = map(str, itertools.count(BATCH))
-    keys = [str(n) for n in range(BATCH)]
-    with Cache(directory, 0, capacity=capacity) as cache:
-        cache.clear()
-        cache.set_many((next(fresh), value) for _ in range(capacity // size + 1))
-        sets = [
-            median_seconds(lambda: cache.set(next(fresh), value)),
-            median_seconds(lambda: cache.set_many((next(fresh), value) for _ in keys)) / BATCH,
-        ]
-        assert all(cache.set_many(dict.fromkeys(keys, value)))
-        gets = [
-            median_seconds(lambda: cache.get_into("0", value)),
-            median_seconds(lambda: cache.get_many_into(keys, [value] * BATCH)) / BATCH,
-        ]
-        with multiprocessing.Pool(READERS) as readers:
-            together = sum(readers.starmap(read_for_a_second, [(directory, size)] * READERS))
+    """In a full cache, where each set evicts, and in a claim that has been written before."""
+    count = min(FULL // size, 32_768)
+    blocks = -(-count * size // tenure.BLOCK_SIZE)
+    value, buffer = random.randbytes(size), bytearray(size)
+    fresh = map(str, itertools.count())
+    with (
+        Cache(directory, 0, capacity=blocks * tenure.BLOCK_SIZE, timeout=20) as cache,
+        tenure.connect(directory, 0) as worker,
+        worker.claim(blocks) as claim,
+    ):
+        assert all(cache.set_many((next(fresh), value) for _ in range(count)))
+        for n in range(count):
+            claim.write(n * size, value)
+        offsets = itertools.cycle(range(0, count * size, size))
+        write, store = medians(
+            lambda: claim.write(next(offsets), value), lambda: cache.set(next(fresh), value)
+        )
+        newest = int(next(fresh))
+        keys = [key for key in map(str, range(newest - count, newest)) if key in cache]
+        assert len(keys) > 0.9 * count and all(cache.get(key) == value for key in keys)
+        turns = itertools.cycle(keys)
+        read, load = medians(
+            lambda: claim.read_into(next(offsets), buffer), lambda: cache.get_into(next(turns), buffer)
+        )
         stats = cache.stats()
-        assert stats and stats.misses == 0
-        share = f"{stats.value_bytes / stats.claimed_bytes:.1%}"
-        row(label, *(cell(seconds, size) for seconds in sets + gets), f"{together:,}/s", share)
+        assert buffer == value and stats and stats.misses == 0
+        shares = f"{write / store:.0%}", f"{read / load:.0%}"
+        row(
+            label,
+            cell(store, size),
+            cell(write, size),
+            shares[0],
+            cell(load, size),
+            cell(read, size),
+            shares[1],
+        )
+        cache.clear()
 
 
 def main() -> None:
     with own_cluster(__doc__) as directory:
-        row("value", "set", "set_many", "get_into", "get_many_into", f"{READERS} readers", "packing")
+        time_small_gets(directory)
+        row("value", "set", "a claim's write", "share", "get_into", "a claim's read", "share")
         for label, size in SIZES.items():
             time_size(directory, label, size)
-        with Cache(directory, 0) as cache:
-            row("a miss", cell(median_seconds(lambda: cache.get("absent"))))
 
 
 if __name__ == "__main__":

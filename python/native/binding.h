@@ -44,7 +44,7 @@ WorkerClass bind_worker(py::module_& module);
 void bind_reserve(py::module_& module, WorkerClass& worker);
 void bind_requests(py::module_& module, WorkerClass& worker);
 void bind_completions(py::module_& module);
-void bind_values(py::module_& module);
+void bind_cache(py::module_& module);
 void bind_fabric(py::module_& module);
 
 }  // namespace tenure::python

@@ -46,11 +46,6 @@ void give(BoundClaim& self, py::handle head, const std::string& tag, double time
       [&] { self.claim->give(receiver, tag, to_timeout(timeout), to_timeout(lifetime, "lifetime")); });
 }
 
-std::tuple<uint64_t, uint64_t, uint64_t> permit(const BoundClaim& self, size_t index) {
-  const auto [block, word, era] = without_gil([&] { return self.claim->permit(index); });
-  return {block, word, era};
-}
-
 void leave(BoundClaim& self, const py::args& /*exception*/) {
   try {
     release(self, kDefaultSeconds);
@@ -90,7 +85,6 @@ void bind_claim(py::module_& module) {
       .def(
           "_put_back", [](BoundClaim& self) { without_gil([&] { self.claim->put_back(); }); },
           "For tenure.aio: undoes an accept that was cancelled too late.")
-      .def("_permit", permit, "index"_a, "For tenure.cache: the block, its table word and its era.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", leave)
       .def("__repr__", [](const BoundClaim& self) {

@@ -48,7 +48,7 @@ PYBIND11_MODULE(_native, module) {
   bind_reserve(module, worker);
   bind_requests(module, worker);
   bind_completions(module);
-  bind_values(module);
+  bind_cache(module);
   bind_fabric(module);
 }
 

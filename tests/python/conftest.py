@@ -31,7 +31,7 @@ def open_cache(configure):
         return caches[-1]
 
     yield open_one
-    keepers = {stats.keeper_pid for cache in caches if cache._host and (stats := cache.stats())}
+    keepers = {stats.keeper_pid for cache in caches if cache._cache and (stats := cache.stats())}
     for cache in caches:
         cache.close()
     for pid in keepers:

@@ -1,5 +1,6 @@
 import os
 import socket
+import struct
 import subprocess
 import sys
 import tracemalloc
@@ -10,12 +11,12 @@ import pytest
 from values import KIB, MIB, REAL_SIZES, forks, spawn_user, value_of
 
 import tenure
-from harness import BLOCK, is_running, wait_until
-from tenure.cache import Cache, protocol
+from harness import BLOCK, TENURE, is_running, wait_until
+from tenure.cache import Cache
 
 
 def keeper_socket(cluster):
-    return protocol.beside(tenure._native.agent_socket(cluster.dir, 0, None), "sock")
+    return tenure._native.agent_socket(cluster.dir, 0, None).with_suffix(".cache.sock")
 
 
 def test_set_get_replace_and_delete(cluster, open_cache):
@@ -134,8 +135,6 @@ def test_the_largest_capacity_of_the_open_caches_stands(one_cluster, open_cache)
     share = cache.stats().capacity
     large = open_cache(one_cluster, capacity=4 * BLOCK)
     assert all(large.set_many((key, bytes(BLOCK)) for key in "abcd"))
-    with pytest.raises(ValueError):
-        large.get_into("a", bytearray(1))  # which costs it a connection
     small = open_cache(one_cluster, capacity=BLOCK)
     assert cache.stats().capacity == 4 * BLOCK
     large.close()
@@ -143,6 +142,27 @@ def test_the_largest_capacity_of_the_open_caches_stands(one_cluster, open_cache)
     small.close()
     wait_until(lambda: cache.stats().capacity == share)
     assert all(cache.exists_many(list("abcd")))
+
+
+@pytest.mark.parametrize("still_open", [True, False])
+def test_a_small_namespace_evicts_only_its_own_values(one_cluster, open_cache, still_open):
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many((key, value_of(key, BLOCK)) for key in "abcdefgh"))
+    if not still_open:
+        cache.close()
+    other = open_cache(one_cluster, namespace="other", capacity=4 * MIB)
+    assert other.stats().evictions == 0
+    assert all(other.set_many((key, value_of(key, 643 * KIB)) for key in "abcdefghij"))
+    assert other.exists_many(list("abcdefghij")) == [False] * 4 + [True] * 6
+    assert open_cache(one_cluster).get_many(list("abcdefgh")) == [value_of(key, BLOCK) for key in "abcdefgh"]
+
+
+def test_a_touch_counts_as_a_use_and_exists_does_not(one_cluster, open_cache):
+    cache = open_cache(one_cluster, capacity=3 * BLOCK)
+    assert all(cache.set_many((key, bytes(BLOCK)) for key in "abc"))
+    assert (cache.touch("a"), cache.exists("b"), cache.touch("absent")) == (True, True, False)
+    assert cache.set("d", bytes(BLOCK))
+    assert cache.touch_many(list("abcd")) == [True, False, True, True]
 
 
 def test_bad_arguments_name_their_cause_and_lose_nothing(one_cluster, open_cache, tmp_path):
@@ -172,33 +192,47 @@ def test_bad_arguments_name_their_cause_and_lose_nothing(one_cluster, open_cache
 def test_the_keeper_drops_a_client_that_talks_nonsense_and_serves_the_rest(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert cache.set("key", b"value")
-    for line in [
+    with keeper_socket(one_cluster).with_suffix(".index").open("rb") as index:
+        (index_id,) = struct.unpack("<16xQ", index.read(24))
+
+    def request(verb, version=2, index=index_id, patience=0):
+        return struct.pack("<IIQQqQ", version, verb, index, 0, patience, 0)
+
+    for message in [
         b"\xff",
-        b"[]",
-        b'["__init__"]',
-        b'["pin"]',
-        b'["reserve","",["k"],[-1]]',
-        b'["commit",[true]]',
+        request(9),
+        request(2, version=3),
+        request(2, index=7),
+        request(2, patience=-1),
+        request(1) + b"odd",
+        request(3),
+        request(3) + b"odd",
     ]:
-        with socket.socket(socket.AF_UNIX) as client:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as client:
             client.connect(str(keeper_socket(one_cluster)))
-            client.sendall(line + b"\n")
+            client.send(message)
             assert client.recv(1) == b""
-    keeper_socket(one_cluster).with_suffix(".log").unlink()  # it has the tracebacks
-    assert cache.get("key") == b"value"
+    assert cache.get("key") == b"value" and cache.set("key", b"again")
 
 
-def test_a_keeper_of_another_version_is_left_alone_until_it_is_replaced(one_cluster, open_cache, caplog):
-    script = "from tenure.cache import __main__, protocol; protocol.VERSION += 1; __main__.main()"
-    with subprocess.Popen([sys.executable, "-c", script, "--dir", one_cluster.dir, "--head", "0"]) as other:
-        try:
-            wait_until(keeper_socket(one_cluster).exists)
-            cache = open_cache(one_cluster)
-            assert (cache.set("key", b"value"), cache.get("key"), cache.stats()) == (False, None, None)
-            assert f"version {protocol.VERSION + 1}, and this package {protocol.VERSION}" in caplog.text
-            assert (other.poll(), one_cluster.status()["owned"]) == (None, 0)
-        finally:
-            other.terminate()
+@pytest.mark.parametrize("version", [1, 3])
+def test_a_keeper_of_another_version_is_left_alone_until_it_is_replaced(
+    one_cluster, open_cache, caplog, version
+):
+    with socket.socket(
+        socket.AF_UNIX, socket.SOCK_STREAM if version == 1 else socket.SOCK_SEQPACKET
+    ) as other:
+        other.bind(str(keeper_socket(one_cluster)))
+        other.listen()
+        if version > 1:
+            keeper_socket(one_cluster).with_suffix(".index").write_bytes(
+                struct.pack("<8sQ", b"TNRCACHE", version)
+            )
+        cache = open_cache(one_cluster)
+        assert (cache.set("key", b"value"), cache.get("key"), cache.stats()) == (False, None, None)
+        assert cache.delete("key") is None
+        assert f"version {version}, and this library" in caplog.text
+        assert one_cluster.status()["owned"] == 0
     wait_until(lambda: cache.set("key", b"value"))
     assert cache.get("key") == b"value"
 
@@ -223,19 +257,65 @@ result = os.wait()[1] == 0 and cache.get("child") == b"hello"
 """)
 
 
-def test_a_keeper_may_run_as_a_service_and_only_once(one_cluster):
-    command = [sys.executable, "-m", "tenure.cache", "--dir", one_cluster.dir, "--head", "0"]
-    with subprocess.Popen(command) as service:
-        try:
-            wait_until(keeper_socket(one_cluster).exists)
-            with Cache(one_cluster.dir, 0, timeout=20) as cache:
-                assert cache.set("key", b"value")
-                assert cache.stats().keeper_pid == service.pid
-            second = subprocess.run(command, capture_output=True, text=True, check=False)
-            assert (second.returncode, "already serves" in second.stderr) == (1, True)
-        finally:
-            service.terminate()
-    assert (service.returncode, one_cluster.status()["owned"]) == (0, 0)
+@pytest.fixture
+def start_service(configure):
+    """Starts a keeper as its unit does, and returns once that keeper serves `cache`."""
+    services = []
+
+    def start(cluster, cache=None, program=(TENURE, "cache")):
+        services.append(subprocess.Popen([*program, "--dir", cluster.dir, "--head", "0"]))
+        wait_until(keeper_socket(cluster).exists)
+        if cache:
+            wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid == services[-1].pid)
+        return services[-1]
+
+    yield start
+    for service in services:
+        service.kill()
+        service.wait()
+
+
+def test_a_keeper_may_run_as_a_service_and_only_once(one_cluster, start_service):
+    service = start_service(one_cluster, program=[sys.executable, "-m", "tenure.cache"])
+    with Cache(one_cluster.dir, 0, timeout=20) as cache:
+        assert cache.set("key", b"value")
+        assert cache.stats().keeper_pid == service.pid
+    second = subprocess.run(service.args, capture_output=True, text=True, check=False)
+    assert (second.returncode, "already serves" in second.stderr) == (1, True)
+    service.terminate()
+    assert (service.wait(), one_cluster.status()["owned"]) == (0, 0)
+
+
+def test_values_survive_restarts_and_the_service_gets_its_place_back(configure, open_cache, start_service):
+    cluster = configure(hosts=1, devices=2, size="1200MiB", transport="tcp").start()
+    cache = open_cache(cluster)  # which starts a keeper on demand
+    sizes = {str(n): size for n, size in enumerate([0, 64, *REAL_SIZES, *[BLOCK + 1] * 300])}
+    assert all(cache.set_many((key, value_of(key, size)) for key, size in sizes.items()))
+    service = start_service(cluster, cache)
+    for restart in range(2):
+        assert cache.delete(str(5 + restart)) and sizes.pop(str(5 + restart))
+        assert cache.set(f"round {restart}", value_of(f"round {restart}", 100))
+        sizes[f"round {restart}"] = 100
+        service.terminate()
+        assert service.wait() == 0
+        service = start_service(cluster, cache)
+    assert all(cache.get(key) == value_of(key, size) for key, size in sizes.items())
+    stats = cache.stats()
+    assert (stats.values, stats.value_bytes, stats.evictions) == (len(sizes), sum(sizes.values()), 0)
+    assert cache.clear()
+    wait_until(lambda: cluster.status()["free"] == 600)
+
+
+def test_a_keeper_whose_predecessors_blocks_are_gone_starts_empty(one_cluster, open_cache, start_service):
+    service = start_service(one_cluster)
+    with open_cache(one_cluster) as cache:
+        assert cache.set("key", b"value")
+    service.terminate()
+    service.wait()
+    one_cluster.tenure("fence", 0)
+    cache = open_cache(one_cluster)
+    wait_until(lambda: cache.set("other", b"value"))
+    assert (cache.get("key"), cache.stats().values) == (None, 1)
 
 
 def test_the_keeper_is_nobodys_child_and_ends_with_its_cluster(configure):
@@ -271,3 +351,30 @@ def test_a_request_for_a_range_costs_only_the_values_in_it(configure, open_cache
     assert sum(cache.get(key) == value_of(key, BLOCK) for key in "abcd") == 3
     assert cache.stats().evictions == 1
     assert cluster.connect().claim().blocks == [1]
+
+
+def test_a_warm_cache_gives_way_to_a_claim_in_a_full_pool(configure, open_cache):
+    cluster = configure(size="128MiB").start()
+    caches = [open_cache(cluster, head) for head in range(2)]
+    for cache in caches:
+        assert all(cache.set_many((str(n), value_of(n, BLOCK)) for n in range(32)))
+    assert cluster.status()["free"] == 0
+    assert len(cluster.connect(0).claim(20, wait=True, timeout=30).blocks) == 20
+    for cache in caches:
+        assert cache.get("31") == value_of(31, BLOCK)
+        assert cache.set("new", bytes(BLOCK))
+
+
+def test_a_warm_cache_gives_way_within_its_hosts_quota(one_cluster, open_cache):
+    one_cluster.tenure("quota", 0, "32MiB")
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many((str(n), value_of(n, BLOCK)) for n in range(20)))
+    assert len(one_cluster.connect(0).claim(10, wait=True, timeout=30).blocks) == 10
+    assert cache.get("19") == value_of(19, BLOCK)
+
+
+def test_a_host_with_a_warm_cache_can_be_drained(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many((str(n), bytes(BLOCK)) for n in range(100)))
+    assert one_cluster.json("host", "drain", 0, "--wait", "30s")["drained"]
+    assert (cache.get("99"), cache.set("new", b"value")) == (None, False)

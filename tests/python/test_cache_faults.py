@@ -1,31 +1,37 @@
 """Whatever fails, the cache misses. It never raises, and never returns or writes wrong bytes."""
 
 import contextlib
+import fcntl
 import os
 import random
 import signal
+import struct
 import time
 
 import pytest
-from values import KIB, MIB, spawn_user, value_of
+from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, pause, wait_until
-from tenure.cache import doubts
+from tenure.cache import Cache
 
-# Stops the process once it knows where a value lies, and before it moves a byte.
-FREEZE_BEFORE = """
-move = tenure._native.{0}
-def frozen(*arguments):
-    os.kill(os.getpid(), signal.SIGSTOP)
-    return move(*arguments)
-tenure._native.{0} = frozen
-"""
+LARGE = 12 * BLOCK  # far more than a transfer has under way at once
+ENTRIES_OFFSET = 0x1008000  # in the index, as docs/formats/cache-keeper.md says
+WRITING, READERS = 2, 0xFFFFF8
 
 
-def freeze(user, before, call):
-    user.execute(FREEZE_BEFORE.format(before))
+def freeze(cluster, user, call, state):
+    """Stops a user once it knows where a value lies, and before it has moved much of it."""
+
+    def begun():
+        with (cluster.runtime / "host-0.cache.index").open("rb") as index:
+            index.seek(ENTRIES_OFFSET)
+            return any(word & state for (word,) in struct.iter_unpack("<Q56x", index.read(4096)))
+
+    cluster.devices[0].pause()
     user.begin(f"result = {call}")
-    os.waitid(os.P_PID, user.pid, os.WSTOPPED)
+    wait_until(begun)
+    user.pause()
+    cluster.devices[0].resume()
 
 
 def recovers(cache):
@@ -34,6 +40,12 @@ def recovers(cache):
 
 def kill_keeper(cluster, cache):
     os.kill(cache.stats().keeper_pid, signal.SIGKILL)
+
+
+def restart_keeper(cluster, cache):
+    pid = cache.stats().keeper_pid
+    os.kill(pid, signal.SIGTERM)
+    wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid != pid)
 
 
 def fence(cluster, cache):
@@ -52,6 +64,8 @@ def test_lost_values_miss_and_the_cache_recovers(daemons, open_cache, fault):
     cache = open_cache(daemons)
     assert cache.set("key", value_of(1, 3 * MIB))
     fault(daemons, cache)
+    if fault is kill_keeper:  # its blocks can be read until they are swept
+        wait_until(lambda: cache.get("key") != value_of(1, 3 * MIB))
     assert cache.get("key") is None
     recovers(cache)
     wait_until(lambda: "key" not in cache and daemons.status()["owned"] == 1)
@@ -71,15 +85,18 @@ def test_a_banned_host_misses_until_it_is_let_back(one_cluster, open_cache):
     assert cache.set("key", b"value")
     one_cluster.tenure("ban", 0)
     assert (cache.get("key"), cache.set("key", b"value")) == (None, False)
-    late = open_cache(one_cluster, timeout=19)  # with a slot of its own to get
+    link = one_cluster.runtime / "again"  # under another name, so that it has a slot of its own to get
+    link.symlink_to(one_cluster.runtime)
+    late = Cache(socket=link / "host-0.sock", timeout=20)
     assert (late.get("key"), late.set("key", b"value")) == (None, False)
     one_cluster.tenure("unban", 0)
     recovers(cache)
     recovers(late)
+    late.close()
 
 
 @pytest.mark.parametrize("party", ["device", "keeper"])
-def test_while_a_party_is_paused_calls_miss_without_waiting(daemons, open_cache, party):
+def test_while_a_party_is_paused_calls_do_not_wait(daemons, open_cache, party):
     patient = open_cache(daemons)
     assert patient.set("key", b"value")
     cache = open_cache(daemons, timeout=1)
@@ -88,7 +105,8 @@ def test_while_a_party_is_paused_calls_miss_without_waiting(daemons, open_cache,
     try:
         began = time.monotonic()
         for _ in range(100):
-            assert (cache.get("key"), cache.set("other", b"value")) == (None, False)
+            assert cache.get("key") == (b"value" if party == "keeper" else None)
+            assert not cache.set("other", b"value")
         assert time.monotonic() - began < 30  # not the 200 s that a timeout for each would take
     finally:
         os.kill(pid, signal.SIGCONT)
@@ -105,46 +123,71 @@ def keeper_paused(cache):
         os.kill(pid, signal.SIGCONT)
 
 
-def test_a_failed_write_never_leaves_the_earlier_value(one_cluster, open_cache):
-    patient, cache = open_cache(one_cluster), open_cache(one_cluster, timeout=1)
+def test_with_the_keeper_paused_no_process_gets_a_value_that_was_replaced_or_deleted(one_cluster, open_cache):
+    cache, apart = open_cache(one_cluster), open_cache(one_cluster, namespace="apart")
+    writer, reader = spawn_user(one_cluster, timeout=1), spawn_user(one_cluster)
     keys = ["timed out", "set", *map(str, range(600))]
-    assert all(patient.set_many((key, b"old") for key in [*keys, "other"]))
-    with keeper_paused(patient):
-        assert cache.set_many({"timed out": b"new"}) == [False]
-        assert cache.set("set", b"new") is False
-        deleted = cache.delete_many(keys[2:])
-    wait_until(lambda: cache.get_many([*keys, "other"]) == [None] * len(keys) + [b"old"])
-    assert deleted == [None] * 600
-    wait_until(lambda: cache.set("set", b"newer"))
-    assert (patient.get("set"), patient.delete("0")) == (b"newer", False)
-
-
-def test_other_processes_lose_the_earlier_value_with_no_further_call(one_cluster, open_cache):
-    cache, writer = open_cache(one_cluster), spawn_user(one_cluster, timeout=1)
-    assert cache.set("key", b"old")
+    assert all(cache.set_many((key, b"old") for key in [*keys, "other"])) and apart.set("set", b"stays")
     with keeper_paused(cache):
-        assert writer.execute("result = cache.set('key', b'new')") is False
-    wait_until(lambda: "key" not in cache)
-
-
-@pytest.mark.parametrize("how", ["clear", "too many keys"])
-def test_a_namespace_in_doubt_is_emptied_even_after_its_cache_has_closed(one_cluster, open_cache, how):
-    patient, apart = open_cache(one_cluster), open_cache(one_cluster, namespace="apart")
-    assert patient.set("key", b"old") and apart.set("key", b"stays")
-    with open_cache(one_cluster, timeout=1) as cache, keeper_paused(patient):
-        assert cache.get("key") is None  # so that the keeper is sent no write
-        assert not (
-            cache.clear() if how == "clear" else any(cache.delete_many(map(str, range(doubts.MAX_KEYS + 1))))
+        assert (
+            writer.execute("result = [cache.set(key, b'new') for key in ['timed out', 'set']]") == [False] * 2
         )
-        cache.close()
-    assert (patient.get("key"), apart.get("key")) == (None, b"stays")
+        assert writer.execute(f"result = cache.delete_many({keys[2:]})") == [True] * 600
+        writer.kill()
+        assert reader.execute(f"result = cache.get_many({[*keys, 'other']})") == [None] * len(keys) + [b"old"]
+        assert spawn_user(one_cluster, timeout=1).execute("result = cache.clear()")  # it never met the keeper
+        assert (reader.execute("result = cache.get('other')"), apart.get("set")) == (None, b"stays")
+    assert cache.stats().values == 1
+    assert cache.get_many(keys) == [None] * len(keys)
+    assert cache.set("set", b"newer") and cache.get("set") == b"newer"
 
 
-def test_a_key_doubted_again_while_it_is_being_deleted_stays_in_doubt():
-    doubted = doubts.Doubts()
-    doubted.add("space", ["key"])
-    doubted.settle(lambda *request: doubted.add("space", ["key"]))
-    assert doubted.keys == {"space": {"key"}}
+def test_a_value_deleted_between_two_keepers_does_not_come_back(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert all(cache.set_many(dict.fromkeys(["deleted", "set", "kept"], b"old")))
+    with (one_cluster.runtime / "host-0.cache.service").open() as service:
+        fcntl.flock(service, fcntl.LOCK_EX)  # as a service does that waits for its place
+        wait_until(lambda: one_cluster.status()["offered"] == 1)
+        assert (cache.delete("deleted"), cache.set("set", b"new")) == (True, False)
+    wait_until(lambda: cache.get_many(["deleted", "set", "kept"]) == [None, None, b"old"])
+
+
+@pytest.mark.release_only
+def test_a_process_that_cannot_start_a_thread_misses_and_recovers(one_cluster, open_cache):
+    cache, user = open_cache(one_cluster), spawn_user(one_cluster)
+    assert cache.set("key", b"value")
+    assert user.execute("""
+import resource
+if os.fork() == 0:
+    limit, root = resource.getrlimit(resource.RLIMIT_NPROC), os.getuid() == 0
+    if root:  # whom the limit does not bind
+        os.setresuid(65534, 0, 0)
+    resource.setrlimit(resource.RLIMIT_NPROC, (1, limit[1]))
+    if root:
+        os.seteuid(65534)
+    missed = cache.get("key") is None
+    if root:
+        os.setresuid(0, 0, 0)
+    resource.setrlimit(resource.RLIMIT_NPROC, limit)
+    deadline = time.monotonic() + 30
+    while not (works := cache.get("key") == b"value") and time.monotonic() < deadline:
+        time.sleep(0.02)
+    os._exit(0 if missed and works else 1)
+result = os.wait()[1] == 0
+""")
+
+
+@pytest.mark.parametrize("size", [50_000, 658_432, 3_271_557])
+def test_with_the_devices_memory_used_up_sets_evict(configure, open_cache, size):
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="32MiB")
+    cache = open_cache(cluster.start())
+    keys = [str(n) for n in range(100 * MIB // size)]
+    for key in keys:
+        assert cache.set(key, value_of(key, size))
+    kept = [key for key in keys if cache.get(key) == value_of(key, size)]
+    assert keys[-1] in kept
+    assert 16 * MIB < len(kept) * size == cache.stats().value_bytes
 
 
 def test_with_the_pool_full_it_evicts_or_misses_and_grows_again_later(configure, open_cache):
@@ -210,15 +253,15 @@ def test_sets_evict_nothing_while_the_only_device_is_silent(daemons, open_cache)
 
 @pytest.mark.parametrize("fault", [fence, kill_keeper, lose_device])
 def test_a_woken_user_cannot_touch_blocks_that_its_own_host_has_claimed_again(configure, open_cache, fault):
-    cluster = configure(hosts=1, size="4MiB").start()
+    cluster = configure(hosts=1, size="48MiB").start()
     cache = open_cache(cluster)
-    assert cache.set("key", value_of("key", BLOCK))
+    assert cache.set("evicted", bytes(LARGE)) and cache.set("key", value_of("key", LARGE))
     reader, writer = spawn_user(cluster), spawn_user(cluster)
-    freeze(reader, "load_values", "cache.get('key')")
-    freeze(writer, "store_values", f"cache.set('late', b'L' * {BLOCK})")
+    freeze(cluster, reader, "cache.get('key')", READERS)
+    freeze(cluster, writer, f"cache.set('late', b'L' * {LARGE})", WRITING)
     fault(cluster, cache)
     wait_until(lambda: cluster.status()["owned"] == 0)
-    claim = cluster.connect().claim(2)
+    claim = cluster.connect().claim(24)
     claim.write(0, value_of("new owner", claim.size))
     for user, outcome in [(reader, None), (writer, False)]:
         user.resume()
@@ -226,27 +269,37 @@ def test_a_woken_user_cannot_touch_blocks_that_its_own_host_has_claimed_again(co
     assert claim.read(0, claim.size) == value_of("new owner", claim.size)
 
 
-def test_paused_users_keep_their_bytes_while_the_cache_turns_over(one_cluster, open_cache):
-    cache = open_cache(one_cluster, capacity=2 * BLOCK)
-    assert cache.set("old", value_of("old", 643 * KIB))
+def test_paused_users_harm_no_value_while_the_cache_turns_over(one_cluster, open_cache):
+    cache = open_cache(one_cluster, capacity=2 * LARGE)
+    assert cache.set("evicted", bytes(LARGE)) and cache.set("old", value_of("old", LARGE))
     reader, writer = spawn_user(one_cluster), spawn_user(one_cluster)
-    freeze(reader, "load_values", "cache.get('old')")
-    freeze(writer, "store_values", "cache.set('late', value_of('late', 643 << 10))")
+    freeze(one_cluster, reader, "cache.get('old')", READERS)
+    freeze(one_cluster, writer, f"cache.set('late', value_of('late', {LARGE}))", WRITING)
     for key in "abcdefghij":
-        assert cache.set(key, value_of(key, 643 * KIB))
+        assert cache.set(key, value_of(key, 3 * BLOCK))
     assert "old" not in cache
-    for user, outcome in [(reader, value_of("old", 643 * KIB)), (writer, True)]:
+    for user, outcome in [(reader, None), (writer, True)]:
         user.resume()
-        assert user.finish() == outcome
-    for key in ["late", *"ghij"]:
-        assert cache.get(key) == value_of(key, 643 * KIB)
+        assert user.finish() is outcome
+    assert cache.get("late") == value_of("late", LARGE)
+    assert cache.get_many(list("ghij")) == [value_of(key, 3 * BLOCK) for key in "ghij"]
+
+
+def test_a_writer_that_sleeps_through_a_restart_of_the_keeper_harms_no_value(one_cluster, open_cache):
+    cache, writer = open_cache(one_cluster, capacity=LARGE + BLOCK), spawn_user(one_cluster)
+    assert cache.set("evicted", bytes(LARGE)) and cache.set("key", b"value")
+    freeze(one_cluster, writer, f"cache.set('late', b'L' * {LARGE + BLOCK // 2})", WRITING)
+    restart_keeper(one_cluster, cache)
+    assert cache.set("new", value_of("new", LARGE + BLOCK // 2))
+    writer.resume()
+    assert writer.finish() is False
+    assert cache.get_many(["key", "new", "late"]) == [b"value", value_of("new", LARGE + BLOCK // 2), None]
 
 
 def test_a_writer_killed_in_mid_set_costs_no_other_value_and_leaks_nothing(one_cluster, open_cache):
-    cache = open_cache(one_cluster)
-    assert cache.set("key", b"value")
-    writer = spawn_user(one_cluster)
-    freeze(writer, "store_values", f"cache.set('key', bytes({3 * BLOCK}))")
+    cache, writer = open_cache(one_cluster, capacity=LARGE + BLOCK), spawn_user(one_cluster)
+    assert cache.set("evicted", bytes(LARGE)) and cache.set("key", b"value")
+    freeze(one_cluster, writer, f"cache.set('key', bytes({LARGE}))", WRITING)
     writer.kill()
     wait_until(lambda: one_cluster.status()["owned"] == 1)
     assert cache.get("key") == b"value"
@@ -272,7 +325,7 @@ def test_no_wrong_byte_under_churn_and_every_fault(configure, open_cache, transp
     users = [spawn_user(cluster, timeout=0.3) for _ in range(4)]
     for user in users:
         user.begin(CHURN.format(stop=str(tmp_path / "stop")))
-    faults = [fence, kill_keeper, lose_device, lambda *_: cluster.devices[0].restart()] * 2
+    faults = [fence, kill_keeper, restart_keeper, lose_device, lambda *_: cluster.devices[0].restart()] * 2
     rng = random.Random(1)
     for fault in faults:
         recovers(cache)

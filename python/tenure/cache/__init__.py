@@ -5,6 +5,140 @@ with tenure.cache.Cache(namespace="llama-70b") as cache:
     cache.get_into("prefix-9f2c", array)
 """
 
-from tenure.cache.client import Cache, Stats
+from __future__ import annotations
+
+import math
+import sys
+from collections.abc import Iterable, Mapping
+from pathlib import Path
+from typing import Any, NamedTuple
+
+from tenure import _native
+from tenure._types import Buffer, StrPath
 
 __all__ = ["Cache", "Stats"]
+
+Key = str | bytes
+
+# A wheel has no `tenure` program, so this very package runs the keeper.
+_IMPORT_PATH = Path(__file__).absolute().parents[2]
+_KEEPER_COMMAND = ["env", f"PYTHONPATH={_IMPORT_PATH}", sys.executable, "-P", "-m", "tenure.cache"]
+
+
+class Stats(NamedTuple):
+    """Of the host's whole cache, in all namespaces, except for `capacity`, which is this namespace's."""
+
+    values: int
+    value_bytes: int
+    claimed_bytes: int
+    capacity: int
+    hits: int
+    misses: int
+    evictions: int
+    keeper_pid: int
+
+
+class Cache:
+    """Values by key, shared by all processes of one host. Any number of threads may use it.
+
+    Once it is open, only a bad argument raises. A fence, a refusal, or a device or keeper that is out of
+    reach makes gets miss and sets fail. After a set that failed, no process gets the earlier value.
+
+    `directory`, `head` and `socket` find the agent, as for `tenure.connect`. `capacity` is the most bytes
+    that the namespace may hold while this one is open. `timeout` is how many seconds a call waits for any
+    one answer.
+    """
+
+    def __init__(
+        self,
+        directory: StrPath | None = None,
+        head: int | None = None,
+        *,
+        namespace: Key = "default",
+        capacity: int | None = None,
+        socket: StrPath | None = None,
+        timeout: float = 1.0,
+    ) -> None:
+        if not 0 < timeout < math.inf:
+            raise ValueError(f"timeout must be a positive number of seconds, not {timeout}")
+        agent = _native.agent_socket(directory, head, socket)
+        self._cache: _native.Cache | None = _native.Cache(
+            agent, namespace, capacity, timeout, _KEEPER_COMMAND
+        )
+
+    def set(self, key: Key, value: Buffer) -> bool:
+        """Stores a contiguous buffer, or a list of them end to end. True once the whole host can get it."""
+        return self._open().set_many([key], [value])[0]
+
+    def get(self, key: Key) -> bytes | None:
+        return self._open().get_many([key])[0]
+
+    def get_into(self, key: Key, buffer: Buffer) -> int | None:
+        """Fills the start of `buffer`, and returns the value's size. After a miss it may hold anything."""
+        return self._open().get_many_into([key], [buffer], False)[0]
+
+    def exists(self, key: Key) -> bool:
+        """This does not count as a use of the value."""
+        return self._open().exists_many([key])[0]
+
+    def touch(self, key: Key) -> bool:
+        """Whether it is there. This counts as a use, so it puts off the value's eviction."""
+        return self._open().touch_many([key])[0]
+
+    def delete(self, key: Key) -> bool | None:
+        """Whether it was there. None if the host has no index that this package can open."""
+        return self._open().delete_many([key])[0]
+
+    __contains__ = exists
+
+    def set_many(self, items: Mapping[Any, Buffer] | Iterable[tuple[Key, Buffer]]) -> list[bool]:
+        pairs = list(items.items() if isinstance(items, Mapping) else items)
+        return self._open().set_many([key for key, _ in pairs], [value for _, value in pairs])
+
+    def get_many(self, keys: Iterable[Key]) -> list[bytes | None]:
+        return self._open().get_many(_listed(keys))
+
+    def get_many_into(
+        self, keys: Iterable[Key], buffers: Iterable[Buffer], *, exact: bool = False
+    ) -> list[int | None]:
+        """A value too large for its buffer is a ValueError. With `exact`, any other size is a miss."""
+        return self._open().get_many_into(_listed(keys), list(buffers), exact)
+
+    def exists_many(self, keys: Iterable[Key]) -> list[bool]:
+        return self._open().exists_many(_listed(keys))
+
+    def touch_many(self, keys: Iterable[Key]) -> list[bool]:
+        return self._open().touch_many(_listed(keys))
+
+    def delete_many(self, keys: Iterable[Key]) -> list[bool | None]:
+        return self._open().delete_many(_listed(keys))
+
+    def clear(self) -> bool:
+        """Deletes every value in this namespace. False where `delete` would return None."""
+        return self._open().clear()
+
+    def stats(self) -> Stats | None:
+        """None if the keeper is out of reach."""
+        fields = self._open().stats()
+        return Stats(*fields) if fields else None
+
+    def close(self) -> None:
+        """The values stay. The process's slot is given up with its last cache."""
+        self._cache = None
+
+    def __enter__(self) -> Cache:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _open(self) -> _native.Cache:
+        if (cache := self._cache) is None:
+            raise ValueError("the cache is closed")
+        return cache
+
+
+def _listed(keys: Iterable[Key]) -> list[Key]:
+    if isinstance(keys, str | bytes):
+        raise TypeError("this call takes a list of keys, not one key")
+    return list(keys)

@@ -1,0 +1,99 @@
+// Values by key, in the pool, for all processes of one host. See docs/cache.md.
+//
+// Any number of threads may use a Cache at once, and so may a forked child. Once it is open, only a bad
+// argument throws. A fence, a refusal, or a device or keeper that is out of reach makes gets miss and sets
+// fail.
+#pragma once
+
+#include <string_view>
+
+#include "tenure/tenure.h"
+
+namespace tenure {
+
+inline constexpr size_t kMaxCacheKeyBytes = 1024;  // of a key, and of a namespace
+
+struct CacheOptions {
+  // Where the agent is, as in ConnectOptions.
+  std::filesystem::path socket;
+  std::filesystem::path directory;
+  std::optional<unsigned> head;
+  std::string name_space = "default";
+  // The most bytes that this namespace may hold while the Cache is open. The largest given stands.
+  std::optional<uint64_t> capacity;
+  Timeout timeout = std::chrono::seconds(1);  // for any one answer
+
+  // A process's caches share one slot on their host, so of these three the first open Cache's apply.
+  // What to run if the host has no keeper. It is given `--on-demand --socket PATH`.
+  std::vector<std::string> keeper_command = {"tenure", "cache"};
+  // Hears, on any thread, why the cache is out of reach.
+  std::function<void(const std::string&)> warn;
+  std::function<bool()> interrupted;  // as in ConnectOptions
+};
+
+// Of the host's whole cache, except for `capacity`, which is the namespace's.
+struct CacheStats {
+  uint64_t values = 0;
+  uint64_t value_bytes = 0;
+  uint64_t claimed_bytes = 0;
+  uint64_t capacity = 0;
+  uint64_t hits = 0;
+  uint64_t misses = 0;
+  uint64_t evictions = 0;
+  uint64_t keeper_pid = 0;
+};
+
+// A value to store: its parts, end to end.
+struct CacheSet {
+  std::string_view key;
+  std::span<const std::span<const std::byte>> parts;
+  bool stored = false;
+};
+
+// A value to load into the start of `parts`. Unless it is loaded, they may hold anything afterwards.
+struct CacheGet {
+  std::string_view key;
+  std::span<const std::span<std::byte>> parts;
+  bool exact = false;  // the value must fill the parts
+  bool loaded = false;
+  std::optional<uint64_t> size;  // if it was loaded, or if it was not because it does not fit
+};
+
+class Cache {
+ public:
+  // Unavailable if the agent's socket does not exist.
+  explicit Cache(const CacheOptions& options = {});
+  Cache(Cache&&) noexcept;
+  Cache& operator=(Cache&&) noexcept;
+  ~Cache();  // the values stay
+
+  // True once every process of the host can get it. Either way, none can get the earlier value any more.
+  bool set(std::string_view key, std::span<const std::byte> value);
+  std::optional<std::vector<std::byte>> get(std::string_view key);
+  // The value's size. Too small a buffer is std::invalid_argument.
+  std::optional<uint64_t> get_into(std::string_view key, std::span<std::byte> buffer);
+
+  // These fill in each item's outcome. A bad key throws before anything is done.
+  void set_many(std::span<CacheSet> items);
+  void get_many(std::span<CacheGet> items);
+
+  // The value's size, if it is there. It never waits, and does not count as a use.
+  std::optional<uint64_t> size_of(std::string_view key);
+  // Whether it is there. This counts as a use.
+  bool touch(std::string_view key);
+  // Whether it was there. Nothing if the host has no index that this library can open.
+  std::optional<bool> erase(std::string_view key);
+  // Erases the whole namespace. False where erase() would return nothing.
+  bool clear();
+  // Nothing if the keeper is out of reach.
+  std::optional<CacheStats> stats();
+
+  // Throws std::invalid_argument for a key that is too long.
+  static void check_key(std::string_view key);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure

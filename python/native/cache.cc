@@ -1,0 +1,191 @@
+// The cache. A whole batch moves in one turn without the GIL, since in a model server each turn can cost
+// milliseconds.
+#include "tenure/cache.h"
+
+#include <absl/container/inlined_vector.h>
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include <atomic>
+
+#include "binding.h"
+#include "cache/keeper.h"
+
+namespace tenure::python {
+namespace {
+
+using namespace py::literals;
+using SharedCache = std::shared_ptr<Cache>;
+template <typename T>
+using Batch = absl::InlinedVector<T, 1>;
+
+// The cache's thread never takes the GIL, so the next call logs what it had to say.
+std::atomic<std::string*> last_warning = nullptr;
+
+template <typename Call>
+void call_cache(Call call) {
+  without_gil(call);
+  if (last_warning == nullptr) return;
+  if (const std::unique_ptr<std::string> warning{last_warning.exchange(nullptr)}) {
+    py::module_::import("logging").attr("getLogger")("tenure.cache").attr("warning")("%s", to_text(*warning));
+  }
+}
+
+// A str is the same key as its UTF-8.
+std::string to_key(py::handle key, const char* what = "key") {
+  if (PyBytes_Check(key.ptr()))
+    return {PyBytes_AS_STRING(key.ptr()), static_cast<size_t>(PyBytes_GET_SIZE(key.ptr()))};
+  if (!PyUnicode_Check(key.ptr())) {
+    throw py::type_error(fmt::format("a {} must be str or bytes, not {}", what, Py_TYPE(key.ptr())->tp_name));
+  }
+  const auto bytes =
+      py::reinterpret_steal<py::object>(PyUnicode_AsEncodedString(key.ptr(), "utf-8", "surrogatepass"));
+  if (!bytes) throw py::error_already_set();
+  return to_key(bytes);
+}
+
+Batch<std::string> to_keys(const py::list& keys) {
+  Batch<std::string> texts;
+  for (const py::handle key : keys) Cache::check_key(texts.emplace_back(to_key(key)));
+  return texts;
+}
+
+template <typename Byte>
+struct ValueBuffers {
+  explicit ValueBuffers(py::handle object)
+      : held(object, std::is_const_v<Byte> ? Buffer::to_send : Buffer::to_fill), parts(held.parts<Byte>()) {}
+
+  Buffers held;
+  std::vector<std::span<Byte>> parts;
+};
+
+template <typename Byte>
+Batch<ValueBuffers<Byte>> to_buffers(const py::list& objects, size_t keys) {
+  Batch<ValueBuffers<Byte>> buffers;
+  for (const py::handle object : objects) buffers.emplace_back(object);
+  if (buffers.size() != keys) {
+    throw py::value_error(fmt::format("there are {} keys but {} buffers", keys, buffers.size()));
+  }
+  return buffers;
+}
+
+SharedCache open(const std::filesystem::path& socket, py::handle name_space, py::handle capacity,
+                 double timeout, std::vector<std::string> keeper_command) {
+  CacheOptions options{
+      .socket = socket,
+      .name_space = to_key(name_space, "namespace"),
+      .timeout = to_timeout(timeout),
+      .keeper_command = std::move(keeper_command),
+      .warn = [](const std::string& text) { delete last_warning.exchange(new std::string(text)); },
+      .interrupted = GilReleased::interrupted};
+  if (!capacity.is_none()) options.capacity = to_unsigned(capacity, "capacity");
+  SharedCache cache;
+  call_cache([&] {
+    cache = {new Cache(options), [](Cache* dropped) {
+               const GilReleased released;
+               delete dropped;
+             }};
+  });
+  return cache;
+}
+
+std::vector<bool> set_many(Cache& self, const py::list& keys, const py::list& values) {
+  const Batch<std::string> texts = to_keys(keys);
+  const auto buffers = to_buffers<const std::byte>(values, texts.size());
+  Batch<CacheSet> items;
+  for (size_t at = 0; at < texts.size(); ++at) items.push_back({texts[at], buffers[at].parts});
+  call_cache([&] { self.set_many(items); });
+  std::vector<bool> stored;
+  for (const CacheSet& item : items) stored.push_back(item.stored);
+  return stored;
+}
+
+py::list get_many_into(Cache& self, const py::list& keys, const py::list& targets, bool exact) {
+  const Batch<std::string> texts = to_keys(keys);
+  const auto buffers = to_buffers<std::byte>(targets, texts.size());
+  Batch<CacheGet> items;
+  for (size_t at = 0; at < texts.size(); ++at) items.push_back({texts[at], buffers[at].parts, exact});
+  call_cache([&] { self.get_many(items); });
+  py::list sizes;
+  for (size_t at = 0; at < items.size(); ++at) {
+    if (items[at].size && !items[at].loaded && !exact) {
+      throw py::value_error(fmt::format("the value has {} bytes, but its buffer only {}", *items[at].size,
+                                        buffers[at].held.size()));
+    }
+    sizes.append(items[at].loaded ? py::cast(items[at].size) : py::none());
+  }
+  return sizes;
+}
+
+// Each value's bytes object is made first, at the size that the index gives, and is then filled in place.
+py::list get_many(Cache& self, const py::list& keys) {
+  const Batch<std::string> texts = to_keys(keys);
+  Batch<NewBytes> values;
+  Batch<std::span<std::byte>> parts(texts.size());
+  Batch<CacheGet> items;
+  for (size_t at = 0; at < texts.size(); ++at) {
+    parts[at] = values.emplace_back(self.size_of(texts[at]).value_or(0), PY_SSIZE_T_MAX).bytes();
+    items.push_back({texts[at], {&parts[at], 1}, true});
+  }
+  call_cache([&] { self.get_many(items); });
+  py::list results;
+  for (size_t at = 0; at < items.size(); ++at) {
+    while (items[at].size && !items[at].loaded) {  // it has been set again meanwhile, at another size
+      parts[at] = (values[at] = NewBytes(*items[at].size, PY_SSIZE_T_MAX)).bytes();
+      call_cache([&] { self.get_many({&items[at], 1}); });
+    }
+    results.append(items[at].loaded ? values[at].object() : py::none());
+  }
+  return results;
+}
+
+template <typename Outcome, typename Call>
+auto for_each_key(Call call) {
+  return [call](Cache& self, const py::list& keys) {
+    const Batch<std::string> texts = to_keys(keys);
+    std::vector<Outcome> outcomes;
+    call_cache([&] {
+      for (const std::string& key : texts) outcomes.push_back(std::invoke(call, self, key));
+    });
+    return outcomes;
+  };
+}
+
+bool clear(Cache& self) {
+  bool cleared = false;
+  call_cache([&] { cleared = self.clear(); });
+  return cleared;
+}
+
+py::object stats(Cache& self) {
+  std::optional<CacheStats> got;
+  call_cache([&] { got = self.stats(); });
+  if (!got) return py::none();
+  return py::make_tuple(got->values, got->value_bytes, got->claimed_bytes, got->capacity, got->hits,
+                        got->misses, got->evictions, got->keeper_pid);
+}
+
+}  // namespace
+
+void bind_cache(py::module_& module) {
+  py::class_<Cache, SharedCache>(module, "Cache", "What tenure.cache.Cache calls.")
+      .def(py::init(&open), "socket"_a, "namespace"_a, "capacity"_a, "timeout"_a, "keeper_command"_a)
+      .def("set_many", set_many)
+      .def("get_many", get_many)
+      .def("get_many_into", get_many_into)
+      .def("exists_many", for_each_key<bool>([](Cache& self, std::string_view key) {
+             return self.size_of(key).has_value();
+           }))
+      .def("touch_many", for_each_key<bool>(&Cache::touch))
+      .def("delete_many", for_each_key<std::optional<bool>>(&Cache::erase))
+      .def("clear", clear)
+      .def("stats", stats);
+  module.def(
+      "run_keeper",
+      [](const std::filesystem::path& socket, bool on_demand) {
+        without_gil([&] { cache::run_keeper(socket, on_demand); });
+      },
+      "socket"_a, "on_demand"_a, "What `tenure cache` does.");
+}
+
+}  // namespace tenure::python

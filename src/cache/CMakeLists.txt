@@ -1,0 +1,1 @@
+tenure_component(cache tenure_library absl::btree spdlog::spdlog)
