@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from values import KIB, value_of
+from values import KIB, MIB, value_of
 
 from tenure.plugins.lmcache import Connector
 
@@ -49,9 +49,19 @@ def test_lmcache_sets_finds_gets_and_deletes(connector):
     targets = [view(bytes(643 * KIB)) for _ in keys]
     assert complete(connector, connector.submit_batch_get(keys, targets)) == (True, [True] * 3)
     assert [*map(bytes, targets)] == values
-    assert complete(connector, connector.submit_batch_delete([keys[1], "no"])) == (True, [True, False])
+    assert complete(connector, connector.submit_batch_delete([keys[1], "evicted"])) == (True, [True, True])
     targets[2] = view(bytes(644 * KIB))
-    assert complete(connector, connector.submit_batch_get(keys, targets)) == (False, [True, False, False])
+    assert complete(connector, connector.submit_batch_get(keys, targets)) == (False, [True, False, True])
+    assert bytes(targets[2]) == values[2] + bytes(KIB)
+
+
+def test_lmcache_keeps_what_it_has_looked_up(one_cluster):
+    connector = Connector(namespace="rev-1", directory=one_cluster.dir, head=0, timeout=20, capacity=2 * MIB)
+    for key in "abcd":
+        assert complete(connector, connector.submit_batch_set([key], [view(bytes(643 * KIB))]))[0]
+        assert complete(connector, connector.submit_batch_exists(["a"])) == (True, [True])
+    assert complete(connector, connector.submit_batch_exists(list("abcd")))[1] == [True, False, True, True]
+    connector.close()
 
 
 def test_lmcache_gets_one_completion_for_every_batch(one_cluster, connector):
@@ -64,7 +74,7 @@ def test_lmcache_gets_one_completion_for_every_batch(one_cluster, connector):
 
 
 def test_lmcache_hears_of_a_delete_that_failed(connector, monkeypatch):
-    monkeypatch.setattr("tenure.cache.host.Host.borrow", lambda host: None)
+    monkeypatch.setattr("tenure.cache.Cache.delete_many", lambda cache, keys: [None])
     assert complete(connector, connector.submit_batch_delete(["key"])) == (False, [False])
 
 
@@ -274,7 +284,87 @@ def test_sglang_records_the_pages_of_a_main_pool_that_holds_no_bytes(make_storag
     assert storage.batch_get_v1(["a", "b"], range(8)) == [True, False]
 
 
-def test_neither_starts_without_a_namespace_for_the_weights(one_cluster, make_storage):
+@pytest.fixture
+def make_tier(one_cluster, monkeypatch):
+    class SecondaryTierManager:
+        def __init__(self, offloading_spec, primary_kv_view, tier_type, backpressure_detector=None):
+            self.tier_type = tier_type
+
+    @dataclass
+    class JobResult:
+        job_id: int
+        success: bool
+        successful_keys: list | None = None
+
+    def layout_of(root_dir, offloading_spec):
+        return SimpleNamespace(get_run_config=lambda: offloading_spec, rank=0)
+
+    for name, members in {
+        "base": {"LookupResult": SimpleNamespace(HIT="hit", MISS="miss"), "RequestOffloadingContext": object},
+        "file_mapper": {"FileMapper": SimpleNamespace(from_offloading_spec=layout_of)},
+        "tiering.base": {"SecondaryTierManager": SecondaryTierManager, "JobResult": JobResult},
+    }.items():
+        monkeypatch.setitem(sys.modules, f"vllm.v1.kv_offload.{name}", SimpleNamespace(**members))
+    made = []
+
+    def make(chunks, dtype="bfloat16", **config):
+        config = {"namespace": "rev-1", "directory": one_cluster.dir, "head": 0, "timeout": 20} | config
+        arguments = {"offloading_spec": {"dtype": dtype}, "primary_kv_view": memoryview(chunks)}
+        tier = importlib.import_module("tenure.plugins.vllm").TenureTier
+        made.append(tier(**arguments, tier_type="TenureTier", backpressure_detector=None, **config))
+        return made[-1]
+
+    yield make
+    for tier in made:
+        tier.shutdown()
+
+
+def run_job(tier, load, chunks):
+    job = SimpleNamespace(job_id=7, keys=[*chunks], chunk_ids=np.array([*chunks.values()]), is_promotion=load)
+    (tier.submit_load if load else tier.submit_store)(job)
+    assert tier.has_pending_work()
+    tier.drain_jobs()
+    (result,) = tier.get_finished_jobs()
+    assert (result.job_id, tier.has_pending_work(), tier.get_finished_jobs()) == (7, False, [])
+    return result
+
+
+def test_vllm_moves_chunks_between_two_servers_primary_tiers(make_tier):
+    source = np.random.default_rng(1).integers(-128, 127, (4, 643 * KIB), np.int8)
+    target = np.zeros_like(source)
+    writer, reader = make_tier(source), make_tier(target)
+    assert run_job(writer, False, {b"a": 3, b"b": 1}).transfer_bytes == 2 * 643 * KIB
+    again = run_job(writer, False, {b"a": 3, b"c": 0})
+    assert (again.success, again.transfer_bytes) == (True, 643 * KIB)
+    assert [reader.lookup(key, None) for key in [b"a", b"c", b"d"]] == ["hit", "hit", "miss"]
+    assert run_job(reader, True, {b"a": 0, b"b": 2}).success
+    assert (target[[0, 2]] == source[[3, 1]]).all() and not target[[1, 3]].any()
+    partial = run_job(reader, True, {b"d": 1, b"c": 3})
+    assert (partial.success, partial.successful_keys) == (False, [b"c"])
+
+
+def test_vllm_shares_chunks_only_where_their_bytes_agree(make_tier):
+    chunks = np.ones((2, 100), np.int8)
+    assert run_job(make_tier(chunks), False, {b"a": 0}).success
+    assert make_tier(chunks).lookup(b"a") == "hit"
+    others = [
+        make_tier(chunks, "fp8"),
+        make_tier(chunks, namespace="rev-2"),
+        make_tier(chunks.reshape(1, 200)),
+    ]
+    assert [tier.lookup(b"a") for tier in others] == ["miss"] * 3
+
+
+def test_vllm_gets_a_result_for_every_job(one_cluster, make_tier):
+    tier = make_tier(np.ones((2, 100), np.int8))
+    assert not run_job(tier, False, {"k" * 2000: 0}).success
+    one_cluster.tenure("ban", 0)
+    assert not run_job(tier, False, {b"a": 0}).success
+
+
+def test_none_starts_without_a_namespace_for_the_weights(one_cluster, make_storage, make_tier):
+    with pytest.raises(ValueError, match=r"namespace.*tier's config.*weights"):
+        make_tier(np.ones((2, 100), np.int8), namespace=None)
     with pytest.raises(ValueError, match=r"namespace.*extra config.*weights"):
         make_storage(namespace=None)
     with pytest.raises(ValueError, match=r"namespace.*adapter_params.*weights"):

@@ -3,6 +3,8 @@
 import hashlib
 import json
 
+CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout")
+
 
 def weights_namespace(namespace: str | None, where: str) -> str:
     """No stack identifies its weights, so any default would serve one model's KV to its successor."""

@@ -40,7 +40,8 @@ class Connector:
         pairs = list(zip(keys, memoryviews, strict=True))
 
         def get() -> _Outcome:
-            sizes = self._cache.get_many_into((k for k, _ in pairs), (view for _, view in pairs), exact=True)
+            # A serialized value may be shorter than the buffer that LMCache sets aside for it.
+            sizes = self._cache.get_many_into((k for k, _ in pairs), (view for _, view in pairs))
             # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
             return *_verdict(sizes.count(None), "found"), [size is not None for size in sizes]
 
@@ -52,14 +53,16 @@ class Connector:
 
     def submit_batch_exists(self, keys: list[str]) -> int:
         wanted = list(keys)
-        return self._submit(lambda: (True, "", self._cache.exists_many(wanted)))
+        # LMCache loads what it has looked up, so those values should be the last to be evicted.
+        return self._submit(lambda: (True, "", self._cache.touch_many(wanted)))
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         unwanted = list(keys)
 
         def delete() -> _Outcome:
             found = self._cache.delete_many(unwanted)
-            return *_verdict(found.count(None), "deleted"), [bool(each) for each in found]
+            # LMCache lowers its count of usage only for True, so that is said of an evicted key too.
+            return *_verdict(found.count(None), "deleted"), [each is not None for each in found]
 
         return self._submit(delete)
 

@@ -11,12 +11,11 @@ from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
 from tenure.cache import Cache
-from tenure.plugins import digest, weights_namespace
+from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
 _KV = "kv"  # SGLang's name for the main pool
-_CACHE_OPTIONS = ("directory", "head", "socket", "capacity", "timeout")
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
 _POOL_FIELDS = (
@@ -44,7 +43,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
         )
         self._cache = Cache(
-            namespace=namespace, **{name: extra[name] for name in _CACHE_OPTIONS if name in extra}
+            namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
         )
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; the start of each of its keys
@@ -155,7 +154,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return [self._formats[name] + key for key in keys]
 
     def _find(self, name: str, keys: list[str]) -> list[bool]:
-        return self._cache.exists_many(self._keys(name, keys)) if name in self._pools else [False] * len(keys)
+        return self._cache.touch_many(self._keys(name, keys)) if name in self._pools else [False] * len(keys)
 
     def _load(self, keys: list[str], pages: list[Any]) -> list[bool]:
         return [size is not None for size in self._cache.get_many_into(keys, pages, exact=True)]

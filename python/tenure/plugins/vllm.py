@@ -1,0 +1,107 @@
+"""A secondary tier for vLLM's `TieringOffloadingSpec`, which loads it by `module_path`."""
+
+from __future__ import annotations
+
+import logging
+import time
+from collections.abc import Callable, Collection
+from concurrent.futures import Future, ThreadPoolExecutor, wait
+from typing import Any
+
+from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # type: ignore[import]
+from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
+from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
+
+from tenure.cache import Cache
+from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
+
+log = logging.getLogger("tenure.cache")
+
+
+class TenureTier(SecondaryTierManager):  # type: ignore[misc]
+    """The tier's config must hold `namespace`, and may hold `num_workers` and the options of `Cache`.
+
+    vLLM calls it from its scheduler's thread alone, which no call but drain_jobs() may hold up.
+    """
+
+    def __init__(
+        self,
+        offloading_spec: Any,
+        primary_kv_view: memoryview,
+        tier_type: str,
+        namespace: str | None = None,
+        num_workers: int = 4,
+        **options: Any,
+    ) -> None:
+        cache_options = {name: options.pop(name) for name in CACHE_OPTIONS if name in options}
+        super().__init__(offloading_spec, primary_kv_view, tier_type, **options)
+        self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
+        self._memory = primary_kv_view.cast("B")
+        # vLLM's own file tier tells layouts apart by this: the model's name, KV type, groups and ranks.
+        layout = FileMapper.from_offloading_spec(root_dir="", offloading_spec=offloading_spec)
+        weights = weights_namespace(namespace, "the tier's config")
+        identity = digest(weights, layout.get_run_config(), layout.rank, self._chunk_bytes)
+        self._cache = Cache(namespace=identity, **cache_options)
+        # Requests wait for loads, so these never queue behind stores.
+        self._loaders = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-load")
+        self._storers = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-store")
+        self._jobs: set[Future[Any]] = set()
+
+    def lookup(self, key: bytes, req_context: Any = None) -> Any:
+        return LookupResult.HIT if self._cache.touch(key) else LookupResult.MISS
+
+    def touch(self, keys: Collection[bytes], req_context: Any = None) -> None:
+        self._cache.touch_many(keys)
+
+    def submit_store(self, job_metadata: Any) -> None:
+        self._jobs.add(self._storers.submit(self._run, self._store, job_metadata))
+
+    def submit_load(self, job_metadata: Any) -> None:
+        self._jobs.add(self._loaders.submit(self._run, self._load, job_metadata))
+
+    def get_finished_jobs(self) -> list[Any]:
+        finished = {job for job in self._jobs if job.done()}
+        self._jobs -= finished
+        return [job.result() for job in finished]
+
+    def has_pending_work(self) -> bool:
+        return bool(self._jobs)
+
+    def on_new_request(self, req_context: Any) -> Any:
+        return RequestOffloadingContext()
+
+    def drain_jobs(self) -> None:
+        wait(self._jobs)
+
+    def shutdown(self) -> None:
+        self._loaders.shutdown(cancel_futures=True)
+        self._storers.shutdown(cancel_futures=True)
+        self._jobs.clear()
+        self._cache.close()
+        self._memory.release()  # or vLLM could not unmap its memory
+
+    def _store(self, chunks: dict[bytes, memoryview]) -> list[bool]:
+        """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
+        there = self._cache.touch_many(chunks)
+        return self._cache.set_many(
+            pair for pair, found in zip(chunks.items(), there, strict=True) if not found
+        )
+
+    def _load(self, chunks: dict[bytes, memoryview]) -> list[bool]:
+        return [size is not None for size in self._cache.get_many_into(chunks, chunks.values(), exact=True)]
+
+    def _run(self, move: Callable[[dict[bytes, memoryview]], list[bool]], job: Any) -> Any:
+        began, size = time.monotonic(), self._chunk_bytes
+        try:
+            starts = (int(number) * size for number in job.chunk_ids)
+            moved = move(
+                {key: self._memory[at : at + size] for key, at in zip(job.keys, starts, strict=True)}
+            )
+        except Exception:  # vLLM would keep the job's chunks for ever if it got no result
+            log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
+            return JobResult(job_id=job.job_id, success=False)
+        result = JobResult(job_id=job.job_id, success=all(moved))
+        result.transfer_time, result.transfer_bytes = time.monotonic() - began, sum(moved) * size
+        if job.is_promotion and not result.success:
+            result.successful_keys = [key for key, loaded in zip(job.keys, moved, strict=True) if loaded]
+        return result
