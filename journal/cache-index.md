@@ -1,0 +1,1 @@
+# The cache's index in shared memory
