@@ -1,4 +1,4 @@
-"""Times one Python thread's takes from a reserve. A take and its release in the background are two operations."""
+"""Times one Python thread's takes from a reserve. A take and its release are two operations."""
 
 import asyncio
 import time

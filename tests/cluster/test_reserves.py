@@ -62,7 +62,8 @@ def test_a_reserve_refills_by_itself_and_is_no_leak(cluster):
     wait_until(lambda: reserve.block_count == 100)
     assert cluster.status()["owned"] == 160
     cluster.tenure("check")
-    del reserve, claims
+    reserve = None
+    claims.clear()
     settles_at(cluster, 0)
 
 
