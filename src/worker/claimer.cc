@@ -110,6 +110,9 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
 void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   const ClaimOrder& order = claiming->order;
   Failure failure = claiming->refusal.value_or(Failure::kFull);
+  if (order.for_reserve && failure != Failure::kUnavailable) {
+    return claiming->call.answer(refused(failure, order.blocks));
+  }
   if (claiming->moving_quota) return;
   if (failure == Failure::kQuota && router_.devices() > 1 && claiming->quota_moves_left > 0) {
     move_quota(claiming);

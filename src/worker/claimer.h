@@ -21,6 +21,7 @@ struct ClaimOrder {
   bool wait = false;        // for room, instead of being refused
   Instant began;
   Instant deadline;
+  bool for_reserve = false;  // so if it is refused, nobody is asked to make room for it
 };
 
 // Blocks of one device that are mine, as `Port` uses the word.

@@ -207,7 +207,8 @@ void ReservedBlocks::refill(BlockCount blocks) {
   const Instant now = runtime_.now();
   refilling_.emplace();
   ++refills_;
-  const ClaimOrder order{.blocks = blocks, .began = now, .deadline = now + kRefillTimeout};
+  const ClaimOrder order{
+      .blocks = blocks, .began = now, .deadline = now + kRefillTimeout, .for_reserve = true};
   const Cancel call = client_.claimer().carry_on(order, [this, blocks](Result<WonBlocks> won) {
     refilling_.reset();
     ++refills_;

@@ -106,6 +106,7 @@ def test_a_reserve_fits_a_quota_and_refuses_no_take_that_fits(configure):
     cluster.tenure("quota", 0, "200MiB")
     reserve = cluster.connect(0).reserve(1000)
     assert 0 < reserve.block_count <= 100
+    assert not cluster.status()["hosts"][0]["wants_more"]
     claims = [reserve.take(7) for _ in range(14)]
     claims.append(reserve.take(2))
     with pytest.raises(tenure.Refused, match="quota"):
