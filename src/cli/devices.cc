@@ -53,6 +53,21 @@ class DeviceConsole {
     }
   }
 
+  // Takes back what ask_for_blocks() asked. Returns whether the device answered.
+  bool stop_asking() {
+    auto& port = console_.pool.port(index_);
+    const control::Heads heads = look();
+    for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+      const auto requests = console_.loop.run(offers::read_requests(port.reader, port.layout, head));
+      if (!requests) return false;
+      for (const offers::Request& request : *requests) {
+        if (request.wish != offers::Wish::kRange || request.count != blocks_) continue;
+        console_.loop.run(offers::retract_request(port.reader, port.layout, head, request.until));
+      }
+    }
+    return heads.ok();
+  }
+
   // Only on this device, so the hosts keep their other claims.
   void fence_holders(const control::Heads& heads) {
     std::vector<Fence> fences;
@@ -95,6 +110,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   }
   const Instant deadline = Instant::clock::now() + flags.wait;
   control::Heads heads = device.look();
+  device.stop_asking();  // a head has room for only a few requests
   device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));
   const auto is_empty = [&heads] { return heads.ok() && held_in(heads) == 0; };
   while (!is_empty() && Instant::clock::now() < deadline) {
@@ -115,6 +131,9 @@ int drain(const Common& common, const DeviceFlags& flags) {
 
 int undrain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
+  if (!device.stop_asking()) {
+    throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(Status::kBroken)));
+  }
   return conclude(common, device.set_draining(false),
                   fmt::format("Device {} grants claims again.", device.index()), {{"index", device.index()}});
 }

@@ -51,7 +51,8 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
     client_.update(grant);
     if (joined_.done()) return;
     join_obstacle_ = explain(client_.obstacle());
-    if (credentials_in(grant) == grant.devices.size() || client_.obstacle() == Status::kBanned) {
+    const size_t removed = std::ranges::count_if(grant.devices, &Ticket::removed);
+    if (credentials_in(grant) + removed == grant.devices.size() || client_.obstacle() == Status::kBanned) {
       driver_.finish(joined_);
     }
     if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);

@@ -152,7 +152,7 @@ def test_whole_claims_are_written_and_read_back(bench, workload):
 
 @pytest.mark.parametrize("when_refused", ["give-up", "retry", "evict"])
 def test_a_refused_worker_does_as_its_kind_says(bench, workload, when_refused):
-    total = bench(workload(mix(f'when_refused = "{when_refused}"', "rate = 50\nfill = 3")))["total"]
+    total = bench(workload(mix(f'when_refused = "{when_refused}"', "rate = 50\nfill = 5")))["total"]
     claims = total["kinds"]["kv"]
     assert total["refused_share"] == claims["refused"] / claims["asked"] > 0
     assert (total["release_us"]["max"] > 0) == (when_refused == "evict")

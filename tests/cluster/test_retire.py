@@ -76,6 +76,17 @@ def test_a_drain_outlasts_the_devices_memory_until_it_is_undone(configure):
     assert device_of(claim_when_free(worker, 64)) == 1
 
 
+def test_undoing_a_drain_ends_its_requests(configure):
+    cluster = configure(size="2GiB", devices=2).up()
+    worker = cluster.connect(0)
+    claims = one_on_each(worker, 2)
+    assert cluster.tenure("device", "drain", 1, "--wait", 0, check=False).returncode == 1
+    cluster.tenure("device", "undrain", 1)
+    with pytest.raises(tenure.Unavailable):
+        worker.release_requests().get(timeout=1)
+    assert claims[1].read(0, 4) == b"kept"
+
+
 @pytest.mark.parametrize("how", ["dead", "forced"])
 def test_a_device_that_still_has_claims_is_removed_and_all_else_works(configure, how):
     cluster = configure(hosts=3, size="2GiB", devices=2).start()
