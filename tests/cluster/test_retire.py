@@ -82,8 +82,7 @@ def test_undoing_a_drain_ends_its_requests(configure):
     claims = one_on_each(worker, 2)
     assert cluster.tenure("device", "drain", 1, "--wait", 0, check=False).returncode == 1
     cluster.tenure("device", "undrain", 1)
-    with pytest.raises(tenure.Unavailable):
-        worker.release_requests().get(timeout=1)
+    assert worker.release_requests().get(timeout=1) is None
     assert claims[1].read(0, 4) == b"kept"
 
 
