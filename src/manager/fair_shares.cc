@@ -47,7 +47,9 @@ bool FairShares::is_needed() const {
       const HeadRecord& record = poll.records[raw(head)];
       if (control::wants_more(record, poll.now)) return true;
       const std::optional<BlockCount> quota = policy_.limit(head);
-      if (quota && (held[head] += record.owned) > *quota) return true;
+      if (!quota) continue;
+      held[head] += record.owned;
+      if (held[head] > *quota) return true;
     }
   }
   return keeping_;
