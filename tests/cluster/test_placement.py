@@ -36,9 +36,11 @@ def test_one_hungry_worker_gets_every_block_among_idle_and_paused_hosts(configur
     assert sorted(held + [claim.blocks[0] for claim in claims]) == list(range(9 * SEGMENT))
 
 
-def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(daemons):
-    daemons.managers[0].kill()  # or it would keep the room for the host that was refused below its share
-    workers = [daemons.connect(index % 2) for index in range(6)]
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(daemons, hosts):
+    if hosts == 2:
+        daemons.managers[0].kill()  # or it would keep the room for the host that was refused below its share
+    workers = [daemons.connect(index % hosts) for index in range(6)]
     held = workers[0].claim(workers[0].pool_blocks - 9)
 
     def compete(worker):
