@@ -158,30 +158,25 @@ def cache_never_wrong(case):
     for get in history.calls("get"):
         if get.ok and get.digest and not history.may_lack_records(get, get.head):
             matches = [call for call in sets[get.head, get.key, get.digest] if call.start < get.end]
-            # A set that returned False has no known end.
-            current = [
-                c for c in matches if not (c.value and overwritten(c, changes[get.head, get.key], get.start))
-            ]
+            current = [c for c in matches if not overwritten(c, changes[get.head, get.key], get.start)]
             yield verdict(current, "the cache returned a wrong or replaced value", get, *matches)
 
 
 @promise
 def failed_writes_hide(case):
-    """After a `set` or a `delete` that failed, that process never gets the earlier value."""
+    """A failed `set` hides the earlier value from every process, and a failed `delete` from its own."""
     history = case.history
     failures, sets = defaultdict(list), defaultdict(list)
     for call in history.calls("set", "delete"):
         if call.ok and not took_effect(call):
-            failures[call.process, call.key].append(call)
+            failures[call.head, call.key].append(call)
         if call.op == "set":
             sets[call.head, call.key, call.digest].append(call)
     for get in history.calls("get"):
-        before = [call for call in failures[get.process, get.key] if call.end < get.start]
-        if get.ok and before:
-            failure = max(before, key=lambda call: call.start)
-            matches = sets[get.head, get.key, get.digest]
-            # Another process's set that returned False has no known end.
-            stale = matches and all(
-                call.end < failure.start and (call.value or call.process is get.process) for call in matches
-            )
+        before = (call for call in reversed(failures[get.head, get.key]) if call.end < get.start)
+        # A delete fails only in a process that cannot open the host's index.
+        failure = next((call for call in before if call.op == "set" or call.process is get.process), None)
+        if get.ok and failure:
+            matches = sets[get.head, get.key, get.digest] if get.digest else []
+            stale = matches and all(call.end < failure.start for call in matches)
             yield verdict(not stale, "the cache returned the earlier value", *matches, failure, get)

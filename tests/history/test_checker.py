@@ -149,8 +149,8 @@ def torn_value(s, bad):
 @story("cache-never-wrong")
 def replaced_value(s, bad):
     s.a.call("set", key="k", digest="one", value=True)
-    s.a.call("set", key="k", digest="two", value=bad)
-    s.process("other", "cache", 0).call("get", key="k", digest="one")
+    s.a.call("set", key="k", digest="two", value=True)
+    s.process("other", "cache", 0).call("get", key="k", digest="one" if bad else "two")
 
 
 @story("cache-never-wrong")
@@ -165,6 +165,13 @@ def served_after_a_failed_set(s, bad):
     s.a.call("set", key="k", digest="one", value=True)
     s.a.call("set", key="k", digest="two", value=False)
     s.a.call("get", key="k", digest="one" if bad else None)
+
+
+@story("failed-writes-hide")
+def served_to_another_after_a_failed_set(s, bad):
+    s.a.call("set", key="k", digest="one", value=True)
+    s.a.call("set", key="k", digest="two", value=False)
+    s.process("other", "cache", 0).call("get", key="k", digest="one" if bad else None)
 
 
 @story("failed-writes-hide")

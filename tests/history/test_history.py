@@ -119,7 +119,7 @@ def test_a_pool_that_changes_keeps_every_promise(configure, tmp_path, shape):
     missed = exercise(configure, tmp_path / "history", shape, 240, make=make, play=scenarios.play_changes)
     wanted = set(all_promises(["membership", "quotas", "placed_offers", "cancelling"]))
     wanted -= {"oldest-across-devices"} if shape[1] + shape[4] == 1 else set()
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted, "longer-timeout-holds", "suspension-holds"])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted, "longer-timeout-holds", "suspension-holds"])
 
 
 @pytest.mark.long
@@ -127,7 +127,7 @@ def test_a_pool_that_changes_keeps_every_promise(configure, tmp_path, shape):
 def test_a_pool_short_of_memory_keeps_every_promise(configure, tmp_path, shape):
     make = functools.partial(scenarios.WideStage, budget=16 // shape[1])
     missed = exercise(configure, tmp_path / "history", shape, 90, make=make)
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *all_promises(["budget"])])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *all_promises(["budget"])])
 
 
 @pytest.mark.long
@@ -137,7 +137,7 @@ def test_a_pool_at_the_brim_keeps_every_promise(configure, tmp_path, shape):
     missed = exercise(configure, tmp_path / "history", shape, 130, **how)
     # The tapes do not say which blocks a reserve has, so refusals are judged only without one.
     wanted = all_promises(["reserves" if RESERVES in shape else "brim"])
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long
@@ -148,7 +148,7 @@ def test_long_silences_keep_every_promise(configure, tmp_path, shape):
         configure, tmp_path / "history", shape, 0, hosts=8, make=make, play=scenarios.play_silences
     )
     crowds = ["blackouts-fence-nobody", "majorities-are-spared", "minorities-are-fenced"]
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *crowds, "patience-ends", "grace-after-sigterm"])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *crowds, "patience-ends", "grace-after-sigterm"])
     assert "silence-is-bounded" not in missed
 
 
@@ -158,7 +158,7 @@ def test_tenants_under_quotas_keep_every_promise(configure, tmp_path, shape):
     how = {"make": scenarios.TenantStage, "play": scenarios.play_under_quotas}
     missed = exercise(configure, tmp_path / "history", shape, 120, **how)
     wanted = set(all_promises(["tenants"])) - ({"quota-parts-move"} if shape[1] == 1 else set())
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long
@@ -166,8 +166,8 @@ def test_tenants_under_quotas_keep_every_promise(configure, tmp_path, shape):
 def test_hard_recoveries_keep_every_promise(configure, tmp_path, shape):
     how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries}
     missed = exercise(configure, tmp_path / "history", shape, 40, **how)
-    wanted = set(all_promises(["outages"])) - {"silence-is-bounded"}
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+    wanted = set(all_promises(["outages"])) - {"silence-is-bounded"} | {"values-outlive-the-keeper"}
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long
@@ -176,7 +176,7 @@ def test_upkeep_under_load_keeps_every_promise(configure, tmp_path, shape):
     how = {"make": scenarios.WideStage, "play": functools.partial(upkeep.play_upkeep, dead=shape[4])}
     missed = exercise(configure, tmp_path / "history", shape, 60, **how)
     wanted = set(all_promises(["upkeep"])) - {"values-outlive-the-keeper"}
-    assert missed.isdisjoint([*ALWAYS_EXERCISED, *wanted])
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long
@@ -184,7 +184,7 @@ def test_upkeep_under_load_keeps_every_promise(configure, tmp_path, shape):
 def test_fair_shares_keep_every_promise(configure, tmp_path, shape):
     make = functools.partial(upkeep.ShareStage, habit=shape[4], weights=shape[5])
     missed = exercise(configure, tmp_path / "history", shape, 70, make=make, play=upkeep.play_shares)
-    assert missed.isdisjoint(["one-owner", "holder-keeps", "no-leak", *all_promises(["shares"])])
+    assert not missed.intersection(["one-owner", "holder-keeps", "no-leak", *all_promises(["shares"])])
 
 
 @pytest.mark.long

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import nemesis
 from nemesis import Turn
-from scenarios import BrimStage, Twin, WideStage
+from scenarios import BrimStage, Twin, WideStage, order
 from stage import CACHE_HEAD
 from tape import now
 
@@ -135,8 +135,8 @@ def restore_older_agent_state(turn):
 
 def ban_while_a_device_is_away(turn):
     with turn.paused("device", [turn.device.process], device=turn.index):
-        turn.order("ban")
-        turn.linger(4, 5)
+        order(turn, "ban", "ban", turn.head)
+        turn.linger(3, 4)
     turn.insist("ban")
     turn.insist("unban")
 
