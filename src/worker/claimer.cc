@@ -11,6 +11,8 @@ constexpr size_t kMostJobsInAnOutage = 4096;
 // The pause between a worker's tries for its waiting claims doubles, between these.
 constexpr Duration kShortestPause = 1ms;
 constexpr Duration kLongestPause = 32ms;
+// For this long after a worker has met a rival in a lean device, one look is enough to refuse a claim.
+constexpr Duration kContestLasts = 50ms;
 
 // Drops the entries from `first` on that missed. Returns why the device will grant no more, if it has said
 // so.
@@ -80,7 +82,7 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
   if (claiming->call.answered()) return;
 
   const Need need = claiming->need();
-  if (claiming->gave_way) claiming->tried |= choice_.known_scarce(need);
+  if (claiming->gave_way && claiming->refusal) claiming->tried |= choice_.known_scarce(need);
   const bool hopeless = claiming->under_way.none() && !claiming->refusal;
   std::optional<size_t> device = choice_.choose(need, claiming->tried, false);
   if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
@@ -202,7 +204,8 @@ void Claimer::look_for_silence() {
     for (const auto& claiming : watched_.take()) {
       if (claiming->call.answered()) continue;
       claiming->watched = false;
-      (claiming->under_way & prompt).any() ? watch(claiming) : route(claiming);
+      (claiming->under_way & (claiming->weighed ? answering : prompt)).any() ? watch(claiming)
+                                                                             : route(claiming);
     }
     relied_on_ = prompt;
   }
@@ -244,7 +247,6 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
       // In a lean device a second search would most likely meet the same rivals.
       if (!failure && searched && placement.space().lean() && placement.space().has_rival(need)) {
         failure = Failure::kFull;
-        claiming->gave_way = true;
       }
       if (order.contiguous) co_await give_back(*pass.tenant, std::exchange(won, {}));
       need.blocks = order.blocks - won.size();
@@ -272,7 +274,11 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
     }
     co_return;
   }
-  claiming->gave_way |= placement.space().gives_way(need);
+  if (failure == Failure::kFull && placement.space().lean() && placement.space().has_rival(need)) {
+    contested_until_ = runtime_.now() + kContestLasts;
+  }
+  claiming->gave_way |=
+      failure == Failure::kFull && placement.space().lean() && runtime_.now() < contested_until_;
   if (failure && !claiming->gave_way) choice_.probe(~claiming->tried);
   co_await give_back(*pass.tenant, std::move(won));
   claiming->under_way[device] = false;

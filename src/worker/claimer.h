@@ -109,6 +109,7 @@ class Claimer {
   DeviceChoice choice_{router_};
   Waiting waiting_;  // for room
   Duration pause_{};
+  Instant contested_until_;
   std::optional<Runtime::Timer> next_retry_;
   Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
   Backlog<Claiming> watched_;  // under way, in case their device falls silent

@@ -68,7 +68,7 @@ class FreeSpace {
   BlockCount claimed_ = 0, released_ = 0, freed_ = 0;
   BlockCount claimed_seen_ = 0, freed_seen_ = 0;
   uint64_t looks_ = 0;
-  Duration round_trip_ = Mark::kLongest / 8;  // the shortest
+  Duration round_trip_ = Mark::kLongest / 8;  // of the quickest recent looks
   Duration clock_lead_{};
 };
 

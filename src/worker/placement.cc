@@ -137,8 +137,9 @@ Task<> Placement::look(Search& search, bool ahead) {
       search.found.drop_lapsing(port_.runtime().now() + search.life / 2);
       search.largest -= search.largest / 32;
     }
-    Future<bool> marked = search.found.add(*found, ahead ? search.life : kBriefMark);
-    if (needed > kHasty && !space_.lean()) co_await marked;
+    Future<bool> marked =
+        search.found.add(*found, ahead || needed > kLargestSmall ? search.life : kBriefMark);
+    if (needed > kHasty && !space_.lean() && (&search != &runs_ || reach != Reach::kUsual)) co_await marked;
     settle_waiters(search);
     reach = enough || search.waiters.empty() ? Reach::kUsual : std::min(reach + 1, finder_.widest());
   }

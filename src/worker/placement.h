@@ -88,7 +88,7 @@ class Placement {
   BlockCount last_run_ = 0;  // not yet looked ahead for
   Instant evicted_until_;
   Search small_{{port_, space_, false}};
-  Search large_{{port_, space_, false}};
+  Search large_{.found{port_, space_, false}, .life = Mark::kLongest / 8};
   Search runs_{{port_, space_, true}};
   Task<std::optional<Reply>> probing_;
 };
