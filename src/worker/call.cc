@@ -25,7 +25,9 @@ Error refused(Failure failure, BlockCount blocks) {
   if (failure == Failure::kFull) {
     return error("full", "no device has that many free; release some, or try later");
   }
-  return error("fragmented", "no free run is that long; claim scattered blocks, or try again shortly");
+  return error("fragmented",
+               "that many are free, but not in one run or not on one device; claim scattered or fewer "
+               "blocks, or try again shortly");
 }
 
 Error fenced(FenceCause cause) {

@@ -156,6 +156,18 @@ TEST_F(FullDevice, TheLastBlocksAreLeftWhileARivalWorksAndGrantedOnceItStops) {
   EXPECT_TRUE(other.claim(7).granted());
 }
 
+TEST_F(FullDevice, AWorkerIsNotItsOwnRivalEvenWhenItsLooksAreSentAgain) {
+  for (uint32_t block = 0; block < 40; ++block) {
+    release_range(block, block + 1);
+    pool.pass(20ms);
+    const Task<> releasing = release({1000 + block});
+    const Outcome& both = holder.begin({2});
+    if (block % 2 == 0) pool.reset_links();
+    pool.pass(20ms);
+    ASSERT_TRUE(both.granted()) << block;
+  }
+}
+
 RC_GTEST_FIXTURE_PROP(FullDevice, AClaimForAllThatIsFreeIsGrantedWhileSomeIsStillBeingReleased, ()) {
   const auto blocks_in = [](uint32_t first, uint32_t end) {
     return rc::gen::container<std::set<uint32_t>>(rc::gen::resize(100, rc::gen::inRange(first, end)));
@@ -236,6 +248,30 @@ TEST(Devices, AScatteredClaimThatFitsOnlyAcrossThemIsRefusedAsFragmented) {
   EXPECT_EQ(worker.claim(2500).refusal(), "fragmented");
   EXPECT_EQ(worker.claim(3001).refusal(), "full");
   EXPECT_TRUE(worker.claim(1000).granted());
+}
+
+TEST(SmallClaims, LeaveTheHigherSegmentsEmpty) {
+  control::TestPool pool;
+  pool.add(8 * kBlocks);
+  std::deque<TestWorker> workers;
+  while (workers.size() < 8) workers.emplace_back(pool, workers.size());
+  PoolBlock highest = 0;
+  for (size_t count = 0; count < 4 * kBlocks / 32; ++count) {
+    highest = std::max(highest, blocks_of(workers[count % workers.size()].claim(32)).back());
+  }
+  EXPECT_LT(highest, 5 * kBlocks);
+}
+
+RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {
+  control::TestPool pool;
+  const device::Rig& rig = pool.add(4 * kSegmentBlocks);
+  TestWorker worker(pool, 0);
+  for (uint64_t group = 0; group < rig.layout.marks.count; ++group) {
+    const Mark mark{*rc::gen::resize(100, rc::gen::arbitrary<uint32_t>()),
+                    Mark::millis(device::kStart) + *rc::gen::resize(100, rc::gen::inRange(-3000, 3000))};
+    RC_ASSERT(rig.manager.swap(rig.layout.marks.at(group), 0, std::bit_cast<uint64_t>(mark)) == Status::kOk);
+  }
+  for (int count = 0; count < 4; ++count) RC_ASSERT(worker.claim(kSegmentBlocks, contiguous).granted());
 }
 
 TEST(Candidates, ThatAnIdleWorkerHasMarkedAreNotKeptFromOthers) {

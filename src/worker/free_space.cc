@@ -18,9 +18,10 @@ Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   claimed_seen_ = claimed;
   freed_seen_ = freed_;
   clock_lead_ = reply->now.time_since_epoch() - runtime.now().time_since_epoch();
-  round_trip_ = std::min(round_trip_ + round_trip_ / 16, runtime.now() - sent);
+  latest_trip_ = runtime.now() - sent;
+  quick_trip_ = std::min(quick_trip_ + quick_trip_ / 16, latest_trip_);
   // Work that was answered before the claim began is a whole round trip old by the time of the look.
-  rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? round_trip_ / 2 : 0s);
+  rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? quick_trip_ / 2 : 0s);
   // With one line for all, everyone who looked within a round trip would cross it together.
   last_blocks_ = most_last_blocks() - runtime.random() % (most_last_blocks() / 2 + 1);
   co_return reply;

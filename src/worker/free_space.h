@@ -30,7 +30,7 @@ class FreeSpace {
   Instant looked_at() const { return looked_at_; }
   BlockCount free() const { return room_.free; }
   BlockCount unmarked() const { return room_.unmarked; }
-  Duration round_trip() const { return round_trip_; }
+  Duration round_trip() const { return latest_trip_; }
   DeviceTime device_time() const {
     return DeviceTime(port_.runtime().now().time_since_epoch() + clock_lead_);
   }
@@ -68,7 +68,8 @@ class FreeSpace {
   BlockCount claimed_ = 0, released_ = 0, freed_ = 0;
   BlockCount claimed_seen_ = 0, freed_seen_ = 0;
   uint64_t looks_ = 0;
-  Duration round_trip_ = Mark::kLongest / 8;  // of the quickest recent looks
+  Duration quick_trip_ = Mark::kLongest / 8;  // of the quickest recent looks
+  Duration latest_trip_{};
   Duration clock_lead_{};
 };
 

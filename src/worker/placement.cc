@@ -19,7 +19,7 @@ constexpr size_t kMostLooks = 8;
 bool Placement::take(const Need& need, Entries& out) {
   Search& search = search_for(need);
   if (need.blocks <= kLargestSmall) search.largest = std::max(search.largest, need.blocks);
-  if (!is_turn_of(search) || !search.found.take(need.blocks, need.since, out)) return false;
+  if (!is_turn_of(search, need) || !search.found.take(need.blocks, need.since, out)) return false;
   space_.count_claim(need.blocks);
   evicted_until_ = {};
   if (&search == &small_) taken_ += need.blocks;
@@ -69,6 +69,7 @@ void Placement::Gather::await_suspend(std::coroutine_handle<> coroutine) {
   waiter = coroutine;
   Search& search = placement.search_for(need);
   search.waiters.push_back(this);
+  search.waiting += need.blocks;
   placement.look_ahead(need.since);
   placement.start(search, false);
 }
@@ -84,19 +85,25 @@ bool Placement::settle(Gather& claim) {
 }
 
 void Placement::settle_waiters(Search& search) {
-  for (Gather* claim : std::exchange(search.waiters, {})) {
-    settle(*claim) ? claim->waiter.resume() : search.waiters.push_back(claim);
+  const auto answer = [&search](Gather* claim) {
+    search.waiting -= claim->need.blocks;
+    claim->waiter.resume();
+  };
+  while (!search.waiters.empty() && settle(*search.waiters.front())) {
+    Gather* first = search.waiters.front();
+    search.waiters.pop_front();
+    answer(first);
   }
+  // Where there is room the others must wait their turn, and a long queue is dear to walk.
+  if (search.waiters.size() < 2 || (&search == &small_ && !space_.lean(kLargestSmall))) return;
+  for (Gather* claim : std::exchange(search.waiters, {}))
+    settle(*claim) ? answer(claim) : search.waiters.push_back(claim);
 }
 
 // What the waiting claims need beyond the candidates that are at hand or being looked for.
 BlockCount Placement::shortfall(const Search& search) const {
   const BlockCount covered = search.coming + (&search == &runs_ ? 0 : search.found.size());
-  BlockCount blocks = 0;
-  for (size_t index = 0; index < search.waiters.size() && blocks < covered + kMaxClaimBlocks; ++index) {
-    blocks += search.waiters[index]->need.blocks;
-  }
-  return blocks - std::min(blocks, covered);
+  return std::min(search.waiting - std::min(search.waiting, covered), kMaxClaimBlocks);
 }
 
 void Placement::start(Search& search, bool ahead) {

@@ -20,7 +20,7 @@ class Placement {
   // once.
   bool take(const Need& need, Entries& out);
   bool has_at_hand(const Need& need) {
-    return is_turn_of(search_for(need)) && search_for(need).found.lasts(need.blocks, need.since);
+    return is_turn_of(search_for(need), need) && search_for(need).found.lasts(need.blocks, need.since);
   }
   // Call it after sending those CASes, so that they go first.
   void look_ahead(Instant now);
@@ -59,8 +59,9 @@ class Placement {
   // The candidates, and the claims that wait for more, of one kind.
   struct Search {
     Candidates found;
-    std::vector<Gather*> waiters{};
+    std::deque<Gather*, Recycling<Gather*>> waiters{};
     std::vector<Task<>> looks{};
+    BlockCount waiting = 0;          // how many blocks the waiters need
     BlockCount coming = 0;           // how many blocks the looks under way are for
     Finder::RunLength ahead{};       // what to find for later claims, until a look has done so
     Duration life = Mark::kLongest;  // of the marks on those
@@ -71,7 +72,9 @@ class Placement {
     return need.contiguous ? runs_ : need.blocks > kLargestSmall ? large_ : small_;
   }
   // Scattered claims are served in turn, or small ones would keep taking what was found for a larger.
-  bool is_turn_of(const Search& search) const { return &search == &runs_ || search.waiters.empty(); }
+  bool is_turn_of(const Search& search, const Need& need) const {
+    return &search == &runs_ || search.waiters.empty() || &search.waiters.front()->need == &need;
+  }
   BlockCount most_ahead() const;
   bool settle(Gather& claim);
   void settle_waiters(Search& search);

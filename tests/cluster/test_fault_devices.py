@@ -254,8 +254,11 @@ def test_garbage_in_the_placement_hints_costs_no_extent(configure, transport, ga
     chance = random.Random(1)
     with cluster.devices[0].memory.open("r+b", buffering=0) as memory:
         offset = homes_offset(extents * 512)
-        homes = struct.unpack(f"{extents}Q", os.pread(memory.fileno(), 8 * extents, offset))
-        assert any(abs((home >> 16) / 1000 - time.time()) < 60 for home in homes), "those are not the hints"
+
+        def occupied():
+            return sum(struct.unpack(f"{extents}H", os.pread(memory.fileno(), 2 * extents, offset + 4096)))
+
+        wait_until(lambda: 0 < occupied() < extents * 512)  # the counts follow the hints, so these are they
         for _ in range(5):
             load.goes_on()
             words = [GARBAGE[garbage](chance) for _ in range(extents)]

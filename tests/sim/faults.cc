@@ -266,6 +266,12 @@ void Faults::scribble_on_hints(Server& server) {
     const uint64_t noise = chance_.bits();
     store(server.layout.homes.at(segment), homes[segment].bits() ^ (noise >> chance_.below(64)));
   }
+  const std::vector<Mark> marks = server.load(server.layout.marks, server.layout.marks.count);
+  for (uint32_t group = 0; group < marks.size(); group += 1 + chance_.below(8)) {
+    const auto mark = std::bit_cast<uint64_t>(marks[group]);
+    const Cas noise{server.layout.marks.at(group), mark, mark ^ (chance_.bits() >> chance_.below(64))};
+    server.call(Op::kCas, bytes_of(noise));
+  }
   store(server.layout.header.start + offsetof(ControlHeader, wanted), chance_.spread(1, UINT64_MAX / 2));
 }
 
