@@ -3,7 +3,9 @@
 namespace tenure::bench {
 namespace {
 
-size_t whole_lines(size_t bytes) { return (bytes + alignof(Seat) - 1) / alignof(Seat) * alignof(Seat); }
+size_t whole_lines(size_t bytes) {
+  return (bytes + alignof(WorkerState) - 1) / alignof(WorkerState) * alignof(WorkerState);
+}
 
 }  // namespace
 
@@ -11,15 +13,16 @@ Board::Board(const Workload& workload, const std::string& path)
     : kinds_(workload.kinds.size()),
       kinds_at_(kPhasesAt + workload.phases.size() * sizeof(PhaseTally)),
       stride_(whole_lines(kinds_at_ + workload.phases.size() * kinds_ * sizeof(KindTally))),
-      memory_(sizeof(Cues) + workload.workers() * stride_, path) {
-  if (path.empty()) cues().start = Instant::max();
+      memory_(sizeof(RunState) + workload.workers() * stride_, path) {
+  if (path.empty()) run_state().start = Instant::max();
 }
 
 void Board::populate(uint32_t worker) const {
   SharedMemory::populate({&at<std::byte>(worker, 0, 0), stride_});
 }
 
-BlockCount count_room(const Ledger& ledger, const Cues& cues, std::span<const BlockCount> device_blocks) {
+BlockCount count_room(const HolderLedger& ledger, const RunState& run_state,
+                      std::span<const BlockCount> device_blocks) {
   const Instant time = now();
   std::array<BlockCount, kMaxDevices> held{};
   for (const Life& life : ledger.lives()) {
@@ -28,7 +31,7 @@ BlockCount count_room(const Ledger& ledger, const Cues& cues, std::span<const Bl
   }
   BlockCount room = 0;
   for (size_t device = 0; device < device_blocks.size(); ++device) {
-    if (!cues.outages.at(device).lasts()) {
+    if (!run_state.outages.at(device).lasts()) {
       room += device_blocks[device] - std::min(held.at(device), device_blocks[device]);
     }
   }

@@ -1,4 +1,4 @@
-// The shared memory through which the conductor steers the workers and reads their figures.
+// The shared memory through which the coordinator steers the workers and reads their figures.
 // No cache line of it has two writers.
 #pragma once
 
@@ -17,8 +17,8 @@ struct Outage {
   bool overlaps(Instant begin, Instant end) const { return begin < until.load() && from.load() <= end; }
 };
 
-// The conductor writes these.
-struct Cues {
+// The coordinator writes these.
+struct RunState {
   std::atomic<Instant> start;  // of the first phase; Instant::max() until it is known
   std::atomic<bool> quit;
   std::array<Outage, kMaxDevices> outages;
@@ -27,8 +27,8 @@ struct Cues {
 
 enum class Stage : uint8_t { kJoining, kFilled, kDone };
 
-struct alignas(128) Seat {
-  // The conductor writes this: Instant::max() while a fault holds the worker, its agent or its host, and
+struct alignas(128) WorkerState {
+  // The coordinator writes this: Instant::max() while a fault holds the worker, its agent or its host, and
   // then the time at which it let go.
   std::atomic<Instant> clear_at;
 
@@ -42,7 +42,7 @@ struct alignas(128) Seat {
 
 class Board {
  public:
-  // A worker's histograms of single seconds form a ring, which the conductor empties behind it.
+  // A worker's histograms of single seconds form a ring, which the coordinator empties behind it.
   static constexpr uint32_t kSecondsKept = 16;
   static constexpr uint32_t kSecondsOpen = 12;  // more than a call's timeout
 
@@ -51,22 +51,22 @@ class Board {
   std::string path() const { return memory_.path(); }
   void populate(uint32_t worker) const;
 
-  Cues& cues() const { return memory_.array<Cues>(0, 1)[0]; }
-  Seat& seat(uint32_t worker) const { return at<Seat>(worker, 0, 0); }
+  RunState& run_state() const { return memory_.array<RunState>(0, 1)[0]; }
+  WorkerState& seat(uint32_t worker) const { return at<WorkerState>(worker, 0, 0); }
   PhaseTally& phase(uint32_t worker, size_t phase) const { return at<PhaseTally>(worker, kPhasesAt, phase); }
   KindTally& kind(uint32_t worker, size_t phase, size_t kind) const {
     return at<KindTally>(worker, kinds_at_, phase * kinds_ + kind);
   }
   Histogram& second(uint32_t worker, uint32_t index) const {
-    return at<Histogram>(worker, sizeof(Seat), index % kSecondsKept);
+    return at<Histogram>(worker, sizeof(WorkerState), index % kSecondsKept);
   }
 
  private:
-  static constexpr size_t kPhasesAt = sizeof(Seat) + kSecondsKept * sizeof(Histogram);
+  static constexpr size_t kPhasesAt = sizeof(WorkerState) + kSecondsKept * sizeof(Histogram);
 
   template <typename T>
   T& at(uint32_t worker, size_t offset, size_t index) const {
-    return memory_.array<T>(sizeof(Cues) + worker * stride_ + offset + index * sizeof(T), 1)[0];
+    return memory_.array<T>(sizeof(RunState) + worker * stride_ + offset + index * sizeof(T), 1)[0];
   }
 
   size_t kinds_;
@@ -77,6 +77,7 @@ class Board {
 
 // The blocks that no worker holds on the devices that are up. The dead and the fenced count as holding
 // until their lives are vacated.
-BlockCount count_room(const Ledger& ledger, const Cues& cues, std::span<const BlockCount> device_blocks);
+BlockCount count_room(const HolderLedger& ledger, const RunState& run_state,
+                      std::span<const BlockCount> device_blocks);
 
 }  // namespace tenure::bench

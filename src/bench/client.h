@@ -16,7 +16,7 @@ using AccessId = uint32_t;
 
 enum class Outcome : uint8_t { kDone, kRefused, kLost, kUnanswered };
 
-struct Answer {
+struct TargetAnswer {
   Instant at;
   uint32_t id = 0;
   bool is_access = false;
@@ -24,14 +24,14 @@ struct Answer {
 };
 
 // The pool would like blocks back: those of `claims`, or if there are none, any `amount`.
-struct Demanded {
+struct BlocksWanted {
   BlockCount amount = 0;
   std::vector<ClaimId> claims;
 };
 
-class Client {
+class TargetClient {
  public:
-  virtual ~Client() = default;
+  virtual ~TargetClient() = default;
 
   virtual void reserve(size_t /*claims*/) {}  // before any ClaimId that high is used
   virtual void claim(ClaimId id, ClaimRequest request) = 0;
@@ -42,8 +42,8 @@ class Client {
 
   // Sends the calls made since the last poll, and waits for an answer or for `until`.
   virtual void poll(Instant until) = 0;
-  std::vector<Answer>& answers() { return answers_; }
-  std::vector<Demanded>& requests() { return requests_; }
+  std::vector<TargetAnswer>& answers() { return answers_; }
+  std::vector<BlocksWanted>& requests() { return requests_; }
 
   // Appends a granted claim's blocks. A target that only pretends to grant has none.
   virtual void list_blocks(ClaimId /*id*/, std::vector<PoolBlock>& /*blocks*/) const {}
@@ -60,14 +60,14 @@ class Client {
   }
 
  private:
-  std::vector<Answer> answers_;
-  std::vector<Demanded> requests_;
+  std::vector<TargetAnswer> answers_;
+  std::vector<BlocksWanted> requests_;
 };
 
 // Each throws if it cannot connect.
-std::unique_ptr<Client> connect_tenure(const Job& job);
-std::unique_ptr<Client> connect_valkey(const Job& job);
-std::unique_ptr<Client> connect_echo(const Job& job);
-std::unique_ptr<Client> connect_noop(const Job& job);
+std::unique_ptr<TargetClient> connect_tenure(const WorkerJob& job);
+std::unique_ptr<TargetClient> connect_valkey(const WorkerJob& job);
+std::unique_ptr<TargetClient> connect_echo(const WorkerJob& job);
+std::unique_ptr<TargetClient> connect_noop(const WorkerJob& job);
 
 }  // namespace tenure::bench

@@ -20,16 +20,16 @@ void show_status(std::string_view line) {
   }
 }
 
-Collector::Collector(const Venue& venue, const Demand& demand, const Rig& rig,
+Collector::Collector(const RunContext& context, const Demand& demand, const Testbed& testbed,
                      std::span<const uint32_t> workers)
-    : venue_(venue), demand_(demand), rig_(rig), workers_(workers) {
-  results_.phases.resize(venue.workload.phases.size());
+    : context_(context), demand_(demand), testbed_(testbed), workers_(workers) {
+  results_.phases.resize(context.workload.phases.size());
   results_.seconds.reserve(demand.seconds());
 }
 
 void Collector::advance(Duration time, size_t faults_standing) {
   if (time < due_) return;
-  if (!cpu_) cpu_ = venue_.crew.cpu_nanoseconds();
+  if (!cpu_) cpu_ = context_.processes.cpu_nanoseconds();
   while (phases_ended_ < results_.phases.size() && time >= demand_.start_of(phases_ended_ + 1)) {
     end_phase(phases_ended_++);
   }
@@ -46,16 +46,16 @@ void Collector::advance(Duration time, size_t faults_standing) {
 
 Results Collector::finish() {
   while (results_.seconds.size() < demand_.seconds()) take_second();
-  const Workload& workload = venue_.workload;
+  const Workload& workload = context_.workload;
   for (size_t first = 0; first < workers_.size(); first += workload.workers_per_host) {
     Histogram whole_run;
     for (size_t phase = 0; phase < workload.phases.size(); ++phase) {
       PhaseResult host{.kinds = std::vector<KindTally>(workload.kinds.size())};
       Histogram claims;
       for (const uint32_t worker : workers_.subspan(first, workload.workers_per_host)) {
-        host.tally += venue_.board.phase(worker, phase);
+        host.tally += context_.board.phase(worker, phase);
         for (size_t kind = 0; kind < host.kinds.size(); ++kind) {
-          host.kinds[kind] += venue_.board.kind(worker, phase, kind);
+          host.kinds[kind] += context_.board.kind(worker, phase, kind);
         }
       }
       for (const KindTally& kind : host.kinds) claims += kind.claim;
@@ -65,18 +65,18 @@ Results Collector::finish() {
     }
     results_.worst_host_p99_us = std::max(results_.worst_host_p99_us, whole_run.quantile_us(0.99));
   }
-  for (const uint32_t worker : workers_) results_.checks += venue_.board.seat(worker).checks;
+  for (const uint32_t worker : workers_) results_.checks += context_.board.seat(worker).checks;
   return std::move(results_);
 }
 
 void Collector::end_phase(size_t phase) {
   PhaseResult& result = results_.phases[phase];
   result.held_at_end = held();
-  result.held_by_host.resize(venue_.workload.hosts);
-  for (const Life& life : venue_.ledger.lives()) {
+  result.held_by_host.resize(context_.workload.hosts);
+  for (const Life& life : context_.ledger.lives()) {
     if (life.stands()) result.held_by_host[raw(life.name.head)] += life.held;
   }
-  const Usage cpu = venue_.crew.cpu_nanoseconds();
+  const Usage cpu = context_.processes.cpu_nanoseconds();
   std::ranges::transform(cpu.values, cpu_.value_or(cpu).values, result.cpu_nanoseconds.values.begin(),
                          std::minus());
   cpu_ = cpu;
@@ -85,12 +85,12 @@ void Collector::end_phase(size_t phase) {
 void Collector::take_second() {
   const auto index = static_cast<uint32_t>(results_.seconds.size());
   results_.seconds.push_back(sum_of_second(index));
-  for (const uint32_t worker : workers_) venue_.board.second(worker, index) = {};
+  for (const uint32_t worker : workers_) context_.board.second(worker, index) = {};
 }
 
 void Collector::take_sample(Duration time) {
-  results_.samples.push_back({in_seconds(time), venue_.crew.private_bytes()});
-  rig_.measure(results_.samples.back());
+  results_.samples.push_back({in_seconds(time), context_.processes.private_bytes()});
+  testbed_.measure(results_.samples.back());
   sample_due_ += std::max<Duration>(5s, demand_.end() / kMostSamples);
 }
 
@@ -98,16 +98,16 @@ void Collector::show_progress(Duration time, size_t faults_standing) {
   uint64_t ops = 0;
   for (const uint32_t worker : workers_) {
     for (size_t phase = 0; phase < results_.phases.size(); ++phase) {
-      ops += venue_.board.phase(worker, phase).counts[Total::kOps];
+      ops += context_.board.phase(worker, phase).counts[Total::kOps];
     }
   }
   const Second second = demand_.second_at(time);
   show_status(fmt::format("{:.0f}/{:.0f} s  {}  {:.0f} ops/s  claim p99 {:.0f} us  {:.1f}% held{}",
                           in_seconds(time), in_seconds(demand_.end()),
-                          venue_.workload.phases[second.phase].name,
+                          context_.workload.phases[second.phase].name,
                           static_cast<double>(ops - ops_shown_) / in_seconds(time - shown_at_),
                           sum_of_second(std::max(second.index, 1U) - 1).quantile_us(0.99),
-                          100.0 * static_cast<double>(held()) / static_cast<double>(venue_.workload.blocks),
+                          100.0 * static_cast<double>(held()) / static_cast<double>(context_.workload.blocks),
                           faults_standing > 0 ? fmt::format("  {} down", faults_standing) : ""));
   ops_shown_ = ops;
   shown_at_ = time;
@@ -115,13 +115,13 @@ void Collector::show_progress(Duration time, size_t faults_standing) {
 
 Histogram Collector::sum_of_second(uint32_t index) const {
   Histogram sum;
-  for (const uint32_t worker : workers_) sum += venue_.board.second(worker, index);
+  for (const uint32_t worker : workers_) sum += context_.board.second(worker, index);
   return sum;
 }
 
 BlockCount Collector::held() const {
   BlockCount blocks = 0;
-  for (const Life& life : venue_.ledger.lives()) blocks += life.stands() ? life.held.load() : 0;
+  for (const Life& life : context_.ledger.lives()) blocks += life.stands() ? life.held.load() : 0;
   return blocks;
 }
 

@@ -2,13 +2,14 @@
 #pragma once
 
 #include "bench/demand.h"
-#include "bench/rig.h"
+#include "bench/testbed.h"
 
 namespace tenure::bench {
 
 class Collector {
  public:
-  Collector(const Venue& venue, const Demand& demand, const Rig& rig, std::span<const uint32_t> workers);
+  Collector(const RunContext& context, const Demand& demand, const Testbed& testbed,
+            std::span<const uint32_t> workers);
 
   // Times count from the start. Duration::max() once the last phase has ended.
   Duration next_due() const { return due_; }
@@ -25,9 +26,9 @@ class Collector {
   Histogram sum_of_second(uint32_t index) const;
   BlockCount held() const;
 
-  const Venue venue_;
+  const RunContext context_;
   const Demand& demand_;
-  const Rig& rig_;
+  const Testbed& testbed_;
   const std::span<const uint32_t> workers_;
   Results results_;
   Duration due_{};

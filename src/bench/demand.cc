@@ -24,12 +24,12 @@ std::vector<double> shares_in(const Phase& phase, std::vector<double> shares) {
 
 Demand::Demand(const Workload& workload) : workload_(workload), starts_{0s}, first_seconds_{0} {
   std::vector<double> weights = first_weights(workload);
-  Dice dice(workload.seed, Stream::kRanks);
+  Random random(workload.seed, Stream::kRanks);
   for (const Phase& phase : workload.phases) {
     const Duration length = from_seconds(phase.seconds);
     starts_.push_back(starts_.back() + length);
     first_seconds_.push_back(first_seconds_.back() + std::chrono::ceil<std::chrono::seconds>(length).count());
-    if (phase.reshuffle) dice.shuffle(weights);
+    if (phase.reshuffle) random.shuffle(weights);
     shares_.push_back(shares_in(phase, weights));
   }
 }
@@ -48,7 +48,7 @@ void Arrivals::enter_second_at(Duration time) {
   const Second second = demand_.second_at(time);
   due_ = demand_.start_of(second);
   second_ends_ = demand_.end_of(second);
-  gaps_ = Dice(workload_.seed, Stream::kArrivals, worker_, second.index);
+  gaps_ = Random(workload_.seed, Stream::kArrivals, worker_, second.index);
   const double rate = workload_.phases[second.phase].rate * demand_.share(second.phase, worker_);
   mean_gap_ns_ = rate > 0 ? 1e9 / rate : 0;
 }
@@ -57,7 +57,7 @@ void Arrivals::advance() {
   for (;;) {
     if (mean_gap_ns_ > 0) {
       due_ += Duration(static_cast<int64_t>(std::min(gaps_.exponential() * mean_gap_ns_, 1e9)));
-      choices_ = Dice(gaps_.next());
+      choices_ = Random(gaps_.next());
       if (due_ < second_ends_) return;
     }
     if (second_ends_ >= demand_.end()) break;
@@ -75,9 +75,9 @@ void Arrivals::skip_to(Duration time) {
 }
 
 Targets::Targets(const Workload& workload, const Demand& demand, uint32_t worker) : workload_(workload) {
-  Dice dice(workload.seed, Stream::kSwing, worker);
-  angle_ = 2 * std::numbers::pi * dice.unit();
-  radians_per_second_ = 2 * std::numbers::pi / std::lerp(5.0, 20.0, dice.unit());
+  Random random(workload.seed, Stream::kSwing, worker);
+  angle_ = 2 * std::numbers::pi * random.unit();
+  radians_per_second_ = 2 * std::numbers::pi / std::lerp(5.0, 20.0, random.unit());
 
   double all_space = 0;
   for (const Kind& kind : workload.kinds) all_space += kind.space;

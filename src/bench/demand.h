@@ -2,7 +2,7 @@
 // worker's calls are due. Times count from the start of the first phase.
 #pragma once
 
-#include "bench/dice.h"
+#include "bench/random.h"
 #include "bench/workload.h"
 
 namespace tenure::bench {
@@ -50,8 +50,8 @@ class Arrivals {
  public:
   Arrivals(const Workload& workload, const Demand& demand, uint32_t worker);
 
-  Duration due() const { return due_; }   // Duration::max() after the last
-  Dice dice() const { return choices_; }  // all the chance in the call that is due
+  Duration due() const { return due_; }       // Duration::max() after the last
+  Random random() const { return choices_; }  // all the chance in the call that is due
   void advance();
   void skip_to(Duration time);
 
@@ -61,8 +61,8 @@ class Arrivals {
   const Workload& workload_;
   const Demand& demand_;
   const uint32_t worker_;
-  Dice gaps_;
-  Dice choices_;
+  Random gaps_;
+  Random choices_;
   double mean_gap_ns_ = 0;  // 0 in a phase with no arrivals
   Duration second_ends_{};
   Duration due_{};

@@ -22,7 +22,7 @@ std::vector<std::pair<Duration, uint64_t>> calls_of(const Workload& workload, ui
   Arrivals arrivals(workload, demand, worker);
   std::vector<std::pair<Duration, uint64_t>> calls;
   for (arrivals.skip_to(from); arrivals.due() != Duration::max(); arrivals.advance()) {
-    calls.emplace_back(arrivals.due(), arrivals.dice().next());
+    calls.emplace_back(arrivals.due(), arrivals.random().next());
   }
   return calls;
 }

@@ -7,9 +7,9 @@
 namespace tenure::bench {
 namespace {
 
-class EchoClient : public Client {
+class EchoClient : public TargetClient {
  public:
-  EchoClient(const Job& job, const cluster::Config& config)
+  EchoClient(const WorkerJob& job, const cluster::Config& config)
       : claims_(open(job, config, Purpose::kClaims)), bulk_(open(job, config, Purpose::kBulk)) {
     const Reply reply = loop_.run(greet());
     if (!reply.ok()) {
@@ -42,7 +42,7 @@ class EchoClient : public Client {
   Counters counters() const override { return {claims_->requests_sent(), counters_.table_cases}; }
 
  private:
-  std::unique_ptr<Channel> open(const Job& job, const cluster::Config& config, Purpose purpose) {
+  std::unique_ptr<Channel> open(const WorkerJob& job, const cluster::Config& config, Purpose purpose) {
     const size_t index = job.worker % config.devices.size();
     const Head head = job.workload.head_of(job.worker);
     const cluster::HeadKey key = config.head_key(head);
@@ -81,7 +81,7 @@ class EchoClient : public Client {
 
 }  // namespace
 
-std::unique_ptr<Client> connect_echo(const Job& job) {
+std::unique_ptr<TargetClient> connect_echo(const WorkerJob& job) {
   return std::make_unique<EchoClient>(job, cluster::load_config(job.dir));
 }
 

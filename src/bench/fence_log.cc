@@ -6,10 +6,10 @@ namespace {
 // A fence that was already on its way may land after the fault has let go.
 constexpr Duration kAftermath = 2s;
 
-Duration time_down(std::span<const Strike> strikes, DeviceIndex device, Instant from, Instant until) {
+Duration time_down(std::span<const PastInjection> strikes, DeviceIndex device, Instant from, Instant until) {
   Duration down{};
-  for (const Strike& strike : strikes) {
-    if (strike.blow.target != Party::kDevice || strike.blow.index != raw(device)) continue;
+  for (const PastInjection& strike : strikes) {
+    if (strike.injection.target != Party::kDevice || strike.injection.index != raw(device)) continue;
     down += std::max<Duration>(0s, std::min(until, strike.until) - std::max(from, strike.from));
   }
   return down;
@@ -17,14 +17,14 @@ Duration time_down(std::span<const Strike> strikes, DeviceIndex device, Instant 
 
 // The latest fault on the host that explains a fence. A device that is down puts the fence off. A ban and a
 // reboot must each end in a fence of their own kind, however long that takes.
-const Strike* culprit(std::span<const Strike> strikes, DeviceIndex device, Head head, FenceCause cause,
-                      Instant at, Instant fence_before) {
-  const Strike* found = nullptr;
-  for (const Strike& strike : strikes) {
-    const Blow& blow = strike.blow;
-    if (!blow.is_on_host_or_agent() || blow.index != raw(head) || strike.from > at) continue;
-    const bool rebooted = blow.action == Action::kKill && blow.target == Party::kHost;
-    const bool owed = (blow.action == Action::kFence && cause == FenceCause::kBan) ||
+const PastInjection* culprit(std::span<const PastInjection> strikes, DeviceIndex device, Head head,
+                             FenceCause cause, Instant at, Instant fence_before) {
+  const PastInjection* found = nullptr;
+  for (const PastInjection& strike : strikes) {
+    const Injection& injection = strike.injection;
+    if (!injection.is_on_host_or_agent() || injection.index != raw(head) || strike.from > at) continue;
+    const bool rebooted = injection.action == Action::kKill && injection.target == Party::kHost;
+    const bool owed = (injection.action == Action::kFence && cause == FenceCause::kBan) ||
                       (rebooted && cause == FenceCause::kReattached);
     if (at <= strike.until ||
         at - strike.until - time_down(strikes, device, strike.until, at) <= kAftermath ||
@@ -84,7 +84,7 @@ void FenceLog::wipe(DeviceIndex device, Instant time) {
   }
 }
 
-void FenceLog::mark(const Ledger& ledger) const {
+void FenceLog::mark(const HolderLedger& ledger) const {
   for (Life& life : ledger.lives()) {
     if (life.named && life.fenced_at.load() == Instant()) mark(life);
   }
@@ -114,15 +114,15 @@ bool FenceLog::all_swept() const {
 }
 
 // The n-th fence that one fault brought on each device makes one entry, with the slowest device's times.
-std::vector<HostFence> FenceLog::judge(std::span<const Strike> strikes) const {
+std::vector<HostFence> FenceLog::judge(std::span<const PastInjection> strikes) const {
   std::vector<HostFence> entries;
   std::map<std::pair<DeviceIndex, Head>, Instant> latest;
-  std::map<std::tuple<Head, const Strike*, DeviceIndex>, unsigned> seen;
-  std::map<std::tuple<Head, const Strike*, unsigned>, size_t> places;
+  std::map<std::tuple<Head, const PastInjection*, DeviceIndex>, unsigned> seen;
+  std::map<std::tuple<Head, const PastInjection*, unsigned>, size_t> places;
   for (const Fenced& fence : fences_) {
     const auto cause = static_cast<FenceCause>(fence.record.cause);
     const Instant before = std::exchange(latest[{fence.device, fence.head}], fence.at);
-    const Strike* strike = culprit(strikes, fence.device, fence.head, cause, fence.at, before);
+    const PastInjection* strike = culprit(strikes, fence.device, fence.head, cause, fence.at, before);
     const unsigned ordinal = seen[{fence.head, strike, fence.device}]++;
     const auto [place, is_new] = places.try_emplace({fence.head, strike, ordinal}, entries.size());
     if (is_new) {

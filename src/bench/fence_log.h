@@ -11,9 +11,9 @@ namespace tenure::bench {
 
 inline constexpr Duration kReclaimLimit = 10s;
 
-// A blow as it really fell.
-struct Strike {
-  Blow blow;
+// An injection as it really fell.
+struct PastInjection {
+  Injection injection;
   Instant from;
   Instant until = Instant::max();  // of a device: until it answered again
 };
@@ -28,9 +28,9 @@ class FenceLog {
   void wipe(DeviceIndex device, Instant time);
 
   // Tells the lives that were fenced.
-  void mark(const Ledger& ledger) const;
+  void mark(const HolderLedger& ledger) const;
   bool all_swept() const;
-  std::vector<HostFence> judge(std::span<const Strike> strikes) const;
+  std::vector<HostFence> judge(std::span<const PastInjection> strikes) const;
 
  private:
   struct Fenced {

@@ -21,10 +21,10 @@ class Fences : public testing::Test {
     log.observe(static_cast<DeviceIndex>(device), {.records = {record}}, at(fenced));
   }
 
-  Strike strike(Action action, Party party, Duration from, Duration until) const {
+  PastInjection strike(Action action, Party party, Duration from, Duration until) const {
     return {{action, party}, at(from), at(until)};
   }
-  HostFence only_fence(const std::vector<Strike>& strikes) const {
+  HostFence only_fence(const std::vector<PastInjection>& strikes) const {
     const std::vector<HostFence> fences = log.judge(strikes);
     EXPECT_EQ(fences.size(), 1);
     return fences.at(0);
@@ -77,7 +77,7 @@ TEST_F(Fences, TenSecondsAreCountedWhileTheDeviceIsUp) {
 }
 
 TEST_F(Fences, EndOnlyTheLivesOfThatIncarnationAndMemory) {
-  Ledger ledger(1);
+  HolderLedger ledger(1);
   const LifeId fenced = ledger.begin({.incarnation = Incarnation{1}});
   const LifeId wiped = ledger.begin({.incarnation = Incarnation{2}});
   const LifeId reborn = ledger.begin({.wipes = 1, .incarnation = Incarnation{1}});

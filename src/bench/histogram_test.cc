@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "bench/dice.h"
+#include "bench/random.h"
 
 namespace tenure::bench {
 namespace {
@@ -10,11 +10,11 @@ namespace {
 TEST(Histogram, NothingGivesZero) { EXPECT_EQ(Histogram().quantile_us(0.99), 0); }
 
 TEST(Histogram, QuantilesAreWithinOneBucketOfTheSortedValues) {
-  Dice dice(1);
+  Random random(1);
   Histogram histogram;
   std::vector<double> values;
   for (int i = 0; i < 100000; ++i) {
-    const Duration latency(static_cast<int64_t>(std::pow(10, 3 + 7 * dice.unit())));
+    const Duration latency(static_cast<int64_t>(std::pow(10, 3 + 7 * random.unit())));
     histogram.add(latency);
     values.push_back(static_cast<double>(latency.count()) / 1e3);
   }

@@ -11,9 +11,9 @@ constexpr size_t kLateWrites = 8;
 
 // Every word differs from zero and from its neighbours, and a whole block is filled at the speed of memory.
 void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
-  Dice dice(stamp + offset);
-  uint64_t word = dice.next() | 1;
-  const uint64_t step = dice.next() << 1;
+  Random random(stamp + offset);
+  uint64_t word = random.next() | 1;
+  const uint64_t step = random.next() << 1;
   std::byte* at = bytes.data();
   for (size_t left = bytes.size() / sizeof word; left > 0; --left, at += sizeof word, word += step) {
     std::memcpy(at, &word, sizeof word);
@@ -23,11 +23,12 @@ void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
 
 }  // namespace
 
-Holdings::Holdings(const Job& job, Client& client, Recorder& recorder, const Board& board, Ledger& ledger)
+Holdings::Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorder, const Board& board,
+                   HolderLedger& ledger)
     : job_(job),
       client_(client),
       recorder_(recorder),
-      cues_(board.cues()),
+      run_state_(board.run_state()),
       checks_(board.seat(job.worker).checks),
       ledger_(ledger),
       holding_(job.workload.kinds.size()),
@@ -75,8 +76,8 @@ void Holdings::check_stamp(ClaimId id) {
 }
 
 void Holdings::miss(Instant due, size_t kind, bool is_claim) {
-  const Call call{due, due, 0, static_cast<uint16_t>(kind)};
-  const Answer none{.at = now(), .outcome = Outcome::kUnanswered};
+  const TimedCall call{due, due, 0, static_cast<uint16_t>(kind)};
+  const TargetAnswer none{.at = now(), .outcome = Outcome::kUnanswered};
   is_claim ? recorder_.claim(call, none, std::nullopt) : recorder_.release(call, none, std::nullopt);
 }
 
@@ -109,7 +110,7 @@ void Holdings::settle() {
   // Making a call may run callbacks, which add answers.
   batch_.swap(client_.answers());
   look_for_fences();
-  for (const Answer& answer : batch_) {
+  for (const TargetAnswer& answer : batch_) {
     if (answer.is_access) {
       on_access(answer.id, answer);
     } else if (entries_[answer.id].state == State::kClaiming) {
@@ -119,7 +120,7 @@ void Holdings::settle() {
     }
   }
   batch_.clear();
-  for (const Demanded& request : std::exchange(client_.requests(), {})) listener_->on_request(request);
+  for (const BlocksWanted& request : std::exchange(client_.requests(), {})) listener_->on_request(request);
 }
 
 void Holdings::mend_ledger() {
@@ -145,8 +146,8 @@ void Holdings::give_up() {
   }
 }
 
-void Holdings::on_claim(ClaimId id, const Answer& answer) {
-  const Call call = entries_[id].call;
+void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
+  const TimedCall call = entries_[id].call;
   --calls_;
   std::optional<DeviceIndex> device;
   if (answer.outcome == Outcome::kDone) {
@@ -192,7 +193,7 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   listener_->on_granted(id, wish_of(id));
 }
 
-void Holdings::on_release(ClaimId id, const Answer& answer) {
+void Holdings::on_release(ClaimId id, const TargetAnswer& answer) {
   const Entry& entry = entries_[id];
   Life& life = ledger_[entry.life];
   --calls_;
@@ -206,7 +207,7 @@ void Holdings::on_release(ClaimId id, const Answer& answer) {
   recycle(id);
 }
 
-void Holdings::on_access(AccessId id, const Answer& answer) {
+void Holdings::on_access(AccessId id, const TargetAnswer& answer) {
   const ClaimId claim = accesses_[id].claim;
   const Intent intent = accesses_[id].intent;
   Entry& entry = entries_[claim];
@@ -285,13 +286,13 @@ void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
   }
 }
 
-// A wiped device counts incarnations from 1 again, so only the conductor's word tells its lives apart.
+// A wiped device counts incarnations from 1 again, so only the coordinator's word tells its lives apart.
 void Holdings::look_for_fences() {
   const std::vector<uint64_t> incarnations = client_.incarnations();
   for (size_t device = 0; device < views_.size(); ++device) {
     View& view = views_[device];
     const uint64_t incarnation = device < incarnations.size() ? incarnations[device] : 0;
-    const uint32_t wipes = cues_.outages[device].wipes;
+    const uint32_t wipes = run_state_.outages[device].wipes;
     if (incarnation == view.incarnation && wipes == view.wipes) continue;
     write_late(view.life);
     if (view.life != LifeId::kNone) lose(view.life, wipes != view.wipes);

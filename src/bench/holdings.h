@@ -16,7 +16,7 @@ class Holdings {
     uint16_t kind = 0;
     bool pinned = false;
     bool stamped = false;
-    Duration earlier{};  // see Call
+    Duration earlier{};  // see TimedCall
   };
 
   class Listener {
@@ -26,10 +26,11 @@ class Holdings {
     virtual void on_denied(ClaimId id, const Wish& wish, Outcome why) = 0;
     virtual void on_released(ClaimId /*id*/) {}
     virtual void on_lost(const std::function<bool(ClaimId)>& is_lost) = 0;
-    virtual void on_request(const Demanded& /*request*/) {}
+    virtual void on_request(const BlocksWanted& /*request*/) {}
   };
 
-  Holdings(const Job& job, Client& client, Recorder& recorder, const Board& board, Ledger& ledger);
+  Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorder, const Board& board,
+           HolderLedger& ledger);
 
   void listen(Listener& listener, size_t most_claims);
 
@@ -64,7 +65,7 @@ class Holdings {
   enum class Intent : uint8_t { kReadFresh, kStamp, kReadStamp, kWriteLate, kStream };
 
   struct Entry {
-    Call call;           // the claim, and then the release
+    TimedCall call;      // the claim, and then the release
     uint64_t stamp = 0;  // 0: none
     LifeId life{};
     uint16_t accesses = 0;
@@ -90,9 +91,9 @@ class Holdings {
     LifeId life{};  // none until the first grant
   };
 
-  void on_claim(ClaimId id, const Answer& answer);
-  void on_release(ClaimId id, const Answer& answer);
-  void on_access(AccessId id, const Answer& answer);
+  void on_claim(ClaimId id, const TargetAnswer& answer);
+  void on_release(ClaimId id, const TargetAnswer& answer);
+  void on_access(AccessId id, const TargetAnswer& answer);
   void judge(const Access& access, Entry& entry);
   void hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> blocks);
   void advance(ClaimId id);
@@ -107,12 +108,12 @@ class Holdings {
   Wish wish_of(ClaimId id) const;
   std::span<const PoolBlock> blocks_of(ClaimId id);
 
-  const Job& job_;
-  Client& client_;
+  const WorkerJob& job_;
+  TargetClient& client_;
   Recorder& recorder_;
-  const Cues& cues_;
+  const RunState& run_state_;
   Counts<Check>& checks_;
-  Ledger& ledger_;
+  HolderLedger& ledger_;
   Listener* listener_ = nullptr;
 
   std::vector<Entry> entries_;
@@ -124,8 +125,8 @@ class Holdings {
   size_t calls_ = 0;
   size_t block_accesses_ = 0;
   bool streaming_ = false;
-  Dice stamps_;
-  std::vector<Answer> batch_;
+  Random stamps_;
+  std::vector<TargetAnswer> batch_;
   std::vector<PoolBlock> blocks_;
   Bytes expected_;
 };

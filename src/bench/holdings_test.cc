@@ -24,7 +24,7 @@ struct FakePool {
   std::vector<PoolBlock> released;  // first blocks, in order
 };
 
-class FakeClient : public Client {
+class FakeClient : public TargetClient {
  public:
   FakeClient(FakePool& pool, Head head) : pool_(pool), head_(head) {}
 
@@ -111,7 +111,7 @@ class Bench : public testing::Test {
       }
     }
 
-    const Job job;
+    const WorkerJob job;
     const Demand demand;
     FakeClient client;
     Recorder recorder;
@@ -119,10 +119,10 @@ class Bench : public testing::Test {
     std::unique_ptr<Load> load;
   };
 
-  Bench() { board.cues().start = now(); }
+  Bench() { board.run_state().start = now(); }
 
   void free_all() { std::ranges::fill(pool.table, Owner()); }
-  void publish_room() { board.cues().room = count_room(ledger, board.cues(), a.job.device_blocks); }
+  void publish_room() { board.run_state().room = count_room(ledger, board.run_state(), a.job.device_blocks); }
   Life& first_life() const { return ledger.lives()[0]; }
   BlockCount leaks() const { return count_leaks(pool.table, ledger.owners()); }
   const Counts<Check>& checks() const { return board.seat(0).checks; }
@@ -130,7 +130,7 @@ class Bench : public testing::Test {
 
   FakePool pool;
   const Board board{two_hosts()};
-  Ledger ledger{kBlocks};
+  HolderLedger ledger{kBlocks};
   Host a{*this, 0, two_hosts()};
   Host b{*this, 1, two_hosts()};
 };
@@ -202,7 +202,7 @@ TEST_F(Bench, AnEarlierWritesLateAnswerHidesNoFencedWrite) {
   a.holdings.write_late();
   first_life().fenced_at = now();
   for (const Instant later = now() + 1ms; now() < later;) continue;
-  const std::vector<Answer> held_up = std::exchange(a.client.answers(), {});
+  const std::vector<TargetAnswer> held_up = std::exchange(a.client.answers(), {});
   a.claim(1);
   a.client.answers() = held_up;
   a.settle();
@@ -291,10 +291,10 @@ TEST_F(Bench, TheDeadHoldTheirRoomUntilVacated) {
   first_life().lapsed_at = now();
   first_life().vacated_at = now() + 1h;
   publish_room();
-  EXPECT_EQ(board.cues().room, 200);
+  EXPECT_EQ(board.run_state().room, 200);
   first_life().vacated_at = now();
   publish_room();
-  EXPECT_EQ(board.cues().room, 1000);
+  EXPECT_EQ(board.run_state().room, 1000);
 }
 
 TEST_F(Bench, UnansweredCallsCountAsTheSlowest) {
@@ -332,9 +332,9 @@ TEST_F(Bench, AClaimAnsweredFencedIsApartOnlyOnAWorkerThatWasHit) {
 }
 
 TEST_F(Bench, CallsToADeviceThatIsDownAreApart) {
-  board.cues().outages[0].until = Instant::max();
+  board.run_state().outages[0].until = Instant::max();
   a.claim(1);
-  board.cues().outages[0].until = now();
+  board.run_state().outages[0].until = now();
   a.claim(1);
   EXPECT_EQ(totals()[Total::kApart], 1);
   EXPECT_EQ(totals()[Total::kOps], 1);

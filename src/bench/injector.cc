@@ -7,17 +7,20 @@
 namespace tenure::bench {
 namespace {
 
-bool kills(const Blow& blow) { return blow.action == Action::kKill || blow.action == Action::kWipe; }
+bool kills(const Injection& injection) {
+  return injection.action == Action::kKill || injection.action == Action::kWipe;
+}
 
 }  // namespace
 
-Injector::Injector(const Venue& venue, Rig& rig, const std::vector<Blow>& plan)
-    : venue_(venue),
-      rig_(rig),
+Injector::Injector(const RunContext& context, Testbed& testbed, const std::vector<Injection>& plan)
+    : context_(context),
+      testbed_(testbed),
       notes_(std::make_shared<spdlog::logger>(
-          "", std::make_shared<spdlog::sinks::basic_file_sink_st>(venue.folder / "faults.out"))),
-      holds_(venue.workload.workers()) {
-  std::ranges::copy_if(plan, std::back_inserter(plan_), [&](const Blow& blow) { return rig.suffers(blow); });
+          "", std::make_shared<spdlog::sinks::basic_file_sink_st>(context.folder / "faults.out"))),
+      holds_(context.workload.workers()) {
+  std::ranges::copy_if(plan, std::back_inserter(plan_),
+                       [&](const Injection& injection) { return testbed.suffers(injection); });
 }
 
 Duration Injector::next_due() const {
@@ -39,54 +42,54 @@ void Injector::advance(Duration time) {
   vacate_orphans();
 }
 
-void Injector::inflict(std::span<const Blow> blows) {
+void Injector::inflict(std::span<const Injection> injections) {
   const Instant time = now();
-  std::vector<Member> killed;
-  for (const Blow& blow : blows) {
-    standing_.emplace(blow.until, blow);
-    note(blow, "begins");
-    for (const uint32_t worker : workers_hit_by(blow)) {
+  std::vector<ProcessName> killed;
+  for (const Injection& injection : injections) {
+    standing_.emplace(injection.until, injection);
+    note(injection, "begins");
+    for (const uint32_t worker : workers_hit_by(injection)) {
       ++holds_[worker];
-      venue_.board.seat(worker).clear_at = Instant::max();
+      context_.board.seat(worker).clear_at = Instant::max();
     }
-    if (blow.target == Party::kDevice) {
-      Outage& outage = venue_.board.cues().outages[blow.index];
+    if (injection.target == Party::kDevice) {
+      Outage& outage = context_.board.run_state().outages[injection.index];
       if (!outage.lasts()) outage.from = time;
       outage.until = Instant::max();
     }
-    for (const Member member : processes_of(blow)) {
-      if (blow.action == Action::kPause) venue_.crew.signal(member, SIGSTOP);
-      if (kills(blow)) killed.push_back(member);
+    for (const ProcessName member : processes_of(injection)) {
+      if (injection.action == Action::kPause) context_.processes.signal(member, SIGSTOP);
+      if (kills(injection)) killed.push_back(member);
     }
   }
-  venue_.crew.kill(killed);
+  context_.processes.kill(killed);
   bury(killed, time);
-  for (const Blow& blow : blows) rig_.inflict(blow, time);
+  for (const Injection& injection : injections) testbed_.inflict(injection, time);
 }
 
-void Injector::note(const Blow& blow, std::string_view what) {
-  notes_->info("{} of {} {} {}", name_of(blow.action), name_of(blow.target), blow.index, what);
+void Injector::note(const Injection& injection, std::string_view what) {
+  notes_->info("{} of {} {} {}", name_of(injection.action), name_of(injection.target), injection.index, what);
   notes_->flush();
 }
 
-void Injector::relieve(const Blow& blow) {
-  note(blow, "ends");
-  for (const uint32_t worker : workers_hit_by(blow)) {
-    if (--holds_[worker] == 0) venue_.board.seat(worker).clear_at = now();
+void Injector::relieve(const Injection& injection) {
+  note(injection, "ends");
+  for (const uint32_t worker : workers_hit_by(injection)) {
+    if (--holds_[worker] == 0) context_.board.seat(worker).clear_at = now();
   }
-  rig_.relieve(blow);
-  for (const Member member : processes_of(blow)) {
-    if (blow.action == Action::kPause) venue_.crew.signal(member, SIGCONT);
-    if (kills(blow)) venue_.crew.start(member);
+  testbed_.relieve(injection);
+  for (const ProcessName member : processes_of(injection)) {
+    if (injection.action == Action::kPause) context_.processes.signal(member, SIGCONT);
+    if (kills(injection)) context_.processes.start(member);
   }
 }
 
-void Injector::bury(std::span<const Member> killed, Instant time) {
-  const auto was_killed = [&](Member member) { return std::ranges::count(killed, member) > 0; };
-  for (const Member member : killed) {
-    if (member.party == Party::kWorker) venue_.board.seat(member.index).stage = Stage::kJoining;
+void Injector::bury(std::span<const ProcessName> killed, Instant time) {
+  const auto was_killed = [&](ProcessName member) { return std::ranges::count(killed, member) > 0; };
+  for (const ProcessName member : killed) {
+    if (member.party == Party::kWorker) context_.board.seat(member.index).stage = Stage::kJoining;
   }
-  for (Life& life : venue_.ledger.lives()) {
+  for (Life& life : context_.ledger.lives()) {
     if (!life.named || life.ended() || !was_killed({Party::kWorker, life.name.worker})) continue;
     life.lapsed_at = time;
     orphans_.push_back(&life);
@@ -96,28 +99,29 @@ void Injector::bury(std::span<const Member> killed, Instant time) {
 // No record tells when a slot was fenced. Its agent does that as soon as no fault holds it or the device.
 void Injector::vacate_orphans() {
   std::erase_if(orphans_, [this](Life* life) {
-    if (venue_.board.cues().outages[raw(life->name.device)].lasts()) return false;
-    for (const auto& [until, blow] : standing_) {
-      if (blow.is_on_host_or_agent() && blow.index == raw(life->name.head)) return false;
+    if (context_.board.run_state().outages[raw(life->name.device)].lasts()) return false;
+    for (const auto& [until, injection] : standing_) {
+      if (injection.is_on_host_or_agent() && injection.index == raw(life->name.head)) return false;
     }
     if (life->vacated_at.load() == Instant()) life->vacated_at = now() + 1s;
     return true;
   });
 }
 
-std::vector<uint32_t> Injector::workers_hit_by(const Blow& blow) const {
-  if (blow.target == Party::kWorker) return {blow.index};
-  std::vector<uint32_t> workers(blow.is_on_host_or_agent() ? venue_.workload.workers_per_host : 0);
-  std::iota(workers.begin(), workers.end(), blow.index * workers.size());
+std::vector<uint32_t> Injector::workers_hit_by(const Injection& injection) const {
+  if (injection.target == Party::kWorker) return {injection.index};
+  std::vector<uint32_t> workers(injection.is_on_host_or_agent() ? context_.workload.workers_per_host : 0);
+  std::iota(workers.begin(), workers.end(), injection.index * workers.size());
   return workers;
 }
 
 // A host's agent comes first. It must not see its workers die, and they need it to start.
-std::vector<Member> Injector::processes_of(const Blow& blow) const {
-  if (blow.target != Party::kHost) return {{blow.target, blow.index}};
-  std::vector<Member> members;
-  if (venue_.crew.has({Party::kAgent, blow.index})) members.push_back({Party::kAgent, blow.index});
-  for (const uint32_t worker : workers_hit_by(blow)) members.push_back({Party::kWorker, worker});
+std::vector<ProcessName> Injector::processes_of(const Injection& injection) const {
+  if (injection.target != Party::kHost) return {{injection.target, injection.index}};
+  std::vector<ProcessName> members;
+  if (context_.processes.has({Party::kAgent, injection.index}))
+    members.push_back({Party::kAgent, injection.index});
+  for (const uint32_t worker : workers_hit_by(injection)) members.push_back({Party::kWorker, worker});
   return members;
 }
 

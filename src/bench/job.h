@@ -1,4 +1,4 @@
-// All that a worker process needs to know. The conductor writes it to a file.
+// All that a worker process needs to know. The coordinator writes it to a file.
 #pragma once
 
 #include "bench/workload.h"
@@ -7,19 +7,19 @@ namespace tenure::bench {
 
 enum class Target : uint8_t { kTenure, kValkey, kEcho, kNoop };
 
-struct Job {
+struct WorkerJob {
   Workload workload;  // a trace's requests: this worker's only
   uint32_t worker = 0;
   Target target{};
   std::string dir;      // the cluster's folder
   std::string address;  // of Valkey
   std::string board;    // Board::path()
-  std::string ledger;   // Ledger::path()
+  std::string ledger;   // HolderLedger::path()
   std::vector<BlockCount> device_blocks;
-  BlockCount reserve = 0;  // Options::reserve
+  BlockCount reserve = 0;  // RunOptions::reserve
 };
 
-void save_job(const std::filesystem::path& file, const Job& job);
-Job load_job(const std::filesystem::path& file);
+void save_job(const std::filesystem::path& file, const WorkerJob& job);
+WorkerJob load_job(const std::filesystem::path& file);
 
 }  // namespace tenure::bench

@@ -5,13 +5,13 @@
 
 namespace tenure::bench {
 
-Ledger::Ledger(BlockCount blocks, const std::string& path)
+HolderLedger::HolderLedger(BlockCount blocks, const std::string& path)
     : memory_(kMostKept * (sizeof(Life) + sizeof(Clash)) + blocks * sizeof(LifeId), path),
       lives_(memory_.array<Life>(0, kMostKept)),
       clashes_(memory_.array<Clash>(lives_.size_bytes(), kMostKept)),
       holders_(memory_.array<std::atomic<LifeId>>(lives_.size_bytes() + clashes_.size_bytes(), blocks)) {}
 
-LifeId Ledger::begin(const Life::Name& name) {
+LifeId HolderLedger::begin(const Life::Name& name) {
   if (counts().lives >= kMostKept - kMaxHeads * kMaxSlots) {
     throw std::runtime_error("too many fences for one run");
   }
@@ -21,7 +21,7 @@ LifeId Ledger::begin(const Life::Name& name) {
   return id;
 }
 
-void Ledger::enter(LifeId life, std::span<const PoolBlock> blocks, Instant asked_at) {
+void HolderLedger::enter(LifeId life, std::span<const PoolBlock> blocks, Instant asked_at) {
   for (const PoolBlock block : blocks) {
     if (block >= holders_.size()) throw std::out_of_range("a granted block lies outside the pool");
     const LifeId earlier = holders_[block].exchange(life);
@@ -29,13 +29,13 @@ void Ledger::enter(LifeId life, std::span<const PoolBlock> blocks, Instant asked
   }
 }
 
-void Ledger::enter_again(LifeId life, std::span<const PoolBlock> blocks) {
+void HolderLedger::enter_again(LifeId life, std::span<const PoolBlock> blocks) {
   for (const PoolBlock& block : blocks) {
     if (holders_[block] != life) enter(life, {&block, 1});
   }
 }
 
-void Ledger::note_clash(LifeId finder, LifeId earlier, Instant asked_at) {
+void HolderLedger::note_clash(LifeId finder, LifeId earlier, Instant asked_at) {
   Clash*& clash = own_clashes_[{finder, earlier}];
   if (clash == nullptr) {
     if (counts().clashes >= kMostKept - kMaxHeads * kMaxSlots) {
@@ -49,14 +49,14 @@ void Ledger::note_clash(LifeId finder, LifeId earlier, Instant asked_at) {
   if (std::atomic<bool>& displaced = (*this)[earlier].displaced; !displaced) displaced = true;
 }
 
-void Ledger::strike(LifeId life, std::span<const PoolBlock> blocks) {
+void HolderLedger::strike(LifeId life, std::span<const PoolBlock> blocks) {
   for (const PoolBlock block : blocks) {
     LifeId mine = life;
     holders_[block].compare_exchange_strong(mine, LifeId::kNone);
   }
 }
 
-std::vector<Owner> Ledger::owners() const {
+std::vector<Owner> HolderLedger::owners() const {
   std::vector<Owner> by_life(1);
   for (const Life& life : lives()) by_life.push_back(life.stands() ? life.owner() : Owner());
   std::vector<Owner> owners;
@@ -67,7 +67,7 @@ std::vector<Owner> Ledger::owners() const {
   return owners;
 }
 
-Breaches Ledger::breaches() const {
+Breaches HolderLedger::breaches() const {
   const auto or_never = [](Instant time) { return time == Instant() ? Instant::max() - 1s : time; };
   const auto end_of = [&](LifeId id) {
     return std::min(or_never((*this)[id].fenced_at), or_never((*this)[id].lapsed_at));

@@ -39,7 +39,7 @@ struct alignas(128) Life {
   // Another life's entry has replaced one of this life's, which must be made again before leaks are counted.
   alignas(64) std::atomic<bool> displaced;
 
-  // The conductor writes these.
+  // The coordinator writes these.
   std::atomic<Instant> lapsed_at;  // its process was killed, or it was last seen unfenced
   std::atomic<Instant> fenced_at;
   std::atomic<Instant> vacated_at;  // when its blocks count as room again
@@ -66,9 +66,9 @@ struct Breaches {
   uint64_t claims_taken = 0;   // lives that lost their claims with no fence
 };
 
-class Ledger {
+class HolderLedger {
  public:
-  explicit Ledger(BlockCount blocks, const std::string& path = {});
+  explicit HolderLedger(BlockCount blocks, const std::string& path = {});
 
   std::string path() const { return memory_.path(); }
   void populate() const { SharedMemory::populate(std::as_bytes(holders_)); }

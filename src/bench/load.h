@@ -25,8 +25,8 @@ class Load : public Holdings::Listener {
 };
 
 // The [[claim]] and [[phase]] tables.
-std::unique_ptr<Load> make_mix(const Job& job, const Demand& demand, Holdings& holdings);
+std::unique_ptr<Load> make_mix(const WorkerJob& job, const Demand& demand, Holdings& holdings);
 // The [trace] table.
-std::unique_ptr<Load> make_replay(const Job& job, Holdings& holdings);
+std::unique_ptr<Load> make_replay(const WorkerJob& job, Holdings& holdings);
 
 }  // namespace tenure::bench

@@ -7,10 +7,10 @@
 
 #include "base/text.h"
 #include "bench/collector.h"
-#include "bench/driver.h"
 #include "bench/records.h"
 #include "bench/search.h"
 #include "bench/table.h"
+#include "bench/worker_run.h"
 
 namespace tenure::bench {
 namespace {
@@ -24,7 +24,7 @@ struct Arguments {
   fs::path file;
   fs::path json;
   fs::path map;
-  Options options;
+  RunOptions options;
   std::string target = "tenure";
   std::string transport = "tcp";
   bool search = false;
@@ -171,9 +171,9 @@ int run_here(const Arguments& args, const Workload& workload) {
   }
   std::vector<Owner> table;
   const Trial trial = [&](const Workload& load) {
-    Conductor conductor(load, args.options);
-    Json report = make_report(load, conductor.run());
-    table = conductor.table();
+    Coordinator coordinator(load, args.options);
+    Json report = make_report(load, coordinator.run());
+    table = coordinator.table();
     return report;
   };
   Json report = args.search ? search_rate(workload, args.trial_seconds, trial) : trial(workload);
@@ -201,15 +201,15 @@ int run_part(const Arguments& args, const Workload& workload) {
         fmt::format("the cluster has {} blocks and the workload {}; correct [pool] size", config.blocks(),
                     workload.blocks));
   }
-  Conductor conductor(workload, args.options, part);
-  const Results results = conductor.run();
-  save_records(args.records, workload, target, part, results, conductor.ledger());
+  Coordinator coordinator(workload, args.options, part);
+  const Results results = coordinator.run();
+  save_records(args.records, workload, target, part, results, coordinator.ledger());
   for (const std::string& problem : results.problems) fmt::print("BROKEN: {}\n", problem);
   fmt::print("Wrote {}\n", args.records.string());
   if (target == Target::kTenure) {
     fmt::print("The workers hold their claims for --merge, for {:.0f} s or until Ctrl-C\n", args.linger);
     std::fflush(stdout);
-    conductor.linger(from_seconds(args.linger));
+    coordinator.linger(from_seconds(args.linger));
   }
   return results.problems.empty() ? 0 : 1;
 }

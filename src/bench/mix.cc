@@ -13,14 +13,14 @@ constexpr size_t kFillDepth = 32;
 
 class Mix : public Load {
  public:
-  Mix(const Job& job, const Demand& demand, Holdings& holdings)
+  Mix(const WorkerJob& job, const Demand& demand, Holdings& holdings)
       : workload_(job.workload),
         demand_(demand),
         holdings_(holdings),
         head_(workload_.head_of(job.worker)),
         arrivals_(workload_, demand, job.worker),
         targets_(workload_, demand, job.worker),
-        dice_(workload_.seed, Stream::kChoices, job.worker) {
+        random_(workload_.seed, Stream::kChoices, job.worker) {
     double most_claims = 0;
     for (size_t index = 0; index < workload_.kinds.size(); ++index) {
       const Kind& kind = workload_.kinds[index];
@@ -38,7 +38,7 @@ class Mix : public Load {
         if (!kinds_[kind].filled && (!next || progress(kind) < progress(*next))) next = kind;
       }
       if (!next) return false;
-      const Holdings::Wish wish = draw_wish(*next, dice_, Instant());
+      const Holdings::Wish wish = draw_wish(*next, random_, Instant());
       if (static_cast<double>(holdings_.holding(*next) + wish.blocks) > targets_.at(0s, 0, *next)) {
         kinds_[*next].filled = true;
       } else {
@@ -53,14 +53,14 @@ class Mix : public Load {
   void offer(Instant start, Duration time) override {
     running_ = time < demand_.end();
     for (size_t sent = 0; arrivals_.due() <= time && sent < kMostAtOnce; arrivals_.advance()) {
-      Dice dice = arrivals_.dice();
+      Random random = arrivals_.random();
       const Duration due = arrivals_.due();
       if (time - due < kLatest && holdings_.work_under_way() < kMostUnderWay) {
-        call(start, due, dice);
+        call(start, due, random);
         ++sent;
       } else {
-        const size_t kind = draw_kind(dice);
-        holdings_.miss(start + due, kind, dice.chance(0.5));
+        const size_t kind = draw_kind(random);
+        holdings_.miss(start + due, kind, random.chance(0.5));
       }
     }
     look_again_ = Duration::max();
@@ -92,7 +92,7 @@ class Mix : public Load {
     if (why != Outcome::kRefused || !running_) return;
     const WhenRefused next = workload_.kinds[wish.kind].when_refused;
     if (next == WhenRefused::kEvict && !kinds_[wish.kind].claims.empty()) {
-      evictions_[release_next(wish.kind, now(), dice_)] = wish;
+      evictions_[release_next(wish.kind, now(), random_)] = wish;
     } else if (next == WhenRefused::kRetry && !retrying_) {
       Holdings::Wish again = wish;
       again.due = now();
@@ -109,7 +109,7 @@ class Mix : public Load {
     holdings_.claim(again);
   }
 
-  void on_request(const Demanded& request) override {
+  void on_request(const BlocksWanted& request) override {
     if (!running_) return;
     const std::set<ClaimId> named(request.claims.begin(), request.claims.end());
     BlockCount given = 0;
@@ -117,7 +117,7 @@ class Mix : public Load {
       if (!workload_.kinds[kind].answers_requests) continue;
       if (!named.empty()) release_named(kind, named);
       while (named.empty() && given < request.amount && !kinds_[kind].claims.empty()) {
-        given += holdings_.size_of(release_next(kind, now(), dice_));
+        given += holdings_.size_of(release_next(kind, now(), random_));
       }
     }
   }
@@ -142,18 +142,18 @@ class Mix : public Load {
   // Skipped releases leave it short of its depth. A worker that has nothing to do must not spin.
   void keep_depth(Instant start, Duration time, size_t depth) {
     for (size_t tries = 2 * depth + 16; tries > 0 && holdings_.work_under_way() < depth; --tries) {
-      call(start, time, dice_);
+      call(start, time, random_);
     }
     if (holdings_.work_under_way() == 0) look_again_ = time + 1ms;
   }
 
-  void call(Instant start, Duration due, Dice& dice) {
-    const size_t kind = draw_kind(dice);
-    const Holdings::Wish wish = draw_wish(kind, dice, start + due);
+  void call(Instant start, Duration due, Random& random) {
+    const size_t kind = draw_kind(random);
+    const Holdings::Wish wish = draw_wish(kind, random, start + due);
     KindState& state = kinds_[kind];
     if (state.burst_left == 0) {
       const size_t phase = demand_.second_at(due).phase;
-      state.burst_left = dice.between(1, workload_.phases[phase].burst);
+      state.burst_left = random.between(1, workload_.phases[phase].burst);
       state.claiming = static_cast<double>(holdings_.holding(kind)) < targets_.at(due, phase, kind);
     }
     --state.burst_left;
@@ -162,12 +162,12 @@ class Mix : public Load {
     } else if (state.claims.empty()) {
       state.burst_left = 0;
     } else {
-      release_next(kind, wish.due, dice);
+      release_next(kind, wish.due, random);
     }
   }
 
-  ClaimId release_next(size_t kind, Instant due, Dice& dice) {
-    const ClaimId id = take(kinds_[kind].claims, workload_.kinds[kind].release, dice);
+  ClaimId release_next(size_t kind, Instant due, Random& random) {
+    const ClaimId id = take(kinds_[kind].claims, workload_.kinds[kind].release, random);
     holdings_.release(id, due, workload_.kinds[kind].read_back);
     return id;
   }
@@ -179,21 +179,21 @@ class Mix : public Load {
     });
   }
 
-  size_t draw_kind(Dice& dice) const {
-    const double point = dice.unit() * all_calls_;
+  size_t draw_kind(Random& random) const {
+    const double point = random.unit() * all_calls_;
     size_t kind = 0;
     while (kind + 1 < kinds_.size() && kinds_[kind].calls_through <= point) ++kind;
     return kind;
   }
 
-  Holdings::Wish draw_wish(size_t index, Dice& dice, Instant due) const {
+  Holdings::Wish draw_wish(size_t index, Random& random, Instant due) const {
     const Kind& kind = workload_.kinds[index];
-    return {due, dice.between(kind.min_blocks, kind.max_blocks), static_cast<uint16_t>(index),
-            dice.chance(kind.pinned), dice.chance(kind.touch_share)};
+    return {due, random.between(kind.min_blocks, kind.max_blocks), static_cast<uint16_t>(index),
+            random.chance(kind.pinned), random.chance(kind.touch_share)};
   }
 
-  static ClaimId take(std::deque<ClaimId>& claims, Victim victim, Dice& dice) {
-    if (victim == Victim::kRandom) std::swap(claims[dice.below(claims.size())], claims.back());
+  static ClaimId take(std::deque<ClaimId>& claims, Victim victim, Random& random) {
+    if (victim == Victim::kRandom) std::swap(claims[random.below(claims.size())], claims.back());
     const ClaimId id = victim == Victim::kOldest ? claims.front() : claims.back();
     victim == Victim::kOldest ? claims.pop_front() : claims.pop_back();
     return id;
@@ -205,7 +205,7 @@ class Mix : public Load {
   const Head head_;
   Arrivals arrivals_;
   const Targets targets_;
-  Dice dice_;  // for calls that no arrival brings
+  Random random_;  // for calls that no arrival brings
   std::vector<KindState> kinds_;
   double all_calls_ = 0;
   Duration look_again_{};
@@ -216,7 +216,7 @@ class Mix : public Load {
 
 }  // namespace
 
-std::unique_ptr<Load> make_mix(const Job& job, const Demand& demand, Holdings& holdings) {
+std::unique_ptr<Load> make_mix(const WorkerJob& job, const Demand& demand, Holdings& holdings) {
   return std::make_unique<Mix>(job, demand, holdings);
 }
 

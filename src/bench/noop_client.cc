@@ -6,7 +6,7 @@
 namespace tenure::bench {
 namespace {
 
-class NoopClient : public Client {
+class NoopClient : public TargetClient {
  public:
   void claim(ClaimId id, ClaimRequest /*request*/) override { answer(id, false, Outcome::kDone); }
   void release(ClaimId id, BlockCount /*blocks*/) override { answer(id, false, Outcome::kDone); }
@@ -23,6 +23,8 @@ class NoopClient : public Client {
 
 }  // namespace
 
-std::unique_ptr<Client> connect_noop(const Job& /*job*/) { return std::make_unique<NoopClient>(); }
+std::unique_ptr<TargetClient> connect_noop(const WorkerJob& /*job*/) {
+  return std::make_unique<NoopClient>();
+}
 
 }  // namespace tenure::bench

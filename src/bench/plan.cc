@@ -6,14 +6,14 @@ namespace tenure::bench {
 namespace {
 
 // A host is held down along with any part of it, and holds down all its parts.
-bool holds_down(const Workload& workload, const Blow& blow, Party party, uint32_t index) {
-  if (blow.target == party) return blow.index == index;
-  if (blow.target != Party::kHost && party != Party::kHost) return false;
+bool holds_down(const Workload& workload, const Injection& injection, Party party, uint32_t index) {
+  if (injection.target == party) return injection.index == index;
+  if (injection.target != Party::kHost && party != Party::kHost) return false;
   const auto head = [&](Party of, uint32_t at) -> std::optional<uint32_t> {
     if (of == Party::kManager || of == Party::kDevice) return std::nullopt;
     return of == Party::kWorker ? raw(workload.head_of(at)) : at;
   };
-  return head(blow.target, blow.index) == head(party, index);
+  return head(injection.target, injection.index) == head(party, index);
 }
 
 // Managers are all equally busy, and so are devices.
@@ -43,21 +43,23 @@ std::vector<std::pair<Duration, const Fault*>> occasions(const Workload& workloa
 
 }  // namespace
 
-std::vector<Blow> plan_faults(const Workload& workload, const Demand& demand) {
-  Dice dice(workload.seed, Stream::kFaults);
-  std::vector<Blow> plan;
-  std::vector<Blow> standing;
+std::vector<Injection> plan_faults(const Workload& workload, const Demand& demand) {
+  Random random(workload.seed, Stream::kFaults);
+  std::vector<Injection> plan;
+  std::vector<Injection> standing;
   for (const auto& occasion : occasions(workload, demand.end())) {
     const Duration time = occasion.first;
     const Fault& fault = *occasion.second;
-    std::erase_if(standing, [&](const Blow& blow) { return blow.until <= time; });
+    std::erase_if(standing, [&](const Injection& injection) { return injection.until <= time; });
 
     std::vector<uint32_t> open;
     for (uint32_t index = 0; index < workload.count_of(fault.target); ++index) {
-      const auto holds = [&](const Blow& blow) { return holds_down(workload, blow, fault.target, index); };
+      const auto holds = [&](const Injection& injection) {
+        return holds_down(workload, injection, fault.target, index);
+      };
       if (std::ranges::none_of(standing, holds)) open.push_back(index);
     }
-    dice.shuffle(open);
+    random.shuffle(open);
     if (fault.busiest) {
       std::ranges::stable_sort(open, std::greater(), [&](uint32_t index) {
         return busyness(workload, demand, time, fault.target, index);

@@ -6,7 +6,7 @@
 namespace tenure::bench {
 
 // One fault on one party.
-struct Blow {
+struct Injection {
   Action action{};
   Party target{};
   uint32_t index = 0;  // a head, or a worker counted over all hosts, or a manager, or a device
@@ -14,10 +14,10 @@ struct Blow {
   Duration until{};  // no later than the end of the run
 
   bool is_on_host_or_agent() const { return target == Party::kHost || target == Party::kAgent; }
-  bool operator==(const Blow&) const = default;
+  bool operator==(const Injection&) const = default;
 };
 
 // In order of `from`.
-std::vector<Blow> plan_faults(const Workload& workload, const Demand& demand);
+std::vector<Injection> plan_faults(const Workload& workload, const Demand& demand);
 
 }  // namespace tenure::bench

@@ -4,22 +4,22 @@ namespace tenure::bench {
 namespace {
 
 // What makes a call count as the slowest.
-Duration penalty(const Call& call, const Answer& answer) {
+Duration penalty(const TimedCall& call, const TargetAnswer& answer) {
   return std::max<Duration>(0s, kDefaultTimeout - (answer.at - call.sent));
 }
 
 }  // namespace
 
-Recorder::Recorder(const Job& job, const Demand& demand, const Board& board, const Ledger& ledger)
+Recorder::Recorder(const WorkerJob& job, const Demand& demand, const Board& board, const HolderLedger& ledger)
     : job_(job),
       demand_(demand),
       board_(board),
       ledger_(ledger),
-      cues_(board.cues()),
+      run_state_(board.run_state()),
       seat_(board.seat(job.worker)),
       head_(job.workload.head_of(job.worker)) {}
 
-void Recorder::claim(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) {
+void Recorder::claim(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) {
   const std::optional<Second> second = admit(call, answer, device);
   if (!second) return;
   Counts<Claims>& counts = board_.kind(job_.worker, second->phase, call.kind).counts;
@@ -39,7 +39,7 @@ void Recorder::claim(const Call& call, const Answer& answer, std::optional<Devic
   add_claim(call, *second, answer.at, penalty(call, answer));
 }
 
-void Recorder::release(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) {
+void Recorder::release(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) {
   const std::optional<Second> second = admit(call, answer, device);
   if (!second) return;
   const Duration extra = answer.outcome == Outcome::kDone ? 0s : penalty(call, answer);
@@ -56,9 +56,9 @@ void Recorder::count_requests(Instant time, const Counters& counters) {
   counted_ = counters;
 }
 
-std::optional<Second> Recorder::admit(const Call& call, const Answer& answer,
+std::optional<Second> Recorder::admit(const TimedCall& call, const TargetAnswer& answer,
                                       std::optional<DeviceIndex> device) {
-  const Instant start = cues_.start;
+  const Instant start = run_state_.start;
   if (call.due < start) return std::nullopt;
   const Second second = demand_.second_at(call.due - start);
   Counts<Total>& when_due = board_.phase(job_.worker, second.phase).counts;
@@ -78,7 +78,7 @@ std::optional<Second> Recorder::admit(const Call& call, const Answer& answer,
 }
 
 // A worker has rejoined once the pool answers a call that it sent after the fault let go.
-bool Recorder::is_astray(const Call& call, const Answer& answer) {
+bool Recorder::is_astray(const TimedCall& call, const TargetAnswer& answer) {
   const Instant upset = std::max(seat_.clear_at.load(), fenced_at_);
   if (upset > rejoined_at_) {
     const bool answered = answer.outcome == Outcome::kDone || answer.outcome == Outcome::kRefused;
@@ -89,32 +89,33 @@ bool Recorder::is_astray(const Call& call, const Answer& answer) {
 }
 
 // A refusal is the answer of the devices that are up, if any is. A call with no answer may have gone to any.
-bool Recorder::met_outage(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) const {
+bool Recorder::met_outage(const TimedCall& call, const TargetAnswer& answer,
+                          std::optional<DeviceIndex> device) const {
   const auto overlaps = [&](const Outage& outage) { return outage.overlaps(call.due, answer.at); };
-  if (device) return overlaps(cues_.outages[raw(*device)]);
-  const auto outages = std::span(cues_.outages).first(job_.device_blocks.size());
+  if (device) return overlaps(run_state_.outages[raw(*device)]);
+  const auto outages = std::span(run_state_.outages).first(job_.device_blocks.size());
   if (answer.outcome == Outcome::kRefused && had_room(call)) return std::ranges::all_of(outages, overlaps);
   return std::ranges::any_of(outages, overlaps);
 }
 
-// Summing all the lives is dear, so it only confirms what the conductor's recent sum suggests.
-bool Recorder::had_room(const Call& call) const {
+// Summing all the lives is dear, so it only confirms what the coordinator's recent sum suggests.
+bool Recorder::had_room(const TimedCall& call) const {
   const BlockCount needed =
       call.blocks + job_.workload.blocks / (job_.workload.kinds[call.kind].contiguous ? 10 : 100);
-  return cues_.room > needed && count_room(ledger_, cues_, job_.device_blocks) > needed;
+  return run_state_.room > needed && count_room(ledger_, run_state_, job_.device_blocks) > needed;
 }
 
-void Recorder::add_claim(const Call& call, Second second, Instant answered, Duration extra) {
+void Recorder::add_claim(const TimedCall& call, Second second, Instant answered, Duration extra) {
   const Duration latency = answered - call.due + extra;
   board_.kind(job_.worker, second.phase, call.kind).claim.add(latency);
   board_.phase(job_.worker, second.phase).claim_from_send.add(answered - call.sent + extra);
-  const uint32_t current = demand_.second_at(answered - cues_.start.load()).index;
+  const uint32_t current = demand_.second_at(answered - run_state_.start.load()).index;
   const uint32_t oldest_open = current - std::min(current, Board::kSecondsOpen);
   board_.second(job_.worker, std::max(second.index, oldest_open)).add(latency);
 }
 
 Counts<Total>& Recorder::totals_at(Instant time) {
-  const Instant start = cues_.start;
+  const Instant start = run_state_.start;
   if (time < start || time - start >= demand_.end()) return outside_;
   return board_.phase(job_.worker, demand_.second_at(time - start).phase).counts;
 }

@@ -7,7 +7,7 @@
 
 namespace tenure::bench {
 
-struct Call {
+struct TimedCall {
   Instant due;
   Instant sent;
   uint32_t blocks = 0;
@@ -17,11 +17,11 @@ struct Call {
 
 class Recorder {
  public:
-  Recorder(const Job& job, const Demand& demand, const Board& board, const Ledger& ledger);
+  Recorder(const WorkerJob& job, const Demand& demand, const Board& board, const HolderLedger& ledger);
 
   // `device` is the one that the call went to, if that is known.
-  void claim(const Call& call, const Answer& answer, std::optional<DeviceIndex> device);
-  void release(const Call& call, const Answer& answer, std::optional<DeviceIndex> device);
+  void claim(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device);
+  void release(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device);
   void streamed(Instant time, uint64_t bytes);
   // Gives the phase at `time` what the counters have gained.
   void count_requests(Instant time, const Counters& counters);
@@ -33,19 +33,20 @@ class Recorder {
 
  private:
   // Counts the call as an operation, and gives its second if it belongs in the latencies.
-  std::optional<Second> admit(const Call& call, const Answer& answer, std::optional<DeviceIndex> device);
-  bool is_astray(const Call& call, const Answer& answer);
-  bool met_outage(const Call& call, const Answer& answer, std::optional<DeviceIndex> device) const;
-  bool had_room(const Call& call) const;
-  void add_claim(const Call& call, Second second, Instant answered, Duration extra);
+  std::optional<Second> admit(const TimedCall& call, const TargetAnswer& answer,
+                              std::optional<DeviceIndex> device);
+  bool is_astray(const TimedCall& call, const TargetAnswer& answer);
+  bool met_outage(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) const;
+  bool had_room(const TimedCall& call) const;
+  void add_claim(const TimedCall& call, Second second, Instant answered, Duration extra);
   Counts<Total>& totals_at(Instant time);
 
-  const Job& job_;
+  const WorkerJob& job_;
   const Demand& demand_;
   const Board& board_;
-  const Ledger& ledger_;
-  const Cues& cues_;
-  const Seat& seat_;
+  const HolderLedger& ledger_;
+  const RunState& run_state_;
+  const WorkerState& seat_;
   const Head head_;
 
   Instant fenced_at_;

@@ -124,7 +124,7 @@ bool was_fenced(const LifeRecord& record, const PoolView& pool, const Harm& harm
          (record.given_up && contains(harm.wiped, record.name.device));
 }
 
-void add_life(Ledger& ledger, const LifeRecord& record, const PoolView& pool) {
+void add_life(HolderLedger& ledger, const LifeRecord& record, const PoolView& pool) {
   const LifeId id = ledger.begin(record.name);
   ledger[id].given_up = record.given_up;
   std::vector<PoolBlock> blocks;
@@ -153,7 +153,7 @@ std::vector<HostFence> last_fences(const PoolView& pool, DeviceTime start, const
 }  // namespace
 
 void save_records(const std::filesystem::path& file, const Workload& workload, Target target,
-                  const Part& part, const Results& results, const Ledger& ledger) {
+                  const Part& part, const Results& results, const HolderLedger& ledger) {
   Records records{kVersion,   workload.name, workload.seed, target, part.start.time_since_epoch().count(),
                   part.heads, results};
   for (const Life& life : ledger.lives()) records.lives.push_back({life.name, life.given_up});
@@ -192,7 +192,7 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
   Results sum{.phases = std::vector<PhaseResult>(workload.phases.size()),
               .seconds = std::vector<Histogram>(Demand(workload).seconds()),
               .room_judged = false};
-  Ledger ledger(workload.blocks);
+  HolderLedger ledger(workload.blocks);
   BlockCount clashed = 0;  // within one machine
   std::vector<Head> heard;
   std::optional<std::pair<Target, int64_t>> run;

@@ -2,12 +2,12 @@
 // docs/formats/bench-records.md describes the file.
 #pragma once
 
-#include "bench/conductor.h"
+#include "bench/coordinator.h"
 
 namespace tenure::bench {
 
 void save_records(const std::filesystem::path& file, const Workload& workload, Target target,
-                  const Part& part, const Results& results, const Ledger& ledger);
+                  const Part& part, const Results& results, const HolderLedger& ledger);
 
 // The faults were the operator's, who says whom they hit.
 struct Harm {

@@ -23,7 +23,7 @@ class Merge : public testing::Test {
   }
 
   void save_host_1(const std::vector<PoolBlock>& blocks, Instant wrote_at = {}) const {
-    Ledger ledger(workload.blocks);
+    HolderLedger ledger(workload.blocks);
     ledger.enter(ledger.begin({.worker = 1, .incarnation = Incarnation{1}, .head = Head{1}}), blocks);
     ledger.lives()[0].wrote_at = wrote_at;
     Results results{.phases = {{.kinds = {{}}}}, .seconds = {{}}};

@@ -9,13 +9,13 @@ namespace {
 
 class Replay : public Load {
  public:
-  Replay(const Job& job, Holdings& holdings)
+  Replay(const WorkerJob& job, Holdings& holdings)
       : requests_(job.workload.requests.at(0)),
         holdings_(holdings),
         blocks_(job.workload.kinds[0].min_blocks),
         capacity_(ids_per_worker(job.workload)) {
     size_t ids = 0;
-    for (const Request& request : requests_) ids += request.ids.size();
+    for (const TraceRequest& request : requests_) ids += request.ids.size();
     by_id_.reserve(std::min(ids, capacity_));
     holdings.listen(*this, std::min(ids, capacity_));
   }
@@ -90,7 +90,7 @@ class Replay : public Load {
     position_ = 0;
   }
 
-  const std::vector<Request>& requests_;
+  const std::vector<TraceRequest>& requests_;
   Holdings& holdings_;
   const uint32_t blocks_;
   const size_t capacity_;
@@ -103,7 +103,7 @@ class Replay : public Load {
 
 }  // namespace
 
-std::unique_ptr<Load> make_replay(const Job& job, Holdings& holdings) {
+std::unique_ptr<Load> make_replay(const WorkerJob& job, Holdings& holdings) {
   return std::make_unique<Replay>(job, holdings);
 }
 

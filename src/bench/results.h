@@ -1,8 +1,8 @@
 // What a run found, in a form that can be added to other machines' findings.
 #pragma once
 
-#include "bench/crew.h"
 #include "bench/ledger.h"
+#include "bench/processes.h"
 #include "protocol/records.h"
 
 namespace tenure::bench {

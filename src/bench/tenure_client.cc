@@ -32,9 +32,9 @@ Outcome outcome_of(const Result<T>& result) {
   }
 }
 
-class TenureClient : public Client {
+class TenureClient : public TargetClient {
  public:
-  explicit TenureClient(const Job& job)
+  explicit TenureClient(const WorkerJob& job)
       : worker_(connect({.directory = job.dir,
                          .head = raw(job.workload.head_of(job.worker)),
                          .name = "bench-" + std::to_string(job.worker),
@@ -99,7 +99,7 @@ class TenureClient : public Client {
  private:
   void hear(const ReleaseRequest& request) {
     const std::set<uint64_t> named(request.claims.begin(), request.claims.end());
-    Demanded demanded{request.amount};
+    BlocksWanted demanded{request.amount};
     for (ClaimId id = 0; id < claims_.size() && !named.empty(); ++id) {
       if (named.contains(claims_[id].id())) demanded.claims.push_back(id);
     }
@@ -117,6 +117,8 @@ class TenureClient : public Client {
 
 }  // namespace
 
-std::unique_ptr<Client> connect_tenure(const Job& job) { return std::make_unique<TenureClient>(job); }
+std::unique_ptr<TargetClient> connect_tenure(const WorkerJob& job) {
+  return std::make_unique<TenureClient>(job);
+}
 
 }  // namespace tenure::bench

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "bench/client.h"
-#include "bench/rig.h"
+#include "bench/testbed.h"
 #include "cluster/address.h"
 #include "cluster/runtime_folder.h"
 
@@ -65,9 +65,9 @@ Response command(const Connection& connection, const char* format, Arguments... 
   return checked_response(connection, redisCommand(connection.get(), format, arguments...));
 }
 
-class ValkeyClient : public Client {
+class ValkeyClient : public TargetClient {
  public:
-  explicit ValkeyClient(const Job& job)
+  explicit ValkeyClient(const WorkerJob& job)
       : connection_(dial(job.address)),
         blocks_(job.workload.blocks),
         slot_(job.workload.slot_of(job.worker)) {
@@ -143,17 +143,17 @@ class ValkeyClient : public Client {
   uint64_t requests_ = 0;
 };
 
-class ValkeyRig : public Rig {
+class ValkeyTestbed : public Testbed {
  public:
-  explicit ValkeyRig(const Venue& venue) : workload_(venue.workload), address_(picker_->pick()) {
+  explicit ValkeyTestbed(const RunContext& context) : workload_(context.workload), address_(picker_->pick()) {
     // 8 was its best on 32 cores. Its threads spin, so on a small machine it is better off with few.
-    const unsigned threads = venue.options.threads != 0
-                                 ? venue.options.threads
+    const unsigned threads = context.options.threads != 0
+                                 ? context.options.threads
                                  : std::clamp(std::thread::hardware_concurrency() / 4, 1U, 8U);
-    venue.crew.enlist(
+    context.processes.enlist(
         {Party::kDevice, 0},
         {"valkey-server", "--bind", "127.0.0.1", "--port",
-         std::to_string(cluster::parse_address(address_).port), "--dir", venue.folder, "--save", "",
+         std::to_string(cluster::parse_address(address_).port), "--dir", context.folder, "--save", "",
          "--appendonly", "no", "--io-threads", std::to_string(threads), "--latency-tracking", "no",
          "--busy-reply-threshold", "600000", "--maxclients", std::to_string(workload_.workers() + 8)});
   }
@@ -167,7 +167,7 @@ class ValkeyRig : public Rig {
     return true;
   }
 
-  void describe(Job& job) const override { job.address = address_; }
+  void describe(WorkerJob& job) const override { job.address = address_; }
 
   std::optional<std::vector<Owner>> table() override {
     std::vector<Owner> owners(workload_.blocks);
@@ -190,8 +190,12 @@ class ValkeyRig : public Rig {
 
 }  // namespace
 
-std::unique_ptr<Client> connect_valkey(const Job& job) { return std::make_unique<ValkeyClient>(job); }
-std::unique_ptr<Rig> start_valkey(const Venue& venue) { return std::make_unique<ValkeyRig>(venue); }
+std::unique_ptr<TargetClient> connect_valkey(const WorkerJob& job) {
+  return std::make_unique<ValkeyClient>(job);
+}
+std::unique_ptr<Testbed> start_valkey(const RunContext& context) {
+  return std::make_unique<ValkeyTestbed>(context);
+}
 
 void check_fits_valkey(const Workload& workload) {
   for (const Kind& kind : workload.kinds) {

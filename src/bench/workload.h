@@ -61,7 +61,7 @@ struct Fault {
   double every = 0;
 };
 
-struct Request {
+struct TraceRequest {
   double at = 0;  // seconds from the start
   std::vector<uint64_t> ids;
 };
@@ -82,7 +82,7 @@ struct Workload {
   std::vector<Phase> phases;
   std::vector<Fault> faults;
   bool replays = false;
-  std::vector<std::vector<Request>> requests;  // by worker, each in order of time
+  std::vector<std::vector<TraceRequest>> requests;  // by worker, each in order of time
 
   uint32_t workers() const { return hosts * workers_per_host; }
   Head head_of(uint32_t worker) const { return static_cast<Head>(worker / workers_per_host); }

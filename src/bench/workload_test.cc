@@ -114,12 +114,13 @@ TEST_F(WorkloadFile, ATracesRequestsGoByTheirSecondIdAndFallWithinTheirTick) {
   const Workload workload = load(kRack + kTrace, trace + "\n");
   EXPECT_EQ(ids_per_worker(workload), 16);
   EXPECT_EQ(workload.requests[0].size() + workload.requests[1].size(), 40);
-  for (const std::vector<Request>& requests : workload.requests) {
+  for (const std::vector<TraceRequest>& requests : workload.requests) {
     EXPECT_FALSE(requests.empty());
-    EXPECT_TRUE(std::ranges::is_sorted(requests, {}, &Request::at));
-    for (const Request& request : requests) {
+    EXPECT_TRUE(std::ranges::is_sorted(requests, {}, &TraceRequest::at));
+    for (const TraceRequest& request : requests) {
       EXPECT_EQ(static_cast<uint64_t>(request.at), request.ids[0] / 20);
-      EXPECT_EQ(std::ranges::count(requests, request.ids[1], [](const Request& r) { return r.ids[1]; }), 4);
+      EXPECT_EQ(std::ranges::count(requests, request.ids[1], [](const TraceRequest& r) { return r.ids[1]; }),
+                4);
     }
   }
 }

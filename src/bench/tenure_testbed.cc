@@ -3,8 +3,8 @@
 
 #include "bench/auditor.h"
 #include "bench/fence_log.h"
-#include "bench/rig.h"
 #include "bench/table.h"
+#include "bench/testbed.h"
 #include "net/cuts.h"
 
 namespace tenure::bench {
@@ -31,16 +31,16 @@ void empty_folder(const fs::path& folder) {
   }
 }
 
-class TenureRig : public Rig {
+class TenureTestbed : public Testbed {
  public:
-  explicit TenureRig(const Venue& venue)
-      : venue_(venue),
-        config_(create_cluster(venue)),
-        cuts_(venue.folder / "cuts"),
-        pool_(venue.loop, config_),
+  explicit TenureTestbed(const RunContext& context)
+      : context_(context),
+        config_(create_cluster(context)),
+        cuts_(context.folder / "cuts"),
+        pool_(context.loop, config_),
         devices_(config_.devices.size()) {
     // A device that watches for cuts does a little more work.
-    const bool cuts = std::ranges::count(venue.workload.faults, Action::kCut, &Fault::action) > 0;
+    const bool cuts = std::ranges::count(context.workload.faults, Action::kCut, &Fault::action) > 0;
     for (uint32_t index = 0; index < devices_.size(); ++index) {
       enlist({Party::kDevice, index}, "pool", "--index", cuts);
       devices_[index].watch = watch(static_cast<DeviceIndex>(index)).in_background();
@@ -59,32 +59,32 @@ class TenureRig : public Rig {
     enlist_all(Party::kAgent, "agent", "--head");
     return all_devices([this](const control::Heads& heads) {
       return std::ranges::count_if(heads.records, &Tenancy<Incarnation>::is_live, &HeadRecord::tenancy) ==
-             venue_.workload.hosts;
+             context_.workload.hosts;
     });
   }
 
-  void describe(Job& job) const override { describe_cluster(config_, job); }
+  void describe(WorkerJob& job) const override { describe_cluster(config_, job); }
 
-  bool suffers(const Blow& /*blow*/) const override { return true; }
+  bool suffers(const Injection& /*injection*/) const override { return true; }
 
-  void inflict(const Blow& blow, Instant time) override {
-    strikes_.push_back({blow, time});
-    if (blow.action == Action::kCut) switch_of(blow) = true;
-    if (blow.action == Action::kFence) order_ban(blow, true);
-    if (blow.action == Action::kKill && blow.target == Party::kHost) {
-      empty_folder(config_.host(static_cast<Head>(blow.index)).run);
+  void inflict(const Injection& injection, Instant time) override {
+    strikes_.push_back({injection, time});
+    if (injection.action == Action::kCut) switch_of(injection) = true;
+    if (injection.action == Action::kFence) order_ban(injection, true);
+    if (injection.action == Action::kKill && injection.target == Party::kHost) {
+      empty_folder(config_.host(static_cast<Head>(injection.index)).run);
     }
-    if (blow.target == Party::kDevice) devices_[blow.index].relieved_at = Instant::max();
+    if (injection.target == Party::kDevice) devices_[injection.index].relieved_at = Instant::max();
   }
 
-  void relieve(const Blow& blow) override {
-    if (blow.action == Action::kCut) switch_of(blow) = false;
-    if (blow.action == Action::kFence) order_ban(blow, false);
-    if (blow.action == Action::kWipe) wipe(blow);
-    if (blow.target == Party::kDevice) {
-      devices_[blow.index].relieved_at = now();
+  void relieve(const Injection& injection) override {
+    if (injection.action == Action::kCut) switch_of(injection) = false;
+    if (injection.action == Action::kFence) order_ban(injection, false);
+    if (injection.action == Action::kWipe) wipe(injection);
+    if (injection.target == Party::kDevice) {
+      devices_[injection.index].relieved_at = now();
     } else {
-      strike_of(blow).until = now();
+      strike_of(injection).until = now();
     }
   }
 
@@ -96,18 +96,18 @@ class TenureRig : public Rig {
   }
 
   bool settled() const override {
-    return fences_.all_swept() && std::ranges::none_of(venue_.board.cues().outages, &Outage::lasts) &&
+    return fences_.all_swept() && std::ranges::none_of(context_.board.run_state().outages, &Outage::lasts) &&
            std::ranges::none_of(bans_, [](const auto& ban) { return ban.second.task.running(); });
   }
 
   std::optional<std::vector<Owner>> table() override {
-    return read_owners(venue_.loop, pool_, devices_.size());
+    return read_owners(context_.loop, pool_, devices_.size());
   }
 
   void conclude(Results& results) override {
     for (size_t index = 0; index < devices_.size(); ++index) {
       devices_[index].watch = {};
-      venue_.loop.run(read_heads(static_cast<DeviceIndex>(index)));
+      context_.loop.run(read_heads(static_cast<DeviceIndex>(index)));
     }
     results.fences = fences_.judge(strikes_);
     auditor_.conclude(results);
@@ -125,65 +125,65 @@ class TenureRig : public Rig {
     Task<> task;
   };
 
-  void enlist(Member member, const char* command, const char* option, bool cuts = false) {
+  void enlist(ProcessName member, const char* command, const char* option, bool cuts = false) {
     std::vector<std::string> argv{cluster::own_executable().replace_filename("tenure"),
                                   command,
                                   "--dir",
                                   config_.dir,
                                   option,
                                   std::to_string(member.index)};
-    if (cuts) argv.insert(argv.end(), {"--cuts", venue_.folder / "cuts"});
-    venue_.crew.enlist(member, argv);
+    if (cuts) argv.insert(argv.end(), {"--cuts", context_.folder / "cuts"});
+    context_.processes.enlist(member, argv);
   }
 
   void enlist_all(Party party, const char* command, const char* option) {
-    for (uint32_t index = 0; index < venue_.workload.count_of(party); ++index) {
-      if (!venue_.crew.has({party, index})) enlist({party, index}, command, option);
+    for (uint32_t index = 0; index < context_.workload.count_of(party); ++index) {
+      if (!context_.processes.has({party, index})) enlist({party, index}, command, option);
     }
   }
 
   Task<> watch(DeviceIndex index) {
     for (;;) {
       co_await read_heads(index);
-      co_await sleep(venue_.loop, kReadEvery);
+      co_await sleep(context_.loop, kReadEvery);
     }
   }
 
   Task<> read_heads(DeviceIndex index) {
     Device& device = devices_[raw(index)];
-    Outage& outage = venue_.board.cues().outages[raw(index)];
+    Outage& outage = context_.board.run_state().outages[raw(index)];
     const uint32_t wipes = outage.wipes;
     const Instant asked = now();
     device.heads = co_await pool_.heads(index);
     if (!device.heads.ok() || wipes != outage.wipes) co_return;
     fences_.observe(index, device.heads, asked);
-    fences_.mark(venue_.ledger);
+    fences_.mark(context_.ledger);
     if (device.relieved_at == Instant::max() || device.heads.header.admitting == 0) co_return;
     auditor_.follow(index, config_.devices[raw(index)].log);
     if (!outage.lasts() || asked < device.relieved_at) co_return;
     outage.until = now();
-    for (Strike& strike : strikes_) {
-      if (strike.blow.target == Party::kDevice && strike.blow.index == raw(index)) {
+    for (PastInjection& strike : strikes_) {
+      if (strike.injection.target == Party::kDevice && strike.injection.index == raw(index)) {
         strike.until = std::min(strike.until, now());
       }
     }
   }
 
   // The disk goes as late as it can, so that the audit has the time to finish with it.
-  void wipe(const Blow& blow) {
-    const auto index = static_cast<DeviceIndex>(blow.index);
+  void wipe(const Injection& injection) {
+    const auto index = static_cast<DeviceIndex>(injection.index);
     auditor_.finish(index);
-    fs::remove(config_.devices[blow.index].memory);
-    fs::remove_all(config_.devices[blow.index].log);
+    fs::remove(config_.devices[injection.index].memory);
+    fs::remove_all(config_.devices[injection.index].log);
     fences_.wipe(index, now());
-    fences_.mark(venue_.ledger);
-    ++venue_.board.cues().outages[blow.index].wipes;
+    fences_.mark(context_.ledger);
+    ++context_.board.run_state().outages[injection.index].wipes;
   }
 
-  void order_ban(const Blow& blow, bool banned) {
-    Ban& ban = bans_[blow.index];
+  void order_ban(const Injection& injection, bool banned) {
+    Ban& ban = bans_[injection.index];
     ban.wanted = banned;
-    ban.task = set_ban(std::move(ban.task), static_cast<Head>(blow.index), banned).in_background();
+    ban.task = set_ban(std::move(ban.task), static_cast<Head>(injection.index), banned).in_background();
   }
 
   // A change that is not complete may yet be lost with a device, so it is repeated while it is wanted.
@@ -197,34 +197,36 @@ class TenureRig : public Rig {
     }
   }
 
-  net::Cuts::Switch& switch_of(const Blow& blow) {
-    switch (blow.target) {
+  net::Cuts::Switch& switch_of(const Injection& injection) {
+    switch (injection.target) {
       case Party::kHost:
-        return cuts_.host(static_cast<Head>(blow.index));
+        return cuts_.host(static_cast<Head>(injection.index));
       case Party::kAgent:
-        return cuts_.agent(static_cast<Head>(blow.index));
+        return cuts_.agent(static_cast<Head>(injection.index));
       case Party::kManager:
-        return cuts_.manager(blow.index);
+        return cuts_.manager(injection.index);
       case Party::kDevice:
-        return cuts_.device(static_cast<DeviceIndex>(blow.index));
+        return cuts_.device(static_cast<DeviceIndex>(injection.index));
       default:  // a worker that is still joining gets another slot, and the switch must be found again
         const Slot slot =
-            cut_slots_.try_emplace({blow.index, blow.from}, venue_.board.seat(blow.index).slot).first->second;
-        return cuts_.worker(venue_.workload.head_of(blow.index), slot);
+            cut_slots_
+                .try_emplace({injection.index, injection.from}, context_.board.seat(injection.index).slot)
+                .first->second;
+        return cuts_.worker(context_.workload.head_of(injection.index), slot);
     }
   }
 
-  Strike& strike_of(const Blow& blow) {
-    return *std::ranges::find(strikes_.rbegin(), strikes_.rend(), blow, &Strike::blow);
+  PastInjection& strike_of(const Injection& injection) {
+    return *std::ranges::find(strikes_.rbegin(), strikes_.rend(), injection, &PastInjection::injection);
   }
 
-  const Venue venue_;
+  const RunContext context_;
   const cluster::Config config_;
   const net::Cuts cuts_;
   control::Operator pool_;
   FenceLog fences_;
   Auditor auditor_;
-  std::vector<Strike> strikes_;
+  std::vector<PastInjection> strikes_;
   std::map<std::pair<uint32_t, Duration>, Slot> cut_slots_;
   std::map<uint32_t, Ban> bans_;  // by head
   std::vector<Device> devices_;
@@ -232,6 +234,8 @@ class TenureRig : public Rig {
 
 }  // namespace
 
-std::unique_ptr<Rig> start_tenure(const Venue& venue) { return std::make_unique<TenureRig>(venue); }
+std::unique_ptr<Testbed> start_tenure(const RunContext& context) {
+  return std::make_unique<TenureTestbed>(context);
+}
 
 }  // namespace tenure::bench

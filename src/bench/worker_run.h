@@ -5,9 +5,9 @@
 
 namespace tenure::bench {
 
-class Driver {
+class WorkerRun {
  public:
-  Driver(const Job& job, Client& client, const Board& board, Ledger& ledger);
+  WorkerRun(const WorkerJob& job, TargetClient& client, const Board& board, HolderLedger& ledger);
 
   // Returns when the board says to quit.
   void run();
@@ -21,10 +21,10 @@ class Driver {
   // Waits for answers or for `until`. A worker that finds it has woken from a fault writes first of all.
   void wait(Instant until);
 
-  const Job& job_;
-  Client& client_;
-  const Cues& cues_;
-  Seat& seat_;
+  const WorkerJob& job_;
+  TargetClient& client_;
+  const RunState& run_state_;
+  WorkerState& seat_;
   const Demand demand_;
   Recorder recorder_;
   Holdings holdings_;
@@ -34,6 +34,6 @@ class Driver {
 };
 
 // What `tenure-bench --worker FILE` does.
-void run_worker(const Job& job);
+void run_worker(const WorkerJob& job);
 
 }  // namespace tenure::bench

@@ -1,4 +1,4 @@
-#include "bench/conductor.h"
+#include "bench/coordinator.h"
 
 #include <fmt/core.h>
 
@@ -17,22 +17,22 @@ constexpr Duration kStartLimit = 300s;
 constexpr Duration kDrainLimit = 2 * kDefaultTimeout + 10s;
 constexpr Duration kSettleLimit = kReclaimLimit + 5s;
 
-std::unique_ptr<Rig> start_rig(const Venue& venue) {
-  switch (venue.options.target) {
+std::unique_ptr<Testbed> start_testbed(const RunContext& context) {
+  switch (context.options.target) {
     case Target::kTenure:
-      return start_tenure(venue);
+      return start_tenure(context);
     case Target::kValkey:
-      return start_valkey(venue);
+      return start_valkey(context);
     case Target::kEcho:
-      return start_echo(venue);
+      return start_echo(context);
     default:
-      return std::make_unique<Rig>();
+      return std::make_unique<Testbed>();
   }
 }
 
 }  // namespace
 
-Conductor::Conductor(const Workload& workload, const Options& options, std::optional<Part> part)
+Coordinator::Coordinator(const Workload& workload, const RunOptions& options, std::optional<Part> part)
     : workload_(workload),
       options_(options),
       part_(std::move(part)),
@@ -40,31 +40,31 @@ Conductor::Conductor(const Workload& workload, const Options& options, std::opti
       scratch_(options.keep),
       board_(workload),
       ledger_(workload.blocks),
-      crew_(scratch_.path(), part_ ? 0 : options.server_cores),
-      venue_{workload_, options_, scratch_.path(), loop_, crew_, board_, ledger_},
-      rig_(part_ ? std::make_unique<Rig>() : start_rig(venue_)) {
+      processes_(scratch_.path(), part_ ? 0 : options.server_cores),
+      context_{workload_, options_, scratch_.path(), loop_, processes_, board_, ledger_},
+      testbed_(part_ ? std::make_unique<Testbed>() : start_testbed(context_)) {
   for (uint32_t worker = 0; worker < workload.workers(); ++worker) {
     if (!part_ || std::ranges::count(part_->heads, workload.head_of(worker)) > 0) workers_.push_back(worker);
   }
 }
 
-Results Conductor::run() {
+Results Coordinator::run() {
   show_status("starting");
-  if (!wait(now() + kStartLimit, [this] { return rig_->ready(); })) {
+  if (!wait(now() + kStartLimit, [this] { return testbed_->ready(); })) {
     throw std::runtime_error("the servers did not come up");
   }
-  if (part_) board_.cues().start = local_time(part_->start);
+  if (part_) board_.run_state().start = local_time(part_->start);
   start_workers();
   show_status("filling the pool");
   const bool late = part_ && local_time(part_->start) < now();
   const bool filled = wait(part_ ? local_time(part_->start) : now() + kStartLimit,
                            [this] { return workers_are(Stage::kFilled); });
   if (!filled && !part_) throw std::runtime_error("the workers did not finish filling the pool");
-  if (!part_) board_.cues().start = now() + 200ms;
+  if (!part_) board_.run_state().start = now() + 200ms;
 
-  const Instant start = board_.cues().start;
-  Injector injector(venue_, *rig_, part_ ? std::vector<Blow>() : plan_faults(workload_, demand_));
-  Collector collector(venue_, demand_, *rig_, workers_);
+  const Instant start = board_.run_state().start;
+  Injector injector(context_, *testbed_, part_ ? std::vector<Injection>() : plan_faults(workload_, demand_));
+  Collector collector(context_, demand_, *testbed_, workers_);
   ReserveUse reserves;
   for (Duration due{}; due != Duration::max(); due = std::min(injector.next_due(), collector.next_due())) {
     turn(start + due);
@@ -90,23 +90,23 @@ Results Conductor::run() {
   return results;
 }
 
-void Conductor::linger(Duration limit) {
+void Coordinator::linger(Duration limit) {
   try {
     wait(now() + limit, [] { return false; });
   } catch (const Interrupted&) {  // NOLINT(bugprone-empty-catch): a signal is the usual end
   }
-  board_.cues().quit = true;
-  crew_.wait_for_all(kDefaultTimeout + 1s);
+  board_.run_state().quit = true;
+  processes_.wait_for_all(kDefaultTimeout + 1s);
 }
 
-void Conductor::start_workers() {
-  Job job{.workload = workload_,
-          .target = options_.target,
-          .board = board_.path(),
-          .ledger = ledger_.path(),
-          .device_blocks = {workload_.blocks},
-          .reserve = options_.reserve};
-  part_ ? describe_cluster(cluster::load_config(part_->dir), job) : rig_->describe(job);
+void Coordinator::start_workers() {
+  WorkerJob job{.workload = workload_,
+                .target = options_.target,
+                .board = board_.path(),
+                .ledger = ledger_.path(),
+                .device_blocks = {workload_.blocks},
+                .reserve = options_.reserve};
+  part_ ? describe_cluster(cluster::load_config(part_->dir), job) : testbed_->describe(job);
   if (job.target != Target::kTenure) job.device_blocks = {workload_.blocks};
   device_blocks_ = job.device_blocks;
   for (const uint32_t worker : workers_) {
@@ -114,40 +114,40 @@ void Conductor::start_workers() {
     if (workload_.replays) job.workload.requests = {workload_.requests[worker]};
     const std::filesystem::path file = scratch_.path() / fmt::format("worker-{}.json", worker);
     save_job(file, job);
-    crew_.enlist({Party::kWorker, worker}, {cluster::own_executable(), "--worker", file});
+    processes_.enlist({Party::kWorker, worker}, {cluster::own_executable(), "--worker", file});
     turn(now());
   }
 }
 
 // Sweeps and releases that outlived their calls may still be going on, so a difference must last to count.
-void Conductor::settle(Results& results) {
+void Coordinator::settle(Results& results) {
   const Instant limit = now() + kSettleLimit;
   do {
-    wait(limit, [this] { return rig_->settled(); });
-    table_ = rig_->table().value_or(std::vector<Owner>());
+    wait(limit, [this] { return testbed_->settled(); });
+    table_ = testbed_->table().value_or(std::vector<Owner>());
     results.leaked_blocks = table_.empty() ? 0 : count_leaks(table_, ledger_.owners());
-  } while ((results.leaked_blocks > 0 || !rig_->settled()) && now() < limit &&
+  } while ((results.leaked_blocks > 0 || !testbed_->settled()) && now() < limit &&
            !wait(now() + 250ms, [] { return false; }));
-  rig_->conclude(results);
+  testbed_->conclude(results);
   results.breaches = ledger_.breaches();
-  crew_.check();
+  processes_.check();
 }
 
-BlockCount Conductor::blocks_in_reserves() const {
+BlockCount Coordinator::blocks_in_reserves() const {
   BlockCount blocks = 0;
   for (const uint32_t worker : workers_) blocks += board_.seat(worker).reserved;
   return blocks;
 }
 
-bool Conductor::workers_are(Stage stage) const {
+bool Coordinator::workers_are(Stage stage) const {
   return std::ranges::all_of(workers_, [&](uint32_t worker) {
-    const Seat& seat = board_.seat(worker);
+    const WorkerState& seat = board_.seat(worker);
     return seat.stage == stage &&
            (stage != Stage::kDone || seat.clear_at_seen.load() == seat.clear_at.load());
   });
 }
 
-bool Conductor::wait(Instant limit, const std::function<bool()>& done) {
+bool Coordinator::wait(Instant limit, const std::function<bool()>& done) {
   while (!done()) {
     if (now() >= limit) return false;
     turn(limit);
@@ -155,13 +155,13 @@ bool Conductor::wait(Instant limit, const std::function<bool()>& done) {
   return true;
 }
 
-void Conductor::turn(Instant until) {
+void Coordinator::turn(Instant until) {
   loop_.turn(std::min(until, now() + (part_ ? kCheckEvery : kTick)));
   if (const std::optional<int> signal = stops_.wait(0s)) throw Interrupted{*signal};
   // One machine's workers cannot tell how much room the whole pool has.
-  if (!part_) board_.cues().room = count_room(ledger_, board_.cues(), device_blocks_);
+  if (!part_) board_.run_state().room = count_room(ledger_, board_.run_state(), device_blocks_);
   if (now() - checked_at_ < kCheckEvery) return;
-  crew_.check();
+  processes_.check();
   checked_at_ = now();
 }
 

@@ -11,10 +11,10 @@ namespace tenure::bench {
 // Each use of a workload's seed has a stream of its own, so that none disturbs another.
 enum class Stream : uint8_t { kArrivals, kChoices, kSwing, kRanks, kFaults, kTrace, kStamps };
 
-class Dice {
+class Random {
  public:
-  explicit Dice(uint64_t state = 0) : state_(state) {}
-  Dice(uint64_t seed, Stream stream, uint64_t first = 0, uint64_t second = 0)
+  explicit Random(uint64_t state = 0) : state_(state) {}
+  Random(uint64_t seed, Stream stream, uint64_t first = 0, uint64_t second = 0)
       : state_(mix(mix(mix(mix(seed) + static_cast<uint64_t>(stream)) + first) + second)) {}
 
   static uint64_t mix(uint64_t bits) {

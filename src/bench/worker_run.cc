@@ -1,4 +1,4 @@
-#include "bench/driver.h"
+#include "bench/worker_run.h"
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
@@ -15,9 +15,9 @@ constexpr Duration kLongSleep = 2s;
 constexpr Duration kCountEvery = 1ms;
 
 // Nothing if the run ends first. A worker may come back before its agent does, or while its host is banned.
-std::unique_ptr<Client> join(const Job& job, const Cues& cues) {
+std::unique_ptr<TargetClient> join(const WorkerJob& job, const RunState& run_state) {
   constexpr std::array kConnectors{connect_tenure, connect_valkey, connect_echo, connect_noop};
-  while (!cues.quit) {
+  while (!run_state.quit) {
     try {
       return kConnectors.at(raw(job.target))(job);
     } catch (const Error& error) {
@@ -30,10 +30,10 @@ std::unique_ptr<Client> join(const Job& job, const Cues& cues) {
 
 }  // namespace
 
-Driver::Driver(const Job& job, Client& client, const Board& board, Ledger& ledger)
+WorkerRun::WorkerRun(const WorkerJob& job, TargetClient& client, const Board& board, HolderLedger& ledger)
     : job_(job),
       client_(client),
-      cues_(board.cues()),
+      run_state_(board.run_state()),
       seat_(board.seat(job.worker)),
       demand_(job.workload),
       recorder_(job, demand_, board, ledger),
@@ -41,13 +41,13 @@ Driver::Driver(const Job& job, Client& client, const Board& board, Ledger& ledge
       load_(job.workload.replays ? make_replay(job, holdings_) : make_mix(job, demand_, holdings_)),
       clear_at_(seat_.clear_at) {}
 
-void Driver::run() {
+void WorkerRun::run() {
   seat_.slot = client_.slot();
-  const bool on_time = now() < cues_.start.load();
+  const bool on_time = now() < run_state_.start.load();
   on_time ? fill() : refill();
   recorder_.count_requests(Instant(), client_.counters());
-  const Instant start = cues_.start;
-  if (!cues_.quit) {
+  const Instant start = run_state_.start;
+  if (!run_state_.quit) {
     if (!on_time) load_->skip_to(now() - start);
     drive(start);
     drain();
@@ -56,24 +56,25 @@ void Driver::run() {
   idle();
 }
 
-void Driver::fill() {
-  while (now() < cues_.start.load() && !cues_.quit) {
+void WorkerRun::fill() {
+  while (now() < run_state_.start.load() && !run_state_.quit) {
     if (!load_->fill() && holdings_.is_quiet()) seat_.stage = Stage::kFilled;
-    wait(cues_.start);
+    wait(run_state_.start);
     holdings_.settle();
   }
 }
 
-void Driver::refill() {
-  while (job_.workload.refill && now() < cues_.start.load() + demand_.end() && !cues_.quit && load_->fill()) {
+void WorkerRun::refill() {
+  while (job_.workload.refill && now() < run_state_.start.load() + demand_.end() && !run_state_.quit &&
+         load_->fill()) {
     wait(Instant::max());
     holdings_.settle();
   }
 }
 
-void Driver::drive(Instant start) {
+void WorkerRun::drive(Instant start) {
   Instant counted_at;
-  for (Instant time = now(); !cues_.quit; time = now()) {
+  for (Instant time = now(); !run_state_.quit; time = now()) {
     load_->offer(start, time - start);
     if (load_->is_over()) break;
     wait(start + std::min(load_->next_due(), time - start + kLookEvery));
@@ -91,17 +92,17 @@ void Driver::drive(Instant start) {
 }
 
 // A release may wait for two accesses and then for itself, each until its timeout, but by then it is late.
-void Driver::drain() {
+void WorkerRun::drain() {
   const Instant limit = now() + kDefaultTimeout + 1s;
-  while (holdings_.calls_under_way() > 0 && !cues_.quit) {
+  while (holdings_.calls_under_way() > 0 && !run_state_.quit) {
     if (now() > limit) return holdings_.give_up();
     wait(limit);
     holdings_.settle();
   }
 }
 
-void Driver::idle() {
-  while (!cues_.quit) {
+void WorkerRun::idle() {
+  while (!run_state_.quit) {
     if (holdings_.is_quiet()) {
       holdings_.mend_ledger();
       seat_.clear_at_seen = clear_at_;
@@ -112,7 +113,7 @@ void Driver::idle() {
   }
 }
 
-void Driver::wait(Instant until) {
+void WorkerRun::wait(Instant until) {
   client_.poll(std::min(until, awake_at_ + kLookEvery));
   const Instant time = now();
   const Instant clear_at = seat_.clear_at;
@@ -120,22 +121,22 @@ void Driver::wait(Instant until) {
   // Nothing on the board tells of a pause that an operator caused.
   const bool overslept = time - std::exchange(awake_at_, time) > kLongSleep;
   if (let_go || overslept) holdings_.write_late();
-  if (let_go) load_->skip_to(clear_at - cues_.start.load());
+  if (let_go) load_->skip_to(clear_at - run_state_.start.load());
 }
 
-void run_worker(const Job& job) {
+void run_worker(const WorkerJob& job) {
   // By default a timer may fire 50 us late, and freed memory goes back to the kernel only to fault again.
   checked(prctl(PR_SET_TIMERSLACK, 1), "cannot set the timer slack");
   mallopt(M_TRIM_THRESHOLD, INT32_MAX);
   mallopt(M_MMAP_THRESHOLD, 32 << 20);
 
   const Board board(job.workload, job.board);
-  Ledger ledger(job.workload.blocks, job.ledger);
+  HolderLedger ledger(job.workload.blocks, job.ledger);
   board.populate(job.worker);
   if (job.target == Target::kTenure || job.target == Target::kValkey) ledger.populate();
-  std::unique_ptr<Client> client = join(job, board.cues());
+  std::unique_ptr<TargetClient> client = join(job, board.run_state());
   if (!client) return;
-  Driver driver(job, *client, board, ledger);
+  WorkerRun driver(job, *client, board, ledger);
   driver.run();
   client.reset();  // while the buffers of its accesses still stand
 }

@@ -11,28 +11,28 @@
 
 namespace tenure::bench {
 
-struct Member {
+struct ProcessName {
   Party party{};  // never kHost
   uint32_t index = 0;
-  auto operator<=>(const Member&) const = default;
+  auto operator<=>(const ProcessName&) const = default;
 };
 
 enum class User : uint8_t { kDevices, kManagers, kAgents, kWorkers, kBench, kEnd };
 using Usage = Counts<User>;
 
-class Crew {
+class Processes {
  public:
   // Their output goes to files in `folder`. Devices get `server_cores` to themselves, and this thread leaves
   // those too.
-  Crew(std::filesystem::path folder, unsigned server_cores);
-  ~Crew() { kill_all(); }
+  Processes(std::filesystem::path folder, unsigned server_cores);
+  ~Processes() { kill_all(); }
 
-  void enlist(Member member, std::vector<std::string> argv);  // and starts it
-  bool has(Member member) const { return processes_.contains(member); }
+  void enlist(ProcessName member, std::vector<std::string> argv);  // and starts it
+  bool has(ProcessName member) const { return processes_.contains(member); }
 
-  void start(Member member);
-  void signal(Member member, int number);
-  void kill(std::span<const Member> members);  // all at once; returns when they are gone
+  void start(ProcessName member);
+  void signal(ProcessName member, int number);
+  void kill(std::span<const ProcessName> members);  // all at once; returns when they are gone
   void kill_all();
   void wait_for_all(Duration patience);
 
@@ -48,11 +48,11 @@ class Crew {
     std::optional<cluster::Child> child;
   };
 
-  std::filesystem::path output_of(Member member) const;
+  std::filesystem::path output_of(ProcessName member) const;
 
   const std::filesystem::path folder_;
   const std::optional<Cores> cores_;
-  std::map<Member, Process> processes_;
+  std::map<ProcessName, Process> processes_;
   Usage cpu_of_dead_;
 };
 

@@ -1,4 +1,4 @@
-#include "bench/crew.h"
+#include "bench/processes.h"
 
 #include <fmt/core.h>
 #include <unistd.h>
@@ -11,7 +11,7 @@
 namespace tenure::bench {
 namespace {
 
-User user_of(Member member) {
+User user_of(ProcessName member) {
   constexpr std::array kByParty{User::kAgents, User::kAgents, User::kWorkers, User::kManagers,
                                 User::kDevices};
   return kByParty.at(raw(member.party));
@@ -34,47 +34,47 @@ uint64_t private_bytes_of(pid_t pid) {
 
 }  // namespace
 
-Crew::Crew(std::filesystem::path folder, unsigned server_cores)
+Processes::Processes(std::filesystem::path folder, unsigned server_cores)
     : folder_(std::move(folder)), cores_(divide_cores(server_cores)) {
   if (cores_)
     checked(sched_setaffinity(0, sizeof cores_->others, &cores_->others), "cannot leave the servers' cores");
 }
 
-void Crew::enlist(Member member, std::vector<std::string> argv) {
+void Processes::enlist(ProcessName member, std::vector<std::string> argv) {
   processes_[member].argv = std::move(argv);
   start(member);
 }
 
 // Outside our process group, which the kernel hangs up on if it is orphaned while a member is paused.
-void Crew::start(Member member) {
+void Processes::start(ProcessName member) {
   Process& process = processes_.at(member);
   const cpu_set_t* cores = cores_ && member.party == Party::kDevice ? &cores_->servers : nullptr;
   process.child.emplace(
       process.argv, cluster::ChildOptions{.output = output_of(member), .own_group = true, .cores = cores});
 }
 
-void Crew::signal(Member member, int number) {
+void Processes::signal(ProcessName member, int number) {
   if (auto& child = processes_.at(member).child) child->signal(number);
 }
 
-void Crew::kill(std::span<const Member> members) {
-  for (const Member member : members) {
+void Processes::kill(std::span<const ProcessName> members) {
+  for (const ProcessName member : members) {
     if (const auto& child = processes_.at(member).child) {
       cpu_of_dead_[user_of(member)] += cpu_of(child->pid());
     }
     signal(member, SIGKILL);
   }
-  for (const Member member : members) processes_.at(member).child.reset();
+  for (const ProcessName member : members) processes_.at(member).child.reset();
 }
 
-void Crew::wait_for_all(Duration patience) {
+void Processes::wait_for_all(Duration patience) {
   const Instant limit = now() + patience;
   for (auto& [member, process] : processes_) {
     if (process.child) process.child->wait_for(limit - now());
   }
 }
 
-void Crew::check() {
+void Processes::check() {
   constexpr size_t kShownBytes = 2000;
   for (auto& [member, process] : processes_) {
     const std::optional<int> code = process.child ? process.child->poll() : std::nullopt;
@@ -86,7 +86,7 @@ void Crew::check() {
   }
 }
 
-Usage Crew::cpu_nanoseconds() const {
+Usage Processes::cpu_nanoseconds() const {
   Usage usage = cpu_of_dead_;
   usage[User::kBench] = cpu_of(getpid());
   for (const auto& [member, process] : processes_) {
@@ -95,7 +95,7 @@ Usage Crew::cpu_nanoseconds() const {
   return usage;
 }
 
-Usage Crew::private_bytes() const {
+Usage Processes::private_bytes() const {
   Usage usage;
   usage[User::kBench] = private_bytes_of(getpid());
   for (const auto& [member, process] : processes_) {
@@ -104,11 +104,11 @@ Usage Crew::private_bytes() const {
   return usage;
 }
 
-void Crew::kill_all() {
+void Processes::kill_all() {
   for (const auto& [member, process] : processes_) signal(member, SIGKILL);
 }
 
-std::filesystem::path Crew::output_of(Member member) const {
+std::filesystem::path Processes::output_of(ProcessName member) const {
   return folder_ / fmt::format("{}-{}.out", name_of(member.party), member.index);
 }
 

@@ -10,7 +10,7 @@
 
 namespace tenure::bench {
 
-struct Options {
+struct RunOptions {
   Target target = Target::kTenure;
   cluster::Transport transport = cluster::Transport::kTcp;
   unsigned threads = 0;  // of the server; 0: its default
@@ -21,29 +21,29 @@ struct Options {
 };
 
 // What the parts of one run share.
-struct Venue {
+struct RunContext {
   const Workload& workload;
-  const Options& options;
+  const RunOptions& options;
   const std::filesystem::path& folder;
   net::Loop& loop;
-  Crew& crew;
+  Processes& processes;
   const Board& board;
-  const Ledger& ledger;
+  const HolderLedger& ledger;
 };
 
-// The base is the rig of `noop`, and of hosts that use a cluster which is not ours.
-class Rig {
+// The base is the testbed of `noop`, and of hosts that use a cluster which is not ours.
+class Testbed {
  public:
-  virtual ~Rig() = default;
+  virtual ~Testbed() = default;
 
   // Whether workers may join. Called again and again until they may.
   virtual bool ready() { return true; }
-  virtual void describe(Job& /*job*/) const {}
+  virtual void describe(WorkerJob& /*job*/) const {}
 
   // What a fault does besides signalling processes: just after they have stopped, and just before they go on.
-  virtual bool suffers(const Blow& blow) const;
-  virtual void inflict(const Blow& /*blow*/, Instant /*time*/) {}
-  virtual void relieve(const Blow& /*blow*/) {}
+  virtual bool suffers(const Injection& injection) const;
+  virtual void inflict(const Injection& /*injection*/, Instant /*time*/) {}
+  virtual void relieve(const Injection& /*injection*/) {}
 
   virtual void measure(Sample& /*sample*/) const {}
   // Whether it has finished recovering from the faults.
@@ -53,10 +53,10 @@ class Rig {
   virtual void conclude(Results& /*results*/) {}
 };
 
-// Each starts its servers in `venue.crew`.
-std::unique_ptr<Rig> start_tenure(const Venue& venue);
-std::unique_ptr<Rig> start_valkey(const Venue& venue);
-std::unique_ptr<Rig> start_echo(const Venue& venue);
+// Each starts its servers in `context.processes`.
+std::unique_ptr<Testbed> start_tenure(const RunContext& context);
+std::unique_ptr<Testbed> start_valkey(const RunContext& context);
+std::unique_ptr<Testbed> start_echo(const RunContext& context);
 
 // Throws std::invalid_argument if the peer cannot do what the workload asks.
 void check_fits_valkey(const Workload& workload);
@@ -64,8 +64,8 @@ void check_fits_valkey(const Workload& workload);
 // What `tenure-bench --serve-echo` does: stands in for a device of the cluster until SIGTERM or SIGINT.
 void serve_echo(const cluster::Config& config, unsigned device);
 
-// Writes the cluster's files into `venue.folder`.
-cluster::Config create_cluster(const Venue& venue);
-void describe_cluster(const cluster::Config& config, Job& job);
+// Writes the cluster's files into `context.folder`.
+cluster::Config create_cluster(const RunContext& context);
+void describe_cluster(const cluster::Config& config, WorkerJob& job);
 
 }  // namespace tenure::bench

@@ -2,8 +2,8 @@
 #pragma once
 
 #include "bench/demand.h"
-#include "bench/rig.h"
 #include "bench/scratch.h"
+#include "bench/testbed.h"
 
 namespace tenure::bench {
 
@@ -20,17 +20,17 @@ struct Interrupted {
 };
 
 // REQUIRES: net::block_stop_signals() ran before any thread began.
-class Conductor {
+class Coordinator {
  public:
-  Conductor(const Workload& workload, const Options& options, std::optional<Part> part = {});
-  ~Conductor() { crew_.kill_all(); }  // first, so that the audit has no more to follow
+  Coordinator(const Workload& workload, const RunOptions& options, std::optional<Part> part = {});
+  ~Coordinator() { processes_.kill_all(); }  // first, so that the audit has no more to follow
 
   // Throws Interrupted, or an error if a process ends by itself. The workers go on holding their claims.
   Results run();
   // Waits for a signal or for `limit`, and lets the workers release what they hold.
   void linger(Duration limit);
 
-  const Ledger& ledger() const { return ledger_; }
+  const HolderLedger& ledger() const { return ledger_; }
   const std::vector<Owner>& table() const { return table_; }  // at the end; empty if the target has none
 
  private:
@@ -44,16 +44,16 @@ class Conductor {
 
   const BlockedSignals stops_{SIGINT, SIGTERM};
   const Workload& workload_;
-  const Options options_;
+  const RunOptions options_;
   const std::optional<Part> part_;
   const Demand demand_;
   const Scratch scratch_;
   const Board board_;
-  const Ledger ledger_;
+  const HolderLedger ledger_;
   net::Loop loop_;
-  Crew crew_;
-  const Venue venue_;
-  std::unique_ptr<Rig> rig_;
+  Processes processes_;
+  const RunContext context_;
+  std::unique_ptr<Testbed> testbed_;
   std::vector<uint32_t> workers_;
   std::vector<BlockCount> device_blocks_;
   std::vector<Owner> table_;

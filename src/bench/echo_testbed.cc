@@ -1,20 +1,20 @@
 // The devices' own server, with nothing behind it.
-#include "bench/rig.h"
+#include "bench/testbed.h"
 #include "server/configure.h"
 
 namespace tenure::bench {
 namespace {
 
-class EchoRig : public Rig {
+class EchoTestbed : public Testbed {
  public:
-  explicit EchoRig(const Venue& venue) : config_(create_cluster(venue)) {
+  explicit EchoTestbed(const RunContext& context) : config_(create_cluster(context)) {
     for (uint32_t index = 0; index < config_.devices.size(); ++index) {
-      venue.crew.enlist({Party::kDevice, index}, {cluster::own_executable(), "--serve-echo",
-                                                  std::to_string(index), "--dir", config_.dir});
+      context.processes.enlist({Party::kDevice, index}, {cluster::own_executable(), "--serve-echo",
+                                                         std::to_string(index), "--dir", config_.dir});
     }
   }
 
-  void describe(Job& job) const override { describe_cluster(config_, job); }
+  void describe(WorkerJob& job) const override { describe_cluster(config_, job); }
 
  private:
   const cluster::Config config_;
@@ -22,7 +22,9 @@ class EchoRig : public Rig {
 
 }  // namespace
 
-std::unique_ptr<Rig> start_echo(const Venue& venue) { return std::make_unique<EchoRig>(venue); }
+std::unique_ptr<Testbed> start_echo(const RunContext& context) {
+  return std::make_unique<EchoTestbed>(context);
+}
 
 void serve_echo(const cluster::Config& config, unsigned device) {
   const server::Options options = server::options_for(config, device).server;
