@@ -155,7 +155,7 @@ class SimulatedWorker {
   Run& run_;
   bench::Arrivals arrivals_;
   bench::Targets targets_;
-  bench::Dice dice_;
+  bench::Random dice_;
   std::vector<HeldKind> kinds_;
   Router router_;
   Claimer claimer_{run_.pool, router_, jobs_};
