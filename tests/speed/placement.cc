@@ -36,7 +36,7 @@ class SimulatedWorker {
       : run_(run),
         arrivals_(run.workload, *run.demand, index),
         targets_(run.workload, *run.demand, index),
-        dice_(index),
+        random_(index),
         kinds_(run.workload.kinds.size()),
         router_(run.pool) {
     router_.update(grant);
@@ -80,19 +80,19 @@ class SimulatedWorker {
   };
 
   BlockCount draw_size(size_t kind) {
-    return dice_.between(run_.workload.kinds[kind].min_blocks, run_.workload.kinds[kind].max_blocks);
+    return random_.between(run_.workload.kinds[kind].min_blocks, run_.workload.kinds[kind].max_blocks);
   }
 
   void call(Duration due) {
     double point = 0;
     for (const bench::Kind& each : run_.workload.kinds) point += each.calls;
-    point *= dice_.unit();
+    point *= random_.unit();
     size_t kind = 0;
     while ((point -= run_.workload.kinds[kind].calls) >= 0) ++kind;
     HeldKind& held = kinds_[kind];
     if (held.burst_left == 0) {
       const size_t phase = run_.demand->second_at(due).phase;
-      held.burst_left = dice_.between(1, run_.workload.phases[phase].burst);
+      held.burst_left = random_.between(1, run_.workload.phases[phase].burst);
       held.claiming = static_cast<double>(held.blocks) < targets_.at(due, phase, kind);
     }
     --held.burst_left;
@@ -113,7 +113,7 @@ class SimulatedWorker {
       if (!won.ok()) return on_refused(kind, order, first_asked);
       run_.kinds[kind].grants.push_back(run_.pool.now() - first_asked);
       run_.held += blocks;
-      if (!dice_.chance(shape.pinned)) kinds_[kind].claims.push_back(std::move(won.value()));
+      if (!random_.chance(shape.pinned)) kinds_[kind].claims.push_back(std::move(won.value()));
     });
   }
 
@@ -140,7 +140,7 @@ class SimulatedWorker {
   Job release(size_t kind, BlockCount then_claim, Instant first_asked) {
     std::deque<WonBlocks>& claims = kinds_[kind].claims;
     const bench::Victim victim = run_.workload.kinds[kind].release;
-    if (victim == bench::Victim::kRandom) std::swap(claims[dice_.below(claims.size())], claims.back());
+    if (victim == bench::Victim::kRandom) std::swap(claims[random_.below(claims.size())], claims.back());
     WonBlocks gone = std::move(victim == bench::Victim::kOldest ? claims.front() : claims.back());
     victim == bench::Victim::kOldest ? claims.pop_front() : claims.pop_back();
     ++run_.operations;
@@ -155,7 +155,7 @@ class SimulatedWorker {
   Run& run_;
   bench::Arrivals arrivals_;
   bench::Targets targets_;
-  bench::Random dice_;
+  bench::Random random_;
   std::vector<HeldKind> kinds_;
   Router router_;
   Claimer claimer_{run_.pool, router_, jobs_};
