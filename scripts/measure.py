@@ -219,6 +219,26 @@ def untuned(bench: Bench, targets: list[str]) -> None:
             show(f"{name}/{target}", **claims(phases["open"]), kops=phases["closed"]["ops_per_s"] / 1e3)
 
 
+def overview(names: list[str], bench: Bench, targets: list[str]) -> None:
+    """The main figures of each phase, with no phase longer than 3 s."""
+    for name in names:
+        workload = load(name)
+        for phase in workload["phase"]:
+            phase["seconds"] = min(phase["seconds"], 3)
+        for target in targets:
+            for phase, figures in bench.run(workload, target)["phases"].items():
+                show(
+                    f"{workload['name']}-{phase}/{target}",
+                    p99=figures["claim_us"]["p99"],
+                    release_p99=figures["release_us"]["p99"],
+                    refused_pct=100 * figures["refused_share"],
+                    cores=figures["cpu_seconds"] / figures["seconds"],
+                    kops=figures["ops_per_s"] / 1e3,
+                )
+
+
+UNSEEN = ["unseen/serving", "unseen/brimming", "unseen/roomy"]
+
 JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "single": (single, TARGETS),
     "rack": (lambda *args: rack_over("tcp", *args), ["tenure", "echo"]),
@@ -233,6 +253,8 @@ JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "cost": (cost, ["tenure", "echo"]),
     "refill": (refill, ["tenure"]),
     "large": (large, ["tenure"]),
+    "written": (lambda *args: overview(["written"], *args), ["tenure", "echo"]),
+    "unseen": (lambda *args: overview(UNSEEN, *args), ["tenure", "echo"]),
     "untuned": (untuned, ["tenure"]),
 }
 
