@@ -112,15 +112,16 @@ Status Device::Parts::store(const Call& call, ByteView payload) {
 
 Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
   // A release meets several cache misses for each block. This way they overlap.
-  constexpr size_t kPrefetched = 16;
+  constexpr uint32_t kPrefetched = 8;
   const Region<Word>& words = memory.layout().table;
-  for (size_t index = 0; index < std::min(kPrefetched, batch.size() / sizeof(Cas)); ++index) {
-    const Address word = read_as<Cas>(batch, index).address;
-    if (!words.contains(word)) continue;
-    table.prefetch(static_cast<Block>(words.index_of(word)));
-    latency.prefetch(word);
-  }
-  for (uint32_t index = 0; index < batch.size() / sizeof(Cas);) {
+  const auto count = static_cast<uint32_t>(batch.size() / sizeof(Cas));
+  for (uint32_t index = 0, fetched = 0; index < count;) {
+    for (fetched = std::max(fetched, index); fetched < std::min(index + kPrefetched, count); ++fetched) {
+      const Address word = read_as<Cas>(batch, fetched).address;
+      if (!words.contains(word)) continue;
+      table.prefetch(static_cast<Block>(words.index_of(word)));
+      latency.prefetch(word);
+    }
     const auto cas = read_as<Cas>(batch, index);
     const size_t missed = answer.size();
     if (words.contains(cas.address)) {

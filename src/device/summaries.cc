@@ -12,11 +12,26 @@ struct KnownGaps {
   uint64_t whole : 1;
 };
 
+// Between one lane's shares of the zones' counts and the next's, so that they never share a cache line.
+constexpr uint32_t kZonePadding = 2 * kLineBytes / sizeof(uint64_t);
+
 int blocks_in(uint64_t mark) { return std::popcount(std::bit_cast<Mark>(mark).blocks); }
+
+uint64_t hidden_by(int used, int marked) {
+  static_assert(raw(View::kUnmarked) == 0 && raw(View::kAll) == 1);
+  return (static_cast<uint64_t>(used) << 32) + static_cast<uint64_t>(int64_t{used} + marked);
+}
+
+uint32_t hidden_from(View view, uint64_t hidden) {
+  // The first count borrows from the second while it is negative.
+  return view == View::kUnmarked ? hidden : (hidden + (1U << 31)) >> 32;
+}
 
 // A mark may name used blocks, and counts may be read between their changes, so the count can be out of
 // range.
-uint32_t left(uint32_t whole, const uint32_t& hidden) { return whole - std::min(whole, get(hidden)); }
+uint32_t left(uint32_t whole, View view, uint64_t hidden) {
+  return whole - std::min(whole, hidden_from(view, hidden));
+}
 
 uint64_t party_of(const Caller& caller) {
   return Layout::slot_index(caller.head, caller.slot) << 8 | raw(caller.role);
@@ -30,11 +45,12 @@ Summaries::Summaries(Memory& memory, Staging& staging)
       staging_(staging),
       groups_(layout_.marks.count),
       in_segment_(layout_.segments()),
-      in_zone_(zones()),
+      in_zone_(size_t{kMaxLanes} * (zones() + kZonePadding)),
       known_gaps_(layout_.segments()) {
-  in_zone_[zones() - 1].fill((zones() * kZoneSegments - layout_.segments()) * kSegmentBlocks);
+  share_of_zone(Lane{}, zones() - 1) =
+      hidden_by(static_cast<int>((zones() * kZoneSegments - layout_.segments()) * kSegmentBlocks), 0);
   if (const uint32_t past_end = -layout_.blocks % kSegmentBlocks) {
-    set_used(Block{} + layout_.blocks, past_end, true);
+    set_used(Lane{}, Block{} + layout_.blocks, past_end, true);
   }
 }
 
@@ -46,12 +62,12 @@ void Summaries::rebuild() {
       used |= memory_.word(block).is_free() ? 0 : Mark::bit_of(block);
     }
     groups_[first / Mark::kBlocks].used |= used;
-    changed(first / kSegmentBlocks, std::popcount(used), 0);
+    changed(Lane{}, first / kSegmentBlocks, std::popcount(used), 0);
   }
 }
 
 void Summaries::record_change(const Call& call, Block first, uint32_t blocks, bool freed) {
-  set_used(first, blocks, !freed);
+  set_used(call.lane, first, blocks, !freed);
   note_work(call);
 }
 
@@ -62,7 +78,7 @@ void Summaries::note_work(const Call& call) {
   put(lane.latest, call.now);
 }
 
-void Summaries::set_used(Block first, uint32_t blocks, bool used) {
+void Summaries::set_used(Lane lane, Block first, uint32_t blocks, bool used) {
   int marked = 0;
   for (uint32_t at = raw(first), end = at + blocks; at < end; at += Mark::kBlocks - at % Mark::kBlocks) {
     const auto bits =
@@ -76,20 +92,22 @@ void Summaries::set_used(Block first, uint32_t blocks, bool used) {
       break;
     }
   }
-  changed(raw(segment_of(first)), static_cast<int>(used ? blocks : -blocks), marked);
+  changed(lane, raw(segment_of(first)), static_cast<int>(used ? blocks : -blocks), marked);
 }
 
-bool Summaries::change_mark(uint32_t group, uint64_t& expect, uint64_t desired) {
+bool Summaries::change_mark(Lane lane, uint32_t group, uint64_t& expect, uint64_t desired) {
   if (!std::atomic_ref(groups_[group].mark).compare_exchange_strong(expect, desired)) return false;
-  changed(group / kSegmentGroups, 0, blocks_in(desired) - blocks_in(expect));
+  changed(lane, group / kSegmentGroups, 0, blocks_in(desired) - blocks_in(expect));
   return true;
 }
 
-void Summaries::changed(uint32_t segment, int used, int marked) {
-  for (Hidden* hidden : {&in_segment_[segment], &in_zone_[segment / kZoneSegments]}) {
-    if (used != 0) std::atomic_ref((*hidden)[raw(View::kAll)]) += used;
-    if (used + marked != 0) std::atomic_ref((*hidden)[raw(View::kUnmarked)]) += used + marked;
-  }
+void Summaries::changed(Lane lane, uint32_t segment, int used, int marked) {
+  static_assert(kMaxLanes <= 64);
+  if (const uint64_t bit = uint64_t{1} << raw(lane); (lanes_with_shares_ & bit) == 0)
+    lanes_with_shares_ |= bit;
+  Hidden& share = share_of_zone(lane, segment / kZoneSegments);
+  put(share, share + hidden_by(used, marked));
+  std::atomic_ref(in_segment_[segment]) += hidden_by(used, marked);
   for (uint64_t& known : known_gaps_[segment]) {
     if (get(known) != 0) put(known, 0);
   }
@@ -101,7 +119,8 @@ uint32_t Summaries::swap_marks(const Call& call, ByteView batch, uint32_t first,
   Status status = call.standing;
   Cas cas = read_as<Cas>(batch, first);
   do {
-    if (status != Status::kOk || !change_mark(layout_.marks.index_of(cas.address), cas.expect, cas.desired)) {
+    if (status != Status::kOk ||
+        !change_mark(call.lane, layout_.marks.index_of(cas.address), cas.expect, cas.desired)) {
       if (index > first) break;  // the miss gets a record of its own
       status = call.verdict(false, Status::kMismatch);
       misses.append(Miss{.index = index++, .status = status, .seen = cas.expect});
@@ -135,7 +154,7 @@ Status Summaries::load(const Call& call, const Range& range, BlockCount free, st
     const Region<FreeBlock>& entries = layout_.free_blocks[raw(view)];
     if (entries.contains(range.address)) note_work(call);
     if (entries.contains(range.address) && free > 0) {
-      list(view, entries.index_of(range.address), call.now, answer, out.size() / sizeof(FreeBlock));
+      list(view, entries.index_of(range.address), call, answer, out.size() / sizeof(FreeBlock));
     }
     fill(entries, [](uint64_t) { return FreeBlock{FreeBlock::kNone, 0, {}}; });
   }
@@ -154,31 +173,43 @@ void Summaries::drop_some_lapsed(const Call& call) {
   uint32_t& segment = changes_[raw(call.lane)].next_to_tidy;
   for (uint32_t count = 0; count < std::min(16U, layout_.segments()); ++count) {
     segment = (segment + 1) % layout_.segments();
-    if (get(in_segment_[segment][0]) == get(in_segment_[segment][1])) continue;
+    const Hidden hidden = get(in_segment_[segment]);
+    if (hidden_from(View::kUnmarked, hidden) == hidden_from(View::kAll, hidden)) continue;
     for (uint32_t index = 0; index < kSegmentGroups; ++index)
-      visible(segment * kSegmentGroups + index, View::kUnmarked, call.now);
+      visible(segment * kSegmentGroups + index, View::kUnmarked, call);
   }
+}
+
+Summaries::Hidden& Summaries::share_of_zone(Lane lane, uint32_t zone) const {
+  return in_zone_[size_t{raw(lane)} * (zones() + kZonePadding) + zone];
+}
+
+uint32_t Summaries::shown_in_zone(uint32_t zone, View view) const {
+  Hidden hidden = 0;
+  for (uint64_t lanes = lanes_with_shares_; lanes != 0; lanes &= lanes - 1) {
+    hidden += get(share_of_zone(Lane{} + std::countr_zero(lanes), zone));
+  }
+  return left(kZoneSegments * kSegmentBlocks, view, hidden);
 }
 
 BlockCount Summaries::shown(View view) const {
   BlockCount blocks = 0;
-  for (uint32_t zone = 0; zone < zones(); ++zone)
-    blocks += left(kZoneSegments * kSegmentBlocks, in_zone_[zone][raw(view)]);
+  for (uint32_t zone = 0; zone < zones(); ++zone) blocks += shown_in_zone(zone, view);
   return blocks;
 }
 
 // A mark that has lapsed is dropped when it is next seen, so that the counts come right.
-uint32_t Summaries::visible(uint32_t group, View view, DeviceTime now) {
+uint32_t Summaries::visible(uint32_t group, View view, const Call& call) {
   const uint32_t free = ~get(groups_[group].used);
   uint64_t mark = get(groups_[group].mark);
   if (view == View::kAll || mark == 0) return free;
-  const uint32_t standing = std::bit_cast<Mark>(mark).standing_at(now);
-  if (standing == 0) change_mark(group, mark, 0);
+  const uint32_t standing = std::bit_cast<Mark>(mark).standing_at(call.now);
+  if (standing == 0) change_mark(call.lane, group, mark, 0);
   return free & ~standing;
 }
 
 // The group that holds the block of that rank, and a bit for each of its blocks from that one on.
-std::pair<uint32_t, uint32_t> Summaries::locate(View view, BlockCount rank, DeviceTime now) {
+std::pair<uint32_t, uint32_t> Summaries::locate(View view, BlockCount rank, const Call& call) {
   const auto descend = [&rank](uint32_t index, uint32_t end, auto count_at) {
     for (; index + 1 < end; ++index) {
       const BlockCount count = count_at(index);
@@ -187,21 +218,19 @@ std::pair<uint32_t, uint32_t> Summaries::locate(View view, BlockCount rank, Devi
     }
     return index;
   };
-  const uint32_t zone = descend(0, zones(), [&](uint32_t index) {
-    return left(kZoneSegments * kSegmentBlocks, in_zone_[index][raw(view)]);
-  });
+  const uint32_t zone = descend(0, zones(), [&](uint32_t index) { return shown_in_zone(index, view); });
   const uint32_t segment =
       descend(zone * kZoneSegments, std::min((zone + 1) * kZoneSegments, layout_.segments()),
-              [&](uint32_t index) { return left(kSegmentBlocks, in_segment_[index][raw(view)]); });
+              [&](uint32_t index) { return left(kSegmentBlocks, view, get(in_segment_[index])); });
   const uint32_t group = descend(segment * kSegmentGroups, (segment + 1) * kSegmentGroups,
-                                 [&](uint32_t index) { return std::popcount(visible(index, view, now)); });
-  uint32_t blocks = visible(group, view, now);
+                                 [&](uint32_t index) { return std::popcount(visible(index, view, call)); });
+  uint32_t blocks = visible(group, view, call);
   for (; rank > 0 && blocks != 0; --rank) blocks &= blocks - 1;
   return {group, blocks};
 }
 
-void Summaries::list(View view, uint64_t index, DeviceTime now, Answer& out, size_t entries) {
-  const auto [start, from_rank] = locate(view, index % std::max<BlockCount>(shown(view), 1), now);
+void Summaries::list(View view, uint64_t index, const Call& call, Answer& out, size_t entries) {
+  const auto [start, from_rank] = locate(view, index % std::max<BlockCount>(shown(view), 1), call);
 
   // The table's words are fetched while the walk goes on, and read after it.
   thread_local std::vector<Block> found;
@@ -213,13 +242,13 @@ void Summaries::list(View view, uint64_t index, DeviceTime now, Answer& out, siz
     const uint32_t group = start + step - (start + step < groups ? 0 : groups);
     if (const uint32_t segment = group / kSegmentGroups; step == 0 || group % kSegmentGroups == 0) {
       const auto home = get(memory_.at(layout_.homes, segment));
-      if (get(in_segment_[segment][raw(View::kAll)]) == kSegmentBlocks ||
-          (view == View::kUnmarked && home.stands_at(now))) {
+      if (hidden_from(View::kAll, get(in_segment_[segment])) == kSegmentBlocks ||
+          (view == View::kUnmarked && home.stands_at(call.now))) {
         step += kSegmentGroups - 1 - group % kSegmentGroups;
         continue;
       }
     }
-    uint32_t blocks = visible(group, view, now);
+    uint32_t blocks = visible(group, view, call);
     if (blocks == 0 && get(groups_[group].used) != UINT32_MAX) --patience;
     if (group == start) blocks &= step == 0 ? from_rank : ~from_rank;
     for (; blocks != 0 && found.size() < entries; blocks &= blocks - 1) {
@@ -249,8 +278,8 @@ Gaps Summaries::gaps_in(uint32_t segment, View view, const Call& call) {
     uint32_t soonest = UINT32_MAX;
     for (uint32_t at = 0; at < kSegmentBlocks; at += Mark::kBlocks) {
       const uint32_t group = segment * kSegmentGroups + at / Mark::kBlocks;
-      const uint32_t free = visible(group, view, call.now);
-      if (free != visible(group, View::kAll, call.now)) {
+      const uint32_t free = visible(group, view, call);
+      if (free != visible(group, View::kAll, call)) {
         soonest = std::min(soonest, std::bit_cast<Mark>(get(groups_[group].mark)).until - now);
       }
       // Each turn ends a gap at a used block, and passes the used blocks that follow it.
