@@ -248,6 +248,7 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
       if (!failure && searched && placement.space().lean() && placement.space().has_rival(need)) {
         failure = Failure::kFull;
       }
+      if (order.contiguous && !failure) placement.note_lost_run();
       if (order.contiguous) co_await give_back(*pass.tenant, std::exchange(won, {}));
       need.blocks = order.blocks - won.size();
     }

@@ -7,6 +7,10 @@ namespace {
 
 // All who look within one round trip see the same best places for a run, so each takes one of this many.
 constexpr uint64_t kPlaces = 16;
+// Under overload many more look within one round trip, and each lost race adds to the load. So each one
+// multiplies the places, until none has been lost for a while.
+constexpr uint64_t kMostPlaces = 1024;
+constexpr Duration kRaceMemory = 100ms;
 
 size_t view_for(Reach reach) { return raw(reach < Reach::kMarkedToo ? View::kUnmarked : View::kAll); }
 
@@ -56,11 +60,12 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
 
   std::vector<Stretch> stretches =
       stretches_in(gaps, from, std::ranges::min(lengths, {}, &RunLength::least).least);
+  const uint64_t places = std::min(kPlaces * (is_racing() ? spread_ : 1) * lengths.size(), kMostPlaces);
   for (auto [least, most] : lengths) {
     // Whole segments keep to the segments' ends if they can, or each would spoil two.
     const uint32_t unit = least % kSegmentBlocks == 0 ? kSegmentBlocks : 1;
     while (most >= least) {
-      auto run = cut_run(stretches, least, most - most % least, unit, random_to(kPlaces - 1));
+      auto run = cut_run(stretches, least, most - most % least, unit, random_to(places - 1));
       if (!run && reach >= Reach::kMarkedToo) run = cut_run(stretches, least, least, 1, 0);
       if (!run) break;
       const uint32_t group = run->first / Mark::kBlocks;
@@ -88,6 +93,7 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
           reach < Reach::kMarkedToo && (mark.standing_at(reply->now) & Mark::bit_of(block)) != 0;
       if (!word.is_free() || marked) {
         run.clear();  // another worker came first
+        note_lost_race();
         break;
       }
       run.push_back({block, word.generation(), mark});
@@ -95,6 +101,11 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
     words = marks.subspan(ranges[index + 1].length);
   }
   co_return batches;
+}
+
+void Finder::note_lost_race() {
+  spread_ = std::min(4 * (is_racing() ? spread_ : 1), kMostPlaces / kPlaces);
+  racing_until_ = port_.runtime().now() + kRaceMemory;
 }
 
 void Finder::avoid(std::span<const PoolBlock> blocks, Instant until) {

@@ -23,6 +23,9 @@ class Finder {
     BlockCount most;
   };
   Task<std::optional<Batches>> runs(std::vector<RunLength> lengths, Reach reach);
+  // Another worker took a run that this one had found.
+  void note_lost_race();
+  bool is_racing() const { return port_.runtime().now() < racing_until_; }
 
   // The worker has been asked to give these back, so until then only the widest search finds them.
   void avoid(std::span<const PoolBlock> blocks, Instant until);
@@ -38,6 +41,8 @@ class Finder {
   Port& port_;
   FreeSpace& space_;
   Segment above_small_{};
+  uint64_t spread_ = 1;  // how many times the usual number of places a run is chosen from, while racing
+  Instant racing_until_ = Instant::min();
   std::set<Block> avoided_;
   Instant avoided_until_ = Instant::min();
 };

@@ -146,7 +146,8 @@ Task<> Placement::look(Search& search, bool ahead) {
     }
     Future<bool> marked =
         search.found.add(*found, ahead || needed > kLargestSmall ? search.life : kBriefMark);
-    if (needed > kHasty && !space_.lean() && (&search != &runs_ || reach != Reach::kUsual)) co_await marked;
+    const bool likely_ours = &search == &runs_ && reach == Reach::kUsual && !finder_.is_racing();
+    if (needed > kHasty && !space_.lean() && !likely_ours) co_await marked;
     settle_waiters(search);
     reach = enough || search.waiters.empty() ? Reach::kUsual : std::min(reach + 1, finder_.widest());
   }

@@ -41,6 +41,7 @@ class Placement {
     std::coroutine_handle<> waiter{};
   };
   void drop_candidates(const Need& need) { search_for(need).found.clear(); }
+  void note_lost_run() { finder_.note_lost_race(); }
 
   // Call the first as a release is queued, and the second when it has been answered.
   void count_release(BlockCount blocks) { space_.count_release(blocks); }
