@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/prefetch.h"
+
 namespace tenure::device {
 namespace {
 
@@ -37,7 +39,7 @@ DeviceTime& Latency::line_of(Address word) const {
   if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
   return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
 }
-void Latency::prefetch(Address word) const { __builtin_prefetch(&line_of(word), 1); }
+void Latency::prefetch(Address word) const { prefetch_to_write(&line_of(word)); }
 
 // A batch waits for all its lines and then holds them for one CAS's time, so it never queues behind itself.
 // Two lanes that get here within nanoseconds of each other may both go first; the model can bear that.

@@ -4,6 +4,7 @@
 // worst.
 #pragma once
 
+#include "base/prefetch.h"
 #include "device/staging.h"
 
 namespace tenure::device {
@@ -17,8 +18,8 @@ class Summaries {
   // Adjacent blocks of one segment were claimed or freed. REQUIRES: the segment's lock.
   void record_change(const Call& call, Block first, uint32_t blocks, bool freed);
   void prefetch(Block block) const {
-    __builtin_prefetch(&groups_[raw(block) / Mark::kBlocks], 1);
-    __builtin_prefetch(&in_segment_[raw(segment_of(block))], 1);
+    prefetch_to_write(&groups_[raw(block) / Mark::kBlocks]);
+    prefetch_to_write(&in_segment_[raw(segment_of(block))]);
     __builtin_prefetch(&known_gaps_[raw(segment_of(block))]);
   }
 

@@ -1,5 +1,7 @@
 #include "device/table.h"
 
+#include "base/prefetch.h"
+
 namespace tenure::device {
 namespace {
 
@@ -115,10 +117,11 @@ Table::Table(Memory& memory, Staging& staging, Census& census, Summaries& summar
       segments_(memory.layout().segments()) {}
 
 void Table::prefetch(Block block) const {
-  __builtin_prefetch(&memory_.word(block), 1);
+  prefetch_to_write(&memory_.word(block));
   data_.prefetch(address_of(block));
-  __builtin_prefetch(&state_of(block), 1);
+  prefetch_to_write(&state_of(block));
   summaries_.prefetch(block);
+  prefetch_to_write(&memory_.at(memory_.layout().occupancy, raw(segment_of(block))));
 }
 
 Status Table::load(const Call& call, const Range& range, std::span<std::byte> out) {

@@ -7,6 +7,7 @@
 #include <climits>
 #include <csignal>
 
+#include "base/prefetch.h"
 #include "net/spinner.h"
 
 namespace tenure::library {
@@ -37,15 +38,6 @@ constexpr size_t kRoomKept = 4096;
 // The driver whose loop this thread is about to turn, so that its asynchronous calls need wake nobody.
 constinit thread_local const Driver* about_to_turn = nullptr;
 constinit thread_local net::Spinner spinner;
-
-// Without this instruction the line would be fetched twice: to be read, and then to be written.
-void prefetch_to_write(const char* address) {
-#ifdef __x86_64__
-  asm volatile("prefetchw (%0)" : : "r"(address));
-#else
-  __builtin_prefetch(address, 1);
-#endif
-}
 
 }  // namespace
 

@@ -100,6 +100,7 @@ class Port {
   const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
 
   bool is_mine(Block block) const { return (mine_.as<uint8_t>()[raw(block) / 8] >> raw(block) % 8 & 1) != 0; }
+  void prefetch_mine(Block block) const { __builtin_prefetch(mine_.as<uint8_t>() + raw(block) / 8, 1); }
   void set_mine(Block block, bool mine) {
     uint8_t& bits = mine_.as<uint8_t>()[raw(block) / 8];
     bits = (bits & ~(1 << raw(block) % 8)) | static_cast<int>(mine) << raw(block) % 8;

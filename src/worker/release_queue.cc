@@ -33,6 +33,7 @@ void ReleaseQueue::release_later(std::span<const Entry> entries, Duration hold) 
 void ReleaseQueue::add(std::span<const Entry> entries) {
   entries_.insert(entries_.end(), entries.begin(), entries.end());
   added_ += entries.size();
+  port_.prefetch_mine(entries.front().block);  // the answer will clear it, and it is seldom in cache
   placement_.count_release(entries.size());
 }
 
