@@ -199,6 +199,7 @@ class RoomPlanner::Round {
 
     NeededRoom room;
     BlockCount owed = 0;
+    std::vector<Head> owed_to;
     for (Host& host : hosts_) {
       const BlockCount share = control::share_at(*level, host.usage->weight);
       const BlockCount due = std::min(beyond(share, host.held), host.headroom);
@@ -208,7 +209,10 @@ class RoomPlanner::Round {
       const bool too_large = sum_of(wants) > 0 && std::ranges::none_of(wants, [due](BlockCount want) {
                                return want > 0 && want <= due;
                              });
-      if (!too_large && (wants_more(host) || now_ < host.busy_until)) owed += due;
+      if (due > 0 && !too_large && (wants_more(host) || now_ < host.busy_until)) {
+        owed += due;
+        owed_to.push_back(host.usage->head);
+      }
       if (wants_more(host)) {
         const BlockCount gain = any_live_want_ ? host.live_gain : host.gain;
         room.add(wants, due, std::min(gain, beyond(due, share / kNearDivisor) / kRamp));
@@ -221,7 +225,13 @@ class RoomPlanner::Round {
     }
     room.total = std::min(room.total + slack, owed);
     const std::vector<BlockCount> kept = spread(room, false);
-    for (size_t device = 0; device < devices_.size(); ++device) plans_[device].kept = kept[device];
+    for (size_t device = 0; device < devices_.size(); ++device) {
+      plans_[device].kept = kept[device];
+      // Room that is kept for one host alone does not limit that host, unless others are being held back for
+      // it.
+      if (owed_to.size() == 1 && hosts_.front().spare == 0)
+        plans_[device].ceilings[owed_to.front()] = capacity_;
+    }
     gather(kept, false);
   }
 

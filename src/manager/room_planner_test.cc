@@ -96,6 +96,14 @@ TEST_F(RoomPlannerTest, KeepsNoSlackInTheWayOfAClaimOfTheWholePool) {
   }
 }
 
+TEST_F(RoomPlannerTest, TheRoomThatIsKeptForAHostDoesNotLimitIt) {
+  usage.devices = {{2048}};
+  add(2039, 2);
+  add(0);
+  plan();
+  EXPECT_EQ(ceiling(0), 2048);
+}
+
 TEST_F(RoomPlannerTest, RoomGrowsWithTheHostUntilItHasItsWeightedShare) {
   add(900);
   add(0, 1).weight = 2;
