@@ -182,7 +182,6 @@ void Driver::begin_posted() {
 
 void Driver::finish(BlockingCall& call) {
   loop.hurry();
-  std::erase(followers_, &call.flag_);
   finished_.push_back(&call.flag_);
   // Setting a flag that another core polls is slow, and several that are set together take no longer than
   // one.
@@ -193,7 +192,11 @@ void Driver::finish(BlockingCall& call) {
 
 void Driver::mark_finished_done() {
   if (finished_.empty()) return;
-  for (CallerFlag* flag : finished_) flag->set_done();
+  for (CallerFlag* flag : finished_) {
+    // Only now: until it is done, its caller may join the followers again.
+    std::erase(followers_, flag);
+    flag->set_done();
+  }
   // A change of nothing, which unlike a load cannot overtake those stores.
   if (sleepers_.fetch_add(0) > 0) std::ranges::for_each(finished_, CallerFlag::wake);
   finished_.clear();

@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "library/driver.h"
 #include "net/cuts.h"
 #include "tenure/tenure.h"
 
@@ -148,6 +149,34 @@ TEST(Library, AnInterruptedReleaseGoesOnInTheBackground) {
     });
   }
   EXPECT_TRUE(pool_empties());
+}
+
+// A caller may look in between a timer's ending its call and the turning thread's marking it done.
+TEST(Library, ACallThatATimerHasEndedStaysDone) {
+  struct Parts {
+    library::Driver driver{dropped};
+    worker::Client client{driver.loop};
+    library::DroppedClaims dropped{client};
+  } parts;
+  library::Driver& driver = parts.driver;
+  for (unsigned round = 0; round < 10; ++round) {
+    std::array<library::CallerFlag, 2> flags;
+    library::Driver::BlockingCall leader(flags[0]);
+    library::Driver::BlockingCall follower(flags[1]);
+    std::jthread following;
+    const Runtime::Timer timer = driver.loop.after(0s, [&] {
+      driver.mutex.assume_held();
+      driver.finish(leader);
+      driver.finish(follower);
+      driver.mutex.unlock();  // as a turn does, to look at its links
+      following = std::jthread([&] { driver.wait(follower, driver.loop.now() + 1s); });
+      std::this_thread::sleep_for(5ms);
+      driver.mutex.lock();
+    });
+    ASSERT_TRUE(driver.wait(leader));
+    following.join();
+    ASSERT_TRUE(follower.done());
+  }
 }
 
 TEST(Library, OneOfManyReleasesOfAClaimWins) {
