@@ -1,0 +1,94 @@
+# Placement by marks
+
+**Problem.** Caches grow until they are refused, so real pools sit at 95 to 100%. There the [leases on segments](placement.md) fell apart. Every
+worker ranked the same stale picture and raced for the best segments, each free block cost a 4 KiB read, and 512 workers wanted more homes than a
+2 TiB pool has segments. [The last blocks](the-last-blocks.md) records the patches that this had drawn.
+
+## How the designs were compared
+
+`build/test/placement_speed` runs a workload's calls through the real claimer against real devices, on a simulated clock with a fixed round trip.
+Nothing queues in it, so it counts what placement costs in round trips, and a run repeats exactly. It cannot show CPU, and that misled me twice
+(see below). The workloads that I designed on are in [placement/](placement/), with `rack`, `runs`, `prompts`, `small-pool` and the first three
+phases of `network-day`. I also looked at `untuned/wide.toml` and `untuned/shelf.toml` while designing, so they no longer count as untuned for placement.
+
+All the new designs read an exact list of free blocks, 16 bytes for each, and share the code for runs and refusals. They differ in how workers keep
+apart. [other-designs.patch](placement/other-designs.patch) has them, against `a8d49f4`; `PLACEMENT=NAME` chooses.
+
+| Design | Workers keep apart by |
+|---|---|
+| Leases (before) | A lease on each segment that they use |
+| `random` | Nothing but chance: each search starts at a random rank |
+| `areas` | Who they are: each starts at a rank that follows from its head and slot, and reuses its own releases |
+| **`marks`** | A bit on each block that they mean to claim, which the list leaves out |
+| `device` | A yardstick only: the device picks and claims the blocks of scattered claims |
+
+The p99 of grants in round trips, and the share of CASes that failed, in one run each:
+
+| Workload, round trip | Leases | `random` | `areas` | **`marks`** | `device` |
+|---|---|---|---|---|---|
+| 512 workers, 95%, 150 µs | 3.0; 0.3% | 4.0; 5.9% | 4.0; 5.3% | 1.0; 0.04% | 1.0 |
+| The same, 98% | 5.0; 0.2% | 4.0; 11% | 4.0; 10% | 1.7; 0.04% | 1.0 |
+| The same, over-asked; refusals in brackets | 9.0 (8.0); 9% | 4.0 (1.0); 11% | 4.0 (1.0); 11% | 2.0 (1.0); 0.9% | 1.0 (1.0) |
+| `network-day` pages, 97%, 1 ms | 1.0; 0.05% | 3.8; 3.1% | 4.0; 4.5% | 1.0; 0.06% | 1.0 |
+| The same, 100% | 5.9 (5.6); 3.1% | 4.0 (5.0); 11% | 4.0 (5.0); 12% | 3.0 (3.0); 2.7% | 2.0 (2.0) |
+| Evicting on 4 devices, a whole insert, 150 µs | 44; 13% | 11; 5.6% | 11; 5.2% | 10; 1.8% | 31 |
+| `prompts` tight, small claims, 300 µs | 8.0; 2.2% | 4.0; 2.5% | 4.0; 2.7% | 2.9; 0.2% | 1.0 |
+| `rack`, small claims, 150 µs | 1.0; 0.00% | 1.0; 2.6% | 2.0; 2.7% | 1.0; 0.2% | 1.0 |
+
+The exact list alone cures the worst cases. But without marks, candidates that a worker keeps for 30 ms are taken by others several times in a hundred,
+and that is the p99. Fixed areas did no better than chance, because demand is uneven and free blocks do not appear where the demand is. Marks cost
+one more request for each search. A device that picks saves one round trip at the brim, and is worse for evicting caches, since it gives what one has
+just freed to whoever asks next.
+
+## What went wrong with marks
+
+- **Ranks must count unmarked blocks.** The first list was indexed over all free blocks, and skipped the marked ones. Once half were marked, most
+  searches slid to the same first unmarked block, and the p99 was 300 to 1,500 round trips. So the device counts marks by segment.
+- **Lapsed marks must leave the counts.** Otherwise the device showed none unmarked with thousands free, and everyone searched from rank 0. Each load of
+  the room now tidies 16 segments.
+- **A cap for each worker cannot suit both 30 workers and 500.** With a cap of 1/32 of the unmarked blocks, 512 workers mark nearly everything. Now
+  each takes its wish times the share that is still unmarked, which settles by itself for any number.
+- **Marks outlived their use.** Workers that had filled a pool at full speed left 330,000 blocks marked for 2 s. The faster a worker claims, the sooner its marks now lapse.
+- **Small claims starved larger ones of the same worker,** by taking what had been found for them. Serving waiters in turn cut the p99 of
+  9 to 48-block claims at the brim from 6.4 round trips to 4.
+- **Moving between devices cost a search each time,** and at 97% one claim in twenty paid it. A worker now reads ahead on the new device while it uses up the old one's candidates.
+
+## Refusing
+
+Giving way needs proof of a rival *after the claim began*, or a worker would be refused the very blocks that another had just released for it. That used to take
+two looks. The device now says how long ago another party was at work, and work that was answered before the claim began is a whole round trip old. So
+anything younger than half a round trip is proof, in one look. Searches count as work; before they did, a flood of refused workers changed nothing, saw no
+rivals, and raced for each released block.
+
+With one line for all, every worker that looked within a round trip crossed it together. Each look now draws its line between 0.05% and 0.1%.
+
+At the brim a claim that loses a race is refused, and does not search again. On `network-day` at 100% this took the p99 of pages from 4 round trips to 3.
+Keeping releases for 30 ms instead of 5 changed little and left more of the pool unused. Keeping none made an evicting insert 30 round trips instead of 11.
+
+A lost race is not by itself proof of a rival: the block may have been an old candidate. The test that claims the last blocks as soon as rivals stop caught that.
+
+## A scattered claim stays on one device
+
+A claim that spanned devices would be fenced, lost and given in parts, and every handle would need several tenancies. The claims that gain are those
+of more than a device's free room, which a caller can split. So such a claim is refused as `fragmented`, with a message that says to ask for less.
+
+## Waiting
+
+A waiting claim polls, since a load is all that hardware offers. Only two of a worker's claims try, about 30 times a second, however many wait. An event from
+the device would answer up to 50 ms sooner, but would wake every waiter for each release.
+
+## What the model hid
+
+- **Proof of a rival is rare on a fast link.** Half of the shortest round trip on loopback is 10 µs, and one of 16 devices sees a request every 100 µs. So most
+  refusals asked all 16 devices, and 32 cores could not keep up. A worker that has met a rival within 50 ms now trusts its recent looks.
+- **A backlog.** Marks of 5 ms lapsed before their CASes arrived, and each reply walked every waiting claim. Marks now last four of the latest round trips more, and the queue is served from its front.
+
+## `small-pool.toml` asks for more than its pool
+
+Its 128 workers each want less than one 1 GiB claim, but claim them in bursts of up to eight. Granted everything, they would hold 339 GiB of such claims in a
+pool of 256 GiB, beside 134 GiB of small ones. No placement can refuse under 1% of that, and holders that answer requests cannot either. With `burst = 1` the demand
+fits. The model then refuses 58% of the 1 GiB claims with leases, whose 128 homes spoil half the segments, and 7% with marks.
+
+## Size
+
+The aim was half of the old search's 1,291 lines. That was missed: see the figures below.
