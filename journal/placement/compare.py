@@ -1,6 +1,6 @@
 """Runs workloads with their phases cut short, and prints one line a phase.
 
-    compare.py BENCH [echo:]FILE:SECONDS...
+compare.py BENCH [echo:]FILE:SECONDS...
 """
 
 import json
@@ -16,13 +16,17 @@ for job in sys.argv[2:]:
         short, out = pathlib.Path(folder, "short.toml"), pathlib.Path(folder, "out.json")
         text = pathlib.Path(file).read_text()
         short.write_text(re.sub(r"(?m)^seconds = .*", f"seconds = {seconds}", text))
-        command = [sys.argv[1], short, "--json", out, "--target", *(target or ["tenure"])]
+        command = [*sys.argv[1].split(), short, "--json", out, "--target", *(target or ["tenure"])]
         code = subprocess.run(command, capture_output=True, check=False).returncode
         print("#", *target, pathlib.Path(file).stem, f"exit {code}" if code else "")
         for name, phase in json.loads(out.read_text())["phases"].items() if out.exists() else ():
             kinds = (
                 f"{kind[:7]} {seen['claim_us']['p99']:.0f}"
-                + (f" -{seen['refused']}/{seen['asked']}({seen['refused_with_room']})" if seen["refused"] else "")
+                + (
+                    f" -{seen['refused']}/{seen['asked']}({seen['refused_with_room']})"
+                    if seen["refused"]
+                    else ""
+                )
                 for kind, seen in phase["kinds"].items()
             )
             print(

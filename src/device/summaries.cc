@@ -33,6 +33,23 @@ uint32_t left(uint32_t whole, View view, uint64_t hidden) {
   return whole - std::min(whole, hidden_from(view, hidden));
 }
 
+// Calls `visit` with each group that some adjacent blocks lie in, and their bits there.
+void for_each_group(Block first, uint32_t blocks, auto visit) {
+  for (uint32_t at = raw(first), end = at + blocks; at < end; at += Mark::kBlocks - at % Mark::kBlocks) {
+    const uint64_t bits = (uint64_t{1} << std::min(end - at, Mark::kBlocks)) - 1;
+    visit(at / Mark::kBlocks, static_cast<uint32_t>(bits << at % Mark::kBlocks));
+  }
+}
+
+// Returns how many of those blocks were marked.
+int unmark(uint64_t& word, uint64_t bits) {
+  for (uint64_t mark = get(word); (mark & bits) != 0;) {
+    const uint64_t rest = blocks_in(mark & ~bits) == 0 ? 0 : mark & ~bits;
+    if (std::atomic_ref(word).compare_exchange_weak(mark, rest)) return blocks_in(mark & bits);
+  }
+  return 0;
+}
+
 uint64_t party_of(const Caller& caller) {
   return Layout::slot_index(caller.head, caller.slot) << 8 | raw(caller.role);
 }
@@ -80,19 +97,19 @@ void Summaries::note_work(const Call& call) {
 
 void Summaries::set_used(Lane lane, Block first, uint32_t blocks, bool used) {
   int marked = 0;
-  for (uint32_t at = raw(first), end = at + blocks; at < end; at += Mark::kBlocks - at % Mark::kBlocks) {
-    const auto bits =
-        static_cast<uint32_t>(((uint64_t{1} << std::min(end - at, Mark::kBlocks)) - 1) << at % Mark::kBlocks);
-    Group& group = groups_[at / Mark::kBlocks];
+  for_each_group(first, blocks, [&](uint32_t index, uint32_t bits) {
+    Group& group = groups_[index];
     put(group.used, used ? group.used | bits : group.used & ~bits, std::memory_order_seq_cst);
-    for (uint64_t mark = get(group.mark); (mark & bits) != 0;) {
-      const uint64_t rest = blocks_in(mark & ~uint64_t{bits}) == 0 ? 0 : mark & ~uint64_t{bits};
-      if (!std::atomic_ref(group.mark).compare_exchange_weak(mark, rest)) continue;
-      marked -= blocks_in(mark & bits);
-      break;
-    }
-  }
+    marked -= unmark(group.mark, bits);
+  });
   changed(lane, raw(segment_of(first)), static_cast<int>(used ? blocks : -blocks), marked);
+}
+
+void Summaries::drop_marks(Lane lane, Block first, uint32_t blocks) {
+  int marked = 0;
+  for_each_group(first, blocks,
+                 [&](uint32_t index, uint32_t bits) { marked -= unmark(groups_[index].mark, bits); });
+  changed(lane, raw(segment_of(first)), 0, marked);
 }
 
 bool Summaries::change_mark(Lane lane, uint32_t group, uint64_t& expect, uint64_t desired) {

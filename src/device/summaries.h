@@ -17,6 +17,8 @@ class Summaries {
   void rebuild();
   // Adjacent blocks of one segment were claimed or freed. REQUIRES: the segment's lock.
   void record_change(const Call& call, Block first, uint32_t blocks, bool freed);
+  // Their claim was refused, so its marks would only hide them from a host that may have them.
+  void drop_marks(Lane lane, Block first, uint32_t blocks);
   void prefetch(Block block) const {
     prefetch_to_write(&groups_[raw(block) / Mark::kBlocks]);
     prefetch_to_write(&in_segment_[raw(segment_of(block))]);

@@ -93,6 +93,14 @@ TEST_F(FreeSummaries, AMarkStopsNoClaimAndEndsWithIt) {
   EXPECT_EQ(alice.read<uint64_t>(layout.marks.start), 0);
 }
 
+TEST_F(FreeSummaries, AMarkEndsWhenItsClaimIsRefusedForAQuota) {
+  const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
+  ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(0).bits()), Status::kOk);
+  ASSERT_EQ(mark(0, 0b0110), Status::kOk);
+  EXPECT_EQ(rig.claim(alice, 1, 2), Status::kQuota);
+  EXPECT_EQ(bob.read<Room>(layout.room.start).unmarked, kBlocks);
+}
+
 TEST_F(FreeSummaries, LoadsChangeNothingAndShowEveryReaderTheSame) {
   const Range range{layout.free_blocks[raw(View::kUnmarked)].at(7), 20 * sizeof(FreeBlock)};
   const std::string first = alice.load(range.address, range.length).text();

@@ -208,6 +208,8 @@ void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& 
       summaries_.record_change(call, run.first, run.words, run.transfer.to == Owner());
     }
   } else {
+    if (run.status == Status::kQuota || run.over_share)
+      summaries_.drop_marks(call.lane, run.first, run.words);
     for (uint32_t i = 0; i < run.words; ++i) {
       misses.append(Miss{index + i,
                          run.over_share ? Status::kQuota : run.status,
