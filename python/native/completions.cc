@@ -6,8 +6,8 @@
 #include <unordered_map>
 
 #include "binding.h"
-#include "mailbox.h"
 #include "many.h"
+#include "pollable_queue.h"
 #include "protocol/wire.h"
 
 namespace tenure::python {
@@ -24,7 +24,7 @@ constexpr Timeout kLongestStreak = 2ms;
 constexpr size_t kLargestQuickAccess = 64 << 10;
 
 using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, std::vector<Result<Claim>>, Error>;
-using Outcomes = Mailbox<std::pair<uint64_t, Outcome>>;  // by serial
+using Outcomes = PollableQueue<std::pair<uint64_t, Outcome>>;  // by serial
 
 // What must outlive a call.
 struct PendingCall {

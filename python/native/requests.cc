@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "binding.h"
-#include "mailbox.h"
+#include "pollable_queue.h"
 
 namespace tenure::python {
 namespace {
@@ -26,7 +26,7 @@ class Audience {
     return all.try_emplace(worker, std::make_shared<Audience>()).first->second;
   }
 
-  void add(std::weak_ptr<Mailbox<ReleaseRequest>> mailbox) {
+  void add(std::weak_ptr<PollableQueue<ReleaseRequest>> mailbox) {
     const std::lock_guard lock(mutex_);
     std::erase_if(mailboxes_, [](const auto& each) { return each.expired(); });
     mailboxes_.push_back(std::move(mailbox));
@@ -41,7 +41,7 @@ class Audience {
 
  private:
   std::mutex mutex_;
-  std::vector<std::weak_ptr<Mailbox<ReleaseRequest>>> mailboxes_;
+  std::vector<std::weak_ptr<PollableQueue<ReleaseRequest>>> mailboxes_;
 };
 
 class ReleaseRequests {
@@ -73,7 +73,7 @@ class ReleaseRequests {
 
  private:
   SharedWorker worker_;
-  std::shared_ptr<Mailbox<ReleaseRequest>> mailbox_ = std::make_shared<Mailbox<ReleaseRequest>>();
+  std::shared_ptr<PollableQueue<ReleaseRequest>> mailbox_ = std::make_shared<PollableQueue<ReleaseRequest>>();
 };
 
 }  // namespace

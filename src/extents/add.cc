@@ -109,29 +109,31 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
     const control::Site& site = port(device).site;
     Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
     identity.device_index = static_cast<DeviceIndex>(device);
-    worker::Tenant tenant(runtime_, {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
+    worker::DeviceTenancy tenancy(runtime_,
+                                  {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
 
     worker::Entries entries;
-    const std::optional<Failure> failure = co_await pick(tenant, order, entries);
+    const std::optional<Failure> failure = co_await pick(tenancy, order, entries);
     Published outcome = Published::kLost;
     if (!failure) {
       worker::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
                                 order.lifetime};
       if (strict) proposal.confirm = [this, head, &order] { return is_only_add(head, order.id); };
-      outcome = co_await worker::publish(tenant, entries, proposal);
+      outcome = co_await worker::publish(tenancy, entries, proposal);
     }
-    // So that the ring has left before the tenant's channel closes.
-    co_await tenant.port.reachable();
+    // So that the ring has left before the tenancy's channel closes.
+    co_await tenancy.session.reachable();
     co_await sleep(runtime_, 0s);  // and not from inside one of that channel's handlers
 
     if (outcome == Published::kReady) {
       Extent extent{
           raw(head),     static_cast<unsigned>(device), order.id, order.tag, false, entries.size(), {},
           order.lifetime};
-      for (const worker::Entry& entry : entries) extend(extent.ranges, tenant.port.pool_block(entry.block));
+      for (const worker::TableEntry& entry : entries)
+        extend(extent.ranges, tenancy.session.pool_block(entry.block));
       co_return extent;
     }
-    if (tenant.port.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
+    if (tenancy.session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
       co_return std::nullopt;
     }
     if (failure || outcome == Published::kQuota) {
@@ -143,23 +145,23 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
   error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
 }
 
-Task<std::optional<Failure>> Desk::pick(worker::Tenant& tenant, const AddOrder& order,
+Task<std::optional<Failure>> Desk::pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
                                         worker::Entries& entries) {
   if (order.ranges.empty()) {
     const auto wanted = [] { return true; };
-    const worker::Need need{order.blocks, order.contiguous, tenant.port.runtime().now()};
-    worker::Placement::Gather gathering{tenant.placement, need, entries, wanted};
+    const worker::Need need{order.blocks, order.contiguous, tenancy.session.runtime().now()};
+    worker::Placement::Gather gathering{tenancy.placement, need, entries, wanted};
     co_return co_await gathering;
   }
 
-  worker::Port& on = tenant.port;
+  worker::DeviceSession& on = tenancy.session;
   for (const BlockRange& range : order.ranges) {
     const Block first = Block{} + (range.first - on.pool_block(Block{}));
     const Range words{on.layout().table.at(raw(first)), range.count * sizeof(Word)};
     const std::optional<Reply> reply = co_await on.read(std::span(&words, 1));
     if (!reply) co_return Failure::kFenced;
     for (uint64_t index = 0; index < range.count; ++index) {
-      const worker::Entry entry{first + index, read_as<Word>(reply->payload, index)};
+      const worker::TableEntry entry{first + index, read_as<Word>(reply->payload, index)};
       if (on.is_mine(entry.block)) {
         throw std::invalid_argument(fmt::format("block {} is listed twice", range.first + index));
       }

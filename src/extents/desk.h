@@ -63,7 +63,8 @@ class Desk {
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
   Task<bool> is_only_add(Head head, std::string id);
   Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
-  Task<std::optional<Failure>> pick(worker::Tenant& tenant, const AddOrder& order, worker::Entries& entries);
+  Task<std::optional<Failure>> pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
+                                    worker::Entries& entries);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
   Task<bool> withdraw_by_tag(Head head, std::string tag);

@@ -5,38 +5,38 @@
 namespace tenure {
 namespace {
 
-using worker::Client;
 using worker::Holding;
+using worker::WorkerCore;
 
 // These make a Handle of the pointer only when they run, under the lock.
 auto accessing(Holding* handle, uint64_t offset, worker::Buffer buffer) {
-  return [=](Client& client, Timeout left, worker::Done<> done) {
-    return client.access(handle, offset, buffer, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access(handle, offset, buffer, left, std::move(done));
   };
 }
 
 auto releasing(Holding* handle) {
-  return [=](Client& client, Timeout left, worker::Done<bool> done) {
-    client.release(handle, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<bool> done) {
+    core.release(handle, left, std::move(done));
     return worker::Cancel();
   };
 }
 
 auto releasing(Holding* handle, std::span<const uint64_t> blocks) {
-  return [=](Client& client, Timeout left, worker::Done<uint64_t> done) {
-    client.release_part(handle, blocks, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
+    core.release_part(handle, blocks, left, std::move(done));
     return worker::Cancel();
   };
 }
 
 auto giving(Holding* handle, unsigned head, const std::string& tag, Timeout lifetime) {
-  return [=, &tag](Client& client, Timeout left, worker::Done<> done) {
-    client.extents().give(handle, head, tag, lifetime, left, std::move(done));
+  return [=, &tag](WorkerCore& core, Timeout left, worker::Done<> done) {
+    core.extents().give(handle, head, tag, lifetime, left, std::move(done));
     return worker::Cancel();
   };
 }
 
-const worker::Entry& entry_at(Holding* handle, size_t index) {
+const worker::TableEntry& entry_at(Holding* handle, size_t index) {
   const size_t count = handle ? handle->entries.size() : 0;
   if (index >= count) {
     throw std::invalid_argument(fmt::format("a claim of {} blocks has no block {}", count, index));
@@ -74,7 +74,7 @@ size_t Claim::block_count() const { return holding_ ? holding_->entries.size() :
 
 uint64_t Claim::block(size_t index) const {
   const Block block = entry_at(holding_, index).block;
-  return holding_->tenant->port.pool_block(block);
+  return holding_->tenancy->session.pool_block(block);
 }
 
 std::vector<uint64_t> Claim::blocks() const {
@@ -84,11 +84,11 @@ std::vector<uint64_t> Claim::blocks() const {
 }
 
 std::vector<uint64_t> Claim::held_blocks() const {
-  return engine().with_client([this](Client& /*client*/) {
+  return engine().with_core([this](WorkerCore& /*core*/) {
     std::vector<uint64_t> blocks;
     if (holding_->let_go) return blocks;
-    holding_->for_each_held([&](const worker::Entry& entry) {
-      blocks.push_back(holding_->tenant->port.pool_block(entry.block));
+    holding_->for_each_held([&](const worker::TableEntry& entry) {
+      blocks.push_back(holding_->tenancy->session.pool_block(entry.block));
     });
     return blocks;
   });
@@ -96,7 +96,7 @@ std::vector<uint64_t> Claim::held_blocks() const {
 
 Permit Claim::permit(size_t index) const {
   const Word word = entry_at(holding_, index).word;
-  return {block(index), word.bits(), holding_->tenant->port.era()};
+  return {block(index), word.bits(), holding_->tenancy->session.era()};
 }
 
 void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
@@ -128,8 +128,8 @@ void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout
 }
 
 void Claim::put_back() {
-  const auto begin = [this](Client& client, Timeout /*left*/, worker::Done<> done) {
-    client.extents().put_back(holding_);
+  const auto begin = [this](WorkerCore& core, Timeout /*left*/, worker::Done<> done) {
+    core.extents().put_back(holding_);
     done(std::monostate());
     return worker::Cancel();
   };

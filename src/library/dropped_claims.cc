@@ -24,11 +24,11 @@ void DroppedClaims::release_all() {
     any_.store(false, std::memory_order_relaxed);
   }
   for (size_t index = 0; index < taken_.size(); ++index) {
-    if (index + kPrefetched < taken_.size()) __builtin_prefetch(&taken_[index + kPrefetched]->tenant);
-    client_.release_later(worker::Handle::adopt(taken_[index]));
+    if (index + kPrefetched < taken_.size()) __builtin_prefetch(&taken_[index + kPrefetched]->tenancy);
+    core_.release_later(worker::Handle::adopt(taken_[index]));
   }
   taken_.clear();
-  client_.ledger().trim();
+  core_.ledger().trim();
 }
 
 bool DroppedClaims::send() {
@@ -38,7 +38,7 @@ bool DroppedClaims::send() {
     again = watched_ = std::exchange(dropped_lately_, false);
   }
   release();
-  client_.send_releases();
+  core_.send_releases();
   return again;
 }
 

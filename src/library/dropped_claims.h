@@ -5,7 +5,7 @@
 #include <atomic>
 
 #include "base/mutex.h"
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 namespace tenure::library {
 
@@ -14,7 +14,7 @@ class DroppedClaims {
   // What the thread that dropped a claim must now do.
   enum class Duty : uint8_t { kNone, kWakeBackground, kRelease };
 
-  explicit DroppedClaims(worker::Client& client) : client_(client) {}
+  explicit DroppedClaims(worker::WorkerCore& core) : core_(core) {}
   DroppedClaims(const DroppedClaims&) = delete;
   DroppedClaims& operator=(const DroppedClaims&) = delete;
   ~DroppedClaims() { release(); }
@@ -23,19 +23,19 @@ class DroppedClaims {
   Duty add(worker::Holding* holding);
 
   // These three REQUIRE the engine's lock.
-  // Passes them to the client, which sends them with its next request.
+  // Passes them to the core, which sends them with its next request.
   void release() {
     if (any_.load(std::memory_order_relaxed)) release_all();
   }
   // For the background thread: sends them now. True if it should come again soon, since more are likely; if
   // not, the next drop wakes it.
   bool send();
-  Duration hold() const { return client_.release_hold(); }
+  Duration hold() const { return core_.release_hold(); }
 
  private:
   void release_all();
 
-  worker::Client& client_;
+  worker::WorkerCore& core_;
   std::vector<worker::Holding*> taken_;  // only its room is kept
 
   alignas(64) Mutex mutex_;

@@ -5,9 +5,9 @@
 #include <map>
 
 #include "agent_link/agent_link.h"
-#include "library/driver.h"
+#include "library/shared_loop.h"
 #include "tenure/tenure.h"
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 namespace tenure::library {
 
@@ -21,7 +21,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // lock.
   bool inert() const;
 
-  // `begin(client, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
+  // `begin(core, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
   // unless the operation may simply be left to finish.
   template <typename T, typename Begin>
   Result<T> block(Timeout timeout, Begin begin) {
@@ -29,16 +29,16 @@ class Engine : public std::enable_shared_from_this<Engine> {
     CallerFlag flag;
     auto call = std::make_unique<BlockedCall<T, Begin>>(flag, *this, worker::checked_timeout(timeout),
                                                         std::move(begin));
-    if (!driver_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
+    if (!shared_loop_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
       {
-        const MutexLock lock(driver_.mutex);
+        const MutexLock lock(shared_loop_.mutex);
         if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
         if (!call->result && !call->thrown) {
           call.release()->abandoned = true;
           return worker::interrupted();
         }
       }
-      driver_.wait(*call);  // the turning thread may have yet to mark it done
+      shared_loop_.wait(*call);  // the turning thread may have yet to mark it done
     }
     if (call->thrown) std::rethrow_exception(call->thrown);
     return std::move(*call->result);  // NOLINT(bugprone-unchecked-optional-access)
@@ -55,36 +55,36 @@ class Engine : public std::enable_shared_from_this<Engine> {
     std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     std::shared_ptr<Engine> alive;
     const Timeout left = lock_within(timeout);
-    const MutexLock lock(driver_.mutex, std::adopt_lock);
+    const MutexLock lock(shared_loop_.mutex, std::adopt_lock);
     if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
     dropped_.release();
-    worker::Cancel cancel = begin(client_, left, [this, started = owned.get()](Result<T> result) {
-      driver_.mutex.assume_held();
+    worker::Cancel cancel = begin(core_, left, [this, started = owned.get()](Result<T> result) {
+      shared_loop_.mutex.assume_held();
       started->result.emplace(std::move(result));
-      driver_.post_callback(
+      shared_loop_.post_callback(
           [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
     });
-    std::ignore = owned.release();  // nothing was thrown, so the client will answer, and that takes it over
-    driver_.expect_callback();
-    driver_.dispatch();
+    std::ignore = owned.release();  // nothing was thrown, so the core will answer, and that takes it over
+    shared_loop_.expect_callback();
+    shared_loop_.dispatch();
     return cancel;
   }
   void cancel(const worker::Cancel& cancel);
 
-  // Runs `use(client)` under the lock, for what needs no answer from a device.
+  // Runs `use(core)` under the lock, for what needs no answer from a device.
   template <typename Use>
-  auto with_client(Use use) {
+  auto with_core(Use use) {
     check_process();
-    const MutexLock lock(driver_.mutex);
-    return use(client_);
+    const MutexLock lock(shared_loop_.mutex);
+    return use(core_);
   }
 
   // The same, for a `use` that returns whether it has left the loop work that should not wait.
   template <typename Use>
   void prompt(Use use) {
     check_process();
-    const MutexLock lock(driver_.mutex);
-    if (use(client_)) driver_.dispatch_now();
+    const MutexLock lock(shared_loop_.mutex);
+    if (use(core_)) shared_loop_.dispatch_now();
   }
 
   // Outside the lock, a Handle may only be moved, and must end up here.
@@ -102,31 +102,31 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
  private:
   template <typename T, typename Begin>
-  struct BlockedCall final : Driver::BlockingCall, Recycled {
+  struct BlockedCall final : SharedLoop::BlockingCall, Recycled {
     BlockedCall(CallerFlag& flag, Engine& owner, Timeout limit, Begin how)
         : BlockingCall(flag), engine(owner), timeout(limit), operation(std::move(how)) {}
 
     void begin(Duration queued) noexcept override {
-      engine.driver_.mutex.assume_held();
+      engine.shared_loop_.mutex.assume_held();
       try {
-        cancel = operation(engine.client_, std::max<Duration>(timeout - queued, 0s),
+        cancel = operation(engine.core_, std::max<Duration>(timeout - queued, 0s),
                            [this](Result<T> outcome) { answer(std::move(outcome)); });
         begun = true;
         if (!result) return;
       } catch (...) {
         thrown = std::current_exception();
       }
-      engine.driver_.finish(*this);
+      engine.shared_loop_.finish(*this);
     }
 
     void answer(Result<T> outcome) {
-      engine.driver_.mutex.assume_held();
+      engine.shared_loop_.mutex.assume_held();
       result.emplace(std::move(outcome));
       cancel.reset();  // so that its memory is freed by the thread that will use it again
       if (abandoned) {
         delete this;
       } else if (begun) {
-        engine.driver_.finish(*this);
+        engine.shared_loop_.finish(*this);
       }
     }
 
@@ -143,26 +143,26 @@ class Engine : public std::enable_shared_from_this<Engine> {
   explicit Engine(const ConnectOptions& options);
   void check_process() const;
   // Returns what is left of `timeout`.
-  Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(driver_.mutex);
+  Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(shared_loop_.mutex);
   Instant next_interrupt_check() const;
-  bool wait_unless_interrupted(Driver::BlockingCall& call) ABSL_LOCKS_EXCLUDED(driver_.mutex);
+  bool wait_unless_interrupted(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(driver_.mutex);
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void await_first_grant(const ConnectOptions& options);
 
   const unsigned forks_at_birth_;
   const std::function<bool()> interrupted_;
-  Driver driver_{dropped_};
-  worker::Client client_ ABSL_GUARDED_BY(driver_.mutex);
-  DroppedClaims dropped_{client_};
-  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(driver_.mutex);
-  std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(driver_.mutex);
+  SharedLoop shared_loop_{dropped_};
+  worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  DroppedClaims dropped_{core_};
+  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;
-  Driver::BlockingCall joined_{joined_flag_};
-  std::string join_obstacle_ ABSL_GUARDED_BY(driver_.mutex) = "no answer";
-  Runtime::Timer join_deadline_ ABSL_GUARDED_BY(driver_.mutex);
-  bool closing_ ABSL_GUARDED_BY(driver_.mutex) = false;
-  std::optional<agent::AgentLink> agent_ ABSL_GUARDED_BY(driver_.mutex);
+  SharedLoop::BlockingCall joined_{joined_flag_};
+  std::string join_obstacle_ ABSL_GUARDED_BY(shared_loop_.mutex) = "no answer";
+  Runtime::Timer join_deadline_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  bool closing_ ABSL_GUARDED_BY(shared_loop_.mutex) = false;
+  std::optional<agent::AgentLink> agent_ ABSL_GUARDED_BY(shared_loop_.mutex);
 };
 
 }  // namespace tenure::library

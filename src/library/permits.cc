@@ -5,8 +5,8 @@ namespace tenure {
 namespace {
 
 auto accessing(std::span<const PermitRun> runs, worker::Buffer buffer) {
-  return [runs, buffer = std::move(buffer)](worker::Client& client, Timeout left, worker::Done<> done) {
-    return client.access_permitted(runs, buffer, left, std::move(done));
+  return [runs, buffer = std::move(buffer)](worker::WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access_permitted(runs, buffer, left, std::move(done));
   };
 }
 

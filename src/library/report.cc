@@ -9,7 +9,7 @@ using Json = nlohmann::json;
 
 // Unsorted and as one string, since claims wait while it is made, and the agent's beats while it is passed
 // on.
-std::string runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) {
+std::string runs_on(const worker::DeviceTenancy& tenancy, const worker::HoldingLedger& ledger) {
   fmt::memory_buffer text;
   PoolBlock first = 0;
   PoolBlock end = 0;
@@ -17,9 +17,9 @@ std::string runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) 
     if (end != first) fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {} "), first, end - first);
   };
   for (const worker::Handle& handle : ledger.handles()) {
-    if (handle->tenant.get() != &tenant) continue;
-    handle->for_each_held([&](const worker::Entry& entry) {
-      const PoolBlock block = tenant.port.pool_block(entry.block);
+    if (handle->tenancy.get() != &tenancy) continue;
+    handle->for_each_held([&](const worker::TableEntry& entry) {
+      const PoolBlock block = tenancy.session.pool_block(entry.block);
       if (block != end) {
         end_run();
         first = block;
@@ -31,25 +31,25 @@ std::string runs_on(const worker::Tenant& tenant, const worker::Ledger& ledger) 
   return fmt::to_string(text);
 }
 
-Json holdings(const worker::Client& client) {
+Json holdings(const worker::WorkerCore& core) {
   Json devices = Json::array();
-  for (size_t device = 0; device < client.router().devices(); ++device) {
-    if (!client.router().is_live(device)) continue;
-    const worker::Tenant& tenant = *client.router().tenant(device);
+  for (size_t device = 0; device < core.router().devices(); ++device) {
+    if (!core.router().is_live(device)) continue;
+    const worker::DeviceTenancy& tenancy = *core.router().tenancy(device);
     devices.push_back({{"device", device},
-                       {"incarnation", raw(tenant.port.identity().incarnation)},
-                       {"epoch", raw(tenant.port.identity().epoch)},
-                       {"runs", runs_on(tenant, client.ledger())}});
+                       {"incarnation", raw(tenancy.session.identity().incarnation)},
+                       {"epoch", raw(tenancy.session.identity().epoch)},
+                       {"runs", runs_on(tenancy, core.ledger())}});
   }
-  return {{"devices", devices}, {"busy", client.calls_in_progress()}};
+  return {{"devices", devices}, {"busy", core.calls_in_progress()}};
 }
 
-Json metrics(const worker::Tally& tally, const std::map<std::string, uint64_t>& counts) {
+Json metrics(const worker::WorkerTally& tally, const std::map<std::string, uint64_t>& counts) {
   Json buckets = Json::array();
   for (size_t index = 0; index < tally.claim_times.size(); ++index) {
     const bool last = index + 1 == tally.claim_times.size();
     buckets.push_back(
-        {last ? Json() : Json(in_seconds(worker::Tally::bound(index))), tally.claim_times[index]});
+        {last ? Json() : Json(in_seconds(worker::WorkerTally::bound(index))), tally.claim_times[index]});
   }
   return {{"counts", counts},
           {"claims", tally.claims},
@@ -60,10 +60,10 @@ Json metrics(const worker::Tally& tally, const std::map<std::string, uint64_t>& 
 
 }  // namespace
 
-Json report(const std::string& topic, const worker::Client& client,
+Json report(const std::string& topic, const worker::WorkerCore& core,
             const std::map<std::string, uint64_t>& counts) {
-  if (topic == "holdings") return holdings(client);
-  return topic == "metrics" ? metrics(client.tally(), counts) : Json();
+  if (topic == "holdings") return holdings(core);
+  return topic == "metrics" ? metrics(core.tally(), counts) : Json();
 }
 
 }  // namespace tenure::library

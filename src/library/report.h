@@ -4,7 +4,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 namespace tenure::library {
 
@@ -14,7 +14,7 @@ namespace tenure::library {
 // "metrics": {"counts": {NAME: N}, "claims", "releases", "refusals": {REASON: N},
 //     "claim_seconds": {"sum", "buckets": [[upper bound, N in this bucket alone], ...]}}; the last bound is
 //     null.
-nlohmann::json report(const std::string& topic, const worker::Client& client,
+nlohmann::json report(const std::string& topic, const worker::WorkerCore& core,
                       const std::map<std::string, uint64_t>& counts);
 
 }  // namespace tenure::library

@@ -4,10 +4,10 @@
 namespace tenure {
 namespace {
 
-using worker::Client;
+using worker::WorkerCore;
 
 auto taking(worker::ReservedBlocks& reserve, uint64_t blocks) {
-  return [&reserve, blocks](Client& /*client*/, Timeout left, worker::Done<worker::Handle> done) {
+  return [&reserve, blocks](WorkerCore& /*core*/, Timeout left, worker::Done<worker::Handle> done) {
     return reserve.take(blocks, left, std::move(done));
   };
 }
@@ -16,8 +16,8 @@ auto taking(worker::ReservedBlocks& reserve, uint64_t blocks) {
 
 Reserve Worker::reserve(uint64_t blocks, Timeout timeout) {
   Reserve made(engine_);
-  const auto begin = [&made, blocks](Client& client, Timeout left, worker::Done<> filled) {
-    made.reserve_ = std::make_unique<worker::ReservedBlocks>(client, blocks, left, std::move(filled));
+  const auto begin = [&made, blocks](WorkerCore& core, Timeout left, worker::Done<> filled) {
+    made.reserve_ = std::make_unique<worker::ReservedBlocks>(core, blocks, left, std::move(filled));
     return worker::Cancel();
   };
   engine_->block<std::monostate>(timeout, begin).value();
@@ -41,7 +41,7 @@ Reserve::~Reserve() {
     std::ignore = reserve_.release();
     return;
   }
-  engine_->prompt([this](Client& /*client*/) {
+  engine_->prompt([this](WorkerCore& /*core*/) {
     reserve_.reset();
     return true;
   });
@@ -54,7 +54,7 @@ library::Engine& Reserve::engine() const {
 
 std::optional<Claim> Reserve::try_take(uint64_t blocks) {
   worker::Handle taken;
-  engine().prompt([&](Client& /*client*/) {
+  engine().prompt([&](WorkerCore& /*core*/) {
     taken = reserve_->try_take(blocks);
     return reserve_->wants_turn();
   });
@@ -75,12 +75,12 @@ void Reserve::take_async(uint64_t blocks, Callback<Claim> done, Timeout timeout)
 }
 
 uint64_t Reserve::block_count() const {
-  return engine().with_client([this](Client& /*client*/) { return reserve_->size(); });
+  return engine().with_core([this](WorkerCore& /*core*/) { return reserve_->size(); });
 }
 
 void Reserve::close(Timeout timeout) {
   if (!reserve_ || engine_->inert()) return;
-  engine_->block<uint64_t>(timeout, [this](Client& /*client*/, Timeout left, worker::Done<uint64_t> done) {
+  engine_->block<uint64_t>(timeout, [this](WorkerCore& /*core*/, Timeout left, worker::Done<uint64_t> done) {
     reserve_->close(left, std::move(done));
     return worker::Cancel();
   });

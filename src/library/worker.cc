@@ -4,36 +4,36 @@
 namespace tenure {
 namespace {
 
-using worker::Client;
+using worker::WorkerCore;
 
 auto accessing(uint64_t address, worker::Buffer buffer) {
-  return [=](Client& client, Timeout left, worker::Done<> done) {
-    return client.access_raw(address, buffer, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access_raw(address, buffer, left, std::move(done));
   };
 }
 
 auto claiming(ClaimRequest request) {
-  return [=](Client& client, Timeout left, worker::Done<worker::Handle> done) {
-    return client.claim(request, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+    return core.claim(request, left, std::move(done));
   };
 }
 
 auto claiming(std::span<const ClaimRequest> requests) {
-  return [=](Client& client, Timeout left, worker::Done<worker::Outcomes> done) {
-    return client.claim_many(requests, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Outcomes> done) {
+    return core.claim_many(requests, left, std::move(done));
   };
 }
 
 auto releasing(std::span<worker::Holding* const> holdings) {
-  return [=](Client& client, Timeout left, worker::Done<uint64_t> done) {
-    client.release_many(holdings, left, std::move(done));
+  return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
+    core.release_many(holdings, left, std::move(done));
     return worker::Cancel();
   };
 }
 
 auto accepting(const AcceptRequest& request) {
-  return [&request](Client& client, Timeout left, worker::Done<worker::Handle> done) {
-    return client.extents().accept(request.tag, request.blocks, left, std::move(done));
+  return [&request](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+    return core.extents().accept(request.tag, request.blocks, left, std::move(done));
   };
 }
 
@@ -58,40 +58,40 @@ void Worker::close(Timeout timeout) {
 }
 
 unsigned Worker::head() const {
-  return engine_->with_client([](Client& client) { return raw(client.router().grant().head); });
+  return engine_->with_core([](WorkerCore& core) { return raw(core.router().grant().head); });
 }
 
 unsigned Worker::slot() const {
-  return engine_->with_client([](Client& client) { return raw(client.router().grant().slot); });
+  return engine_->with_core([](WorkerCore& core) { return raw(core.router().grant().slot); });
 }
 
 uint64_t Worker::incarnation() const { return incarnations().front(); }
 
 std::vector<uint64_t> Worker::incarnations() const {
-  return engine_->with_client([](Client& client) {
+  return engine_->with_core([](WorkerCore& core) {
     std::vector<uint64_t> numbers;
-    for (size_t device = 0; device < client.router().devices(); ++device) {
-      const auto& tenant = client.router().tenant(device);
-      numbers.push_back(tenant ? raw(tenant->port.identity().incarnation) : 0);
+    for (size_t device = 0; device < core.router().devices(); ++device) {
+      const auto& tenancy = core.router().tenancy(device);
+      numbers.push_back(tenancy ? raw(tenancy->session.identity().incarnation) : 0);
     }
     return numbers;
   });
 }
 
 uint64_t Worker::pool_blocks() const {
-  return engine_->with_client([](Client& client) {
-    const Ticket& last = client.router().grant().devices.back();
+  return engine_->with_core([](WorkerCore& core) {
+    const Ticket& last = core.router().grant().devices.back();
     return last.first_block + last.blocks;
   });
 }
 
 unsigned Worker::pool_hosts() const {
-  return engine_->with_client([](Client& client) { return client.router().grant().hosts; });
+  return engine_->with_core([](WorkerCore& core) { return core.router().grant().hosts; });
 }
 
 Counters Worker::counters() const {
   const worker::Traffic traffic =
-      engine_->with_client([](Client& client) { return client.router().traffic(); });
+      engine_->with_core([](WorkerCore& core) { return core.router().traffic(); });
   return {traffic.requests, traffic.cases.sent, traffic.cases.missed};
 }
 
@@ -141,7 +141,7 @@ void Worker::release_many_async(const ClaimList& claims, Callback<uint64_t> done
 Claim Worker::join(const ClaimList& claims) {
   const std::vector<worker::Holding*> holdings = holdings_of(claims);
   return std::move(
-      engine_->to_claim(engine_->with_client([&](Client& client) { return client.join(holdings); })).value());
+      engine_->to_claim(engine_->with_core([&](WorkerCore& core) { return core.join(holdings); })).value());
 }
 
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <random>
 
-#include "net/waiter.h"
+#include "net/loop_waiter.h"
 
 namespace tenure::net {
 namespace {
@@ -45,7 +45,7 @@ struct Loop::Parts {
   explicit Parts(Loop& loop) : hub{loop} {}
 
   Hub hub;
-  Waiter waiter{hub};
+  LoopWaiter waiter{hub};
   bool hurried = false;
   std::mt19937_64 random = seeded_at_random();
 };
@@ -88,7 +88,7 @@ void Loop::hurry() { parts_->hurried = true; }
 
 void Loop::flush() {
   run_timers_due_by(kBeforeWaiting);
-  const Waiter& waiter = parts_->waiter;
+  const LoopWaiter& waiter = parts_->waiter;
   bool rewait = waiter.waits_past(next_timer().value_or(Instant::max()));
   for (PipeLink* link : parts_->hub.unsent) {
     Ring* ring = link->pipe().ring();

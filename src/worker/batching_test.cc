@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "control/testing.h"
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 namespace tenure::worker {
 namespace {
@@ -19,7 +19,7 @@ class Batching : public testing::Test {
       grant.devices.push_back(
           {pool.sites.back().endpoint, grant.devices.size() * kBlocks, kBlocks, credential});
     }
-    client.update(grant);
+    core.update(grant);
     for (int round = 0; round < 4; ++round) {
       claim(8);
       pool.pass(10ms);
@@ -27,21 +27,21 @@ class Batching : public testing::Test {
   }
   void claim(size_t count = 1) {
     while (count-- > 0) {
-      client.claim({}, 60s, [this](Result<Handle> result) { held.push_back(std::move(result.value())); });
+      core.claim({}, 60s, [this](Result<Handle> result) { held.push_back(std::move(result.value())); });
     }
   }
   void release_last(Duration timeout = 60s) {
-    client.release(held.back(), timeout,
-                   [this](Result<bool> freed) { released += freed.ok() && freed.value(); });
+    core.release(held.back(), timeout,
+                 [this](Result<bool> freed) { released += freed.ok() && freed.value(); });
     held.pop_back();
   }
   BlockCount owned(size_t device = 0) { return kBlocks - pool.rigs[device].header().free; }
-  Traffic traffic() const { return client.router().traffic(); }
+  Traffic traffic() const { return core.router().traffic(); }
 
   control::TestPool pool;
   std::vector<Handle> held;
   size_t released = 0;
-  Client client{pool};
+  WorkerCore core{pool};
 };
 
 TEST_F(Batching, OneTurnsClaimsAndReleasesShareARequest) {
@@ -61,16 +61,16 @@ TEST_F(Batching, AReleaseThatNobodyWaitsForTravelsWithTheNextRequestOrLeavesSoon
   join();
   const size_t before = held.size();
   const uint64_t requests = traffic().requests;
-  client.release_later(held[0]);
+  core.release_later(held[0]);
   pool.pass(1ms);
   EXPECT_EQ(traffic().requests, requests);
-  EXPECT_GT(client.calls_in_progress(), 0);
+  EXPECT_GT(core.calls_in_progress(), 0);
   claim();
   pool.pass(kTrip + 1us);
   EXPECT_EQ(owned(), before);
   EXPECT_EQ(traffic().requests, requests + 1);
 
-  client.release_later(held[1]);
+  core.release_later(held[1]);
   pool.pass(ReleaseQueue::kLongestHold + kTrip + 1us);
   EXPECT_EQ(owned(), before - 1);
 }
@@ -79,7 +79,7 @@ TEST_F(Batching, EachOfManyClaimsHasItsOwnOutcome) {
   join();
   Outcomes outcomes;
   const std::vector<ClaimRequest> requests{{1}, {kBlocks}, {17, true}};
-  client.claim_many(requests, 1s, [&](Result<Outcomes> all) { outcomes = std::move(all.value()); });
+  core.claim_many(requests, 1s, [&](Result<Outcomes> all) { outcomes = std::move(all.value()); });
   pool.pass(1s);
   ASSERT_EQ(outcomes.size(), 3);
   EXPECT_EQ(outcomes[1].error().failure(), Failure::kFull);
@@ -87,8 +87,8 @@ TEST_F(Batching, EachOfManyClaimsHasItsOwnOutcome) {
 
   Holding* const first = outcomes[0].value().get();
   uint64_t freed = 0;
-  client.release_many(std::array<Holding*, 4>{first, nullptr, outcomes[2].value().get(), first}, 1s,
-                      [&](Result<uint64_t> count) { freed = count.value(); });
+  core.release_many(std::array<Holding*, 4>{first, nullptr, outcomes[2].value().get(), first}, 1s,
+                    [&](Result<uint64_t> count) { freed = count.value(); });
   pool.pass(kTrip + 1us);
   EXPECT_EQ(freed, 2);
   EXPECT_EQ(owned(), held.size());
@@ -105,7 +105,7 @@ TEST_F(Batching, ReleasesForASilentDeviceAreNotResentAndDoNotDelayClaimsAfterwar
     pool.pass(2ms);
   }
   EXPECT_LT(traffic().cases.sent - cases, 300 * 21);  // a small batch for each try at a link
-  EXPECT_LT(client.calls_in_progress(), 5);
+  EXPECT_LT(core.calls_in_progress(), 5);
 
   pool.down[0] = false;
   const BlockCount backlog = owned();
@@ -134,7 +134,7 @@ TEST_F(Batching, AClaimLeavesASilentDeviceAfterAFewOfItsRoundTrips) {
 TEST_F(Batching, AClaimThatMustSearchLeavesASilentDeviceAsSoon) {
   join(2);
   pool.down[0] = true;
-  client.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+  core.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
   pool.pass(6ms);
   EXPECT_EQ(owned(1), 700);
 }
@@ -142,14 +142,14 @@ TEST_F(Batching, AClaimThatMustSearchLeavesASilentDeviceAsSoon) {
 TEST_F(Batching, ADeviceThatIsOnlyLateStillGrantsWhatTheOthersRefuse) {
   join(2);
   for (const BlockCount blocks : {kBlocks, BlockCount{1}}) {
-    client.claim({blocks}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+    core.claim({blocks}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
     pool.pass(1s);
   }
   ASSERT_EQ(owned(1), kBlocks);
   const BlockCount before = owned(0);
   pool.round_trip = 10ms;
   claim();
-  client.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
+  core.claim({700}, 1s, [this](Result<Handle> result) { held.push_back(result.value()); });
   pool.pass(1ms);
   pool.round_trip = kTrip;
   pool.pass(1s);
@@ -163,12 +163,12 @@ TEST_F(Batching, HandlesKeepTheirBlocksWhileSlabsComeAndGo) {
   const Handle kept = held[10'000];
   const Block block = kept->entries[0].block;
   while (!held.empty()) release_last();
-  client.ledger().trim();
+  core.ledger().trim();
   claim(5000);
   pool.pass(1s);
   EXPECT_EQ(kept->entries[0].block, block);
   std::set<uint64_t> ids{kept->id};
-  for (const Handle& handle : client.ledger().handles()) ids.insert(handle->id);
+  for (const Handle& handle : core.ledger().handles()) ids.insert(handle->id);
   EXPECT_EQ(ids.size(), 5001);
   EXPECT_EQ(owned(), 5000);
 }

@@ -39,9 +39,9 @@ Cancel fail(Done<T>& done, Error error) {
 }
 
 template <typename T = std::monostate>
-class Call final : public Cancellable, private Runtime::Alarm {
+class OpenCall final : public Cancellable, private Runtime::Alarm {
  public:
-  explicit Call(Done<T> done) : done_(std::move(done)) {}
+  explicit OpenCall(Done<T> done) : done_(std::move(done)) {}
 
   // Unless answered first, it is Unavailable at `deadline`, because of `obstacle` as it then stands.
   void limit(Runtime& runtime, Instant deadline, const Status& obstacle) {

@@ -6,9 +6,9 @@ namespace tenure::worker {
 
 Future<bool> Candidates::add(const Batches& batches, Duration life) {
   life = std::min(life + 4 * space_.round_trip(), Mark::kLongest);
-  const Instant until = port_.runtime().now() + life;
+  const Instant until = session_.runtime().now() + life;
   const DeviceTime now = space_.device_time();
-  const Region<Mark>& groups = port_.layout().marks;
+  const Region<Mark>& groups = session_.layout().marks;
   std::vector<Cas> marks;
   for (const std::vector<FreeBlock>& batch : batches) {
     Entries& entries =
@@ -26,7 +26,7 @@ Future<bool> Candidates::add(const Batches& batches, Duration life) {
     }
   }
 
-  Future<bool> settled(port_.runtime());
+  Future<bool> settled(session_.runtime());
   if (marks.empty()) return std::move(settled).or_after(0s, true);
   marks.resize(std::min<size_t>(marks.size(), kMaxBatch));
   const auto drop_lost = [this, &groups, marks, done = settled.setter()](const ReplyView& reply) {
@@ -34,16 +34,16 @@ Future<bool> Candidates::add(const Batches& batches, Duration life) {
     for (const Miss& miss : read_all<Miss>(reply.payload))
       lost.insert(groups.index_of(marks[miss.index].address));
     if (!lost.empty())
-      drop_if([&](const Entry& entry) { return lost.contains(raw(entry.block) / Mark::kBlocks); });
+      drop_if([&](const TableEntry& entry) { return lost.contains(raw(entry.block) / Mark::kBlocks); });
     done(true);
   };
-  port_.claims().send(Op::kCas, bytes_of_all(marks), {}, drop_lost);
+  session_.claims().send(Op::kCas, bytes_of_all(marks), {}, drop_lost);
   return settled;
 }
 
-void Candidates::drop_if(absl::FunctionRef<bool(const Entry&)> lost) {
+void Candidates::drop_if(absl::FunctionRef<bool(const TableEntry&)> lost) {
   for (auto& [entries, until] : batches_) {
-    const Entry* end = std::remove_if(entries.begin(), entries.end(), lost);
+    const TableEntry* end = std::remove_if(entries.begin(), entries.end(), lost);
     if (runs_ && end != entries.end()) end = entries.begin();
     size_ -= entries.end() - end;
     entries.erase(end, entries.end());
@@ -71,16 +71,16 @@ bool Candidates::take(BlockCount blocks, Instant now, Entries& out) {
   const auto first = std::ssize(out);
   for (BlockCount left = blocks; left > 0; --left) {
     while (batch->entries.empty()) ++batch;
-    const Entry entry = batch->entries.back();
+    const TableEntry entry = batch->entries.back();
     batch->entries.pop_back();
     --size_;
     // It may have become mine since it was seen: by a hand-over, or because two looks saw it.
-    if (port_.is_mine(entry.block)) {
-      for (; std::ssize(out) > first; out.pop_back()) port_.set_mine(out.back().block, false);
-      drop_if([this](const Entry& each) { return port_.is_mine(each.block); });
+    if (session_.is_mine(entry.block)) {
+      for (; std::ssize(out) > first; out.pop_back()) session_.set_mine(out.back().block, false);
+      drop_if([this](const TableEntry& each) { return session_.is_mine(each.block); });
       return false;
     }
-    port_.set_mine(out.emplace_back(entry).block, true);
+    session_.set_mine(out.emplace_back(entry).block, true);
   }
   std::reverse(out.begin() + first, out.end());
   return true;

@@ -13,7 +13,8 @@ using Batches = std::vector<std::vector<FreeBlock>>;
 
 class Candidates {
  public:
-  Candidates(Port& port, const FreeSpace& space, bool runs) : port_(port), space_(space), runs_(runs) {}
+  Candidates(DeviceSession& session, const FreeSpace& space, bool runs)
+      : session_(session), space_(space), runs_(runs) {}
 
   // They are candidates at once. The future says when those whose marks went to another have been dropped.
   Future<bool> add(const Batches& batches, Duration life);
@@ -31,9 +32,9 @@ class Candidates {
     Entries entries;  // taken from the back
     Instant until;
   };
-  void drop_if(absl::FunctionRef<bool(const Entry&)> lost);
+  void drop_if(absl::FunctionRef<bool(const TableEntry&)> lost);
 
-  Port& port_;
+  DeviceSession& session_;
   const FreeSpace& space_;
   const bool runs_;
   std::deque<Batch, Recycling<Batch>> batches_;  // the first to lapse come first

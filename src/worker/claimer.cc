@@ -16,7 +16,8 @@ constexpr Duration kContestLasts = 50ms;
 
 // Drops the entries from `first` on that missed. Returns why the device will grant no more, if it has said
 // so.
-std::optional<Failure> drop_misses(Port& port, Entries& entries, size_t first, std::span<const Miss> misses) {
+std::optional<Failure> drop_misses(DeviceSession& session, Entries& entries, size_t first,
+                                   std::span<const Miss> misses) {
   std::optional<Failure> failure;
   auto miss = misses.begin();
   size_t kept = first;
@@ -25,7 +26,7 @@ std::optional<Failure> drop_misses(Port& port, Entries& entries, size_t first, s
       entries[kept++] = entries[index];
       continue;
     }
-    port.set_mine(entries[index].block, false);
+    session.set_mine(entries[index].block, false);
     if (miss->status == Status::kQuota) failure = miss->over_share ? Failure::kFull : Failure::kQuota;
     if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
     ++miss;
@@ -39,7 +40,7 @@ std::optional<Failure> drop_misses(Port& port, Entries& entries, size_t first, s
 std::optional<size_t> Claimer::take_candidates(const ClaimOrder& order, Entries& out) {
   const Need need{order.blocks, order.contiguous, order.began};
   const std::optional<size_t> device = closed_ ? std::nullopt : choice_.choose(need, {}, false);
-  return device && router_.tenant(*device)->placement.take(need, out) ? device : std::nullopt;
+  return device && router_.tenancy(*device)->placement.take(need, out) ? device : std::nullopt;
 }
 
 Cancel Claimer::carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first) {
@@ -66,7 +67,7 @@ void Claimer::regranted() {
   const auto blocked = std::ranges::find_if(tickets, [](auto& each) { return each.obstacle != Status::kOk; });
   obstacle_ = blocked == tickets.end() ? Status::kBroken : blocked->obstacle;
   for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device)) want_.introduce(router_.tenant(device)->port);
+    if (router_.is_live(device)) want_.introduce(router_.tenancy(device)->session);
   }
   for (const auto& claiming : parked_.take()) route(claiming);
 }
@@ -92,7 +93,7 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
   if (device && weighs && !std::exchange(claiming->weighed, true)) {
     weigh_devices(claiming, *device);
   } else if (device) {
-    attempt(claiming, {*device, router_.tenant(*device), {}, {}});
+    attempt(claiming, {*device, router_.tenancy(*device), {}, {}});
   }
 
   // A device that is only late may yet grant what the others have refused.
@@ -122,7 +123,7 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   }
   claiming->quota_moves_left = 1;  // for its next try, if it waits
   if (failure != Failure::kUnavailable && router_.is_live(claiming->refused_by)) {
-    want_.post(router_.tenant(claiming->refused_by)->port, order.blocks);
+    want_.post(router_.tenancy(claiming->refused_by)->session, order.blocks);
   }
   if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
     failure = Failure::kFragmented;
@@ -140,10 +141,10 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
 
 // The parts of a quota move only while every device answers.
 Job Claimer::move_quota(std::shared_ptr<Claiming> claiming) {
-  std::vector<std::shared_ptr<Tenant>> tenants;
-  std::vector<Port*> ports;
+  std::vector<std::shared_ptr<DeviceTenancy>> tenants;
+  std::vector<DeviceSession*> ports;
   for (size_t device = 0; device < router_.devices() && router_.answers(device); ++device) {
-    ports.push_back(&tenants.emplace_back(router_.tenant(device))->port);
+    ports.push_back(&tenants.emplace_back(router_.tenancy(device))->session);
   }
   bool moved = false;
   claiming->moving_quota = true;
@@ -218,10 +219,10 @@ void Claimer::look_for_silence() {
 
 // A large claim can take much of a device's room, so it first asks every device how much it has.
 Job Claimer::weigh_devices(std::shared_ptr<Claiming> claiming, size_t device) {
-  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
   claiming->under_way[device] = true;
   choice_.probe(DeviceSet().set());
-  co_await tenant->port.reachable();
+  co_await tenancy->session.reachable();
   claiming->under_way[device] = false;
   if (claiming->under_way.none() && !claiming->queued) route(claiming);
 }
@@ -229,19 +230,19 @@ Job Claimer::weigh_devices(std::shared_ptr<Claiming> claiming, size_t device) {
 Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   const ClaimOrder& order = claiming->order;
   const size_t device = pass.device;
-  Port& port = pass.tenant->port;
-  Placement& placement = pass.tenant->placement;
+  DeviceSession& session = pass.tenancy->session;
+  Placement& placement = pass.tenancy->placement;
   Entries& won = pass.entries;
   Need need = claiming->need();
   claiming->tried[device] = claiming->under_way[device] = true;
 
   std::optional<Failure> failure;
-  const auto wanted = [&] { return !failure && !port.lost() && !closed_ && !claiming->call.answered(); };
+  const auto wanted = [&] { return !failure && !session.lost() && !closed_ && !claiming->call.answered(); };
   bool searched = false;
   unsigned lost_races = 0;
   for (size_t first = 0;;) {
     if (!pass.misses.empty()) {
-      failure = drop_misses(port, won, first, pass.misses);
+      failure = drop_misses(session, won, first, pass.misses);
       // One miss may be chance. Two mean that another worker has had to take this one's candidates.
       if (!failure && ++lost_races > 1) placement.drop_candidates(need);
       // In a lean device a second search would most likely meet the same rivals.
@@ -249,7 +250,7 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
         failure = Failure::kFull;
       }
       if (order.contiguous && !failure) placement.note_lost_run();
-      if (order.contiguous) co_await give_back(*pass.tenant, std::exchange(won, {}));
+      if (order.contiguous) co_await give_back(*pass.tenancy, std::exchange(won, {}));
       need.blocks = order.blocks - won.size();
     }
     if (won.size() == order.blocks || !wanted()) break;
@@ -260,14 +261,14 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
     Placement::Gather gathering{placement, need, won, wanted};
     failure = co_await gathering;
     if (failure) break;
-    Port::Pass taking = port.pass(std::span(won).subspan(first), port.owner());
+    DeviceSession::AwaitedChange taking = session.pass(std::span(won).subspan(first), session.owner());
     sent(device, runtime_.now());
     pass.misses = co_await taking;
   }
 
   if (wanted()) {
     if (searched) choice_.prefer(claiming->need(), device);
-    claiming->call.answer(WonBlocks{pass.tenant, std::move(won)});
+    claiming->call.answer(WonBlocks{pass.tenancy, std::move(won)});
     // There is room again, so two more of the waiting claims try, and for each of those two more.
     for (int more = claiming->waited_out ? 2 : 0; more > 0 && !waiting_.empty(); --more) {
       pause_ = {};
@@ -281,9 +282,9 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   claiming->gave_way |=
       failure == Failure::kFull && placement.space().lean() && runtime_.now() < contested_until_;
   if (failure && !claiming->gave_way) choice_.probe(~claiming->tried);
-  co_await give_back(*pass.tenant, std::move(won));
+  co_await give_back(*pass.tenancy, std::move(won));
   claiming->under_way[device] = false;
-  if (port.lost()) {
+  if (session.lost()) {
     claiming->tried[device] = false;  // the next tenancy may grant it
   } else if (failure) {
     claiming->refused_by = device;

@@ -24,16 +24,16 @@ struct ClaimOrder {
   bool for_reserve = false;  // so if it is refused, nobody is asked to make room for it
 };
 
-// Blocks of one device that are mine, as `Port` uses the word.
+// Blocks of one device that are mine, as `DeviceSession` uses the word.
 struct WonBlocks {
-  std::shared_ptr<Tenant> tenant;
+  std::shared_ptr<DeviceTenancy> tenancy;
   Entries entries;
 };
 
-// A pass over a claim's candidates that has been answered, and has missed some or found the port lost.
+// A pass over a claim's candidates that has been answered, and has missed some or found the session lost.
 struct FirstPass {
   size_t device = 0;
-  std::shared_ptr<Tenant> tenant;
+  std::shared_ptr<DeviceTenancy> tenancy;
   Entries entries;  // each with the word that it won or saw
   std::vector<Miss> misses;
 };
@@ -49,7 +49,7 @@ class Claimer {
   std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
   // Lets the search for later claims' candidates travel behind those CASes.
   void sent(size_t device, Instant now) {
-    if (choice_.is_current(device)) router_.tenant(device)->placement.look_ahead(now);
+    if (choice_.is_current(device)) router_.tenancy(device)->placement.look_ahead(now);
   }
 
   // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is
@@ -74,7 +74,7 @@ class Claimer {
 
     const ClaimOrder order;
     Instant since = order.began;  // of this round of the devices
-    Call<WonBlocks> call;
+    OpenCall<WonBlocks> call;
     DeviceSet tried;
     DeviceSet under_way;
     std::optional<Failure> refusal;

@@ -50,9 +50,9 @@ class TestWorker {
     return outcome;
   }
   Task<> release(Entries entries, size_t device = 0) {
-    return give_back(*router_.tenant(device), std::move(entries));
+    return give_back(*router_.tenancy(device), std::move(entries));
   }
-  Placement& placement() { return router_.tenant(0)->placement; }
+  Placement& placement() { return router_.tenancy(0)->placement; }
   Traffic traffic() const { return router_.traffic(); }
 
  private:
@@ -84,7 +84,7 @@ INSTANTIATE_TEST_SUITE_P(Steps, AbandonedClaims, testing::Combine(testing::Range
 
 std::vector<PoolBlock> blocks_of(Outcome& outcome) {
   std::vector<PoolBlock> blocks;
-  for (const Entry& entry : outcome.won().entries) blocks.push_back(raw(entry.block));
+  for (const TableEntry& entry : outcome.won().entries) blocks.push_back(raw(entry.block));
   std::ranges::sort(blocks);
   return blocks;
 }

@@ -26,7 +26,7 @@ class DeviceChoice {
   bool is_spread(const Need& need) const;
 
  private:
-  Placement& placement(size_t device) const { return router_.tenant(device)->placement; }
+  Placement& placement(size_t device) const { return router_.tenancy(device)->placement; }
   BlockCount free_on(size_t device) const {
     return router_.answers(device) ? placement(device).space().free() : 0;
   }

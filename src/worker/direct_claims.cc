@@ -3,7 +3,7 @@
 namespace tenure::worker {
 
 // It lives until its CASes are answered, and for as long as the Claimer works on its behalf.
-class DirectClaims::Attempt final : public Cancellable, private Port::TableChange {
+class DirectClaims::Attempt final : public Cancellable, private DeviceSession::TableChange {
  public:
   Attempt(DirectClaims& owner, const ClaimOrder& order, Done<Handle> done)
       : owner_(owner), order_(order), call_(std::move(done)) {}
@@ -11,9 +11,9 @@ class DirectClaims::Attempt final : public Cancellable, private Port::TableChang
   void send(size_t device, Entries entries, Attempts::iterator place) {
     device_ = device;
     place_ = place;
-    won_ = {owner_.router_.tenant(device), std::move(entries)};
-    call_.limit(owner_.runtime_, order_.deadline, port().obstacle());
-    begin(port(), won_.entries, port().owner());
+    won_ = {owner_.router_.tenancy(device), std::move(entries)};
+    call_.limit(owner_.runtime_, order_.deadline, session().obstacle());
+    begin(session(), won_.entries, session().owner());
   }
 
   void cancel() override {
@@ -27,12 +27,12 @@ class DirectClaims::Attempt final : public Cancellable, private Port::TableChang
     search_ = owner_.claimer_.carry_on(order_, [self = *place_](Result<WonBlocks> outcome) {
       if (!std::exchange(self->searching_, false)) return;
       // The device may only be busy, and may have the room that the others lack.
-      if (outcome.ok() || self->port().claims().seems_down()) self->answer(std::move(outcome));
+      if (outcome.ok() || self->session().claims().seems_down()) self->answer(std::move(outcome));
     });
   }
 
  private:
-  Port& port() const { return won_.tenant->port; }
+  DeviceSession& session() const { return won_.tenancy->session; }
 
   void stop_search() {
     searching_ = false;
@@ -42,7 +42,7 @@ class DirectClaims::Attempt final : public Cancellable, private Port::TableChang
   void answer(Result<WonBlocks> outcome) {
     if (!call_.answered()) return call_.answer(owner_.conclude(order_, std::move(outcome)));
     if (!outcome.ok()) return;
-    ReleaseQueue& releases = outcome.value().tenant->releases;
+    ReleaseQueue& releases = outcome.value().tenancy->releases;
     releases.release_later(outcome.value().entries);
     releases.send();
   }
@@ -51,13 +51,14 @@ class DirectClaims::Attempt final : public Cancellable, private Port::TableChang
     const std::shared_ptr<Attempt> self = std::move(*place_);
     owner_.in_flight_.erase(place_);
     stop_search();
-    if (misses.empty() && !port().lost() && !owner_.closed_ && !call_.answered()) {
-      const Instant now = port().claims().heard_at();
+    if (misses.empty() && !session().lost() && !owner_.closed_ && !call_.answered()) {
+      const Instant now = session().claims().heard_at();
       return call_.answer(owner_.grant(order_, std::move(won_), now));
     }
     call_.lift_limit();
-    std::optional<FirstPass> first;  // what a lost port won is the sweep's business
-    if (!port().lost()) first = {device_, std::move(won_.tenant), std::move(won_.entries), std::move(misses)};
+    std::optional<FirstPass> first;  // what a lost session won is the sweep's business
+    if (!session().lost())
+      first = {device_, std::move(won_.tenancy), std::move(won_.entries), std::move(misses)};
     search_ = owner_.claimer_.carry_on(
         order_, [self](Result<WonBlocks> outcome) { self->answer(std::move(outcome)); }, std::move(first));
     if (call_.answered()) stop_search();
@@ -65,7 +66,7 @@ class DirectClaims::Attempt final : public Cancellable, private Port::TableChang
 
   DirectClaims& owner_;
   const ClaimOrder order_;
-  Call<Handle> call_;
+  OpenCall<Handle> call_;
   size_t device_ = 0;
   WonBlocks won_;  // once the device has said so
   Attempts::iterator place_;
@@ -100,7 +101,7 @@ void DirectClaims::try_elsewhere(size_t device) {
 
 Handle DirectClaims::grant(const ClaimOrder& order, WonBlocks won, Instant now) {
   tally_.granted(now - order.began);
-  return ledger_.add(std::move(won.tenant), std::move(won.entries));
+  return ledger_.add(std::move(won.tenancy), std::move(won.entries));
 }
 
 Result<Handle> DirectClaims::conclude(const ClaimOrder& order, Result<WonBlocks> outcome) {

@@ -11,7 +11,7 @@ namespace tenure::worker {
 
 class DirectClaims {
  public:
-  DirectClaims(Router& router, Claimer& claimer, Ledger& ledger, Tally& tally, Runtime& runtime)
+  DirectClaims(Router& router, Claimer& claimer, HoldingLedger& ledger, WorkerTally& tally, Runtime& runtime)
       : router_(router), claimer_(claimer), ledger_(ledger), tally_(tally), runtime_(runtime) {}
 
   Cancel claim(const ClaimOrder& order, Done<Handle> done);
@@ -31,8 +31,8 @@ class DirectClaims {
 
   Router& router_;
   Claimer& claimer_;
-  Ledger& ledger_;
-  Tally& tally_;
+  HoldingLedger& ledger_;
+  WorkerTally& tally_;
   Runtime& runtime_;
   Attempts in_flight_;
   bool closed_ = false;

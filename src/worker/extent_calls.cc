@@ -18,7 +18,7 @@ constexpr std::string_view kOutcomeUnknown =
     "again";
 
 // The caller's last chance to call a give off.
-Task<bool> commit_unless_answered(const Call<>& call, bool& committing) {
+Task<bool> commit_unless_answered(const OpenCall<>& call, bool& committing) {
   committing = !call.answered();
   co_return committing;
 }
@@ -31,7 +31,8 @@ std::vector<offers::Gap> gaps_of(const Holding& holding) {
   return gaps;
 }
 
-Handle hold(Ledger& ledger, std::shared_ptr<Tenant> tenant, const Taken& taken, const offers::Offer& offer) {
+Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, const Taken& taken,
+            const offers::Offer& offer) {
   std::vector<bool> gaps(taken.entries.size() + taken.gaps.size());
   Entries entries(gaps.size());
   for (const offers::Gap& gap : taken.gaps) {
@@ -42,7 +43,7 @@ Handle hold(Ledger& ledger, std::shared_ptr<Tenant> tenant, const Taken& taken, 
   for (size_t index = 0; index < entries.size(); ++index) {
     if (!gaps[index]) entries[index] = *next++;
   }
-  Handle handle = ledger.add(std::move(tenant), std::move(entries));
+  Handle handle = ledger.add(std::move(tenancy), std::move(entries));
   handle->need_extras().origin = std::make_shared<Origin>(Origin{offer, offer.terms.is_extent()});
   if (!taken.gaps.empty()) handle->extras->gaps = std::move(gaps);
   return handle;
@@ -64,11 +65,11 @@ void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag
 }
 
 Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done) {
-  Call<> call(std::move(done));
-  Port& port = handle->tenant->port;
+  OpenCall<> call(std::move(done));
+  DeviceSession& session = handle->tenancy->session;
   Entries entries = handle->held();
-  if (port.lost() || handle->let_go || entries.empty()) {
-    call.answer(port.lost() ? fenced(port.cause()) : not_held());
+  if (session.lost() || handle->let_go || entries.empty()) {
+    call.answer(session.lost() ? fenced(session.cause()) : not_held());
     co_return;
   }
   ledger_.remove(*handle);
@@ -91,12 +92,12 @@ Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, D
   proposal.gaps = gaps_of(*handle);
   proposal.confirm = [&] { return commit_unless_answered(call, committing); };
   co_await handle->drained();
-  const Published outcome = co_await publish(*handle->tenant, std::move(entries), std::move(proposal));
+  const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
   if (call.answered() && !committing) co_return;  // the claim is the caller's again
 
   if (leaves_blocks(outcome)) take_back(handle);
   if (outcome == Published::kReady) call.answer(std::monostate());
-  if (port.lost()) call.answer(fenced(port.cause()));
+  if (session.lost()) call.answer(fenced(session.cause()));
   const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
   call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
 }
@@ -111,11 +112,11 @@ void ExtentCalls::take_back(const Handle& handle) {
 
 Job ExtentCalls::discard(Handle handle) {
   co_await handle->drained();
-  co_await give_back(*handle->tenant, handle->held());
+  co_await give_back(*handle->tenancy, handle->held());
 }
 
-Job ExtentCalls::discard(std::shared_ptr<Tenant> tenant, Entries entries) {
-  co_await give_back(*tenant, std::move(entries));
+Job ExtentCalls::discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries) {
+  co_await give_back(*tenancy, std::move(entries));
 }
 
 void ExtentCalls::put_back(const Handle& handle) {
@@ -127,28 +128,28 @@ void ExtentCalls::put_back(const Handle& handle) {
 
 // Words that have been owned no longer match their old record, so the worker gives them to its own host.
 Job ExtentCalls::offer_again(Handle handle) {
-  Port& port = handle->tenant->port;
+  DeviceSession& session = handle->tenancy->session;
   const offers::Offer old = handle->extras->origin->offer;
-  const Proposal proposal{.to = port.identity().head,
+  const Proposal proposal{.to = session.identity().head,
                           .id = old.terms.id,
                           .tag = old.terms.tag,
                           .deadline = old.terms.deadline,
                           .gaps = gaps_of(*handle)};
-  std::multiset<std::string>& returning = devices_[raw(port.identity().device_index)].returning;
+  std::multiset<std::string>& returning = devices_[raw(session.identity().device_index)].returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
   while (!handle->held().empty()) {
-    const Published outcome = co_await publish(*handle->tenant, handle->held(), proposal);
+    const Published outcome = co_await publish(*handle->tenancy, handle->held(), proposal);
     if (!leaves_blocks(outcome)) break;
     // With no room in the inbox, the blocks wait here.
     if (pass_to_waiting_accept(handle)) break;
-    if (closed_ || port.claims().device_time() >= old.terms.deadline) {
+    if (closed_ || session.claims().device_time() >= old.terms.deadline) {
       discard(handle);
       break;
     }
     co_await sleep(runtime_, kLookAgain);
   }
-  if (old.terms.is_extent()) co_await end_record(port, old);
+  if (old.terms.is_extent()) co_await end_record(session, old);
   returning.erase(mark);
   for (const std::shared_ptr<Accepting>& accepting : accepting_) accepting->serial = ++accepts_;
   ring_all();
@@ -161,7 +162,8 @@ bool ExtentCalls::pass_to_waiting_accept(const Handle& handle) {
            accepting->most >= handle->held().size();
   });
   if (waiting == accepting_.end()) return false;
-  Handle again = hold(ledger_, handle->tenant, {Status::kOk, handle->held(), gaps_of(*handle)}, origin.offer);
+  Handle again =
+      hold(ledger_, handle->tenancy, {Status::kOk, handle->held(), gaps_of(*handle)}, origin.offer);
   again->extras->origin->listed = false;
   (*waiting)->call.answer(std::move(again));
   return true;
@@ -216,11 +218,11 @@ Job ExtentCalls::read_device(size_t device) {
   PerDevice& here = devices_[device];
   here.reading = true;
   while (std::exchange(here.rung, false) && router_.is_live(device)) {
-    const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+    const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
     // A device that it never used holds nothing to ask for, and needs no connection.
-    const bool may_be_asked = reads_requests() && tenant->port.claims().requests_sent() > 0;
-    Task<> asking = may_be_asked ? here.requests.read(*tenant, ledger_, watchers_, listener_) : Task<>();
-    if (!accepting_.empty()) co_await read_offers(tenant, here.ready);
+    const bool may_be_asked = reads_requests() && tenancy->session.claims().requests_sent() > 0;
+    Task<> asking = may_be_asked ? here.requests.read(*tenancy, ledger_, watchers_, listener_) : Task<>();
+    if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
     if (may_be_asked) co_await asking;
   }
   here.reading = false;
@@ -228,15 +230,15 @@ Job ExtentCalls::read_device(size_t device) {
                              [this, device] { ring(device); });
 }
 
-Task<> ExtentCalls::read_offers(std::shared_ptr<Tenant> tenant, ReadyOffers& ready) {
-  Port& port = tenant->port;
-  Channel& channel = port.claims();
+Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready) {
+  DeviceSession& session = tenancy->session;
+  Channel& channel = session.claims();
   const uint64_t accepts = accepts_;
   std::optional<offers::Inbox> inbox =
-      co_await offers::read_inbox(channel, port.layout(), port.identity().head);
-  ReadyOffers fresh{tenant, inbox ? channel.links_opened() : 0, accepts, runtime_.now(),
+      co_await offers::read_inbox(channel, session.layout(), session.identity().head);
+  ReadyOffers fresh{tenancy, inbox ? channel.links_opened() : 0, accepts, runtime_.now(),
                     channel.device_time()};
-  if (ready.reader.lock() == tenant && ready.link == fresh.link) {
+  if (ready.reader.lock() == tenancy && ready.link == fresh.link) {
     // A reply that was held up makes its device's offers seem newer. An earlier one may tell the time better.
     const Duration since = fresh.read_at - ready.read_at;
     fresh.device_time = std::max(fresh.device_time, ready.device_time + since - since / kClockDrift);
@@ -268,7 +270,7 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
     if (!router_.answers(device)) continue;
     const ReadyOffers& ready = devices_[device].ready;
     if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
-        ready.reader.lock() != router_.tenant(device)) {
+        ready.reader.lock() != router_.tenancy(device)) {
       all_read = false;
       continue;
     }
@@ -298,12 +300,12 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
 }
 
 Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
-  const std::shared_ptr<Tenant> tenant = router_.tenant(device);
+  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
   PerDevice& here = devices_[device];
   const OfferState listed_as = offer.state;
   accepting->taking = here.taking = true;
   const std::function<bool()> wanted = [&accepting] { return !accepting->call.answered(); };
-  Taken taken = co_await take_offer(*tenant, offer, wanted);
+  Taken taken = co_await take_offer(*tenancy, offer, wanted);
   accepting->taking = here.taking = false;
 
   // An offer that could not be taken is tried again only after another read.
@@ -317,11 +319,11 @@ Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offer
   if (taken.status == Status::kOk) {
     was_given_any_ |= !offer.terms.is_extent();
     if (wanted() && taken.entries.size() > accepting->most) {
-      discard(tenant,
+      discard(tenancy,
               Entries(taken.entries.begin() + static_cast<ptrdiff_t>(accepting->most), taken.entries.end()));
       taken.entries.resize(accepting->most);
     }
-    Handle handle = hold(ledger_, tenant, taken, offer);
+    Handle handle = hold(ledger_, tenancy, taken, offer);
     wanted() ? accepting->call.answer(std::move(handle)) : put_back(handle);
   }
   match_offers();

@@ -17,7 +17,7 @@ inline constexpr Duration kOfferGrace = 100ms;
 
 class ExtentCalls {
  public:
-  ExtentCalls(Runtime& runtime, Router& router, Ledger& ledger, Jobs& jobs)
+  ExtentCalls(Runtime& runtime, Router& router, HoldingLedger& ledger, Jobs& jobs)
       : runtime_(runtime), router_(router), ledger_(ledger), jobs_(jobs) {}
 
   // These three throw std::invalid_argument.
@@ -49,7 +49,7 @@ class ExtentCalls {
     uint64_t serial;  // it believes only the reads that began after it got this
     const std::string tag;
     const BlockCount most;
-    Call<Handle> call;
+    OpenCall<Handle> call;
     Runtime::Timer deadline;
     bool overdue = false;
     bool taking = false;
@@ -57,7 +57,7 @@ class ExtentCalls {
 
   // One device's ready offers, as last read. A read that failed shows none.
   struct ReadyOffers {
-    std::weak_ptr<Tenant> reader;
+    std::weak_ptr<DeviceTenancy> reader;
     uint64_t link = 0;     // Channel::links_opened(), or 0 if it failed
     uint64_t accepts = 0;  // the last serial given out before the read began
     Instant read_at;
@@ -80,21 +80,21 @@ class ExtentCalls {
   Job hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done);
   void take_back(const Handle& handle);
   Job discard(Handle handle);
-  Job discard(std::shared_ptr<Tenant> tenant, Entries entries);
+  Job discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
   Job offer_again(Handle handle);
   bool pass_to_waiting_accept(const Handle& handle);
 
   bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   void ring_all();
   Job read_device(size_t device);
-  Task<> read_offers(std::shared_ptr<Tenant> tenant, ReadyOffers& ready);
+  Task<> read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready);
   void match_offers();
   bool match(const std::shared_ptr<Accepting>& accepting);
   Job take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer);
 
   Runtime& runtime_;
   Router& router_;
-  Ledger& ledger_;
+  HoldingLedger& ledger_;
   Jobs& jobs_;
   std::list<std::shared_ptr<Accepting>> accepting_;
   uint64_t accepts_ = 0;

@@ -18,12 +18,12 @@ size_t view_for(Reach reach) { return raw(reach < Reach::kMarkedToo ? View::kUnm
 
 // The lowest quarter of the free blocks, but enough to keep searches apart, and no more than that needs.
 BlockCount Finder::small_part() const {
-  const BlockCount most = port_.layout().blocks / 32;
+  const BlockCount most = session_.layout().blocks / 32;
   return std::clamp(space_.unmarked() / 4, std::min(space_.unmarked(), most / 4), most);
 }
 
 Task<std::optional<Batches>> Finder::scattered(BlockCount count, bool small, Reach reach) {
-  const Layout& layout = port_.layout();
+  const Layout& layout = session_.layout();
   if (reach != Reach::kUsual && widest() == Reach::kAskedToo) count += avoided_.size();
   count = std::clamp<BlockCount>(count, 1, std::min(2 * kMaxClaimBlocks, layout.blocks));
   const BlockCount highest = space_.unmarked() - std::min(space_.unmarked(), count);
@@ -43,7 +43,7 @@ Task<std::optional<Batches>> Finder::scattered(BlockCount count, bool small, Rea
 }
 
 Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach reach) {
-  const Layout& layout = port_.layout();
+  const Layout& layout = session_.layout();
   const Segment from = reach == Reach::kUsual ? above_small_ : Segment{};
   std::vector<Range> ranges;
   ranges.push_back({layout.free_blocks[raw(View::kUnmarked)].at(small_part() * 7 / 8), sizeof(FreeBlock)});
@@ -76,7 +76,7 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
     }
   }
   if (ranges.empty()) co_return Batches();
-  reply = co_await port_.read(ranges);
+  reply = co_await session_.read(ranges);
   if (!reply) co_return std::nullopt;
 
   Batches batches;
@@ -105,12 +105,12 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
 
 void Finder::note_lost_race() {
   spread_ = std::min(4 * (is_racing() ? spread_ : 1), kMostPlaces / kPlaces);
-  racing_until_ = port_.runtime().now() + kRaceMemory;
+  racing_until_ = session_.runtime().now() + kRaceMemory;
 }
 
 void Finder::avoid(std::span<const PoolBlock> blocks, Instant until) {
   if (widest() != Reach::kAskedToo) avoided_.clear();
-  for (const PoolBlock block : blocks) avoided_.insert(Block{} + (block - port_.pool_block(Block{})));
+  for (const PoolBlock block : blocks) avoided_.insert(Block{} + (block - session_.pool_block(Block{})));
   avoided_until_ = std::max(avoided_until_, until);
 }
 

@@ -13,7 +13,7 @@ enum class Reach : uint8_t { kUsual, kWider, kMarkedToo, kAskedToo };
 
 class Finder {
  public:
-  Finder(Port& port, FreeSpace& space) : port_(port), space_(space) {}
+  Finder(DeviceSession& session, FreeSpace& space) : session_(session), space_(space) {}
 
   // One batch, of up to `count` blocks.
   Task<std::optional<Batches>> scattered(BlockCount count, bool small, Reach reach);
@@ -25,20 +25,20 @@ class Finder {
   Task<std::optional<Batches>> runs(std::vector<RunLength> lengths, Reach reach);
   // Another worker took a run that this one had found.
   void note_lost_race();
-  bool is_racing() const { return port_.runtime().now() < racing_until_; }
+  bool is_racing() const { return session_.runtime().now() < racing_until_; }
 
   // The worker has been asked to give these back, so until then only the widest search finds them.
   void avoid(std::span<const PoolBlock> blocks, Instant until);
   bool avoids(Block first, uint32_t blocks = 1) const;
   Reach widest() const {
-    return port_.runtime().now() < avoided_until_ ? Reach::kAskedToo : Reach::kMarkedToo;
+    return session_.runtime().now() < avoided_until_ ? Reach::kAskedToo : Reach::kMarkedToo;
   }
 
  private:
   BlockCount small_part() const;
-  uint64_t random_to(uint64_t most) const { return port_.runtime().random() % (most + 1); }
+  uint64_t random_to(uint64_t most) const { return session_.runtime().random() % (most + 1); }
 
-  Port& port_;
+  DeviceSession& session_;
   FreeSpace& space_;
   Segment above_small_{};
   uint64_t spread_ = 1;  // how many times the usual number of places a run is chosen from, while racing

@@ -4,11 +4,11 @@ namespace tenure::worker {
 
 Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
-  Runtime& runtime = port_.runtime();
+  Runtime& runtime = session_.runtime();
   const Instant sent = runtime.now();
   const BlockCount claimed = claimed_;
-  ranges.push_back({port_.layout().room.start, sizeof(Room)});
-  std::optional<Reply> reply = co_await port_.read(ranges);
+  ranges.push_back({session_.layout().room.start, sizeof(Room)});
+  std::optional<Reply> reply = co_await session_.read(ranges);
   if (!reply) co_return reply;
 
   const size_t rest = reply->payload.size() - sizeof(Room);

@@ -4,7 +4,7 @@
 // leaves them while others are at work there. One that is alone still gets every block.
 #pragma once
 
-#include "worker/port.h"
+#include "worker/device_session.h"
 
 namespace tenure::worker {
 
@@ -16,9 +16,10 @@ struct Need {
 
 class FreeSpace {
  public:
-  explicit FreeSpace(Port& port) : port_(port), room_{port.layout().blocks, port.layout().blocks, {}} {}
+  explicit FreeSpace(DeviceSession& session)
+      : session_(session), room_{session.layout().blocks, session.layout().blocks, {}} {}
 
-  // Loads the device's Room with the ranges, whose bytes it returns. Nothing, if the port is lost or the
+  // Loads the device's Room with the ranges, whose bytes it returns. Nothing, if the session is lost or the
   // device refuses.
   Task<std::optional<Reply>> look(std::vector<Range> ranges);
   // The worker's own CASes: claims as they are sent, and releases as they are queued and as they are
@@ -32,19 +33,19 @@ class FreeSpace {
   BlockCount unmarked() const { return room_.unmarked; }
   Duration round_trip() const { return latest_trip_; }
   DeviceTime device_time() const {
-    return DeviceTime(port_.runtime().now().time_since_epoch() + clock_lead_);
+    return DeviceTime(session_.runtime().now().time_since_epoch() + clock_lead_);
   }
 
   // Whether a claim would leave fewer than the last blocks unmarked.
   bool crowded(BlockCount blocks) const { return unmarked() < last_blocks_ + blocks; }
   // Whether it would leave under 1% free, marked or not. Competing workers then refuse instead of trying
   // twice.
-  bool lean(BlockCount blocks = 0) const { return free() < port_.layout().blocks / 128 + blocks; }
+  bool lean(BlockCount blocks = 0) const { return free() < session_.layout().blocks / 128 + blocks; }
   bool scarce(BlockCount blocks = 0) const { return crowded(blocks) && lean(blocks); }
   // How many blocks may yet be marked for later claims. The rest keep searches from meeting.
   BlockCount spare() const { return unmarked() - std::min(unmarked(), free() / 4 + most_last_blocks()); }
   // The 0.1% of a device that competing workers may be refused.
-  BlockCount most_last_blocks() const { return port_.layout().blocks / 1024; }
+  BlockCount most_last_blocks() const { return session_.layout().blocks / 1024; }
 
   // Whether the last look came after the claim, and shows at least the room that there is about to be.
   bool is_current(const Need& need) const { return looked_at_ >= need.since && gained() <= spent(); }
@@ -60,7 +61,7 @@ class FreeSpace {
   BlockCount gained() const { return released_ - freed_seen_; }
   BlockCount spent() const { return claimed_ - claimed_seen_; }
 
-  Port& port_;
+  DeviceSession& session_;
   Room room_;
   BlockCount last_blocks_ = 0;
   Instant looked_at_ = Instant::min();

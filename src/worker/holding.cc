@@ -8,7 +8,7 @@ namespace tenure::worker {
 struct HoldingSlab {
   static constexpr size_t kCapacity = 2048;
 
-  explicit HoldingSlab(Ledger& owner) : ledger(&owner) {}
+  explicit HoldingSlab(HoldingLedger& owner) : ledger(&owner) {}
   HoldingSlab(const HoldingSlab&) = delete;
   HoldingSlab& operator=(const HoldingSlab&) = delete;
   ~HoldingSlab() { std::ranges::destroy(holdings()); }
@@ -18,13 +18,13 @@ struct HoldingSlab {
   Mapping memory{kCapacity * sizeof(Holding)};
   size_t made = 0;
   size_t in_use = 0;
-  Ledger* ledger;  // null once the ledger is gone; the slab then goes with its last holding
+  HoldingLedger* ledger;  // null once the ledger is gone; the slab then goes with its last holding
 };
 
-void Ledger::recycle(Holding& holding) {
+void HoldingLedger::recycle(Holding& holding) {
   HoldingSlab* const slab = holding.slab;
   holding.entries.clear();
-  holding.tenant.reset();
+  holding.tenancy.reset();
   holding.extras.reset();
   const bool emptied = --slab->in_use == 0;
   if (slab->ledger != nullptr) {
@@ -35,16 +35,16 @@ void Ledger::recycle(Holding& holding) {
   }
 }
 
-Ledger::Ledger() = default;
+HoldingLedger::HoldingLedger() = default;
 
-Ledger::~Ledger() {
+HoldingLedger::~HoldingLedger() {
   for (const Handle& handle : handles()) remove(*handle);
   for (std::unique_ptr<HoldingSlab>& slab : slabs_) {
     if (slab->in_use > 0) slab.release()->ledger = nullptr;
   }
 }
 
-Holding& Ledger::take_spare() {
+Holding& HoldingLedger::take_spare() {
   if (!spare_.empty()) {
     Holding& holding = *spare_.back();
     spare_.pop_back();
@@ -58,25 +58,25 @@ Holding& Ledger::take_spare() {
   return *new (slab.memory.as<Holding>() + slab.made++) Holding{.slab = &slab};
 }
 
-Handle Ledger::add(std::shared_ptr<Tenant> tenant, Entries entries) {
+Handle HoldingLedger::add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries) {
   Holding& holding = take_spare();
   if (holding.slab->in_use++ == 0) --empty_slabs_;
   holding.id = ++ids_;
-  holding.tenant = std::move(tenant);
+  holding.tenancy = std::move(tenancy);
   holding.entries = std::move(entries);
   Handle handle(&holding);
   restore(handle);
   return handle;
 }
 
-void Ledger::free_empty_slabs() {
+void HoldingLedger::free_empty_slabs() {
   std::erase_if(spare_, [](const Holding* holding) { return holding->slab->in_use == 0; });
   std::erase_if(slabs_, [](const auto& slab) { return slab->in_use == 0; });
   spare_.shrink_to_fit();
   empty_slabs_ = 0;
 }
 
-Ledger::Iterator& Ledger::Iterator::operator++() {
+HoldingLedger::Iterator& HoldingLedger::Iterator::operator++() {
   if (!rest_.empty()) rest_ = rest_.subspan(1);
   for (;;) {
     while (!rest_.empty() && rest_.front().let_go) rest_ = rest_.subspan(1);

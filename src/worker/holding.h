@@ -1,15 +1,15 @@
 // What stands behind a claim's handle.
 #pragma once
 
-#include "worker/tenant.h"
+#include "worker/device_tenancy.h"
 
 namespace tenure::worker {
 
 struct HoldingSlab;
 struct Origin;
 
-// A handle dies once: when it is released or given, or when its port is lost. No request is made for a dead
-// one, or for one whose give is under way.
+// A handle dies once: when it is released or given, or when its session is lost. No request is made for a
+// dead one, or for one whose give is under way.
 struct Holding {
   struct DrainWait {
     uint64_t turn = 0;
@@ -27,7 +27,7 @@ struct Holding {
   };
 
   Entries entries;  // in the order that offsets run through them; never changed
-  std::shared_ptr<Tenant> tenant;
+  std::shared_ptr<DeviceTenancy> tenancy;
   std::unique_ptr<Extras> extras;
   uint64_t id = 0;
   HoldingSlab* slab = nullptr;
@@ -46,7 +46,7 @@ struct Holding {
   Entries held() const {
     Entries all;
     all.reserve(entries.size());
-    for_each_held([&all](const Entry& entry) { all.push_back(entry); });
+    for_each_held([&all](const TableEntry& entry) { all.push_back(entry); });
     return all;
   }
 
@@ -115,12 +115,12 @@ class Handle {
 };
 
 // Keeps the holdings, in slabs. One lives until it has been let go and has no Handle, even past the ledger.
-class Ledger {
+class HoldingLedger {
  public:
-  Ledger();
-  ~Ledger();
+  HoldingLedger();
+  ~HoldingLedger();
 
-  Handle add(std::shared_ptr<Tenant> tenant, Entries entries);
+  Handle add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
 
   // False if it was let go before. REQUIRES: the caller has a Handle to it.
   bool remove(Holding& holding) {
@@ -144,13 +144,13 @@ class Ledger {
 
   class Iterator {
    public:
-    explicit Iterator(const Ledger& ledger) : ledger_(&ledger) { ++*this; }
+    explicit Iterator(const HoldingLedger& ledger) : ledger_(&ledger) { ++*this; }
     Handle operator*() const { return &rest_.front(); }
     Iterator& operator++();
     bool operator==(std::default_sentinel_t /*end*/) const { return rest_.empty(); }
 
    private:
-    const Ledger* ledger_;
+    const HoldingLedger* ledger_;
     std::span<Holding> rest_;  // of the current slab
     size_t next_slab_ = 0;
   };
@@ -158,7 +158,7 @@ class Ledger {
     Iterator begin() const { return Iterator(ledger); }
     static std::default_sentinel_t end() { return {}; }
     size_t size() const { return ledger.size_; }
-    const Ledger& ledger;
+    const HoldingLedger& ledger;
   };
   // Those that have not been let go, in no order. They may be let go during the walk.
   Handles handles() const { return {*this}; }
@@ -177,7 +177,7 @@ class Ledger {
 };
 
 inline Handle::~Handle() {
-  if (holding_ != nullptr && --holding_->handles == 0 && holding_->let_go) Ledger::recycle(*holding_);
+  if (holding_ != nullptr && --holding_->handles == 0 && holding_->let_go) HoldingLedger::recycle(*holding_);
 }
 
 }  // namespace tenure::worker

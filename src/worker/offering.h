@@ -37,10 +37,10 @@ inline bool leaves_blocks(Published outcome) {
 std::string_view explain(Published outcome);
 
 // Offers blocks that are mine: a giver's own, or free ones that a manager has picked.
-Task<Published> publish(Tenant& tenant, Entries entries, Proposal proposal);
+Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal proposal);
 
 // Writes an `accepted` record for blocks that this slot was given, so that operators can count them.
-Task<Published> list_as_accepted(Port& port, Entries entries, Proposal proposal);
+Task<Published> list_as_accepted(DeviceSession& session, Entries entries, Proposal proposal);
 
 // What a claim remembers of the offer that it came from.
 struct Origin {
@@ -56,9 +56,9 @@ struct Taken {
 
 // Takes all of a ready offer's blocks, or none: none if `wanted` turns false before the commit is sent.
 // `offer` is left with its record's last state.
-Task<Taken> take_offer(Tenant& tenant, offers::Offer& offer, std::function<bool()> wanted);
+Task<Taken> take_offer(DeviceTenancy& tenancy, offers::Offer& offer, std::function<bool()> wanted);
 
 // Ends a record that names this slot.
-Task<> end_record(Port& port, offers::Offer offer);
+Task<> end_record(DeviceSession& session, offers::Offer offer);
 
 }  // namespace tenure::worker

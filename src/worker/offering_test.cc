@@ -13,25 +13,25 @@ class HandOver : public testing::Test {
     return {pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.worker(head).identity()}};
   }
   // For a block that was free when the device was new.
-  static Task<Entries> try_to_claim(Tenant& tenant, Block block) {
-    Entries entries(1, Entry{block, Word()});
-    tenant.port.set_mine(block, true);
-    const std::vector<Miss> misses = co_await tenant.port.pass(entries, tenant.port.owner());
-    if (!misses.empty()) tenant.port.set_mine(entries[0].block, false);
+  static Task<Entries> try_to_claim(DeviceTenancy& tenancy, Block block) {
+    Entries entries(1, TableEntry{block, Word()});
+    tenancy.session.set_mine(block, true);
+    const std::vector<Miss> misses = co_await tenancy.session.pass(entries, tenancy.session.owner());
+    if (!misses.empty()) tenancy.session.set_mine(entries[0].block, false);
     co_return entries;
   }
 
   control::TestPool pool;
   device::Rig& rig = pool.add(kSegmentBlocks);
-  Tenant giver{pool, ticket_of(0)};
-  Tenant receiver{pool, ticket_of(1)};
+  DeviceTenancy giver{pool, ticket_of(0)};
+  DeviceTenancy receiver{pool, ticket_of(1)};
 };
 
 TEST_F(HandOver, IsTakenWhileTheReceiverTriesToClaimOneOfItsBlocks) {
   const Entries given = pool.run(try_to_claim(giver, Block{7}));
   ASSERT_EQ(pool.run(publish(giver, given, {.to = Head{1}})), Published::kReady);
   const offers::Inbox inbox =
-      pool.run(offers::read_inbox(receiver.port.claims(), rig.layout, Head{1})).value_or(offers::Inbox());
+      pool.run(offers::read_inbox(receiver.session.claims(), rig.layout, Head{1})).value_or(offers::Inbox());
   ASSERT_EQ(inbox.offers.size(), 1);
 
   offers::Offer offer = inbox.offers[0];
@@ -39,7 +39,7 @@ TEST_F(HandOver, IsTakenWhileTheReceiverTriesToClaimOneOfItsBlocks) {
   pool.pass(control::TestPool::kRoundTrip / 2);
   const Task<Entries> doomed = try_to_claim(receiver, Block{7});
   EXPECT_EQ(pool.run(std::move(taking)).entries.size(), 1);
-  EXPECT_TRUE(receiver.port.is_mine(Block{7}));
+  EXPECT_TRUE(receiver.session.is_mine(Block{7}));
 }
 
 }  // namespace

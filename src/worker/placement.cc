@@ -76,7 +76,7 @@ void Placement::Gather::await_suspend(std::coroutine_handle<> coroutine) {
 
 // Whether the claim has its answer.
 bool Placement::settle(Gather& claim) {
-  if (port_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
+  if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
   if (claim.failure || take(claim.need, claim.out)) return true;
   if (space_.lacks(claim.need) || (space_.gives_way(claim.need) && !has_evicted(claim.need))) {
     claim.failure = Failure::kFull;
@@ -141,7 +141,7 @@ Task<> Placement::look(Search& search, bool ahead) {
     if (&search != &runs_) found->front().resize(std::min<size_t>(found->front().size(), needed + later));
     if (needed > 0) evicted_until_ = {};
     if (ahead) {
-      search.found.drop_lapsing(port_.runtime().now() + search.life / 2);
+      search.found.drop_lapsing(session_.runtime().now() + search.life / 2);
       search.largest -= search.largest / 32;
     }
     Future<bool> marked =
@@ -171,26 +171,26 @@ Task<std::optional<Batches>> Placement::find_runs(Reach reach, bool ahead) {
         space_.lacks(claim->need))
       continue;
     claim->failure = Failure::kFragmented;
-    const Range wish{port_.layout().header.start + offsetof(ControlHeader, wanted), sizeof(BlockCount)};
-    port_.claims().send(Op::kStore, bytes_of(wish), bytes_of(claim->need.blocks), [](const ReplyView&) {});
+    const Range wish{session_.layout().header.start + offsetof(ControlHeader, wanted), sizeof(BlockCount)};
+    session_.claims().send(Op::kStore, bytes_of(wish), bytes_of(claim->need.blocks), [](const ReplyView&) {});
   }
   co_return found;
 }
 
 // In a scarce device a search may end in a refusal, so a worker that evicts to make room keeps what it freed.
-void Placement::pass_on(std::span<const Entry> freed) {
+void Placement::pass_on(std::span<const TableEntry> freed) {
   space_.count_freed(freed.size());
-  for (const Entry& entry : freed) port_.set_mine(entry.block, false);
-  if (!space_.lean() || port_.lost()) return;
-  small_.found.drop_lapsing(port_.runtime().now());
+  for (const TableEntry& entry : freed) session_.set_mine(entry.block, false);
+  if (!space_.lean() || session_.lost()) return;
+  small_.found.drop_lapsing(session_.runtime().now());
   Batches kept(1);
-  for (const Entry& entry : freed) {
+  for (const TableEntry& entry : freed) {
     if (small_.found.size() + kept[0].size() >= kAheadClaims * small_.largest) break;
     if (entry.word.is_free() && !finder_.avoids(entry.block))
       kept[0].push_back({entry.block, entry.word.generation(), {}});
   }
   if (kept[0].empty()) return;
-  evicted_until_ = port_.runtime().now() + kBriefMark;
+  evicted_until_ = session_.runtime().now() + kBriefMark;
   static_cast<void>(small_.found.add(kept, kBriefMark));
 }
 

@@ -14,7 +14,7 @@ class Placement {
   // A larger scattered claim is not read ahead for, and goes among the runs, away from small claims.
   static constexpr BlockCount kLargestSmall = 2 * kSegmentBlocks;
 
-  explicit Placement(Port& port) : port_(port) {}
+  explicit Placement(DeviceSession& session) : session_(session) {}
 
   // Appends candidates to `out` and makes them mine, if they are at hand. The caller sends their CASes at
   // once.
@@ -45,7 +45,7 @@ class Placement {
 
   // Call the first as a release is queued, and the second when it has been answered.
   void count_release(BlockCount blocks) { space_.count_release(blocks); }
-  void pass_on(std::span<const Entry> freed);
+  void pass_on(std::span<const TableEntry> freed);
   // Whether it has just freed blocks of a scarce device. The next claim may then add to them from the last
   // blocks.
   bool has_evicted(const Need& need) const { return need.since < evicted_until_; }
@@ -84,16 +84,16 @@ class Placement {
   Task<> look(Search& search, bool ahead);
   Task<std::optional<Batches>> find_runs(Reach reach, bool ahead);
 
-  Port& port_;
-  FreeSpace space_{port_};
-  Finder finder_{port_, space_};
+  DeviceSession& session_;
+  FreeSpace space_{session_};
+  Finder finder_{session_, space_};
   BlockCount taken_ = 0;  // by small claims, since counted_at_
   Instant counted_at_;
   BlockCount last_run_ = 0;  // not yet looked ahead for
   Instant evicted_until_;
-  Search small_{{port_, space_, false}};
-  Search large_{.found{port_, space_, false}, .life = Mark::kLongest / 8};
-  Search runs_{{port_, space_, true}};
+  Search small_{{session_, space_, false}};
+  Search large_{.found{session_, space_, false}, .life = Mark::kLongest / 8};
+  Search runs_{{session_, space_, true}};
   Task<std::optional<Reply>> probing_;
 };
 

@@ -17,13 +17,13 @@ class ReleaseQueue final : private Runtime::Alarm {
   // with.
   static constexpr Duration kLongestHold = 5ms;
 
-  ReleaseQueue(Port& port, Placement& placement) : port_(port), placement_(placement) {}
+  ReleaseQueue(DeviceSession& session, Placement& placement) : session_(session), placement_(placement) {}
 
   // Frees blocks that are mine. The answer is true once the device has freed them, and false if there are
-  // none or the port is lost. After `deadline` the release goes on with nobody waiting.
-  void release(std::span<const Entry> entries, Instant deadline, Done<bool> done);
+  // none or the session is lost. After `deadline` the release goes on with nobody waiting.
+  void release(std::span<const TableEntry> entries, Instant deadline, Done<bool> done);
   // The same with nobody waiting. The CASes leave ahead of the next request, or after `hold`.
-  void release_later(std::span<const Entry> entries, Duration hold = kLongestHold);
+  void release_later(std::span<const TableEntry> entries, Duration hold = kLongestHold);
   // Sends what is being held.
   void send();
 
@@ -33,23 +33,23 @@ class ReleaseQueue final : private Runtime::Alarm {
   struct WaitingCall {
     WaitingCall(uint64_t last, Done<bool> done) : end(last), call(std::move(done)) {}
     const uint64_t end;  // it is answered when `resolved_` reaches this
-    Call<bool> call;
+    OpenCall<bool> call;
   };
 
   void ring() override;
-  void add(std::span<const Entry> entries);
-  std::span<Entry> between(uint64_t first, uint64_t end);
+  void add(std::span<const TableEntry> entries);
+  std::span<TableEntry> between(uint64_t first, uint64_t end);
   void settle(uint32_t blocks, const ReplyView& reply);
   void resolve(uint64_t end, Status status);
 
-  Port& port_;
+  DeviceSession& session_;
   Placement& placement_;
   // These count blocks since the queue began. None is less than the one before it.
   uint64_t discarded_ = 0;  // from the front of `entries_`
   uint64_t resolved_ = 0;
   uint64_t sent_ = 0;
   uint64_t added_ = 0;
-  std::vector<Entry> entries_;
+  std::vector<TableEntry> entries_;
   std::deque<WaitingCall, Recycling<WaitingCall>> calls_;
   uint32_t restarts_ = 0;  // replies to batches from before the latest restart are ignored
   bool catching_up_ = false;

@@ -16,11 +16,11 @@ class RequestReader {
   static constexpr Duration kPoll = 1s;
 
   // Sees each standing request at every poll, before the listener's part of it is worked out.
-  using Watcher = std::function<void(const Tenant&, const offers::Request&)>;
+  using Watcher = std::function<void(const DeviceTenancy&, const offers::Request&)>;
   using Watchers = std::list<Watcher>;
 
   // Tells `listener`, if there is one, of each request once, and again if it concerns claims made since.
-  Task<> read(Tenant& tenant, const Ledger& ledger, const Watchers& watchers,
+  Task<> read(DeviceTenancy& tenancy, const HoldingLedger& ledger, const Watchers& watchers,
               const std::function<void(ReleaseRequest)>& listener);
 
  private:

@@ -55,19 +55,19 @@ struct ReservedBlocks::Fallback final : Cancellable {
 
   const BlockCount blocks;
   const Instant deadline;
-  Call<Handle> call;
+  OpenCall<Handle> call;
   Cancel claim;
   Runtime::Timer end_of_wait;
   bool retried = false;
 };
 
-ReservedBlocks::ReservedBlocks(Client& client, BlockCount most, Duration timeout, Done<> filled)
-    : client_(client), runtime_(client.runtime()), most_(most), level_(most), filled_(std::move(filled)) {
+ReservedBlocks::ReservedBlocks(WorkerCore& core, BlockCount most, Duration timeout, Done<> filled)
+    : core_(core), runtime_(core.runtime()), most_(most), level_(most), filled_(std::move(filled)) {
   check_size(most, "reserve");
-  watching_ = client_.extents().watch_requests(
-      [this](const Tenant& tenant, const offers::Request& request) { hear(tenant, request); });
+  watching_ = core_.extents().watch_requests(
+      [this](const DeviceTenancy& tenancy, const offers::Request& request) { hear(tenancy, request); });
   fill_deadline_ = runtime_.after(timeout, [this] { filled_.answer(std::monostate()); });
-  if (client_.closed()) filled_.answer(worker_closed());
+  if (core_.closed()) filled_.answer(worker_closed());
   tend_soon();
 }
 
@@ -77,7 +77,7 @@ ReservedBlocks::~ReservedBlocks() {
   filled_.answer(std::monostate());
   *alive_ = false;
   retry_fallbacks();
-  client_.extents().unwatch_requests(watching_);
+  core_.extents().unwatch_requests(watching_);
 }
 
 void ReservedBlocks::close(Duration timeout, Done<uint64_t> done) {
@@ -89,14 +89,14 @@ void ReservedBlocks::close(Duration timeout, Done<uint64_t> done) {
   std::vector<Holding*> holdings;
   const std::vector<Handle> batches = std::exchange(batches_, {});
   for (const Handle& batch : batches) holdings.push_back(batch.get());
-  client_.release_many(holdings, timeout, std::move(done));
+  core_.release_many(holdings, timeout, std::move(done));
   retry_fallbacks();
 }
 
-// A batch is let go when the client closes.
+// A batch is let go when the core closes.
 bool ReservedBlocks::is_usable(const Holding& batch) const {
-  Port& port = batch.tenant->port;
-  return !batch.let_go && !port.lost() && client_.router().answers(raw(port.identity().device_index));
+  DeviceSession& session = batch.tenancy->session;
+  return !batch.let_go && !session.lost() && core_.router().answers(raw(session.identity().device_index));
 }
 
 BlockCount ReservedBlocks::size() const {
@@ -119,8 +119,8 @@ Handle ReservedBlocks::try_take(BlockCount blocks) {
     tend_soon();
     return {};
   }
-  Handle claim = client_.ledger().add((*batch)->tenant, cut(**batch, blocks));
-  client_.tally().granted(0s);
+  Handle claim = core_.ledger().add((*batch)->tenancy, cut(**batch, blocks));
+  core_.tally().granted(0s);
   if (2 * size() <= level_) tend_soon();
   return claim;
 }
@@ -148,13 +148,13 @@ void ReservedBlocks::send(const std::shared_ptr<Fallback>& fallback) {
     tend_soon();
   };
   const Duration left = std::max<Duration>(fallback->deadline - runtime_.now(), 0s);
-  fallback->claim = client_.claim({.blocks = fallback->blocks}, left, std::move(settle));
+  fallback->claim = core_.claim({.blocks = fallback->blocks}, left, std::move(settle));
 }
 
 // The releases travel ahead of the claims.
 void ReservedBlocks::retry_fallbacks() {
   empty_and_rest(kReviewPeriod);
-  client_.send_releases();
+  core_.send_releases();
   for (const std::shared_ptr<Fallback>& fallback : std::exchange(crowded_out_, {})) {
     fallback->end_of_wait = {};
     fallback->retried = true;
@@ -193,12 +193,12 @@ void ReservedBlocks::tend() {
 
 // The most that any device is thought to have free, beyond one part in `parts`.
 BlockCount ReservedBlocks::spare_in_pool(BlockCount parts) const {
-  const Router& router = client_.router();
+  const Router& router = core_.router();
   BlockCount spare = 0;
   for (size_t device = 0; device < router.devices(); ++device) {
     if (!router.is_live(device)) continue;
-    const BlockCount free = router.tenant(device)->placement.space().free();
-    spare = std::max(spare, free - std::min(free, router.tenant(device)->port.layout().blocks / parts));
+    const BlockCount free = router.tenancy(device)->placement.space().free();
+    spare = std::max(spare, free - std::min(free, router.tenancy(device)->session.layout().blocks / parts));
   }
   return spare;
 }
@@ -209,7 +209,7 @@ void ReservedBlocks::refill(BlockCount blocks) {
   ++refills_;
   const ClaimOrder order{
       .blocks = blocks, .began = now, .deadline = now + kRefillTimeout, .for_reserve = true};
-  const Cancel call = client_.claimer().carry_on(order, [this, blocks](Result<WonBlocks> won) {
+  const Cancel call = core_.claimer().carry_on(order, [this, blocks](Result<WonBlocks> won) {
     refilling_.reset();
     ++refills_;
     refused_ = !won.ok();
@@ -233,12 +233,12 @@ void ReservedBlocks::stop_refill() {
 
 // Takes cut from the end, so the older blocks go first.
 void ReservedBlocks::keep(WonBlocks won) {
-  client_.set_release_hold(kReleaseHold);
+  core_.set_release_hold(kReleaseHold);
   drawn_ = 0;
   const auto batch =
-      std::ranges::find_if(batches_, [&](const Handle& each) { return each->tenant == won.tenant; });
+      std::ranges::find_if(batches_, [&](const Handle& each) { return each->tenancy == won.tenancy; });
   if (batch == batches_.end()) {
-    batches_.push_back(client_.ledger().add(std::move(won.tenant), std::move(won.entries)));
+    batches_.push_back(core_.ledger().add(std::move(won.tenancy), std::move(won.entries)));
   } else {
     (*batch)->entries.insert((*batch)->entries.begin(), won.entries.begin(), won.entries.end());
     std::rotate(batch, batch + 1, batches_.end());
@@ -255,18 +255,18 @@ void ReservedBlocks::review() {
   taken_ = drawn_ = most_drawn_ = 0;
   shrink_to(level_);
   if (spare_in_pool(kShortParts) == 0) empty_and_rest(kReviewPeriod);
-  for (size_t device = 0; device < client_.router().devices(); ++device) {
-    if (client_.router().answers(device)) client_.router().tenant(device)->placement.probe();
+  for (size_t device = 0; device < core_.router().devices(); ++device) {
+    if (core_.router().answers(device)) core_.router().tenancy(device)->placement.probe();
   }
   if (level_ > 0) next_review_ = runtime_.after(kReviewPeriod, [this] { review(); });
 }
 
 void ReservedBlocks::release(const Handle& batch) {
-  if (client_.ledger().remove(*batch)) batch->tenant->releases.release_later(batch->entries);
+  if (core_.ledger().remove(*batch)) batch->tenancy->releases.release_later(batch->entries);
 }
 
 void ReservedBlocks::shrink_to(BlockCount blocks) {
-  if (blocks == 0) client_.set_release_hold(ReleaseQueue::kLongestHold);
+  if (blocks == 0) core_.set_release_hold(ReleaseQueue::kLongestHold);
   BlockCount room = blocks;
   for (Handle& batch : batches_ | std::views::reverse) {
     const BlockCount kept = batch->let_go ? 0 : std::min<BlockCount>(room, batch->entries.size());
@@ -274,7 +274,7 @@ void ReservedBlocks::shrink_to(BlockCount blocks) {
     if (kept == 0) {
       release(std::exchange(batch, {}));
     } else {
-      batch->tenant->releases.release_later(cut(*batch, batch->entries.size() - kept));
+      batch->tenancy->releases.release_later(cut(*batch, batch->entries.size() - kept));
     }
   }
   std::erase(batches_, Handle());
@@ -287,15 +287,15 @@ void ReservedBlocks::empty_and_rest(Duration time) {
 }
 
 // A request is read again in each poll, so the rest lasts for as long as it stands.
-void ReservedBlocks::hear(const Tenant& tenant, const offers::Request& request) {
-  const auto is_named = [&](const Entry& entry) {
+void ReservedBlocks::hear(const DeviceTenancy& tenancy, const offers::Request& request) {
+  const auto is_named = [&](const TableEntry& entry) {
     return raw(entry.block) - raw(request.first) < request.count;
   };
   const auto is_asked = [&](const Handle& batch) {
-    return batch->tenant.get() == &tenant && std::ranges::any_of(batch->entries, is_named);
+    return batch->tenancy.get() == &tenancy && std::ranges::any_of(batch->entries, is_named);
   };
-  const bool by_amount =
-      request.wish == offers::Wish::kAmount && request.keep[raw(tenant.port.identity().slot)] != UINT32_MAX;
+  const bool by_amount = request.wish == offers::Wish::kAmount &&
+                         request.keep[raw(tenancy.session.identity().slot)] != UINT32_MAX;
   if (by_amount || std::ranges::any_of(batches_, is_asked)) empty_and_rest(2 * RequestReader::kPoll);
 }
 

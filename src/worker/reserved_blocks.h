@@ -7,16 +7,16 @@
 //  3. It grants nothing that the table does not already say, so a fence needs no help from it.
 #pragma once
 
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 namespace tenure::worker {
 
-// It must be destroyed before its client.
+// It must be destroyed before its core.
 class ReservedBlocks {
  public:
   // Begins to claim `most` blocks, and calls `filled` once it has those that it can get, or at `timeout`.
   // Throws std::invalid_argument.
-  ReservedBlocks(Client& client, BlockCount most, Duration timeout, Done<> filled);
+  ReservedBlocks(WorkerCore& core, BlockCount most, Duration timeout, Done<> filled);
   ReservedBlocks(const ReservedBlocks&) = delete;
   ReservedBlocks& operator=(const ReservedBlocks&) = delete;
   ~ReservedBlocks();
@@ -48,11 +48,11 @@ class ReservedBlocks {
   void review();
   void shrink_to(BlockCount blocks);
   void empty_and_rest(Duration time);
-  void hear(const Tenant& tenant, const offers::Request& request);
+  void hear(const DeviceTenancy& tenancy, const offers::Request& request);
   bool is_usable(const Holding& batch) const;
   BlockCount spare_in_pool(BlockCount parts) const;
 
-  Client& client_;
+  WorkerCore& core_;
   Runtime& runtime_;
   const BlockCount most_;
   BlockCount level_;             // what it refills to, once it has fallen to half of that
@@ -74,7 +74,7 @@ class ReservedBlocks {
   std::vector<std::shared_ptr<Fallback>> crowded_out_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>(true);  // for fallbacks, which may outlive it
 
-  Call<> filled_;
+  OpenCall<> filled_;
   Runtime::Timer fill_deadline_;
   std::optional<Runtime::Timer> next_tending_;
   std::optional<Runtime::Timer> next_review_;

@@ -14,8 +14,8 @@ class ReserveOnOneDevice : public testing::Test {
   void open(BlockCount most) {
     Grant grant;
     grant.devices.push_back({pool.sites[0].endpoint, 0, kBlocks, Credential{rig.worker(0).identity()}});
-    client.update(grant);
-    reserve.emplace(client, most, 1s, [](const Result<>&) {});
+    core.update(grant);
+    reserve.emplace(core, most, 1s, [](const Result<>&) {});
     pool.pass(10ms);
   }
   // Takes and releases 4 blocks at that interval. Returns how many takes found nothing.
@@ -23,14 +23,14 @@ class ReserveOnOneDevice : public testing::Test {
     unsigned misses = 0;
     for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(interval)) {
       const Handle claim = reserve->try_take(4);
-      claim ? client.release_later(claim) : void(++misses);
+      claim ? core.release_later(claim) : void(++misses);
     }
     return misses;
   }
 
   control::TestPool pool;
   device::Rig& rig = pool.add(kBlocks);
-  Client client{pool};
+  WorkerCore core{pool};
   std::optional<ReservedBlocks> reserve;
 };
 
@@ -38,7 +38,7 @@ TEST_F(ReserveOnOneDevice, ServesASteadyLoadWithNoMissAndFewRequests) {
   open(1024);
   EXPECT_EQ(reserve->size(), 1024);
   EXPECT_EQ(churn(500us, 2s), 0);
-  EXPECT_LT(client.router().traffic().requests, 0.1 * 2 * 4000);
+  EXPECT_LT(core.router().traffic().requests, 0.1 * 2 * 4000);
 }
 
 TEST_F(ReserveOnOneDevice, FollowsTheLoadDownAndUp) {
@@ -70,7 +70,7 @@ TEST_F(ReserveOnOneDevice, EmptiesWhileThePoolIsShortAlthoughItIsInUse) {
 TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {
   open(1);
   for (int step = 0; step < 12; ++step) {
-    reserve.emplace(client, 3000, 1s, [](const Result<>&) {});
+    reserve.emplace(core, 3000, 1s, [](const Result<>&) {});
     pool.pass(step * control::TestPool::kRoundTrip / 2);
     reserve.reset();
     pool.pass(100ms);

@@ -3,51 +3,51 @@
 namespace tenure::worker {
 namespace {
 
-void add(Traffic& sum, Port& port) {
-  sum.requests += port.claims().requests_sent();
-  sum.cases.sent += port.cas_counts().sent;
-  sum.cases.missed += port.cas_counts().missed;
+void add(Traffic& sum, DeviceSession& session) {
+  sum.requests += session.claims().requests_sent();
+  sum.cases.sent += session.cas_counts().sent;
+  sum.cases.missed += session.cas_counts().missed;
 }
 
 }  // namespace
 
 void Router::update(const Grant& grant) {
-  std::erase_if(retired_, [](const auto& tenant) { return tenant.use_count() == 1; });
-  tenants_.resize(std::max(tenants_.size(), grant.devices.size()));
+  std::erase_if(retired_, [](const auto& tenancy) { return tenancy.use_count() == 1; });
+  tenancies_.resize(std::max(tenancies_.size(), grant.devices.size()));
   grant_ = grant;
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     const Ticket& ticket = grant.devices[device];
-    std::shared_ptr<Tenant>& tenant = tenants_[device];
-    if (ticket.removed && tenant) retire(std::exchange(tenant, nullptr), FenceCause::kDeviceLost);
+    std::shared_ptr<DeviceTenancy>& tenancy = tenancies_[device];
+    if (ticket.removed && tenancy) retire(std::exchange(tenancy, nullptr), FenceCause::kDeviceLost);
     if (!ticket.credential) continue;
-    if (tenant && tenant->port.identity().same_tenancy(ticket.credential->identity)) {
-      tenant->port.claims().rekey(*ticket.credential);
-      tenant->port.bulk().rekey(*ticket.credential);
+    if (tenancy && tenancy->session.identity().same_tenancy(ticket.credential->identity)) {
+      tenancy->session.claims().rekey(*ticket.credential);
+      tenancy->session.bulk().rekey(*ticket.credential);
       continue;
     }
-    if (auto old = std::exchange(tenant, std::make_shared<Tenant>(runtime_, ticket))) {
-      const bool same_memory = old->port.identity().device == tenant->port.identity().device;
+    if (auto old = std::exchange(tenancy, std::make_shared<DeviceTenancy>(runtime_, ticket))) {
+      const bool same_memory = old->session.identity().device == tenancy->session.identity().device;
       retire(std::move(old), same_memory ? ticket.cause : FenceCause::kDeviceLost);
     }
   }
 }
 
 void Router::end_all(FenceCause cause) {
-  for (std::shared_ptr<Tenant>& tenant : tenants_) {
-    if (tenant) retire(std::exchange(tenant, nullptr), cause);
+  for (std::shared_ptr<DeviceTenancy>& tenancy : tenancies_) {
+    if (tenancy) retire(std::exchange(tenancy, nullptr), cause);
   }
 }
 
-void Router::retire(std::shared_ptr<Tenant> tenant, FenceCause cause) {
-  Port& port = retired_.emplace_back(std::move(tenant))->port;
-  add(past_, port);
-  port.lose(cause);
-  port.claims().shut(Status::kFenced, port.cause());
-  port.bulk().shut(Status::kFenced, port.cause());
+void Router::retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause) {
+  DeviceSession& session = retired_.emplace_back(std::move(tenancy))->session;
+  add(past_, session);
+  session.lose(cause);
+  session.claims().shut(Status::kFenced, session.cause());
+  session.bulk().shut(Status::kFenced, session.cause());
 }
 
 bool Router::answers(size_t device) const {
-  return is_live(device) && !tenants_[device]->port.claims().seems_down();
+  return is_live(device) && !tenancies_[device]->session.claims().seems_down();
 }
 
 DeviceSet Router::answering() const {
@@ -58,8 +58,8 @@ DeviceSet Router::answering() const {
 
 Traffic Router::traffic() const {
   Traffic sum = past_;
-  for (const auto& tenant : tenants_) {
-    if (tenant) add(sum, tenant->port);
+  for (const auto& tenancy : tenancies_) {
+    if (tenancy) add(sum, tenancy->session);
   }
   return sum;
 }

@@ -24,27 +24,27 @@ class Router {
   void end_all(FenceCause cause);
 
   const Grant& grant() const { return grant_; }
-  size_t devices() const { return tenants_.size(); }
+  size_t devices() const { return tenancies_.size(); }
   // The latest on that device, which may be lost. Null before the first.
-  const std::shared_ptr<Tenant>& tenant(size_t device) const { return tenants_[device]; }
-  bool is_live(size_t device) const { return tenants_[device] && !tenants_[device]->port.lost(); }
+  const std::shared_ptr<DeviceTenancy>& tenancy(size_t device) const { return tenancies_[device]; }
+  bool is_live(size_t device) const { return tenancies_[device] && !tenancies_[device]->session.lost(); }
   bool answers(size_t device) const;
   DeviceSet answering() const;
   // Stricter, and may be a false alarm: so it only decides which device is tried first.
   bool is_prompt(size_t device) const {
-    return answers(device) && !tenants_[device]->port.claims().overdue();
+    return answers(device) && !tenancies_[device]->session.claims().overdue();
   }
 
   Traffic traffic() const;
 
  private:
-  void retire(std::shared_ptr<Tenant> tenant, FenceCause cause);
+  void retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause);
 
   Runtime& runtime_;
   Grant grant_;
-  std::vector<std::shared_ptr<Tenant>> tenants_;
+  std::vector<std::shared_ptr<DeviceTenancy>> tenancies_;
   // Kept until nothing else refers to them, so that none is destroyed from inside its own handler.
-  std::vector<std::shared_ptr<Tenant>> retired_;
+  std::vector<std::shared_ptr<DeviceTenancy>> retired_;
   Traffic past_;
 };
 

@@ -11,7 +11,7 @@
 
 namespace tenure::worker {
 
-struct Tally {
+struct WorkerTally {
   // Bucket i counts the claims that took less than bound(i), and no less than the bound before it.
   static constexpr Duration bound(size_t bucket) { return 1us * (uint64_t{1} << bucket); }
 

@@ -17,9 +17,9 @@ uint64_t piece_at(uint64_t offset, uint64_t rest) {
 // It lives for as long as a channel holds one of its handlers.
 class Transfer : public std::enable_shared_from_this<Transfer> {
  public:
-  Transfer(std::shared_ptr<Tenant> tenant, Handle handle, uint64_t start, RawRuns runs, Buffer buffer,
+  Transfer(std::shared_ptr<DeviceTenancy> tenancy, Handle handle, uint64_t start, RawRuns runs, Buffer buffer,
            Done<> done)
-      : tenant_(std::move(tenant)),
+      : tenancy_(std::move(tenancy)),
         handle_(std::move(handle)),
         start_(start),
         runs_(std::move(runs)),
@@ -35,11 +35,11 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
  private:
-  Port& port() const { return tenant_->port; }
+  DeviceSession& session() const { return tenancy_->session; }
   bool writes() const { return buffer_.writes(); }
 
   void start_timeout() {
-    call_.limit(port().runtime(), port().runtime().now() + timeout_, port().obstacle());
+    call_.limit(session().runtime(), session().runtime().now() + timeout_, session().obstacle());
   }
 
   const RawRun& run_at(uint64_t position) const {
@@ -54,7 +54,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
       return {address, whole.expect == Word() ? rest : piece_at(raw(address), rest), whole.expect};
     }
     const uint64_t offset = start_ + position;
-    const Entry& entry = handle_->entries[offset / kBlockBytes];
+    const TableEntry& entry = handle_->entries[offset / kBlockBytes];
     return {address_of(entry.block) + offset % kBlockBytes, piece_at(offset, size_of(buffer_) - position),
             entry.word};
   }
@@ -62,7 +62,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   // A store that the link cannot pass on is copied into fresh memory, while every other call waits.
   bool has_room() const {
     return unanswered_ == 0 ||
-           (unanswered_ < kPiecesAtOnce && (!writes() || port().bulk().keeps_up(kPieceBytes)));
+           (unanswered_ < kPiecesAtOnce && (!writes() || session().bulk().keeps_up(kPieceBytes)));
   }
 
   void advance() {
@@ -79,9 +79,10 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   // on a newer connection proves that it cannot, so a small load takes the store's place.
   uint64_t send(uint64_t position) {
     const bool stand_in = call_.answered();
-    const Range range = stand_in ? Range{port().layout().header.start, sizeof(uint64_t)} : range_at(position);
+    const Range range =
+        stand_in ? Range{session().layout().header.start, sizeof(uint64_t)} : range_at(position);
     const bool stores = writes() && !stand_in;
-    port().bulk().send(
+    session().bulk().send(
         stores ? Op::kStore : Op::kLoad, bytes_of(range),
         stores ? buffer_.bytes(position, range.length, gathered_) : ByteView(),
         [self = shared_from_this(), position](const ReplyView& reply) { self->settle(position, reply); });
@@ -89,7 +90,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
   }
 
   void settle(uint64_t position, const ReplyView& reply) {
-    if (port().should_retry(reply.status, reply.cause)) {
+    if (session().should_retry(reply.status, reply.cause)) {
       // No handle keeps a raw store's block, so sending it again could undo a later holder's write.
       if (writes() && !handle_) {
         call_.answer(unavailable("the connection broke; the store may or may not have landed"));
@@ -101,7 +102,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
-      call_.answer(port().lost() ? fenced(port().cause()) : error_for(reply.status, reply.cause));
+      call_.answer(session().lost() ? fenced(session().cause()) : error_for(reply.status, reply.cause));
     } else if (!writes() && !call_.answered()) {
       buffer_.fill(position, reply.payload.first(range_at(position).length));
     }
@@ -111,12 +112,12 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     advance();
   }
 
-  const std::shared_ptr<Tenant> tenant_;
+  const std::shared_ptr<DeviceTenancy> tenancy_;
   const Handle handle_;  // none for a raw access
   const uint64_t start_;
   const RawRuns runs_;
   const Buffer buffer_;
-  Call<> call_;
+  OpenCall<> call_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
   Duration timeout_{};
@@ -128,20 +129,20 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 }  // namespace
 
 Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
-  std::shared_ptr<Tenant> tenant = handle->tenant;
-  if (tenant->port.lost()) return fail(done, fenced(tenant->port.cause()));
+  std::shared_ptr<DeviceTenancy> tenancy = handle->tenancy;
+  if (tenancy->session.lost()) return fail(done, fenced(tenancy->session.cause()));
   if (handle->let_go) return fail(done, not_held());
   for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
     if (!handle->holds(index)) return fail(done, not_held());
   }
-  return make_recycled<Transfer>(std::move(tenant), std::move(handle), offset, RawRuns(), std::move(buffer),
+  return make_recycled<Transfer>(std::move(tenancy), std::move(handle), offset, RawRuns(), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);
 }
 
-Cancel transfer_raw(std::shared_ptr<Tenant> tenant, RawRuns runs, Buffer buffer, Duration timeout,
+Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
                     Done<> done) {
-  return make_recycled<Transfer>(std::move(tenant), nullptr, 0, std::move(runs), std::move(buffer),
+  return make_recycled<Transfer>(std::move(tenancy), nullptr, 0, std::move(runs), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);
 }

@@ -18,7 +18,7 @@ using RawRuns = absl::InlinedVector<RawRun, 1>;
 
 // The device alone judges these. A run that expects no word goes in one request, and so may have at most
 // kMaxAccessBytes. The timeout starts anew after each run. REQUIRES: the runs cover the buffer, in order.
-Cancel transfer_raw(std::shared_ptr<Tenant> tenant, RawRuns runs, Buffer buffer, Duration timeout,
+Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
                     Done<> done);
 
 }  // namespace tenure::worker

@@ -11,8 +11,10 @@ constexpr BlockCount kSmallDivisor = 16;  // of the quota
 constexpr Duration kManagerMissed = 2s;   // managers date the board twice a second
 
 void store(
-    Port& port, Address address, uint64_t value, Channel::Handler handler = [](const ReplyView&) {}) {
-  port.claims().send(Op::kStore, bytes_of(Range{address, sizeof value}), bytes_of(value), std::move(handler));
+    DeviceSession& session, Address address, uint64_t value,
+    Channel::Handler handler = [](const ReplyView&) {}) {
+  session.claims().send(Op::kStore, bytes_of(Range{address, sizeof value}), bytes_of(value),
+                        std::move(handler));
 }
 
 // What one device shows of a head's quota.
@@ -22,22 +24,23 @@ struct QuotaReading {
   PolicyRecord policy;
 };
 
-Future<Reply> read_quota(Port& port) {
-  const Layout& layout = port.layout();
-  const uint64_t head = raw(port.identity().head);
+Future<Reply> read_quota(DeviceSession& session) {
+  const Layout& layout = session.layout();
+  const uint64_t head = raw(session.identity().head);
   const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
                                      {layout.heads.at(head), sizeof(HeadRecord)},
                                      {layout.policy.at(head), sizeof(PolicyRecord)}}};
-  return port.claims().load(ranges);
+  return session.claims().load(ranges);
 }
 
 }  // namespace
 
-Task<WantSignal::Prospect> WantSignal::look_at_quota(const std::vector<Port*>& ports, BlockCount blocks) {
+Task<WantSignal::Prospect> WantSignal::look_at_quota(const std::vector<DeviceSession*>& ports,
+                                                     BlockCount blocks) {
   looked_ = ports.front()->runtime().now();
   std::vector<Future<Reply>> readings;
   readings.reserve(ports.size());
-  for (Port* port : ports) readings.push_back(read_quota(*port));
+  for (DeviceSession* session : ports) readings.push_back(read_quota(*session));
   control::Policy policy;
   BlockCount held = 0;
   bool movable = false;
@@ -58,18 +61,18 @@ Task<WantSignal::Prospect> WantSignal::look_at_quota(const std::vector<Port*>& p
   co_return movable&& held + blocks <= quota_ ? Prospect::kAfterAMove : Prospect::kNone;
 }
 
-void WantSignal::introduce(Port& port) const {
+void WantSignal::introduce(DeviceSession& session) const {
   if (flags_ == 0) return;
-  const Address want = want_at(port.layout(), port.identity().head, port.identity().slot);
-  store(port, want, DatedCount({}, 0, flags_).bits(), [this, &port](const ReplyView& reply) {
-    if (reply.status != Status::kOk && port.should_retry(reply.status, reply.cause)) introduce(port);
+  const Address want = want_at(session.layout(), session.identity().head, session.identity().slot);
+  store(session, want, DatedCount({}, 0, flags_).bits(), [this, &session](const ReplyView& reply) {
+    if (reply.status != Status::kOk && session.should_retry(reply.status, reply.cause)) introduce(session);
   });
 }
 
 // A larger claim, or one that needs the quota moved, does not wait for the interval. It stays in the want
 // until the interval is over, so that the managers see it among a flood of others.
-void WantSignal::post(Port& port, BlockCount blocks, bool for_quota) {
-  const Instant now = port.runtime().now();
+void WantSignal::post(DeviceSession& session, BlockCount blocks, bool for_quota) {
+  const Instant now = session.runtime().now();
   if (now >= posted_ + kInterval) {
     blocks_ = 0;
     for_quota_ = false;
@@ -79,15 +82,15 @@ void WantSignal::post(Port& port, BlockCount blocks, bool for_quota) {
   blocks_ = std::max(blocks_, blocks);
   for_quota_ |= for_quota;
 
-  const Identity& self = port.identity();
-  const DeviceTime time = port.claims().device_time();
+  const Identity& self = session.identity();
+  const DeviceTime time = session.claims().device_time();
   const DatedCount want(time, blocks_, flags_ | (for_quota_ ? DatedCount::kForQuota : 0));
-  store(port, want_at(port.layout(), self.head, self.slot), want.bits());
-  store(port, port.layout().heads.at(raw(self.head)) + offsetof(HeadRecord, wanted_at),
+  store(session, want_at(session.layout(), self.head, self.slot), want.bits());
+  store(session, session.layout().heads.at(raw(self.head)) + offsetof(HeadRecord, wanted_at),
         time.time_since_epoch().count());
 }
 
-Task<bool> WantSignal::await_quota(std::vector<Port*> ports, BlockCount blocks) {
+Task<bool> WantSignal::await_quota(std::vector<DeviceSession*> ports, BlockCount blocks) {
   Runtime& runtime = ports.front()->runtime();
   const Instant end = runtime.now() + kQuotaPatience;
   const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < quota_ / kSmallDivisor;

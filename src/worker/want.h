@@ -2,7 +2,7 @@
 #pragma once
 
 #include "protocol/fairness.h"
-#include "worker/port.h"
+#include "worker/device_session.h"
 
 namespace tenure::worker {
 
@@ -16,22 +16,22 @@ class WantSignal {
   explicit WantSignal(bool is_cache = false) : flags_(is_cache ? DatedCount::kCache : 0) {}
 
   // For each new tenancy. Tells the device whether this worker is a cache.
-  void introduce(Port& port) const;
+  void introduce(DeviceSession& session) const;
 
   // A claim of `blocks` was refused, or still waits. Any one device that has just answered will do. It sends
   // nothing if it has said as much within kInterval, so a flood of refusals costs no more than one.
-  void post(Port& port, BlockCount blocks, bool for_quota = false);
+  void post(DeviceSession& session, BlockCount blocks, bool for_quota = false);
 
   // For a claim that no device's part of the quota would take. If it fits the quota as a whole, this waits up
   // to a second for a manager to move the parts. True: some device would now grant it, so try them again.
   // A worker that is refused all the time, as one that evicts is, does not wait for the sake of a small
   // claim. REQUIRES: `ports` has every device's, and they outlive the task.
-  Task<bool> await_quota(std::vector<Port*> ports, BlockCount blocks);
+  Task<bool> await_quota(std::vector<DeviceSession*> ports, BlockCount blocks);
 
  private:
   enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
 
-  Task<Prospect> look_at_quota(const std::vector<Port*>& ports, BlockCount blocks);
+  Task<Prospect> look_at_quota(const std::vector<DeviceSession*>& ports, BlockCount blocks);
 
   const unsigned flags_;
   Instant posted_ = Instant::min();

@@ -7,7 +7,7 @@
 #include <random>
 #include <thread>
 
-#include "library/driver.h"
+#include "library/shared_loop.h"
 #include "net/cuts.h"
 #include "tenure/tenure.h"
 
@@ -154,15 +154,15 @@ TEST(Library, AnInterruptedReleaseGoesOnInTheBackground) {
 // A caller may look in between a timer's ending its call and the turning thread's marking it done.
 TEST(Library, ACallThatATimerHasEndedStaysDone) {
   struct Parts {
-    library::Driver driver{dropped};
-    worker::Client client{driver.loop};
+    library::SharedLoop driver{dropped};
+    worker::WorkerCore client{driver.loop};
     library::DroppedClaims dropped{client};
   } parts;
-  library::Driver& driver = parts.driver;
+  library::SharedLoop& driver = parts.driver;
   for (unsigned round = 0; round < 10; ++round) {
     std::array<library::CallerFlag, 2> flags;
-    library::Driver::BlockingCall leader(flags[0]);
-    library::Driver::BlockingCall follower(flags[1]);
+    library::SharedLoop::BlockingCall leader(flags[0]);
+    library::SharedLoop::BlockingCall follower(flags[1]);
     std::jthread following;
     const Runtime::Timer timer = driver.loop.after(0s, [&] {
       driver.mutex.assume_held();

@@ -17,11 +17,11 @@ User::User(World& world, Machine machine, Head of)
       chance_(world.chance),
       pace_(chance_.spread(200ms, 2s)),
       appetite_(chance_.spread(1, std::clamp<uint64_t>(world.blocks / 8, 1, 16))),
-      client_(process, is_cache),
+      core_(process, is_cache),
       reserving_(chance_.one_in(3)) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
-  client_.extents().on_release_request(
+  core_.extents().on_release_request(
       [this](const ReleaseRequest& request) { process.post(0s, [this, request] { comply(request); }); });
 }
 
@@ -35,13 +35,13 @@ void User::take(const Grant& grant) {
   for (const Ticket& ticket : grant.devices) {
     if (ticket.credential) world_.alibis.seated(ticket.credential->identity, process.pid);
   }
-  client_.update(grant);
+  core_.update(grant);
 }
 
 void User::close(Runtime::Callback done) {
   if (std::exchange(closing_, true)) return;
   while (!held_.empty()) let_go(ClaimRef(held_.back()));
-  client_.close(some_timeout(), [this, done = std::move(done)](const Result<>&) {
+  core_.close(some_timeout(), [this, done = std::move(done)](const Result<>&) {
     if (!dying_) done();
   });
 }
@@ -56,7 +56,7 @@ void User::act() {
 void User::call_at_random() {
   const uint64_t roll = chance_.below(world_.trading ? 20 : 16);
   if (roll >= 16) return trade_at_random();
-  if (roll == 0 && client_.router().devices() > 0) return access_raw();
+  if (roll == 0 && core_.router().devices() > 0) return access_raw();
   if (reserving_ && chance_.one_in(reserve_ ? 64 : 4)) return change_reserve();
   if (roll == 1 && !dead_.empty()) {
     const ClaimRef claim = chance_.pick(dead_);
@@ -102,7 +102,7 @@ void User::claim(BlockCount blocks, bool contiguous, Duration timeout, bool sure
   };
   worker::Done<worker::Handle> done = answer<worker::Handle>("claim", timeout, judge);
   perhaps_cancel(takes ? reserve_->take(blocks, timeout, std::move(done))
-                       : client_.claim(blocks, contiguous, timeout, std::move(done)));
+                       : core_.claim({blocks, contiguous}, timeout, std::move(done)));
 }
 
 // A reserve that is open when the storm ends must empty by itself, or the census finds its blocks.
@@ -110,7 +110,7 @@ void User::change_reserve() {
   world_.scheduler.trace("{} changes its reserve", process.name);
   const Duration timeout = some_timeout();
   if (!reserve_) {
-    reserve_.emplace(client_, chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4)), timeout,
+    reserve_.emplace(core_, chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4)), timeout,
                      answer("reserve", timeout, [](Result<>&) {}));
     return;
   }
@@ -120,12 +120,12 @@ void User::change_reserve() {
 }
 
 User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr<Stamps> stamps) {
-  Server& server = world_.server_of(handle->tenant->port.pool_block(handle->entries.front().block));
+  Server& server = world_.server_of(handle->tenancy->session.pool_block(handle->entries.front().block));
   const auto claim = std::make_shared<Claim>(Claim{std::move(handle), &server, std::move(stamps)});
-  for (const worker::Entry& entry : claim->handle->entries) {
+  for (const worker::TableEntry& entry : claim->handle->entries) {
     claim->let_go.push_back(!claim->handle->holds(claim->wins.size()));
     if (claim->let_go.back()) {
-      claim->wins.push_back({claim->handle->tenant->port.identity(), entry.block});
+      claim->wins.push_back({claim->handle->tenancy->session.identity(), entry.block});
       continue;
     }
     const std::optional<Win> win = server.witness.acknowledge(process.pid, entry.block);
@@ -161,7 +161,7 @@ void User::release(const ClaimRef& claim) {
     if (result.ok()) judge_release(*claim, had, result.value());
   };
   const Duration timeout = some_timeout();
-  client_.release(claim->handle, timeout, answer<bool>("release", timeout, judge));
+  core_.release(claim->handle, timeout, answer<bool>("release", timeout, judge));
 }
 
 void User::release_part(const ClaimRef& claim, const std::vector<PoolBlock>& blocks) {
@@ -171,7 +171,7 @@ void User::release_part(const ClaimRef& claim, const std::vector<PoolBlock>& blo
     if (result.ok()) judge_release(*claim, had, result.value() > 0);
   };
   const Duration timeout = some_timeout();
-  client_.release_part(claim->handle, blocks, timeout, answer<BlockCount>("release", timeout, judge));
+  core_.release_part(claim->handle, blocks, timeout, answer<BlockCount>("release", timeout, judge));
   if (std::ranges::count(claim->let_go, false) == 0) release(claim);
 }
 

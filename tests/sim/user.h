@@ -12,7 +12,7 @@ class User {
   ~User();
 
   void take(const Grant& grant);
-  void ring(DeviceIndex device) { client_.extents().ring(raw(device)); }
+  void ring(DeviceIndex device) { core_.extents().ring(raw(device)); }
   // Releases everything, and then calls `done`.
   void close(Runtime::Callback done);
 
@@ -96,7 +96,7 @@ class User {
   size_t calls_open_ = 0;
   bool closing_ = false;
   bool dying_ = false;
-  worker::Client client_;
+  worker::WorkerCore core_;
   const bool reserving_;
   std::optional<worker::ReservedBlocks> reserve_;
 };

@@ -59,8 +59,8 @@ void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
       if (!writes && result.ok()) judge_read(stamps, (*pair)[half]);
     }
   };
-  perhaps_cancel(client_.access(claim->handle, offset, buffer, timeout,
-                                answer(writes ? "write" : "read", timeout, std::move(judge))));
+  perhaps_cancel(core_.access(claim->handle, offset, buffer, timeout,
+                              answer(writes ? "write" : "read", timeout, std::move(judge))));
 }
 
 void User::judge_read(const std::vector<uint64_t>& stamps, uint64_t value) {
@@ -87,9 +87,9 @@ void User::access_raw() {
   auto pair = std::make_unique<Pair>();
   const worker::Buffer buffer = buffer_over(*pair, chance_.one_in(2));
   const Duration timeout = some_timeout();
-  const Ticket& last = client_.router().grant().devices.back();
-  client_.access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer,
-                     timeout, answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
+  const Ticket& last = core_.router().grant().devices.back();
+  core_.access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
+                   answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
 }
 
 }  // namespace tenure::sim

@@ -19,11 +19,11 @@ void User::hoard(BlockCount blocks, Greed greed, Time end) {
       hoard(blocks, greed, end);
     });
   };
-  client_.claim(blocks, false, kPatient, answer<worker::Handle>("claim", kPatient, go_on));
+  core_.claim({blocks}, kPatient, answer<worker::Handle>("claim", kPatient, go_on));
 }
 
 void User::give_way() {
-  client_.extents().on_release_request([this](const ReleaseRequest& request) {
+  core_.extents().on_release_request([this](const ReleaseRequest& request) {
     world_.scheduler.trace("{} is asked for {} blocks", process.name, request.amount);
     process.post(0s, [this, amount = request.amount] {
       if (is_cache) small_until_ = world_.now() + kCacheStaysSmall;

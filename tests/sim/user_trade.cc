@@ -68,15 +68,15 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
     claim->let_go = world_.parcels.at(tag).gaps;
     held_.push_back(claim);
   };
-  client_.extents().give(claim->handle, raw(to), tag, lifetime, timeout,
-                         answer("give", timeout, judge, worker::kOfferGrace));
+  core_.extents().give(claim->handle, raw(to), tag, lifetime, timeout,
+                       answer("give", timeout, judge, worker::kOfferGrace));
   if (abandons) abandon(claim);
   return tag;
 }
 
 // As dropping a claim does, whatever becomes of its give.
 void User::abandon(const ClaimRef& claim) {
-  process.post(0s, [this, claim] { client_.release(claim->handle, kPatient, [](const Result<bool>&) {}); });
+  process.post(0s, [this, claim] { core_.release(claim->handle, kPatient, [](const Result<bool>&) {}); });
 }
 
 void User::accept_all() {
@@ -109,8 +109,8 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
       world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     }
   };
-  return client_.extents().accept(tag, most, timeout,
-                                  answer<worker::Handle>("accept", timeout, judge, worker::kOfferGrace));
+  return core_.extents().accept(tag, most, timeout,
+                                answer<worker::Handle>("accept", timeout, judge, worker::kOfferGrace));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {

@@ -146,7 +146,7 @@ class SimulatedWorker {
     ++run_.operations;
     kinds_[kind].blocks -= gone.entries.size();
     run_.held -= gone.entries.size();
-    co_await give_back(*gone.tenant, std::move(gone.entries));
+    co_await give_back(*gone.tenancy, std::move(gone.entries));
     if (then_claim == 0) co_return;
     co_await sleep(run_.pool, 0s);
     claim(kind, then_claim, first_asked);

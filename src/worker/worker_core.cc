@@ -1,4 +1,4 @@
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 #include <fmt/core.h>
 
@@ -52,8 +52,8 @@ struct ManyReleases {
 
 }  // namespace
 
-// A transfer keeps its tenant alive from inside the tenant's channel, so the channels must be emptied.
-Client::~Client() {
+// A transfer keeps its tenancy alive from inside the tenancy's channel, so the channels must be emptied.
+WorkerCore::~WorkerCore() {
   closed_ = true;
   direct_claims_.close();
   claimer_.close();
@@ -61,23 +61,23 @@ Client::~Client() {
   router_.end_all(FenceCause::kWorkerGone);
 }
 
-void Client::update(const Grant& grant) {
+void WorkerCore::update(const Grant& grant) {
   if (closed_) return;
   router_.update(grant);
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.is_live(device)) continue;
-    router_.tenant(device)->port.claims().on_silence(
+    router_.tenancy(device)->session.claims().on_silence(
         [this, device] { direct_claims_.try_elsewhere(device); });
   }
   claimer_.regranted();
   for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
 }
 
-Cancel Client::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
+Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
   return direct_claims_.claim(order_for(request, runtime_.now(), timeout), std::move(done));
 }
 
-Cancel Client::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done) {
+Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done) {
   if (requests.size() > kMostClaimsAtOnce) {
     throw std::invalid_argument(
         fmt::format("one call makes at most {} claims, not {}", kMostClaimsAtOnce, requests.size()));
@@ -101,21 +101,21 @@ Cancel Client::claim_many(std::span<const ClaimRequest> requests, Duration timeo
   return many;
 }
 
-void Client::release(const Handle& handle, Duration timeout, Done<bool> done) {
+void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done) {
   release_by(handle, runtime_.now() + timeout, std::move(done));
 }
 
-void Client::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
+void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
   if (!ledger_.remove(*handle)) return done(false);
   if (handle->accesses > 0 || handle->extras) {
     free_when_drained(handle, handle->held(), deadline, std::move(done));
     return;
   }
   ++tally_.releases;
-  handle->tenant->releases.release(handle->entries, deadline, std::move(done));
+  handle->tenancy->releases.release(handle->entries, deadline, std::move(done));
 }
 
-void Client::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
+void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
   const Instant deadline = runtime_.now() + timeout;
   const auto many = std::make_shared<ManyReleases>(std::move(done));
   for (Holding* holding : holdings) {
@@ -126,47 +126,47 @@ void Client::release_many(std::span<Holding* const> holdings, Duration timeout, 
   many->count_answer(false);
 }
 
-void Client::release_later(const Handle& handle) {
+void WorkerCore::release_later(const Handle& handle) {
   if (handle->accesses > 0 || handle->extras) return release_by(handle, Instant::max(), [](const auto&) {});
   if (!ledger_.remove(*handle)) return;
   ++tally_.releases;
-  handle->tenant->releases.release_later(handle->entries, release_hold_);
+  handle->tenancy->releases.release_later(handle->entries, release_hold_);
 }
 
-void Client::send_releases() {
+void WorkerCore::send_releases() {
   for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device)) router_.tenant(device)->releases.send();
+    if (router_.is_live(device)) router_.tenancy(device)->releases.send();
   }
 }
 
 // Answers with how many it freed, or with whether it freed any.
 template <typename Freed>
-Job Client::free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done) {
-  Call<Freed> call(std::move(done));
-  call.limit(runtime_, deadline, handle->tenant->port.obstacle());
+Job WorkerCore::free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done) {
+  OpenCall<Freed> call(std::move(done));
+  call.limit(runtime_, deadline, handle->tenancy->session.obstacle());
   tally_.releases += entries.empty() ? 0 : 1;
   co_await handle->drained();
-  AwaitedRelease freeing(*handle->tenant, entries);
+  AwaitedRelease freeing(*handle->tenancy, entries);
   Result<bool> freed = co_await freeing;
   if (!freed.ok()) call.answer(freed.error());
   if (freed.ok()) call.answer(static_cast<Freed>(freed.value() ? entries.size() : 0));
 }
 
-size_t Client::calls_in_progress() const {
+size_t WorkerCore::calls_in_progress() const {
   size_t calls = jobs_.size() + direct_claims_.in_flight();
   for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device) && router_.tenant(device)->releases.pending_blocks() > 0) ++calls;
+    if (router_.is_live(device) && router_.tenancy(device)->releases.pending_blocks() > 0) ++calls;
   }
   return calls;
 }
 
-void Client::release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
-                          Done<BlockCount> done) {
+void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
+                              Done<BlockCount> done) {
   const std::set<PoolBlock> named(blocks.begin(), blocks.end());
   Entries part;
   for (size_t index = 0; index < handle->entries.size() && !handle->let_go; ++index) {
-    const Entry& entry = handle->entries[index];
-    if (!handle->holds(index) || !named.contains(handle->tenant->port.pool_block(entry.block))) continue;
+    const TableEntry& entry = handle->entries[index];
+    if (!handle->holds(index) || !named.contains(handle->tenancy->session.pool_block(entry.block))) continue;
     handle->need_extras().gaps.resize(handle->entries.size());
     handle->extras->gaps[index] = true;
     part.push_back(entry);
@@ -174,7 +174,8 @@ void Client::release_part(const Handle& handle, std::span<const PoolBlock> block
   free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
 }
 
-Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
+Cancel WorkerCore::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
+                          Done<> done) {
   const uint64_t size = handle->entries.size() * kBlockBytes;
   if (offset > size || size_of(buffer) > size - offset) {
     throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
@@ -184,7 +185,7 @@ Cancel Client::access(const Handle& handle, uint64_t offset, Buffer buffer, Dura
   return transfer(handle, offset, buffer, timeout, std::move(done));
 }
 
-size_t Client::device_at(uint64_t pool_address, uint64_t length) const {
+size_t WorkerCore::device_at(uint64_t pool_address, uint64_t length) const {
   for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
     const Ticket& ticket = router_.grant().devices[device];
     const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
@@ -195,7 +196,7 @@ size_t Client::device_at(uint64_t pool_address, uint64_t length) const {
       fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
 }
 
-Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
+Cancel WorkerCore::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
   const uint64_t length = size_of(buffer);
   if (length > kMaxAccessBytes) {
     throw std::invalid_argument(
@@ -203,14 +204,14 @@ Cancel Client::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout
   }
   if (closed_) return fail(done, worker_closed());
   const size_t device = device_at(pool_address, length);
-  if (!router_.tenant(device)) return fail(done, unavailable(explain(obstacle())));
+  if (!router_.tenancy(device)) return fail(done, unavailable(explain(obstacle())));
   const Address address{pool_address - router_.grant().devices[device].first_block * kBlockBytes};
-  return transfer_raw(router_.tenant(device), {{0, {address, length}}}, std::move(buffer), timeout,
+  return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer), timeout,
                       std::move(done));
 }
 
-Cancel Client::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
-                                Done<> done) {
+Cancel WorkerCore::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
+                                    Done<> done) {
   RawRuns ranges;
   uint64_t position = 0;
   size_t device = 0;
@@ -233,22 +234,23 @@ Cancel Client::access_permitted(std::span<const PermitRun> runs, Buffer buffer, 
                                             position, size_of(buffer)));
   }
   if (closed_) return fail(done, worker_closed());
-  const std::shared_ptr<Tenant>& tenant = router_.tenant(device);
-  if (!tenant) return fail(done, unavailable(explain(obstacle())));
-  if (std::ranges::any_of(runs, [&](const PermitRun& run) { return run.permit.era != tenant->port.era(); })) {
+  const std::shared_ptr<DeviceTenancy>& tenancy = router_.tenancy(device);
+  if (!tenancy) return fail(done, unavailable(explain(obstacle())));
+  if (std::ranges::any_of(runs,
+                          [&](const PermitRun& run) { return run.permit.era != tenancy->session.era(); })) {
     return fail(done, error_for(Status::kNotOwner, {}));
   }
-  return transfer_raw(tenant, std::move(ranges), std::move(buffer), timeout, std::move(done));
+  return transfer_raw(tenancy, std::move(ranges), std::move(buffer), timeout, std::move(done));
 }
 
-Result<Handle> Client::join(std::span<Holding* const> holdings) {
+Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
   Entries entries;
   for (const Holding* holding : holdings) {
     if (holding == nullptr || holding->let_go) return not_held();
-    if (holding->tenant->port.lost()) return fenced(holding->tenant->port.cause());
-    if (holding->tenant != holdings[0]->tenant)
+    if (holding->tenancy->session.lost()) return fenced(holding->tenancy->session.cause());
+    if (holding->tenancy != holdings[0]->tenancy)
       throw std::invalid_argument("those claims lie on several devices");
-    holding->for_each_held([&entries](const Entry& entry) { entries.push_back(entry); });
+    holding->for_each_held([&entries](const TableEntry& entry) { entries.push_back(entry); });
   }
   if (entries.empty() || entries.size() > kMaxClaimBlocks) {
     throw std::invalid_argument(fmt::format("a claim has 1 to 65,536 blocks, not {}", entries.size()));
@@ -256,12 +258,12 @@ Result<Handle> Client::join(std::span<Holding* const> holdings) {
   if (std::set(holdings.begin(), holdings.end()).size() < holdings.size()) {
     throw std::invalid_argument("a claim cannot be joined with itself");
   }
-  const std::shared_ptr<Tenant> tenant = holdings[0]->tenant;
+  const std::shared_ptr<DeviceTenancy> tenancy = holdings[0]->tenancy;
   for (const Handle handle : holdings) ledger_.remove(*handle);
-  return ledger_.add(tenant, std::move(entries));
+  return ledger_.add(tenancy, std::move(entries));
 }
 
-Job Client::close(Duration timeout, Done<> done) {
+Job WorkerCore::close(Duration timeout, Done<> done) {
   closed_ = true;
   direct_claims_.close();
   claimer_.close();

@@ -2,7 +2,7 @@
 // library/engine.h runs it for real programs, and the simulator runs it as it is.
 //
 // A callback runs exactly once, perhaps inside the call that took it, and must not call back in.
-// Destroying the client sends nothing more. It answers some of the calls in progress and drops the rest;
+// Destroying the core sends nothing more. It answers some of the calls in progress and drops the rest;
 // close it first to have them all answered. No Handle may outlive the runtime.
 #pragma once
 
@@ -19,20 +19,17 @@ namespace tenure::worker {
 
 using Outcomes = std::vector<Result<Handle>>;
 
-class Client {
+class WorkerCore {
  public:
-  explicit Client(Runtime& runtime, bool is_cache = false)
+  explicit WorkerCore(Runtime& runtime, bool is_cache = false)
       : runtime_(runtime), router_(runtime), claimer_(runtime_, router_, jobs_, is_cache) {}
-  ~Client();
+  ~WorkerCore();
 
   // The agent's latest word. Claims wait for the first.
   void update(const Grant& grant);
 
   // These throw std::invalid_argument, and then drop `done`.
   Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done);
-  Cancel claim(BlockCount blocks, bool contiguous, Duration timeout, Done<Handle> done) {
-    return claim({blocks, contiguous}, timeout, std::move(done));
-  }
   // Each is granted or refused on its own, and the answer comes when all have been.
   Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done);
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
@@ -62,13 +59,13 @@ class Client {
   Job close(Duration timeout, Done<> done);
 
   const Router& router() const { return router_; }
-  Ledger& ledger() { return ledger_; }
-  const Ledger& ledger() const { return ledger_; }
+  HoldingLedger& ledger() { return ledger_; }
+  const HoldingLedger& ledger() const { return ledger_; }
   bool closed() const { return closed_; }
   Runtime& runtime() const { return runtime_; }
   Claimer& claimer() { return claimer_; }
-  Tally& tally() { return tally_; }
-  const Tally& tally() const { return tally_; }
+  WorkerTally& tally() { return tally_; }
+  const WorkerTally& tally() const { return tally_; }
   Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
   // Not 0 while the table and the ledger may differ.
   size_t calls_in_progress() const;
@@ -83,8 +80,8 @@ class Client {
 
   Runtime& runtime_;
   Router router_;
-  Ledger ledger_;
-  Tally tally_;
+  HoldingLedger ledger_;
+  WorkerTally tally_;
   Duration release_hold_ = ReleaseQueue::kLongestHold;
   bool closed_ = false;
   Claimer claimer_;

@@ -1,4 +1,4 @@
-#include "net/waiter.h"
+#include "net/loop_waiter.h"
 
 namespace tenure::net {
 namespace {
@@ -18,10 +18,10 @@ constexpr Duration kSocketInterval = 50us;
 }  // namespace
 
 // Lets go of the loop's lock, if it has one, for a wait.
-class Waiter::Away {
+class LoopWaiter::Away {
  public:
-  Away(Waiter& waiter, Instant until, Mutex* lock) ABSL_NO_THREAD_SAFETY_ANALYSIS : waiter_(waiter),
-                                                                                    lock_(lock) {
+  Away(LoopWaiter& waiter, Instant until, Mutex* lock) ABSL_NO_THREAD_SAFETY_ANALYSIS : waiter_(waiter),
+                                                                                        lock_(lock) {
     waiter_.until_ = until;
     if (lock_ != nullptr) lock_->unlock();
   }
@@ -33,11 +33,11 @@ class Waiter::Away {
   }
 
  private:
-  Waiter& waiter_;
+  LoopWaiter& waiter_;
   Mutex* lock_;
 };
 
-void Waiter::wait(Instant deadline, Mutex* lock) {
+void LoopWaiter::wait(Instant deadline, Mutex* lock) {
   std::erase(hub_.rings, nullptr);
   const Instant now = steady_now();
   const bool awaited = hub_.awaited_on_rings + hub_.awaited_on_sockets > 0;
@@ -55,11 +55,11 @@ void Waiter::wait(Instant deadline, Mutex* lock) {
 }
 
 // Here and in sleep(), each side writes its flag and then reads the other's, so no wake-up is lost.
-void Waiter::wake() {
+void LoopWaiter::wake() {
   if (!woken_.exchange(true) && asleep_) hub_.poller.wake();
 }
 
-void Waiter::spin(Instant now, Instant deadline, Mutex* lock) {
+void LoopWaiter::spin(Instant now, Instant deadline, Mutex* lock) {
   for (const PipeLink* link : hub_.rings) probes_.push_back(link->pipe().ring()->probe());
   const Duration socket_interval = hub_.awaited_on_sockets > 0 ? 0s : kSocketInterval;
   const Instant end = std::min(deadline, spin_until_);
@@ -77,7 +77,7 @@ void Waiter::spin(Instant now, Instant deadline, Mutex* lock) {
   probes_.clear();
 }
 
-void Waiter::sleep(Instant now, Instant deadline, Mutex* lock) {
+void LoopWaiter::sleep(Instant now, Instant deadline, Mutex* lock) {
   const Duration waited = now - last_moved_;
   napping_ = hub_.awaited_on_rings > 0 && waited < kNapsFor;
   if (napping_) deadline = std::min(deadline, now + std::max(kShortestNap, waited));

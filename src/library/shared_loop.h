@@ -17,7 +17,7 @@
 
 namespace tenure::library {
 
-class Driver {
+class SharedLoop {
  public:
   class BlockingCall {
    public:
@@ -26,15 +26,15 @@ class Driver {
     bool done() const { return flag_.done(); }
 
    private:
-    friend class Driver;
-    // Runs once, under the lock, on whichever thread has it. It must lead to Driver::finish.
+    friend class SharedLoop;
+    // Runs once, under the lock, on whichever thread has it. It must lead to SharedLoop::finish.
     virtual void begin(Duration /*queued*/) noexcept {}
 
     CallerFlag& flag_;
     Instant posted_at_;
   };
 
-  explicit Driver(DroppedClaims& dropped) : dropped_(dropped) {}
+  explicit SharedLoop(DroppedClaims& dropped) : dropped_(dropped) {}
 
   // `owner` is kept alive until the thread has ended.
   void start_background(std::shared_ptr<void> owner) ABSL_LOCKS_EXCLUDED(mutex);

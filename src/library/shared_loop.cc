@@ -1,4 +1,4 @@
-#include "library/driver.h"
+#include "library/shared_loop.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
@@ -35,13 +35,13 @@ constexpr size_t kCallBytes = 256;
 constexpr size_t kLargeBacklog = 16'384;
 constexpr size_t kRoomKept = 4096;
 
-// The driver whose loop this thread is about to turn, so that its asynchronous calls need wake nobody.
-constinit thread_local const Driver* about_to_turn = nullptr;
+// The loop that this thread is about to turn, so that its asynchronous calls need wake nobody.
+constinit thread_local const SharedLoop* about_to_turn = nullptr;
 constinit thread_local net::Spinner spinner;
 
 }  // namespace
 
-void Driver::start_background(std::shared_ptr<void> owner) {
+void SharedLoop::start_background(std::shared_ptr<void> owner) {
   const MutexLock lock(mutex);
   // The program's signals are for its own threads.
   sigset_t all;
@@ -52,7 +52,7 @@ void Driver::start_background(std::shared_ptr<void> owner) {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-void Driver::stop() {
+void SharedLoop::stop() {
   std::thread background;
   {
     const MutexLock lock(mutex);
@@ -66,7 +66,7 @@ void Driver::stop() {
   if (background.joinable()) background.join();
 }
 
-bool Driver::perform(BlockingCall& call, Instant until) {
+bool SharedLoop::perform(BlockingCall& call, Instant until) {
   if (!turning() && mutex.try_lock()) {
     {
       const MutexLock lock(mutex, std::adopt_lock);
@@ -86,7 +86,7 @@ bool Driver::perform(BlockingCall& call, Instant until) {
   return wait(call, until);
 }
 
-bool Driver::wait(BlockingCall& call, Instant until) {
+bool SharedLoop::wait(BlockingCall& call, Instant until) {
   do {
     const MutexLock lock(mutex);
     taking_over_ = false;
@@ -96,7 +96,7 @@ bool Driver::wait(BlockingCall& call, Instant until) {
 }
 
 // Turns the loop until the call is done or `until` has come. False if another thread is turning it instead.
-bool Driver::lead(BlockingCall& call, Instant until) {
+bool SharedLoop::lead(BlockingCall& call, Instant until) {
   caller_expected_ = true;
   begin_posted();
   std::erase(followers_, &call.flag_);
@@ -115,7 +115,7 @@ bool Driver::lead(BlockingCall& call, Instant until) {
 
 // Waits while another thread turns the loop. True if the call is done; otherwise this thread must take the
 // lock.
-bool Driver::follow(BlockingCall& call, Instant until) {
+bool SharedLoop::follow(BlockingCall& call, Instant until) {
   Instant now = loop.now();
   const Instant spin_until = loop.replies_are_quick() && spinner.allowed(now) ? now + kLongestSpin : now;
   spinner.reset(now);
@@ -138,10 +138,10 @@ bool Driver::follow(BlockingCall& call, Instant until) {
 }
 
 // Only one follower goes for the lock. The others would queue for it long after their calls were done.
-bool Driver::wins_vacant_loop() { return !turning() && !taking_over_ && !taking_over_.exchange(true); }
+bool SharedLoop::wins_vacant_loop() { return !turning() && !taking_over_ && !taking_over_.exchange(true); }
 
 // False if every place is taken.
-bool Driver::post(BlockingCall& call) {
+bool SharedLoop::post(BlockingCall& call) {
   for (std::atomic<BlockingCall*>& place : posted_) {
     BlockingCall* none = nullptr;
     if (place.load(std::memory_order_relaxed) != nullptr || !place.compare_exchange_strong(none, &call))
@@ -152,7 +152,7 @@ bool Driver::post(BlockingCall& call) {
   return false;
 }
 
-void Driver::begin_posted() {
+void SharedLoop::begin_posted() {
   absl::InlinedVector<BlockingCall*, kMostPosted> calls;
   if (any_posted_.load()) {
     any_posted_ = false;
@@ -180,7 +180,7 @@ void Driver::begin_posted() {
   }
 }
 
-void Driver::finish(BlockingCall& call) {
+void SharedLoop::finish(BlockingCall& call) {
   loop.hurry();
   finished_.push_back(&call.flag_);
   // Setting a flag that another core polls is slow, and several that are set together take no longer than
@@ -190,7 +190,7 @@ void Driver::finish(BlockingCall& call) {
   if (!may_turn()) loop.wake();  // its caller may be the very thread that is asleep in the loop
 }
 
-void Driver::mark_finished_done() {
+void SharedLoop::mark_finished_done() {
   if (finished_.empty()) return;
   for (CallerFlag* flag : finished_) {
     // Only now: until it is done, its caller may join the followers again.
@@ -202,7 +202,7 @@ void Driver::mark_finished_done() {
   finished_.clear();
 }
 
-void Driver::drop(worker::Holding* holding) {
+void SharedLoop::drop(worker::Holding* holding) {
   const DroppedClaims::Duty duty = dropped_.add(holding);
   if (duty == DroppedClaims::Duty::kNone) return;
   const MutexLock lock(mutex);
@@ -213,7 +213,7 @@ void Driver::drop(worker::Holding* holding) {
   if (turner_.load() == background_.get_id()) loop.wake();
 }
 
-void Driver::dispatch() {
+void SharedLoop::dispatch() {
   if (stopped_) {
     std::vector<UserCallback> due = std::exchange(callbacks_, {});
     mutex.unlock();
@@ -227,7 +227,7 @@ void Driver::dispatch() {
   step_aside();
 }
 
-void Driver::poll(Instant until) {
+void SharedLoop::poll(Instant until) {
   begin_posted();
   if (may_turn()) {
     turn(until, kPollNesting);
@@ -237,9 +237,9 @@ void Driver::poll(Instant until) {
   step_aside();
 }
 
-void Driver::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
+void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
   {
-    const Driver* const outer = std::exchange(about_to_turn, this);
+    const SharedLoop* const outer = std::exchange(about_to_turn, this);
     const absl::Cleanup restore = [outer] { about_to_turn = outer; };
     begin();
   }
@@ -259,7 +259,7 @@ void Driver::poll_for(const std::function<void()>& begin, const std::atomic<bool
   done ? step_aside() : dispatch();
 }
 
-void Driver::turn(Instant until, unsigned nesting) {
+void SharedLoop::turn(Instant until, unsigned nesting) {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
   in_turn_ = true;
@@ -269,7 +269,7 @@ void Driver::turn(Instant until, unsigned nesting) {
   run_callbacks(nesting);
 }
 
-void Driver::run_callbacks(unsigned nesting) {
+void SharedLoop::run_callbacks(unsigned nesting) {
   if (!may_run_callbacks(nesting)) return;
   std::vector<UserCallback> due = std::exchange(callbacks_, std::exchange(spare_, {}));
   callbacks_expected_ -= due.size();
@@ -283,7 +283,7 @@ void Driver::run_callbacks(unsigned nesting) {
 
 // Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
 // Callers that are spinning notice by themselves.
-void Driver::step_aside() {
+void SharedLoop::step_aside() {
   if (!may_turn()) return loop.flush();
   if (turning()) turner_ = std::thread::id();
   if (any_posted_) begin_posted();
@@ -297,15 +297,15 @@ void Driver::step_aside() {
   }
 }
 
-bool Driver::background_should_turn() const {
+bool SharedLoop::background_should_turn() const {
   return crowded() || !caller_expected_ || !callbacks_.empty() ||
          (callbacks_expected_ > 0 && loop.awaits_replies());
 }
 
-bool Driver::crowded() const { return crowded_until_ != Instant() && loop.now() < crowded_until_; }
+bool SharedLoop::crowded() const { return crowded_until_ != Instant() && loop.now() < crowded_until_; }
 
 // The callers that have just had their answers are about to call again.
-void Driver::await_posted() {
+void SharedLoop::await_posted() {
   turner_ = std::this_thread::get_id();
   mutex.unlock();
   const Instant end = loop.now() + kLinger;
@@ -314,7 +314,7 @@ void Driver::await_posted() {
 }
 
 // After an outage in which many calls piled up, malloc would keep their memory for good.
-void Driver::maybe_give_memory_back() {
+void SharedLoop::maybe_give_memory_back() {
   if (most_expected_ < kLargeBacklog || callbacks_expected_ > most_expected_ / 64) return;
   most_expected_ = 0;
   step_aside();
@@ -323,7 +323,7 @@ void Driver::maybe_give_memory_back() {
   mutex.lock();
 }
 
-void Driver::run_background() {
+void SharedLoop::run_background() {
   const MutexLock lock(mutex);
   for (; !stopped_; maybe_give_memory_back()) {
     if (send_drops_at_ != Instant::max() && loop.now() >= send_drops_at_) {

@@ -8,9 +8,9 @@
 
 namespace tenure::net {
 
-class Waiter {
+class LoopWaiter {
  public:
-  explicit Waiter(Hub& hub) : hub_(hub) {}
+  explicit LoopWaiter(Hub& hub) : hub_(hub) {}
 
   // Returns when a ring or the poller has news, at `deadline`, or earlier. `lock` may be null.
   void wait(Instant deadline, Mutex* lock);

@@ -5,18 +5,18 @@
 
 namespace tenure::worker {
 
-struct Tenant {
-  Tenant(Runtime& runtime, const Ticket& ticket) : port(runtime, ticket), placement(port) {}
-  Port port;
+struct DeviceTenancy {
+  DeviceTenancy(Runtime& runtime, const Ticket& ticket) : session(runtime, ticket), placement(session) {}
+  DeviceSession session;
   Placement placement;
-  ReleaseQueue releases{port, placement};
+  ReleaseQueue releases{session, placement};
 };
 
 // Awaitable. Frees blocks that are mine, and resumes with ReleaseQueue's answer.
 class AwaitedRelease {
  public:
-  AwaitedRelease(Tenant& tenant, std::span<const Entry> entries) {
-    tenant.releases.release(entries, Instant::max(), [this](Result<bool> result) {
+  AwaitedRelease(DeviceTenancy& tenancy, std::span<const TableEntry> entries) {
+    tenancy.releases.release(entries, Instant::max(), [this](Result<bool> result) {
       result_.emplace(std::move(result));
       waiter_.resume();
     });
@@ -33,8 +33,8 @@ class AwaitedRelease {
   std::coroutine_handle<> waiter_ = std::noop_coroutine();
 };
 
-inline Task<> give_back(Tenant& tenant, Entries entries) {
-  AwaitedRelease freeing(tenant, entries);
+inline Task<> give_back(DeviceTenancy& tenancy, Entries entries) {
+  AwaitedRelease freeing(tenancy, entries);
   co_await freeing;
 }
 

@@ -13,7 +13,7 @@
 namespace tenure::python {
 
 template <typename T>
-class Mailbox {
+class PollableQueue {
  public:
   // Readable exactly while there is something to take.
   int fileno() const { return bell_.get(); }

@@ -1,4 +1,4 @@
-#include "worker/port.h"
+#include "worker/device_session.h"
 
 #include <algorithm>
 
@@ -10,7 +10,7 @@ constexpr Duration kBulkPatience = 3s;
 
 }  // namespace
 
-Port::Port(Runtime& runtime, const Ticket& ticket)
+DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
     : credential_(ticket.credential.value()),  // NOLINT(bugprone-unchecked-optional-access)
       layout_(ticket.blocks),
       first_block_(ticket.first_block),
@@ -18,7 +18,7 @@ Port::Port(Runtime& runtime, const Ticket& ticket)
       bulk_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kBulk), kBulkPatience),
       mine_(ticket.blocks / 8 + 1) {}
 
-bool Port::should_retry(Status status, FenceCause cause) {
+bool DeviceSession::should_retry(Status status, FenceCause cause) {
   switch (status) {
     case Status::kFenced:
       lose(cause);
@@ -42,11 +42,11 @@ bool Port::should_retry(Status status, FenceCause cause) {
   }
 }
 
-void Port::lose(FenceCause cause) {
+void DeviceSession::lose(FenceCause cause) {
   if (!lost()) loss_ = cause;
 }
 
-Task<std::optional<Reply>> Port::ask(Op op, Bytes payload) {
+Task<std::optional<Reply>> DeviceSession::ask(Op op, Bytes payload) {
   while (!lost()) {
     Reply reply = co_await claims_.call(op, payload);
     if (!should_retry(reply.status, reply.cause) && !lost()) co_return reply;
@@ -54,55 +54,55 @@ Task<std::optional<Reply>> Port::ask(Op op, Bytes payload) {
   co_return std::nullopt;
 }
 
-Task<std::optional<Reply>> Port::read(std::span<const Range> ranges) {
+Task<std::optional<Reply>> DeviceSession::read(std::span<const Range> ranges) {
   std::optional<Reply> reply = co_await ask(Op::kLoad, copy_of(bytes_of_all(ranges)));
   if (reply && !reply->ok()) reply.reset();
   co_return reply;
 }
 
-Task<bool> Port::reachable() {
+Task<bool> DeviceSession::reachable() {
   const Range anything{layout_.header.start, sizeof(uint64_t)};
   const std::optional<Reply> reply = co_await read(std::span(&anything, 1));
   co_return reply.has_value();
 }
 
-void Port::send_cases(std::span<const Entry> entries, Owner next, Channel::Handler handler) {
+void DeviceSession::send_cases(std::span<const TableEntry> entries, Owner next, Channel::Handler handler) {
   if (cas_counts_.sent == 0) mine_.populate();  // or later claims would meet the faults one by one
   cas_counts_.sent += entries.size();
   absl::InlinedVector<Cas, 16> cases;
   cases.reserve(entries.size());
-  for (const Entry& entry : entries) {
+  for (const TableEntry& entry : entries) {
     cases.push_back(
         {layout_.table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next).bits()});
   }
   claims_.send_cases(cases, std::move(handler));
 }
 
-bool Port::must_resend(const ReplyView& reply) {
+bool DeviceSession::must_resend(const ReplyView& reply) {
   if (reply.status == Status::kOk) return false;
   // A refused handshake lists no misses, and says nothing about CASes that went over an earlier link.
   const bool unknown = should_retry(reply.status, reply.cause) || reply.payload.empty();
   return unknown && !lost();
 }
 
-void Port::TableChange::begin(Port& port, std::span<Entry> entries, Owner next) {
-  port_ = &port;
+void DeviceSession::TableChange::begin(DeviceSession& session, std::span<TableEntry> entries, Owner next) {
+  session_ = &session;
   entries_ = entries;
   next_ = next;
   send();
 }
 
-void Port::TableChange::send() {
-  port_->send_cases(entries_, next_, [this](const ReplyView& reply) { settle(reply); });
+void DeviceSession::TableChange::send() {
+  session_->send_cases(entries_, next_, [this](const ReplyView& reply) { settle(reply); });
 }
 
-void Port::TableChange::settle(const ReplyView& reply) {
-  if (port_->must_resend(reply)) {
+void DeviceSession::TableChange::settle(const ReplyView& reply) {
+  if (session_->must_resend(reply)) {
     resent_ = true;
     return send();
   }
   std::vector<Miss> misses;
-  const bool outcome_matters = reply.status == Status::kOk || !port_->lost();
+  const bool outcome_matters = reply.status == Status::kOk || !session_->lost();
   for (Miss miss : read_all<Miss>(outcome_matters ? reply.payload : ByteView())) {
     const Word expected = entries_[miss.index].word;
     if (miss.status == reply.status) miss.seen = expected.bits();  // the device did not look
@@ -110,17 +110,18 @@ void Port::TableChange::settle(const ReplyView& reply) {
     const bool won_earlier = resent_ && Word(miss.seen) == expected.passed_to(next_);
     if (!won_earlier) misses.push_back(miss);
   }
-  for (Entry& entry : entries_) entry.word = entry.word.passed_to(next_);
+  for (TableEntry& entry : entries_) entry.word = entry.word.passed_to(next_);
   for (const Miss& miss : misses) entries_[miss.index].word = Word(miss.seen);
-  port_->cas_counts_.missed += misses.size();
+  session_->cas_counts_.missed += misses.size();
   finished(std::move(misses));
 }
 
-Port::Pass::Pass(Port& port, std::span<Entry> entries, Owner next) : sent_(!port.lost() && !entries.empty()) {
-  if (sent_) begin(port, entries, next);
+DeviceSession::AwaitedChange::AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next)
+    : sent_(!session.lost() && !entries.empty()) {
+  if (sent_) begin(session, entries, next);
 }
 
-void Port::Pass::finished(std::vector<Miss> misses) {
+void DeviceSession::AwaitedChange::finished(std::vector<Miss> misses) {
   misses_ = std::move(misses);
   waiter_.resume();
 }

@@ -5,7 +5,7 @@
 //     mine is never claimed. So the slot has at most one unresolved CAS on any word.
 //  2. A table CAS is sent until it is answered or the tenancy is lost. The device drains the old connection
 //     before it admits the new one, so the answer to the last sending settles all of them.
-//  3. Once lost, a port stays lost. Its blocks are the sweep's business.
+//  3. Once lost, a session stays lost. Its blocks are the sweep's business.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -20,25 +20,25 @@
 namespace tenure::worker {
 
 // A block, with its table word as last seen.
-struct Entry {
+struct TableEntry {
   Block block;
   Word word;
 };
-using Entries = absl::InlinedVector<Entry, 2, Recycling<Entry>>;
+using Entries = absl::InlinedVector<TableEntry, 2, Recycling<TableEntry>>;
 
 struct CasCounts {
   uint64_t sent = 0;
   uint64_t missed = 0;
 };
 
-class Port {
+class DeviceSession {
  public:
   // REQUIRES: the ticket has a credential.
-  Port(Runtime& runtime, const Ticket& ticket);
+  DeviceSession(Runtime& runtime, const Ticket& ticket);
 
-  // CASes each entry's word on to `next`, until every outcome is known or the port is lost. Each entry then
-  // holds the word that it won or saw. If the device rejects a whole request, each CAS in it is a miss with
-  // that status.
+  // CASes each entry's word on to `next`, until every outcome is known or the session is lost. Each entry
+  // then holds the word that it won or saw. If the device rejects a whole request, each CAS in it is a miss
+  // with that status.
   class TableChange {
    public:
     TableChange() = default;
@@ -48,7 +48,7 @@ class Port {
 
    protected:
     // REQUIRES: there are entries, and they and this object last until `finished`.
-    void begin(Port& port, std::span<Entry> entries, Owner next);
+    void begin(DeviceSession& session, std::span<TableEntry> entries, Owner next);
     // The misses are in order. This may destroy the object.
     virtual void finished(std::vector<Miss> misses) = 0;
 
@@ -56,17 +56,17 @@ class Port {
     void send();
     void settle(const ReplyView& reply);
 
-    Port* port_ = nullptr;
-    std::span<Entry> entries_;
+    DeviceSession* session_ = nullptr;
+    std::span<TableEntry> entries_;
     Owner next_;
     bool resent_ = false;
   };
 
   // A TableChange to await, which resumes with the misses. It is sent at once, and must be awaited before
   // anything else is.
-  class Pass final : private TableChange {
+  class AwaitedChange final : private TableChange {
    public:
-    Pass(Port& port, std::span<Entry> entries, Owner next);
+    AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next);
     bool await_ready() const { return !sent_; }
     void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
     std::vector<Miss> await_resume() { return std::move(misses_); }
@@ -78,18 +78,18 @@ class Port {
     std::vector<Miss> misses_;
     std::coroutine_handle<> waiter_;
   };
-  Pass pass(std::span<Entry> entries, Owner next) { return {*this, entries, next}; }
+  AwaitedChange pass(std::span<TableEntry> entries, Owner next) { return {*this, entries, next}; }
 
   // Sends those CASes once. TableChange and ReleaseQueue see them through.
-  void send_cases(std::span<const Entry> entries, Owner next, Channel::Handler handler);
+  void send_cases(std::span<const TableEntry> entries, Owner next, Channel::Handler handler);
   // Whether CASes with that reply have an unknown outcome, and must be sent again.
   bool must_resend(const ReplyView& reply);
 
-  // Sends a request that is safe to repeat, until the device answers. Nothing, if the port is lost.
+  // Sends a request that is safe to repeat, until the device answers. Nothing, if the session is lost.
   Task<std::optional<Reply>> ask(Op op, Bytes payload);
   // The same for a load of metadata. Nothing as well if the device rejects the request.
   Task<std::optional<Reply>> read(std::span<const Range> ranges);
-  // Waits until the device answers, or the port is lost.
+  // Waits until the device answers, or the session is lost.
   Task<bool> reachable();
 
   // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.

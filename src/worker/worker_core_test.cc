@@ -1,4 +1,4 @@
-#include "worker/client.h"
+#include "worker/worker_core.h"
 
 #include <gtest/gtest.h>
 
@@ -18,16 +18,15 @@ class Outage : public testing::Test {
       grant.devices.push_back(
           {pool.sites.back().endpoint, grant.devices.size() * kBlocks, kBlocks, credential});
     }
-    client.update(grant);
+    core.update(grant);
   }
   Cancel claim(Duration timeout) {
-    return client.claim(1, false, timeout,
-                        [this](const Result<Handle>& result) { granted += result.ok() ? 1 : 0; });
+    return core.claim({1}, timeout, [this](const Result<Handle>& result) { granted += result.ok() ? 1 : 0; });
   }
 
   control::TestPool pool;
   size_t granted = 0;
-  Client client{pool};
+  WorkerCore core{pool};
 };
 
 TEST_F(Outage, ClaimsThatTimedOutDoNotPileUpAndAPatientOneIsStillGranted) {
@@ -37,7 +36,7 @@ TEST_F(Outage, ClaimsThatTimedOutDoNotPileUpAndAPatientOneIsStillGranted) {
     claim(50us);
     pool.pass(100us);
   }
-  EXPECT_LT(client.calls_in_progress(), 5000);
+  EXPECT_LT(core.calls_in_progress(), 5000);
   claim(10s);
   pool.down[0] = false;
   pool.pass(2s);
@@ -56,49 +55,49 @@ TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
   EXPECT_TRUE(later.expired());
 }
 
-TEST(Port, ARequestThatTheDeviceCallsMalformedIsSentOnce) {
+TEST(DeviceSession, ARequestThatTheDeviceCallsMalformedIsSentOnce) {
   control::TestPool pool;
   const Credential credential{pool.add(kSegmentBlocks).worker(0).identity()};
-  // The ticket is for a larger device, so the table is not where the port expects it.
-  Port port(pool, {pool.sites[0].endpoint, 0, 64 * kSegmentBlocks, credential});
+  // The ticket is for a larger device, so the table is not where the session expects it.
+  DeviceSession session(pool, {pool.sites[0].endpoint, 0, 64 * kSegmentBlocks, credential});
   Entries entries(2);
   const auto change = [&]() -> Task<std::vector<Miss>> {
-    co_return co_await port.pass(entries, port.owner());
+    co_return co_await session.pass(entries, session.owner());
   };
-  const Range nothing{port.layout().table.at(0), 0};
+  const Range nothing{session.layout().table.at(0), 0};
   Task<std::vector<Miss>> changing = change();
-  Task<std::optional<Reply>> reading = port.read(std::span(&nothing, 1));
+  Task<std::optional<Reply>> reading = session.read(std::span(&nothing, 1));
   pool.pass(10ms);
   ASSERT_FALSE(changing.running() || reading.running());
   EXPECT_EQ(std::ranges::count(changing.result(), Status::kBadRequest, &Miss::status), 2);
   EXPECT_FALSE(reading.result());
-  EXPECT_FALSE(port.lost());
-  EXPECT_EQ(port.claims().requests_sent(), 2);
+  EXPECT_FALSE(session.lost());
+  EXPECT_EQ(session.claims().requests_sent(), 2);
 }
 
 TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   control::TestPool pool;
   device::Rig& rig = pool.add(kSegmentBlocks);
-  Client client(pool);
+  WorkerCore core(pool);
   Grant grant;
   grant.devices.push_back({pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.worker(0).identity()}});
-  client.update(grant);
+  core.update(grant);
   Handle handle;
   const auto keep = [&handle](Result<Handle> result) { handle = result.ok() ? result.value() : nullptr; };
 
-  client.claim(3, false, 1s, keep);
+  core.claim({3}, 1s, keep);
   pool.pass(10ms);
   unsigned cut_short = 0;
   constexpr unsigned kSteps = 20;
   for (unsigned step = 0; step < kSteps; ++step) {
-    client.extents().give(std::exchange(handle, nullptr), 0, "tag", 60s, 1s, [](const Result<>&) {});
+    core.extents().give(std::exchange(handle, nullptr), 0, "tag", 60s, 1s, [](const Result<>&) {});
     pool.pass(10ms);
-    const Cancel accepting = client.extents().accept("tag", 3, 1s, keep);
+    const Cancel accepting = core.extents().accept("tag", 3, 1s, keep);
     pool.pass(step * control::TestPool::kRoundTrip / 2);
     if (const auto call = accepting.lock()) call->cancel();
     if (!handle) {
       ++cut_short;
-      client.extents().accept("tag", 3, 1s, keep);
+      core.extents().accept("tag", 3, 1s, keep);
     }
     pool.pass(10ms);
     ASSERT_TRUE(handle) << step;
@@ -109,7 +108,7 @@ TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
 }
 
 struct Waiting {
-  Call<> call{[](const Result<>&) {}};
+  OpenCall<> call{[](const Result<>&) {}};
 };
 
 TEST(Backlog, DropsAnsweredClaimsFromBehindAnOpenOne) {
