@@ -77,7 +77,7 @@ class Cache {
   void set_many(std::span<CacheSet> items);
   void get_many(std::span<CacheGet> items);
 
-  // The value's size, if it is there. It never waits, and does not count as a use.
+  // The value's size, if it is there. It asks neither keeper nor device, and does not count as a use.
   std::optional<uint64_t> size_of(std::string_view key);
   // Whether it is there. This counts as a use.
   bool touch(std::string_view key);

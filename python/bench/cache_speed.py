@@ -15,33 +15,44 @@ from tenure.cache import Cache
 SIZES = {"64 B": 64, "643 KiB": 643 * KIB, "3.12 MiB": int(3.12 * MIB), "32 MiB + 28 B": 32 * MIB + 28}
 FULL = 512 * MIB  # of the cache and of the claim, so that neither stays in the processor's caches
 SMALL_KEYS = 100_000
+SECONDS = 1.2
 
 
 def small_value(key: str) -> bytes:
     return key.encode().ljust(64, b".")
 
 
-def get_for_a_while(directory: str, start: float) -> float:
-    """Gets a second, with nine in ten going to a tenth of the keys."""
-    keys = [str(random.randrange(SMALL_KEYS // (10 if n % 10 else 1))) for n in range(50_000)]
-    pairs = [(key, small_value(key)) for key in keys]
-    with Cache(directory, 0, timeout=20) as cache:
-        time.sleep(max(0, start - time.monotonic()))
-        began = time.monotonic()
-        for count, (key, value) in enumerate(itertools.cycle(pairs)):
-            assert cache.get(key) == value
-            if count % 100 == 0 and (took := time.monotonic() - began) > 1.5:
-                return count / took
+def rate_of(call: Callable[[str], bytes | None], pairs: list[tuple[str, bytes]], start: float) -> float:
+    time.sleep(max(0, start - time.monotonic()))
+    began = time.monotonic()
+    for count, (key, value) in enumerate(itertools.cycle(pairs)):
+        assert call(key) == value
+        if count % 100 == 0 and (took := time.monotonic() - began) > SECONDS:
+            return count / took
     raise AssertionError
 
 
+def read_for_a_while(directory: str, start: float) -> tuple[float, float]:
+    """Gets a second, of which nine in ten go to a tenth of the keys. Then a claim's own reads a second."""
+    keys = [str(random.randrange(SMALL_KEYS // (10 if n % 10 else 1))) for n in range(50_000)]
+    with (
+        Cache(directory, 0, timeout=20) as cache,
+        tenure.connect(directory, 0) as worker,
+        worker.claim() as claim,
+    ):
+        claim.write(0, small_value(""))
+        gets = rate_of(cache.get, [(key, small_value(key)) for key in keys], start)
+        return gets, rate_of(lambda _: claim.read(0, 64), [("", small_value(""))], start + SECONDS)
+
+
 def time_small_gets(directory: str) -> None:
+    row("processes", "single 64 B gets", "a claim's 64 B reads")
     with Cache(directory, 0, timeout=20) as cache:
         assert all(cache.set_many((key, small_value(key)) for key in map(str, range(SMALL_KEYS))))
         for processes in (1, 8):
             with multiprocessing.get_context("spawn").Pool(processes) as pool:
-                rates = pool.starmap(get_for_a_while, [(directory, time.monotonic() + 1)] * processes, 1)
-            row(f"single 64 B gets, {processes} processes", f"{sum(rates):,.0f}/s")
+                rates = pool.starmap(read_for_a_while, [(directory, time.monotonic() + 0.7)] * processes, 1)
+            row(processes, *(f"{sum(each):,.0f}/s" for each in zip(*rates, strict=True)))
         cache.clear()
 
 

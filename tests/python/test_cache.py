@@ -378,3 +378,13 @@ def test_a_host_with_a_warm_cache_can_be_drained(one_cluster, open_cache):
     assert all(cache.set_many((str(n), bytes(BLOCK)) for n in range(100)))
     assert one_cluster.json("host", "drain", 0, "--wait", "30s")["drained"]
     assert (cache.get("99"), cache.set("new", b"value")) == (None, False)
+
+
+def test_draining_a_device_costs_only_the_values_on_it(configure, open_cache):
+    cluster = configure(hosts=1, devices=2, size="32MiB").start()
+    cache = open_cache(cluster)
+    keys = [str(n) for n in range(16)]
+    wait_until(lambda: all(cache.set(key, value_of(key, BLOCK)) for key in keys if key not in cache))
+    cluster.tenure("device", "drain", 1, "--wait", "30s")
+    assert sum(cache.get(key) == value_of(key, BLOCK) for key in keys) == 8
+    assert cache.set("new", b"value")
