@@ -231,7 +231,7 @@ void Store::discard(EntryRef ref) {
   --values_;
   value_bytes_ -= entry.size;
   refund(entry);
-  if (state::has_readers(entry.state &= ~state::kStored)) {
+  if (state::has_readers(entry.state.fetch_and(~state::kStored))) {
     still_read_.emplace_back(ref.id(), Instant::clock::now());
   } else {
     free_entry(ref.id());
