@@ -3,15 +3,15 @@
 ## The problem
 
 The library has a lock and a thread of its own, and Python has the GIL. If each can wait for the other, a slow device
-or the interpreter's exit becomes a deadlock. Two rules prevent it: the library is entered only without the GIL, even to
-drop a claim; and the library's thread never takes the GIL.
+or the interpreter's exit becomes a deadlock. Two rules prevent it: no call waits for a device while it has the GIL, and
+the library's thread never takes the GIL.
 
 ## What follows from the second rule
 
 - **No Python callbacks.** An asynchronous call's callback only queues its outcome and rings an eventfd. The event loop
   turns outcomes into objects. Release requests are a queue with a descriptor for the same reason.
 - **The price is two wake-ups.** On a busy 32-core machine, a claim and its release took 8 µs at best blocking, 137 to 236 µs
-  from one asyncio task, and 22 to 28 µs each from 64 tasks. So asyncio suits many calls at once, or long ones.
+  from one asyncio task, and 22 to 28 µs each from 64 tasks. A lone task's calls are now [awaited on the spot](cheap-calls.md#asyncio).
 - **A cancelled read waits.** The library cannot recall one asynchronous access, and returning early would leave the
   caller's buffer in use. A cancelled `accept` is different: left running, it would swallow the next hand-over under its
   tag. That is why `accept_async` returns a way to stop it.

@@ -13,9 +13,8 @@ SECONDS = 1.0
 
 
 def show(name: str, operations: int, cpu_before: float) -> None:
-    print(
-        f"{name} ops_per_s={operations / SECONDS:.0f} cores={(time.process_time() - cpu_before) / SECONDS:.1f}"
-    )
+    cores = (time.process_time() - cpu_before) / SECONDS
+    print(f"{name} ops_per_s={operations / SECONDS:.0f} cores={cores:.1f}")
 
 
 def count(name: str, pairs: int, step: Callable[[], object]) -> None:

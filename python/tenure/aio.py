@@ -218,7 +218,9 @@ class Worker(_Memory):
         return [each if isinstance(each, Error) else Claim(each) for each in outcomes]
 
     async def release_many(self, claims: Iterable[Claim | Error], timeout: float = DEFAULT_TIMEOUT) -> int:
-        blocking = [each.blocking if isinstance(each, Claim) else each for each in claims]
+        blocking: list[_native.Claim | Error] = [
+            each.blocking if isinstance(each, Claim) else each for each in claims
+        ]
         return int(await _call(lambda calls: calls.release_many(self.blocking, blocking, timeout)))
 
     async def reserve(self, blocks: int, timeout: float = DEFAULT_TIMEOUT) -> Reserve:

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "control/testing.h"
+#include "worker/testing.h"
 #include "worker/worker_core.h"
 
 namespace tenure::worker {
@@ -13,13 +13,7 @@ class Batching : public testing::Test {
 
   // It leaves candidates at hand on device 0.
   void join(size_t devices = 1) {
-    Grant grant;
-    while (grant.devices.size() < devices) {
-      const Credential credential{pool.add(kBlocks).worker(0).identity()};
-      grant.devices.push_back(
-          {pool.sites.back().endpoint, grant.devices.size() * kBlocks, kBlocks, credential});
-    }
-    core.update(grant);
+    core.update(grant_on_new_devices(pool, devices, kBlocks));
     for (int round = 0; round < 4; ++round) {
       claim(8);
       pool.pass(10ms);

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "control/testing.h"
+#include "worker/testing.h"
 
 namespace tenure::worker {
 namespace {
@@ -11,15 +11,7 @@ class Outage : public testing::Test {
  protected:
   static constexpr BlockCount kBlocks = 32 * kSegmentBlocks;
 
-  void join(size_t devices) {
-    Grant grant;
-    while (grant.devices.size() < devices) {
-      const Credential credential{pool.add(kBlocks).worker(0).identity()};
-      grant.devices.push_back(
-          {pool.sites.back().endpoint, grant.devices.size() * kBlocks, kBlocks, credential});
-    }
-    core.update(grant);
-  }
+  void join(size_t devices) { core.update(grant_on_new_devices(pool, devices, kBlocks)); }
   Cancel claim(Duration timeout) {
     return core.claim({1}, timeout, [this](const Result<Handle>& result) { granted += result.ok() ? 1 : 0; });
   }
