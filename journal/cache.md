@@ -1,5 +1,8 @@
 # The cache: one keeper, and permits that the device checks
 
+This is the record of the first keeper, which was written in Python. [The index in shared memory](cache-index.md) replaced its pins,
+its record of failed writes and its one capacity for a host. The scripts that it names are in version 0.1.0.
+
 Figures are from a shared 32-core AMD EPYC virtual machine, with load averages of 30 to 90 from other work.
 Times moved by a factor of two to three between runs. Shares of space and counts did not move.
 
