@@ -303,7 +303,8 @@ Gaps Summaries::gaps_in(uint32_t segment, View view, const Call& call) {
       for (uint32_t bit = 0;;) {
         const uint32_t more = std::countr_one(uint64_t{free} >> bit);
         length += more;
-        if ((bit += more) >= Mark::kBlocks) break;
+        bit += more;
+        if (bit >= Mark::kBlocks) break;
         if (length == at + bit) {
           known.leading = length;
         } else if (length > known.longest) {
