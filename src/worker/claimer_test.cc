@@ -156,6 +156,22 @@ TEST_F(FullDevice, TheLastBlocksAreLeftWhileARivalWorksAndGrantedOnceItStops) {
   EXPECT_TRUE(other.claim(7).granted());
 }
 
+TEST_F(FullDevice, ALargeClaimLeavesRoomForSmallOnesWhileARivalWorks) {
+  release_range(0, 2100);
+  const auto churn = [this]() -> Task<> {
+    for (uint32_t block = 3000; block < 3008; ++block) {
+      Task<> releasing = release(std::set(&block, &block + 1));
+      co_await releasing;
+    }
+  };
+  EXPECT_EQ(other.claim(3000).refusal(), "full");
+  const Task<> churning = churn();
+  pool.pass(kRoundTrip);
+  EXPECT_EQ(other.claim(2050).refusal(), "full");
+  pool.pass(100ms);
+  EXPECT_TRUE(other.claim(2108).granted());
+}
+
 TEST_F(FullDevice, AWorkerIsNotItsOwnRivalEvenWhenItsLooksAreSentAgain) {
   for (uint32_t block = 0; block < 40; ++block) {
     release_range(block, block + 1);

@@ -6,6 +6,8 @@ namespace {
 // With less than this share free, a worker moves to a device with half as much room again. Room is compared
 // by ratio, since a lead of one point is nothing at half full and everything at 99%.
 constexpr double kCrampedShare = 0.1;
+// Long enough for a worker in a full pool to have looked at 16 devices in turn.
+constexpr Duration kRecent = 100ms;
 
 }  // namespace
 
@@ -65,7 +67,7 @@ DeviceSet DeviceChoice::known_scarce(const Need& need) const {
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.is_live(device)) continue;
     const FreeSpace& space = placement(device).space();
-    found[device] = space.lean(need.blocks) && space.looked_at() > need.since - Mark::kLongest;
+    found[device] = space.lean(need.blocks) && space.looked_at() > need.since - kRecent;
   }
   return found;
 }

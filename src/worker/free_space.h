@@ -54,7 +54,6 @@ class FreeSpace {
   }
   // Work from before the claim will not do: it may be the very release that made room for it.
   bool has_rival(const Need& need) const { return rival_seen_ >= need.since; }
-  bool gives_way(const Need& need) const { return scarce(need.blocks) && has_rival(need); }
 
  private:
   // What the last look did not show of the worker's own releases and claims.

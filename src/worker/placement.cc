@@ -78,7 +78,11 @@ void Placement::Gather::await_suspend(std::coroutine_handle<> coroutine) {
 bool Placement::settle(Gather& claim) {
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
   if (claim.failure || take(claim.need, claim.out)) return true;
-  if (space_.lacks(claim.need) || (space_.gives_way(claim.need) && !has_evicted(claim.need))) {
+  // A large claim that took the last of a device would stop all the small ones.
+  const bool gives_way = claim.need.blocks > kLargestSmall
+                             ? space_.lean(claim.need.blocks)
+                             : space_.scarce(claim.need.blocks) && !has_evicted(claim.need);
+  if (space_.lacks(claim.need) || (gives_way && space_.has_rival(claim.need))) {
     claim.failure = Failure::kFull;
   }
   return claim.failure.has_value();
@@ -117,7 +121,7 @@ void Placement::start(Search& search, bool ahead) {
 Task<> Placement::look(Search& search, bool ahead) {
   for (Reach reach = Reach::kUsual;
        ahead || (search.coming == 0 && !search.waiters.empty()) || shortfall(search) > 0; ahead = false) {
-    if (!ahead && &search != &runs_ && space_.crowded(shortfall(search)) && !space_.lean(shortfall(search)))
+    if (!ahead && &search == &small_ && space_.crowded(shortfall(search)) && !space_.lean(shortfall(search)))
       reach = std::max(reach, Reach::kMarkedToo);
     if (reach >= Reach::kMarkedToo && search.coming == 0) search.found.clear();
     const BlockCount lacking = shortfall(search);
