@@ -17,6 +17,11 @@ constexpr BlockCount kRamp = 2;
 // A host within this part of its share gets no room for growth. In a pool that stays full half the hosts are,
 // and their ups and downs would keep several percent of it empty.
 constexpr BlockCount kNearDivisor = 20;
+// More may be asked for, but no claim is refused while over this part of the pool is free, unless the pool is
+// small or one claim needs more. Workers that evict when they are refused supply a small room as fast as a
+// large.
+constexpr BlockCount kMostKeptDivisor = 250;
+constexpr BlockCount kMostKeptAtLeast = 1024;
 constexpr Duration kMemory = 1s;
 constexpr BlockCount kMostReach = BlockCount{kMaxHeads} * kMaxSlots;
 
@@ -224,7 +229,8 @@ class RoomPlanner::Round {
       }
     }
     room.total = std::min(room.total + slack, owed);
-    const std::vector<BlockCount> kept = spread(room, false);
+    const BlockCount most = std::max(capacity_ / kMostKeptDivisor, kMostKeptAtLeast);
+    const std::vector<BlockCount> kept = spread({std::min(room.total, most), room.largest}, false);
     for (size_t device = 0; device < devices_.size(); ++device) {
       plans_[device].kept = kept[device];
       // Room that is kept for one host alone does not limit that host, unless others are being held back for
@@ -232,7 +238,7 @@ class RoomPlanner::Round {
       if (owed_to.size() == 1 && hosts_.front().spare == 0)
         plans_[device].ceilings[owed_to.front()] = capacity_;
     }
-    gather(kept, false);
+    gather(spread(room, false), false);
   }
 
   // How much of the room to make on each device: in proportion to what is free there, or could be asked for.

@@ -104,6 +104,18 @@ TEST_F(RoomPlannerTest, TheRoomThatIsKeptForAHostDoesNotLimitIt) {
   EXPECT_EQ(ceiling(0), 2048);
 }
 
+TEST_F(RoomPlannerTest, AsksForMoreRoomThanItKeepsFromOthers) {
+  usage.devices = {{1'000'000}};
+  add(1'000'000);
+  add(0, 1);
+  plan();
+  usage.hosts[0].owned[0][0] = 950'000;
+  usage.hosts[1].owned[0][0] = 50'000;
+  plan();
+  EXPECT_EQ(plans[0].kept, 4000);
+  EXPECT_GE(asked(0), 100'000);
+}
+
 TEST_F(RoomPlannerTest, RoomGrowsWithTheHostUntilItHasItsWeightedShare) {
   add(900);
   add(0, 1).weight = 2;
