@@ -152,6 +152,7 @@ PoolUsage FairShares::usage_in(const std::vector<Reading>& readings) const {
         if (!seat.tenancy.is_live() || record == records.end()) continue;
         const DatedCount want = record->second.wants[slot];
         host.wants[slot] = std::max(host.wants[slot], want.blocks_at(heads.now));
+        host.waits |= want.has(DatedCount::kWaits) && want.blocks_at(heads.now) > 0;
         if (want.has(DatedCount::kCache)) host.caches.set(slot);
       }
     }

@@ -12,20 +12,22 @@ namespace {
 // first.
 constexpr BlockCount kSlackDivisor = 1000;
 // A host gets room for this many times its gain in the last few rounds. So its room grows exponentially, even
-// if it gets only a part of what is given up.
+// if it gets only a part of what is given up. A loss counts as well: it evicted, and others took the blocks.
 constexpr BlockCount kRamp = 2;
 // A host within this part of its share gets no room for growth. In a pool that stays full half the hosts are,
 // and their ups and downs would keep several percent of it empty.
 constexpr BlockCount kNearDivisor = 20;
 // More may be asked for, but no claim is refused while over this part of the pool is free, unless the pool is
-// small or one claim needs more. Workers that evict when they are refused supply a small room as fast as a
-// large.
-constexpr BlockCount kMostKeptDivisor = 250;
+// small or a waiting claim needs more. Workers that evict when they are refused supply a small room as fast
+// as a large.
+constexpr BlockCount kMostKeptDivisor = 140;
 constexpr BlockCount kMostKeptAtLeast = 1024;
+constexpr Duration kAnswerTime = 250ms;
 constexpr Duration kMemory = 1s;
 constexpr BlockCount kMostReach = BlockCount{kMaxHeads} * kMaxSlots;
 
 BlockCount beyond(BlockCount count, BlockCount limit) { return count - std::min(count, limit); }
+BlockCount apart(BlockCount a, BlockCount b) { return std::max(a, b) - std::min(a, b); }
 BlockCount faded(BlockCount gain) { return gain * 3 / 4; }
 BlockCount sum_of(const BySlot& counts) { return std::reduce(counts.begin(), counts.end()); }
 
@@ -117,9 +119,9 @@ class RoomPlanner::Round {
     host.headroom = usage.quota ? beyond(*usage.quota, host.held) : capacity_;
     if (const auto known = planner_.hosts_.find(usage.head); known != planner_.hosts_.end()) {
       const HostMemory& before = known->second;
-      if (before.wanted) host.gain = beyond(faded(before.gain) + host.held, before.held);
+      if (before.wanted) host.gain = faded(before.gain) + apart(host.held, before.held);
       if (before.wanted_live)
-        host.live_gain = beyond(faded(before.live_gain) + host.held - host.cached, before.held_live);
+        host.live_gain = faded(before.live_gain) + apart(host.held - host.cached, before.held_live);
       host.wants_cached = before.wanted && host.held > before.held;
       host.wants_live = before.wanted_live && host.held - host.cached > before.held_live;
       const bool still_busy = now_ < before.busy_until && host.held != before.held;
@@ -168,8 +170,8 @@ class RoomPlanner::Round {
       if (is_new) plans_[device].asks[head][slot] = amount;
       const BlockCount counted = std::min(amount, open->second.amount);
       wanted -= counted;
-      // A worker that may never answer must not use up what its host's other workers can be asked for.
-      if (caches || planner_.reach_ == 1) host.spare -= counted;
+      // A worker that does not answer must not use up what its host's other workers can be asked for.
+      if (now_ < open->second.when + kAnswerTime) host.spare -= counted;
     }
   }
 
@@ -205,6 +207,7 @@ class RoomPlanner::Round {
     NeededRoom room;
     BlockCount owed = 0;
     std::vector<Head> owed_to;
+    NeededRoom for_waiters;
     for (Host& host : hosts_) {
       const BlockCount share = control::share_at(*level, host.usage->weight);
       const BlockCount due = std::min(beyond(share, host.held), host.headroom);
@@ -219,6 +222,7 @@ class RoomPlanner::Round {
         owed_to.push_back(host.usage->head);
       }
       if (wants_more(host)) {
+        if (host.usage->waits) for_waiters.add(wants, due, 0);
         const BlockCount gain = any_live_want_ ? host.live_gain : host.gain;
         room.add(wants, due, std::min(gain, beyond(due, share / kNearDivisor) / kRamp));
       }
@@ -230,9 +234,11 @@ class RoomPlanner::Round {
     }
     room.total = std::min(room.total + slack, owed);
     const BlockCount most = std::max(capacity_ / kMostKeptDivisor, kMostKeptAtLeast);
-    const std::vector<BlockCount> kept = spread({std::min(room.total, most), room.largest}, false);
+    const BlockCount largest = std::max(std::min(room.largest, kMostKeptAtLeast), for_waiters.largest);
+    const std::vector<BlockCount> kept = spread({std::min(room.total, most), largest}, false);
     for (size_t device = 0; device < devices_.size(); ++device) {
-      plans_[device].kept = kept[device];
+      // A worker that is asked on one device may release on another, and must not win that back.
+      plans_[device].kept = std::max(kept[device], std::min(room.largest, most / devices_.size()));
       // Room that is kept for one host alone does not limit that host, unless others are being held back for
       // it.
       if (owed_to.size() == 1 && hosts_.front().spare == 0)

@@ -28,6 +28,7 @@ struct HostUsage {
   uint32_t weight = 1;
   std::optional<BlockCount> quota;
   std::bitset<kMaxSlots> caches;
+  bool waits = false;         // some claim of it does
   BySlot wants{};             // the size of each worker's refused claim
   std::vector<BySlot> owned;  // by device
 };

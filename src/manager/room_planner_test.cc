@@ -112,8 +112,19 @@ TEST_F(RoomPlannerTest, AsksForMoreRoomThanItKeepsFromOthers) {
   usage.hosts[0].owned[0][0] = 950'000;
   usage.hosts[1].owned[0][0] = 50'000;
   plan();
-  EXPECT_EQ(plans[0].kept, 4000);
+  EXPECT_EQ(plans[0].kept, 7142);
   EXPECT_GE(asked(0), 100'000);
+}
+
+TEST_F(RoomPlannerTest, KeepsRoomForAHugeClaimOnlyIfItWaits) {
+  usage.devices = {{1'000'000}};
+  add(1'000'000);
+  add(0, 20'000);
+  plan();
+  EXPECT_EQ(plans[0].kept, 7142);
+  usage.hosts[1].waits = true;
+  plan();
+  EXPECT_EQ(plans[0].kept, 20'000);
 }
 
 TEST_F(RoomPlannerTest, RoomGrowsWithTheHostUntilItHasItsWeightedShare) {
@@ -135,6 +146,14 @@ TEST_F(RoomPlannerTest, SharesAreOfTheWholePool) {
   add(0, 1).owned[1][0] = 450;
   plan();
   EXPECT_EQ(plans[0].kept + plans[1].kept, 0);
+}
+
+TEST_F(RoomPlannerTest, KeepsRoomForTheClaimOnEveryDevice) {
+  usage.devices = {{50}, {850}};
+  add(47).owned[1][0] = 845;
+  add(0, 8);
+  plan();
+  EXPECT_EQ(std::tuple(plans[0].kept, plans[1].kept), std::tuple(8, 8));
 }
 
 TEST_F(RoomPlannerTest, ACacheBelowItsShareYieldsToALiveClaimAndKeepsNoRoomFromIt) {

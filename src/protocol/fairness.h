@@ -14,33 +14,34 @@
 
 namespace tenure {
 
-// A count of blocks that stands for a short while after the time that it carries, with two flags.
+// A count of blocks that stands for a short while after the time that it carries, with three flags.
 class DatedCount {
  public:
   static constexpr Duration kLasts = 1s;
   enum Flag : uint8_t {
     kCache = 1,     // of a want: the worker gives way to others. This stays true when the count has lapsed
     kForQuota = 2,  // of a want: the head's quota has room, but on other devices
+    kWaits = 4,     // of a want: the claim waits for room, so room that is kept for it will be used
   };
 
   constexpr DatedCount() = default;
   explicit constexpr DatedCount(uint64_t bits) : bits_(bits) {}
   constexpr DatedCount(DeviceTime written, BlockCount blocks, unsigned flags = 0)
-      : bits_(millis(written) << 26 | std::min(blocks, kMostBlocks) << 2 | flags) {}
+      : bits_(millis(written) << 26 | std::min(blocks, kMostBlocks) << 3 | flags) {}
 
   // The time wraps after eight years, and one in the future is very old.
   constexpr Duration age(DeviceTime now) const {
     return static_cast<int64_t>(((millis(now) << 26) - (bits_ >> 26 << 26)) >> 26) * 1ms;
   }
   constexpr BlockCount blocks_at(DeviceTime now) const {
-    return age(now) < kLasts ? bits_ >> 2 & kMostBlocks : 0;
+    return age(now) < kLasts ? bits_ >> 3 & kMostBlocks : 0;
   }
   constexpr bool has(Flag flag) const { return (bits_ & flag) != 0; }
   constexpr uint64_t bits() const { return bits_; }
   constexpr bool operator==(const DatedCount&) const = default;
 
  private:
-  static constexpr BlockCount kMostBlocks = (1 << 24) - 1;
+  static constexpr BlockCount kMostBlocks = (1 << 23) - 1;
   static constexpr uint64_t millis(DeviceTime time) { return time.time_since_epoch() / 1ms; }
   uint64_t bits_ = 0;
 };

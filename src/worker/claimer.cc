@@ -123,7 +123,8 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
   }
   claiming->quota_moves_left = 1;  // for its next try, if it waits
   if (failure != Failure::kUnavailable && router_.is_live(claiming->refused_by)) {
-    want_.post(router_.tenancy(claiming->refused_by)->session, order.blocks);
+    want_.post(router_.tenancy(claiming->refused_by)->session, order.blocks,
+               order.wait ? DatedCount::kWaits : 0);
   }
   if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
     failure = Failure::kFragmented;

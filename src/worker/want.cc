@@ -69,22 +69,22 @@ void WantSignal::introduce(DeviceSession& session) const {
   });
 }
 
-// A larger claim, or one that needs the quota moved, does not wait for the interval. It stays in the want
+// A larger claim, or one with another flag, does not wait for the interval. It stays in the want
 // until the interval is over, so that the managers see it among a flood of others.
-void WantSignal::post(DeviceSession& session, BlockCount blocks, bool for_quota) {
+void WantSignal::post(DeviceSession& session, BlockCount blocks, unsigned flags) {
   const Instant now = session.runtime().now();
   if (now >= posted_ + kInterval) {
     blocks_ = 0;
-    for_quota_ = false;
+    posted_flags_ = 0;
   }
-  if (blocks <= blocks_ && (for_quota_ || !for_quota)) return;
+  if (blocks <= blocks_ && (flags & ~posted_flags_) == 0) return;
   posted_ = now;
   blocks_ = std::max(blocks_, blocks);
-  for_quota_ |= for_quota;
+  posted_flags_ |= flags;
 
   const Identity& self = session.identity();
   const DeviceTime time = session.claims().device_time();
-  const DatedCount want(time, blocks_, flags_ | (for_quota_ ? DatedCount::kForQuota : 0));
+  const DatedCount want(time, blocks_, flags_ | posted_flags_);
   store(session, want_at(session.layout(), self.head, self.slot), want.bits());
   store(session, session.layout().heads.at(raw(self.head)) + offsetof(HeadRecord, wanted_at),
         time.time_since_epoch().count());
@@ -97,7 +97,7 @@ Task<bool> WantSignal::await_quota(std::vector<DeviceSession*> ports, BlockCount
   for (bool look = !routine || runtime.now() >= looked_ + kQuotaPatience; look;) {
     const Prospect prospect = co_await look_at_quota(ports, blocks);
     if (prospect == Prospect::kNow) co_return true;
-    if (prospect == Prospect::kAfterAMove) post(*ports.front(), blocks, true);
+    if (prospect == Prospect::kAfterAMove) post(*ports.front(), blocks, DatedCount::kForQuota);
     look = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
     if (look) co_await sleep(runtime, kQuotaLook);
   }

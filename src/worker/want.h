@@ -20,7 +20,7 @@ class WantSignal {
 
   // A claim of `blocks` was refused, or still waits. Any one device that has just answered will do. It sends
   // nothing if it has said as much within kInterval, so a flood of refusals costs no more than one.
-  void post(DeviceSession& session, BlockCount blocks, bool for_quota = false);
+  void post(DeviceSession& session, BlockCount blocks, unsigned flags = 0);
 
   // For a claim that no device's part of the quota would take. If it fits the quota as a whole, this waits up
   // to a second for a manager to move the parts. True: some device would now grant it, so try them again.
@@ -36,7 +36,7 @@ class WantSignal {
   const unsigned flags_;
   Instant posted_ = Instant::min();
   BlockCount blocks_ = 0;
-  bool for_quota_ = false;
+  unsigned posted_flags_ = 0;
   BlockCount quota_ = 0;  // as last read
   Instant looked_ = Instant::min();
   Instant refused_ = Instant::min();  // by the quota
