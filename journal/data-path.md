@@ -30,13 +30,18 @@ All three map the memory, and keep a valid prefix for each piece so that nothing
 - **Pages only.** An arena of 4 KiB pages that any block can use, with an index for each block.
 - **Pages and chunks.** The same arena, which also gives out 256 KiB for a store that covers that much. Chosen.
 
-| One run on a busy machine | Fixed addresses | Pages only | Pages and chunks |
-|---|---|---|---|
-| Whole blocks a second from 16 hosts | 18,100 | 4,300 | 14,800 |
-| `written.toml` at 200,000/s: release p99; refused | 4.4 s; 45% | | 1.3 ms; 0 |
+Each figure is from one of three runs on 32 cores. Other machines on the same host disturbed the tails (`echo`'s p99 was 0.9 to 6.8 ms), so
+only large differences in the last row mean anything.
 
-Fixed addresses are as fast as any while placement happens to return to the same few blocks. In a large pool it does not, so every first write
-needs new memory and the collapse comes back. Pages alone take the arena's lock 1,024 times for each whole block.
+| | Fixed addresses | Pages only | Pages and chunks |
+|---|---|---|---|
+| Whole blocks a second from 16 hosts | 1,764, 2,034, 1,907 | 3,519, 3,224, 3,279 | 5,868, 5,517, 5,501 |
+| First write of 2 MiB, as a share of a rewrite | 21%, 22%, 22% | 95%, 84%, 89% | 100%, 98%, 100% |
+| `written.toml` at 200,000/s: release p99, ms | 53, 2.4, 38 | 20, 2.9, 1.3 | 1.6, 0.8, 9.5 |
+
+Fixed addresses depend on placement. An earlier placement returned to the same few blocks in the whole-block test, and there they were the
+fastest of the three, at 18,100 against 14,800. On `written.toml` the same build collapsed, with a release p99 of 4.4 s and 45% refused.
+Once placement moves on, every first write needs new memory. Pages alone take the arena's lock 1,024 times for each whole block.
 
 ## Choices within the design
 
@@ -62,8 +67,21 @@ The first version wrote a fresh 2 MiB at 65% of the speed of a rewrite, even tho
 processor's cache, while released memory waited up to 10 ms for the background thread. A large store now collects released memory first, which made the
 two equal. A caller that never releases outran one refilling thread and fell to 17%, so a large shortfall now uses up to eight.
 
+## What is still short of the aims
+
+[The current figures](../docs/memory.md#speed) miss three aims.
+
+- **Ten times the old rate over shared memory.** It is 8.9 times on one machine and 27 times on another. In a profile of the device, copying is
+  53% of the time, polling is most of the rest, and the arena does not appear. Each byte is copied three times: into the ring, out of it, and into the
+  arena. Stores that bypass the cache gave 16,200 to 19,800 blocks a second against 14,900 to 18,000, but slowed one caller's 2 MiB
+  by 9 to 39%, so they were dropped. The next step would be to copy from the ring straight into the arena.
+- **Encrypted TCP at 70% of bare sockets.** It is 52% of sockets that do not encrypt, and plain TCP is 75%.
+- **Other hosts' claim p99 within twice its usual value.** It is 40 to 80 times, with every core busy. Claims never wait for a copy inside the
+  device, so the likely cause is waiting for a core. That was not confirmed on separate machines.
+
 ## Costs
 
 - Roots take 8 bytes for each block where marks took 1, which is 30 MiB more at 8 TiB.
 - A restarted server takes a page fault the first time that it touches each page again.
-- A killed server must unmap all its data before its lock is free.
+- A dying server must unmap all its data before its lock is free. With 8.2 GiB written, a kill and restart took 0.74 and 1.55 s, and the upgrade
+  from layout 1 took 0.95 s. A successor therefore waits longer for the lock of a larger file. On huge pages there is 512 times less to unmap.

@@ -33,7 +33,13 @@ In half the trials the device's memory was kept, so that the device itself repor
 
 ### The cost
 
-On a busy machine, claim p99 at 200,000 operations a second was 850 µs with the sync and 803 µs without.
+The workload was `written.toml` with 2% of claims written, at 200,000 operations a second over TCP on 32 cores. The same build ran with and without its
+`fdatasync`, in turn, three times. The difference is smaller than that between runs, and nothing was refused.
+
+| | Claim p99, µs | Release p99, µs | Cores |
+|---|---|---|---|
+| Synced | 459, 269, 250 | 480, 278, 254 | 13, 15, 15 |
+| Not synced | 455, 545, 241 | 468, 564, 245 | 14, 14, 14 |
 
 ## The clock
 

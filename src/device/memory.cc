@@ -19,9 +19,16 @@ constexpr uint64_t arena_bytes_for(uint64_t data) {
   return round_up(2 * data + data / 64, FilePlan::kWindowBytes);
 }
 
+uint64_t allocated_bytes(const Fd& file) {
+  struct stat status {};
+  checked(fstat(file.get(), &status), "cannot examine memory");
+  return status.st_blocks * 512;
+}
+
+// A dying server keeps its lock while the kernel unmaps its data, which takes up to 0.2 s for each GiB.
 Fd lock_file(const std::filesystem::path& path) {
   Fd file = open_file(path, O_RDWR | O_CREAT);
-  if (!lock_within(2s, file, LOCK_EX, path)) {
+  if (!lock_within(2s + static_cast<int64_t>(allocated_bytes(file) >> 30) * 500ms, file, LOCK_EX, path)) {
     throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
   }
   return file;
@@ -40,15 +47,10 @@ Birth birth_of(const Fd& file) {
 // Allocates a page past the file's end, and returns whether it was missing. Nothing copies that page, and
 // truncation drops it, so it gives away a backup that was written back into the very file it came from.
 bool seal(const Fd& file, uint64_t end) {
-  const auto allocated = [&] {
-    struct stat status {};
-    checked(fstat(file.get(), &status), "cannot examine memory");
-    return status.st_blocks;
-  };
-  const blkcnt_t before = allocated();
+  const uint64_t before = allocated_bytes(file);
   checked(TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, end, kPageBytes)),
           "cannot allocate memory");
-  return allocated() != before;
+  return allocated_bytes(file) != before;
 }
 
 bool is_known(const Format& format) { return format == Format{} || format == Format{.version = 1}; }
