@@ -36,6 +36,8 @@ Each is one run on a 32-core guest that was busy with builds. First, 16 workers 
 |---|---|---|---|---|
 | 0.1.0 | 1.2 ms | 22.8 ms | 1.0 ms | 0.9 ms |
 | After | 1.0 ms | 0.27 ms | 0.24 ms | 0.20 ms |
+| After, in a later run with the new placement | 0.28 ms | 0.25 ms | 0.24 ms | 0.23 ms |
+| `echo`, just after that run, with no device paused | 0.22 ms | 0.21 ms | 0.23 ms | 0.25 ms |
 
 Second, one worker with 500,000 asynchronous releases waiting for a device that is paused for 3 s (`library_speed DIR outage`):
 

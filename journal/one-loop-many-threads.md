@@ -38,9 +38,13 @@ blocking one and no asynchronous call awaits a reply, and looks again after 1 ms
 
 ## What is left
 
-Over rings, the one thread that does all the work needs about 1 µs for each operation, so 16 threads do about three times what one does.
+In three later runs of D, 16 threads did 400 to 529 thousand operations/s over TCP, against 54 to 62 for one thread. Over rings they did 956 to
+1,072 against 279 to 333, which is 3.6 times and misses the aim of 4. While builds took every core, callers stopped polling and it fell to 183.
+
+Over rings, the one thread that does all the work needs about 1 µs for each operation.
 By its profile, the time goes to cache lines that cross between cores: the posted call, its result, its flag, the ring, and the list of
 dropped claims. Over TCP the round trip is five times as long, and the same ceiling is not reached.
+Emptying the list of dropped claims less often gained nothing that stood out from the noise.
 
 ## Wrong guesses, and a bug
 
