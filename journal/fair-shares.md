@@ -26,14 +26,15 @@ level down until every greedy host is over it. So refused workers say so, at mos
 The workload is `workloads/evict.toml` with shorter phases: 16 hosts of 4 workers on 2 TiB over TCP, which all evict when refused. The joiner's share is 65,536 blocks,
 and the figure is what it held 2 s after it began. The first two columns are three alternating runs on a quiet 32-core AMD EPYC machine.
 
-| Devices | Holders answer requests | 0.1.0 | First version | Final, one run on a busy machine |
+| Devices | Holders answer requests | 0.1.0 | First version | Final, three runs on a busy machine |
 |---|---|---|---|---|
-| 4 | No | 8,882 to 12,784 | 56,531 to 65,464 | 65,449 |
-| 4 | Yes | 11,110 to 16,610 | 56,499 to 63,605 | 60,402 |
-| 16 | No | 16,240 to 28,927 | 63,536 to 65,104 | 64,119 |
+| 4 | No | 8,882 to 12,784 | 56,531 to 65,464 | 65,449 to 65,507 |
+| 4 | Yes | 11,110 to 16,610 | 56,499 to 63,605 | 45,497 to 60,402 |
+| 16 | No | 16,240 to 28,927 | 63,536 to 65,104 | 46,371 to 64,119 |
 
 In the first version over 1% of claims were refused, while the host joined, although more than 1% of the pool was free. The benchmark counts those as the slowest, so
-its p99 read 10 s. In the final runs it was 26 to 49 ms.
+its p99 read 10 s. In the final runs, at a load average of 30 to 41, it was 4 to 181 ms in seven and 10 s in two. The final version has not been timed on a quiet
+machine, so it is open whether the slow joins are due to the load or to the limit on the kept room.
 
 ## Wrong guesses
 
