@@ -37,5 +37,13 @@ releases that make the packets, so they wait for the next refill.
 ## What is left
 
 A take holds the library's lock for its 0.2 µs. With a background thread, that thread holds the same lock while it sends a refill and reads the answer, so
-at 10,000 takes a second over TCP the p99 was 47 µs. A lock of the reserve's own would cure it, but every take needs a holding from the ledger, and
+at 10,000 takes a second over TCP the p99 is 25 µs on a quiet machine. A lock of the reserve's own would cure it, but every take needs a holding from the ledger, and
 the ledger's readers would then need that lock too. It was not built.
+
+Three targets on `rack.toml` are missed. None of them has been profiled.
+
+- **The device uses an eighth of what it did, not a tenth.** The workload's 1 GiB claims and its reads and writes do not go through the reserve. Without them the device's
+  cores fell from 0.86 to 0.44, in one run each.
+- **The p50 from send is 1.3 µs,** although the same take costs 0.2 µs in a loop. The likely cause is that each of the benchmark's 128 workers has just woken, with cold caches.
+- **The p99 is 1.8 times `noop`'s.** The benchmark's workers have one thread, so a take that falls due during a refill or a 1 GiB claim waits for it. With no 1 GiB claims,
+  reads or writes it was 1.4 times, in one run on a busy machine. Takes that miss were not counted, and may be part of the rest.
