@@ -67,7 +67,8 @@ DeviceSet DeviceChoice::known_scarce(const Need& need) const {
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.is_live(device)) continue;
     const FreeSpace& space = placement(device).space();
-    found[device] = space.lean(need.blocks) && space.looked_at() > need.since - kRecent;
+    found[device] = space.lean(need.blocks) && !placement(device).has_evicted(need) &&
+                    space.looked_at() > need.since - kRecent;
   }
   return found;
 }

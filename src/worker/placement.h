@@ -44,7 +44,7 @@ class Placement {
   void note_lost_run() { finder_.note_lost_race(); }
 
   // Call the first as a release is queued, and the second when it has been answered.
-  void count_release(BlockCount blocks) { space_.count_release(blocks); }
+  void count_release(BlockCount blocks);
   void pass_on(std::span<const TableEntry> freed);
   // Whether it has just freed blocks of a scarce device. The next claim may then add to them from the last
   // blocks.
