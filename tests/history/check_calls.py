@@ -3,7 +3,8 @@
 import itertools
 from collections import defaultdict
 
-from history import ACCESSES
+from excuses import spans
+from history import ACCESSES, UNSYNCED
 from promises import promise, verdict
 from spans import Spans
 
@@ -92,8 +93,13 @@ def no_crash(case):
     for process in history.processes:
         if process.role != "machine" and process.calls:
             kills = history.select("worker", "kill", name=process.name)
-            kills += history.select("host", "reboot power-loss", head=process.head)
             last = process.calls[-1]
+            # A process notes twice a second that it is alive, so a much later reboot explains nothing.
+            due = (case.excuses.stalls() | spans(history.select("worker host", "pause"))).after(
+                last.latest, 2
+            )
+            for boot in history.select("host", "reboot power-loss", head=process.head):
+                kills += [boot] * (boot.start < due + UNSYNCED * (boot.kind == "power-loss"))
             right = has_exited(process) or any(f.end > last.start for f in kills)
             yield verdict(right, "its tape ends here, with no fault to explain it", last)
 

@@ -4,7 +4,7 @@ import bisect
 from collections import defaultdict
 
 from excuses import spans
-from history import host_in
+from history import NEVER, host_in
 from promises import promise, verdict
 from spans import Spans
 
@@ -77,12 +77,17 @@ def kept_from(case, call):
 
 
 def calm(case):
-    """With no fault, and so with every holder able to evict or to answer."""
+    """With no fault and before the load ends, and so with every holder able to evict or to answer."""
     history, excuses = case.history, case.excuses
     unrest = spans(fault for fault in history.faults if fault.kind != "kill" or fault.target != "worker")
     for head in history.heads:
         unrest |= excuses.host_disturbed(head)
         unrest |= Spans((each.start, each.gone) for each in excuses.quotas(head))
+    last_notes = {note.process: note.start for note in history.calls("hoard")}
+    rested = {note.process for note in history.calls("rest")} - {
+        process for process in last_notes if history.select("worker", name=process.name)
+    }
+    unrest |= Spans((moment, NEVER) for process, moment in last_notes.items() if process in rested)
     return ~unrest.extended(1.0)
 
 

@@ -1571,12 +1571,16 @@ def newcomer_starves(s, bad):
     s.b.call("hoard", takes=0, since=s.now, held=0)
     s.wait(3.5)
     s.b.call("hoard", since=s.now - 3.5, held=8 - bad)
+    s.wait(0.1)
+    s.b.call("hoard", since=s.now, held=8)
 
 
 @story("waiting-claims-get-room")
 def newcomer_waits_in_vain(s, bad):
     s.b.call("hoard", since=s.now, held=0)
     s.b.fail_claim("Refused", "full", wait=True, timeout=0.9, takes=0.9) if bad else s.b.claim(1, wait=True)
+    s.wait(0.1)
+    s.b.call("hoard", since=s.now, held=8)
 
 
 @story("shortages-are-true")
@@ -1592,6 +1596,8 @@ def asked_within_its_share(s, bad):
     watch_for(s, 5, workers={"a": 7 if bad else 12})
     s.b.fail_claim("Refused", "full")
     s.a.hear(amount=1, shortage=True)
+    s.wait(0.1)
+    s.a.call("hoard", since=s.now, held=8)
 
 
 @story("last-blocks-granted")
@@ -1614,6 +1620,14 @@ def refused_under_an_unused_quota(s, bad):
 @story("fitting-claim-granted")
 def full_though_the_devices_together_have_room(s, bad):
     take_census(s, *range(1, 8), refuse=9, reason="full" if bad else "fragmented")
+
+
+@story("no-crash")
+def crashes_long_before_a_reboot(s, bad):
+    s.a.claim(1)
+    s.a.exits = False
+    s.wait(0.3 + 5 * bad)
+    s.fault("reboot", "host", head=0)
 
 
 def tell(function, bad, skew=0.0):

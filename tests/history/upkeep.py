@@ -198,7 +198,11 @@ def rotate_keys(turn):
             if number == 2:
                 stage.renew_operator()
         wait_until(lambda: step() == "done", 120, "the rotation ends")
-    outcast = old_host.boot("outcast")
+    return lambda: try_old_keys(turn, old_host, old_admin)
+
+
+def try_old_keys(turn, old_host, old_admin):
+    stage, outcast = turn.stage, old_host.boot("outcast")
     stage.tape.call("old_status", lambda: run(TENURE, "status", "--dir", old_admin, check=False).returncode)
     wait_until(lambda: outcast.has_noted("knock"), 120, "the old machine tries again")
     turn.linger(1, 2)
@@ -258,6 +262,8 @@ def play_upkeep(stage, seconds, dead):
     for number, step in enumerate(steps):
         with ThreadPoolExecutor(1) as beside:
             faults = beside.submit(nemesis.play, stage, 5, MINOR_FAULTS, f"{stage.seed} beside {number}")
-            step(Turn(stage, f"{stage.seed} step {number}"))
+            sequel = step(Turn(stage, f"{stage.seed} step {number}"))
             faults.result()
+        if sequel:  # those faults would hit its processes too
+            sequel()
         nemesis.play(stage, seconds / len(steps), seed=f"{stage.seed} after {number}")
