@@ -11,5 +11,5 @@ A folder beside a page has the code that lost. `performance/` has the runs behin
 | Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [waits that must end](waits-that-end.md), [fair shares](fair-shares.md), [merging the policy](policy-merge.md), [a quota over several devices](quota-shares.md), [a worker's sign of life](worker-liveness.md) |
 | Python | [The GIL and the library](python-binding.md), [the cache](cache.md), [its index in shared memory](cache-index.md) |
 | Operating | [A cluster's folder and ports](cluster-folder.md), [serving metrics](serving-metrics.md), [finding leaks](finding-leaks.md), [a device's service](device-service.md), [rotating keys](rotating-keys.md), [retiring a device](retiring-a-device.md) |
-| Checking | [The simulation and the model](simulation.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md), [judging from outside](history-check.md) |
+| Checking | [The simulation and the model](simulation.md), [the long runs of version 0.1.0](long-runs.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md), [judging from outside](history-check.md) |
 | Measuring | [Scaling out](scale-out.md), [the load generator](a-lean-load-generator.md), [the baseline](baseline.md), [build time](build-time.md) |
