@@ -12,7 +12,7 @@ Nothing queues in it, so it counts what placement costs in round trips, and a ru
 phases of `network-day`. I also looked at `untuned/wide.toml` and `untuned/shelf.toml` while designing, so they no longer count as untuned for placement.
 
 All the new designs read an exact list of free blocks, 16 bytes for each, and share the code for runs and refusals. They differ in how workers keep
-apart. [other-designs.patch](placement/other-designs.patch) has them, against `a8d49f4`; `PLACEMENT=NAME` chooses.
+apart. [other-designs.patch](placement/other-designs.patch) has them, against the commit that last changed it; `PLACEMENT=NAME` chooses.
 
 | Design | Workers keep apart by |
 |---|---|
