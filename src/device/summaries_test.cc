@@ -101,6 +101,18 @@ TEST_F(FreeSummaries, AMarkEndsWhenItsClaimIsRefusedForAQuota) {
   EXPECT_EQ(bob.read<Room>(layout.room.start).unmarked, kBlocks);
 }
 
+TEST_F(FreeSummaries, CountsAddUpWhenOneLaneUndoesWhatAnotherDid) {
+  rig.claim(alice.on(1), 0, 600);
+  rig.release(alice.on(0), 0, 100);
+  ASSERT_EQ(mark(0, 0b0110), Status::kOk);
+  rig.claim(bob.on(1), 1);
+  const auto room = bob.read<Room>(layout.room.start);
+  EXPECT_EQ(room.free, 599);
+  EXPECT_EQ(room.unmarked, 598);
+  EXPECT_EQ(listed(View::kUnmarked, 97, 2), std::vector<uint32_t>({99, 600}));
+  EXPECT_EQ(listed(View::kAll, 98, 2), std::vector<uint32_t>({99, 600}));
+}
+
 TEST_F(FreeSummaries, LoadsChangeNothingAndShowEveryReaderTheSame) {
   const Range range{layout.free_blocks[raw(View::kUnmarked)].at(7), 20 * sizeof(FreeBlock)};
   const std::string first = alice.load(range.address, range.length).text();

@@ -278,6 +278,20 @@ TEST(SmallClaims, LeaveTheHigherSegmentsEmpty) {
   EXPECT_LT(highest, 5 * kBlocks);
 }
 
+// From the same 16 places, 256 runs would take at least 16 rounds of three round trips.
+TEST(Runs, ThatManyWorkersAskForAtOnceTakeFewRoundTrips) {
+  control::TestPool pool;
+  pool.add(32 * kBlocks);
+  std::deque<TestWorker> workers;
+  while (workers.size() < 32) workers.emplace_back(pool, workers.size()).claim(1);
+  std::vector<const Outcome*> outcomes;
+  while (outcomes.size() < 256) {
+    outcomes.push_back(&workers[outcomes.size() % workers.size()].begin({kSegmentBlocks, true}));
+  }
+  pool.pass(32 * kRoundTrip);
+  EXPECT_EQ(std::ranges::count_if(outcomes, &Outcome::granted), std::ssize(outcomes));
+}
+
 RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {
   control::TestPool pool;
   const device::Rig& rig = pool.add(4 * kSegmentBlocks);
