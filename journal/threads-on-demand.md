@@ -23,7 +23,7 @@ awake may serve any lane. Variants on `rack.toml`, in µs and the device's cores
 | The same at 70% | 421 | 0.78 | 392 | 5.3 |
 | The same at 85% | 463 | 0.77 | 429 | 4.5 |
 
-Serving each other's lanes is what lets few threads keep the tail, and it makes the threshold matter little. We chose 80%. That gave 0.7 cores at 20,000/s
+Serving each other's lanes is what lets few threads keep the tail, and it makes the threshold matter little. We first chose 80%, and [later 60%](saturation.md#the-tail-at-the-usual-load). The first gave 0.7 cores at 20,000/s
 against 5.5, with a p99 of 436 against 286, and 4.3 cores at 200,000/s against 8.3, with a p99 of 419 against 508 in the one undisturbed pair.
 The slower tail at low load is the price of sleeping: one thread that always polls would use over a core.
 
@@ -50,7 +50,7 @@ What is left is the request that is running, which cannot be interrupted. It is 
 
 **Short turns cost throughput.** With turns of 20 µs and a look at the sockets after nearly each, `rack.toml` at depth 64 did 2.0 million operations/s, against
 2.3 with turns of 60 µs and 2.6 before. The table above was taken with 25 µs. With those, and with the new placement, `single.toml` at depth 64 did 5.7 million
-against 8.0, and `echo` 21 against 24. So turns are now 60 µs, which has not been measured again. When the device is overloaded, fair queueing also puts the
+against 8.0, and `echo` 21 against 24. So turns are now 60 µs, and [saturation](saturation.md) has what came of that. When the device is overloaded, fair queueing also puts the
 whole backlog on the busiest host: at 800,000/s on `rack.toml` the p99 of all hosts together was 41 to 525 ms, against 5 to 26 ms.
 
 ## Large transfers

@@ -22,7 +22,8 @@ cluster::Config create_cluster(const RunContext& context) {
                                                                   .http = false});
   // A device cannot tell that its cores are its own, and would leave most of them to workers.
   const unsigned own_cores = context.options.server_cores;
-  const unsigned to_suit = own_cores == 0 ? 0 : std::clamp(own_cores * 7 / 10 / workload.devices, 1U, 16U);
+  const unsigned share = (own_cores * 7 / 10 + workload.devices - 1) / workload.devices;
+  const unsigned to_suit = own_cores == 0 ? 0 : std::clamp(share, 1U, 16U);
   if (const unsigned threads = context.options.threads != 0 ? context.options.threads : to_suit;
       threads != 0) {
     for (cluster::DeviceConfig& device : config.devices) device.threads = threads;

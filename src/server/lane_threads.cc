@@ -10,11 +10,11 @@
 namespace tenure::server {
 namespace {
 
-// The figures behind these are in journal/threads-on-demand.md.
+// The figures behind these are in journal/saturation.md.
 // A thread is added when each is busy for more than the first share of its time, and one is put to sleep when
 // the rest would be busy for less than the second.
-constexpr double kBusiest = 0.8;
-constexpr double kIdlest = 0.64;
+constexpr double kBusiest = 0.6;
+constexpr double kIdlest = 0.48;
 constexpr Duration kLoadMemory = 2ms;
 constexpr Duration kReviewInterval = 200us;
 

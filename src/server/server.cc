@@ -26,7 +26,8 @@ size_t most_connections(const Limits& limits) {
 
 LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
   const unsigned cores = net::usable_cores() / devices;
-  if (claims == 0) claims = std::clamp(cores * 3 / 4, 1U, 8U);
+  // Rounded up, since a thread that is not needed sleeps, and a lone one makes small claims wait for large.
+  if (claims == 0) claims = std::clamp((net::usable_cores() * 3 / 4 + devices - 1) / devices, 1U, 8U);
   LaneCounts counts{.claims = claims, .bulk = 1, .cores = cores};
   if (const unsigned most = device::kMaxLanes - 3 - counts.bulk; counts.claims > most) {
     throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
