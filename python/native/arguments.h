@@ -58,11 +58,11 @@ inline AcceptRequest to_accept_request(const std::string& tag, py::handle blocks
 }
 
 // The memory of a Python object, which cannot move or be resized while this lives. Needs the GIL to die.
-class Buffer {
+class PythonBuffer {
  public:
-  static Buffer to_send(py::handle object) { return Buffer(object); }
-  static Buffer to_fill(py::handle object) {
-    Buffer buffer(object);
+  static PythonBuffer to_send(py::handle object) { return PythonBuffer(object); }
+  static PythonBuffer to_fill(py::handle object) {
+    PythonBuffer buffer(object);
     if (buffer.view_->readonly != 0) {
       throw py::type_error(
           fmt::format("cannot read into a read-only {}: pass a bytearray or a writable array",
@@ -83,7 +83,7 @@ class Buffer {
     }
   };
 
-  explicit Buffer(py::handle object) : view_(new Py_buffer{}) {
+  explicit PythonBuffer(py::handle object) : view_(new Py_buffer{}) {
     if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) throw py::error_already_set();
     if (PyBuffer_IsContiguous(view_.get(), 'C') == 0) {
       throw py::value_error("the buffer is not C-contiguous: copy it first, as numpy.ascontiguousarray does");
@@ -97,8 +97,8 @@ class Buffer {
 class Buffers {
  public:
   Buffers() = default;
-  // `open` is Buffer::to_send or Buffer::to_fill.
-  Buffers(py::handle object, Buffer (*open)(py::handle)) {
+  // `open` is PythonBuffer::to_send or PythonBuffer::to_fill.
+  Buffers(py::handle object, PythonBuffer (*open)(py::handle)) {
     if (!py::isinstance<py::list>(object) && !py::isinstance<py::tuple>(object)) {
       buffers_.push_back(open(object));
       return;
@@ -110,18 +110,18 @@ class Buffers {
   std::vector<std::span<Byte>> parts() const {
     std::vector<std::span<Byte>> spans;
     spans.reserve(buffers_.size());
-    for (const Buffer& buffer : buffers_) spans.push_back(buffer.bytes());
+    for (const PythonBuffer& buffer : buffers_) spans.push_back(buffer.bytes());
     return spans;
   }
 
   size_t size() const {
     size_t sum = 0;
-    for (const Buffer& buffer : buffers_) sum += buffer.bytes().size();
+    for (const PythonBuffer& buffer : buffers_) sum += buffer.bytes().size();
     return sum;
   }
 
  private:
-  std::vector<Buffer> buffers_;
+  std::vector<PythonBuffer> buffers_;
 };
 
 // A bytes object that the library fills in place before Python sees it.

@@ -53,7 +53,8 @@ Batch<std::string> to_keys(const py::list& keys) {
 template <typename Byte>
 struct ValueBuffers {
   explicit ValueBuffers(py::handle object)
-      : held(object, std::is_const_v<Byte> ? Buffer::to_send : Buffer::to_fill), parts(held.parts<Byte>()) {}
+      : held(object, std::is_const_v<Byte> ? PythonBuffer::to_send : PythonBuffer::to_fill),
+        parts(held.parts<Byte>()) {}
 
   Buffers held;
   std::vector<std::span<Byte>> parts;

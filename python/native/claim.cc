@@ -10,7 +10,7 @@ using namespace std::chrono_literals;
 
 void write(BoundClaim& self, py::handle offset, py::handle data, double timeout) {
   const uint64_t start = to_unsigned(offset, "offset");
-  const Buffers buffers(data, Buffer::to_send);
+  const Buffers buffers(data, PythonBuffer::to_send);
   without_gil([&] { self.claim->write(start, buffers.parts<const std::byte>(), to_timeout(timeout)); });
 }
 
@@ -26,7 +26,7 @@ py::object read(BoundClaim& self, py::handle offset, py::handle size, double tim
 }
 
 size_t read_into(BoundClaim& self, py::handle offset, py::handle into, double timeout) {
-  const Buffers buffers(into, Buffer::to_fill);
+  const Buffers buffers(into, PythonBuffer::to_fill);
   fill(self, offset, buffers.parts<std::byte>(), timeout);
   return buffers.size();
 }

@@ -227,14 +227,14 @@ py::object give(Completions& self, const BoundClaim& bound, py::handle head, con
 }
 
 // Only a claim takes a list.
-Buffers buffers_for(const Target& target, py::handle object, Buffer (*open)(py::handle)) {
+Buffers buffers_for(const Target& target, py::handle object, PythonBuffer (*open)(py::handle)) {
   return target.claim ? Buffers(object, open) : Buffers(py::make_tuple(object), open);
 }
 
 py::object write(Completions& self, py::handle object, py::handle offset, py::handle data, double timeout) {
   const Target target(object);
   const uint64_t start = to_unsigned(offset, "offset");
-  Buffers buffers = buffers_for(target, data, Buffer::to_send);
+  Buffers buffers = buffers_for(target, data, PythonBuffer::to_send);
   const auto parts = buffers.parts<const std::byte>();
   const bool quick = buffers.size() <= kLargestQuickAccess;
   return self.start({.worker = target.worker, .buffers = std::move(buffers), .quick = quick}, [&](auto done) {
@@ -262,7 +262,7 @@ py::object read(Completions& self, py::handle object, py::handle offset, py::han
 py::object read_into(Completions& self, py::handle object, py::handle offset, py::handle into,
                      double timeout) {
   const Target target(object);
-  Buffers buffers = buffers_for(target, into, Buffer::to_fill);
+  Buffers buffers = buffers_for(target, into, PythonBuffer::to_fill);
   const auto parts = buffers.parts<std::byte>();
   const py::int_ size(buffers.size());
   return fill(self, target, offset, parts, {target.worker, std::move(buffers), size}, timeout);

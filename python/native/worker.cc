@@ -67,7 +67,7 @@ BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeo
 
 void store(Worker& self, py::handle address, py::handle data, double timeout) {
   const uint64_t start = to_unsigned(address, "address");
-  const Buffer buffer = Buffer::to_send(data);
+  const PythonBuffer buffer = PythonBuffer::to_send(data);
   without_gil([&] { self.store(start, buffer.bytes(), to_timeout(timeout)); });
 }
 
@@ -83,7 +83,7 @@ py::object load(Worker& self, py::handle address, py::handle size, double timeou
 }
 
 size_t load_into(Worker& self, py::handle address, py::handle into, double timeout) {
-  const Buffer buffer = Buffer::to_fill(into);
+  const PythonBuffer buffer = PythonBuffer::to_fill(into);
   fill(self, address, buffer.bytes(), timeout);
   return buffer.bytes().size();
 }

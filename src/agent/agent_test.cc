@@ -251,7 +251,7 @@ TEST(RunFolder, ReadsTheSampleOnlyForItsOwnBootAndHead) {
   const State state = parse_state(sample, Head{3}, boot);
   EXPECT_EQ(state.members.at(Slot{0}).name, "prefill");
   EXPECT_EQ(state.attachments.at(DeviceIndex{0}).seats.at(Slot{0}),
-            (Seat{Use{11400714819323198485U}, Epoch{2}}));
+            (SlotUse{Use{11400714819323198485U}, Epoch{2}}));
   EXPECT_EQ(Json::parse(format_state(state, Head{3}, boot)), Json::parse(sample));
   EXPECT_EQ(parse_state(sample, Head{4}, boot), State());
   EXPECT_EQ(parse_state(sample, Head{3}, "another"), State());

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "agent/slots.h"
-#include "offers/janitor.h"
+#include "offers/offer_cleaner.h"
 
 namespace tenure::agent {
 
@@ -44,7 +44,7 @@ class IncarnationKeeper {
   Channel commands_;
   Channel bulk_;
   Slots slots_;
-  offers::Janitor offers_;
+  offers::OfferCleaner offers_;
   Duration grace_length_{};  // 0 until the agent stops
   Task<> grace_;
   std::vector<Task<>> duties_;  // last, so that they end first

@@ -31,7 +31,7 @@ std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {
   const Tenancy<Epoch> tenancy = records_[raw(slot)].tenancy;
   const auto& seats = context_.state.attachments.at(device_).seats;
   const auto seat = seats.find(slot);
-  if (!tenancy.is_live() || seat == seats.end() || seat->second != Seat{use, tenancy.number()}) return {};
+  if (!tenancy.is_live() || seat == seats.end() || seat->second != SlotUse{use, tenancy.number()}) return {};
   return tenancy.number();
 }
 

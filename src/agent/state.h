@@ -21,10 +21,10 @@ struct AgentMember {
 };
 
 // For whom an epoch of a slot is opened.
-struct Seat {
+struct SlotUse {
   Use use{};
   Epoch epoch{};
-  bool operator==(const Seat&) const = default;
+  bool operator==(const SlotUse&) const = default;
 };
 
 // The latest Attach sent to one device, which may not have arrived.
@@ -33,7 +33,7 @@ struct Attachment {
   Incarnation incarnation{};
   uint64_t nonce = 0;
   bool served = false;  // it has had the turn that a boot gives it, and may unseat nobody again
-  std::map<Slot, Seat> seats;
+  std::map<Slot, SlotUse> seats;
   bool operator==(const Attachment&) const = default;
 };
 

@@ -27,7 +27,7 @@ std::unique_ptr<Testbed> start_echo(const RunContext& context) {
 }
 
 void serve_echo(const cluster::Config& config, unsigned device) {
-  const server::Options options = server::options_for(config, device).server;
+  const server::ServerOptions options = server::options_for(config, device).server;
   allow_many_files();
   cluster::make_runtime_folder(config);
   net::block_stop_signals();

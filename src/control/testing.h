@@ -17,7 +17,7 @@ class TestPool : public Runtime {
   device::Rig& add(BlockCount blocks) {
     sites.push_back({{std::to_string(rigs.size())}, 0, blocks});
     down.push_back(false);
-    return rigs.emplace_back(device::Options{.blocks = blocks});
+    return rigs.emplace_back(device::DeviceOptions{.blocks = blocks});
   }
 
   Instant now() const override { return now_; }

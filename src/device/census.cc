@@ -50,7 +50,7 @@ void Census::recount(DeviceTime now) {
 }
 
 // It takes no lock, since claims that race only blur the share by their own size.
-bool Census::is_over_share(const Transfer& transfer, uint32_t words, DeviceTime now) const {
+bool Census::is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const {
   if (transfer.from != Owner()) return false;
   if (is_draining()) return true;
   if (transfer.to.state() != BlockState::kOwned) return false;
@@ -61,7 +61,7 @@ bool Census::is_over_share(const Transfer& transfer, uint32_t words, DeviceTime 
   return get(memory_.head(head).owned) + words > ceiling && free() < kept + words;
 }
 
-uint32_t Census::reserve(const Transfer& transfer, uint32_t words, bool whole) {
+uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole) {
   if (transfer.to == Owner()) return words;
   const Head head = transfer.to.head();
   const BlockCount limit = get(memory_.policy(head).share).limit();
@@ -83,7 +83,7 @@ uint32_t Census::reserve(const Transfer& transfer, uint32_t words, bool whole) {
   return allowed;
 }
 
-void Census::complete(const Call& call, const Transfer& transfer, Segment segment, uint32_t words) {
+void Census::complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words) {
   const int64_t count = words;
   const int64_t taken = (transfer.from == Owner() ? count : 0) - (transfer.to == Owner() ? count : 0);
   Occupancy& occupancy = memory_.at(memory_.layout().occupancy, raw(segment));

@@ -17,18 +17,18 @@ class Census {
 
   // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
   // its own. Every share of a draining device is 0.
-  bool is_over_share(const Transfer& transfer, uint32_t words, DeviceTime now) const;
+  bool is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const;
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
   // If they are wanted `whole`, that is all or none.
-  uint32_t reserve(const Transfer& transfer, uint32_t words, bool whole = false);
+  uint32_t reserve(const OwnerChange& transfer, uint32_t words, bool whole = false);
   // For words that were reserved and then did not pass.
-  void cancel(const Transfer& transfer, uint32_t words) {
+  void cancel(const OwnerChange& transfer, uint32_t words) {
     if (transfer.to != Owner()) count_live(transfer.to, -int64_t{words});
   }
   // After a transfer. REQUIRES: the segment's lock.
-  void complete(const Call& call, const Transfer& transfer, Segment segment, uint32_t words);
+  void complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words);
 
   // Counts the words of a head's drained incarnation as stale, and returns how many they are.
   BlockCount retire(Head head, DeviceTime now);

@@ -13,7 +13,7 @@ using enum Status;
 
 class DataTest : public testing::Test, public Rig {
  protected:
-  explicit DataTest(Options options = {}) : Rig(std::move(options)) {}
+  explicit DataTest(DeviceOptions options = {}) : Rig(std::move(options)) {}
 
   uint64_t file_bytes() const {
     struct stat status {};

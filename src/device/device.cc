@@ -17,7 +17,7 @@ const Memory& upgraded(const Memory& memory) {
 }  // namespace
 
 struct Device::Parts {
-  explicit Parts(Options options)
+  explicit Parts(DeviceOptions options)
       : latency(options.latency, checked_layout(options)),
         memory(options),
         staging(memory, lanes),
@@ -34,13 +34,13 @@ struct Device::Parts {
 
   void recover(DeviceTime now);
   void publish_backing() const;
-  Verdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
+  GateVerdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
   Status load(const Call& call, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView batch, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
-  Verdict refuse_malformed(const Call& call, Op op);
+  GateVerdict refuse_malformed(const Call& call, Op op);
   bool is_summary(const Range& range) const { return range.address >= memory.layout().room.start; }
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
 
@@ -81,10 +81,11 @@ void Device::Parts::publish_backing() const {
   put(shown.budget, now.budget);
 }
 
-Verdict Device::Parts::access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer) {
+GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, ByteView payload,
+                                  Answer& answer) {
   const Lanes::Section section(
       lanes, call.lane, op == Op::kCas ? Lanes::Concern::kEveryone : Lanes::concern_of(call.caller.head));
-  const Verdict verdict = gate.check(session, op);
+  const GateVerdict verdict = gate.check(session, op);
   call.standing = verdict.status;
   if (op == Op::kCas) return {swap(call, payload, answer), verdict.cause};
   return {op == Op::kLoad ? load(call, payload, answer) : store(call, payload), verdict.cause};
@@ -159,13 +160,13 @@ void Device::Parts::await_older_requests(ByteView batch) const {
   }
 }
 
-Verdict Device::Parts::refuse_malformed(const Call& call, Op op) {
+GateVerdict Device::Parts::refuse_malformed(const Call& call, Op op) {
   const Lanes::Section section(lanes, call.lane, Lanes::concern_of(call.caller.head));
   staging.note(call, call.record(op <= Op::kRing ? op : Op{}, Status::kBadRequest));
   return {Status::kBadRequest};
 }
 
-Device::Device(Options options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
+Device::Device(DeviceOptions options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
   if (!parts_->memory.is_new()) parts_->recover(now);
   parts_->publish_backing();
 }
@@ -190,7 +191,7 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
 
   Call call{lane, Caller::of(session.identity), now, Status::kOk, chained};
   Answer answer(frame.subspan(sizeof(ReplyHeader)));
-  Verdict verdict;
+  GateVerdict verdict;
   if (!needs) {
     verdict = parts.refuse_malformed(call, op);
   } else if (op <= Op::kCas) {

@@ -16,7 +16,7 @@ namespace tenure::device {
 enum class Lane : uint8_t {};
 inline constexpr unsigned kMaxLanes = 32;
 
-struct Options {
+struct DeviceOptions {
   std::filesystem::path memory;  // a file on tmpfs, which outlives the process
   PoolBlock first_block = 0;
   BlockCount blocks = 0;
@@ -66,7 +66,7 @@ class ReplyBuffer {
 class Device {
  public:
   // Opens or makes the memory, and finishes whatever a killed server left half done. Throws if it cannot.
-  Device(Options options, DeviceTime now);
+  Device(DeviceOptions options, DeviceTime now);
   ~Device();
 
   const DeviceInfo& info() const;

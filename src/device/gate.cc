@@ -25,7 +25,7 @@ Admission Gate::admit(const Identity& identity) {
   return {.session = session};
 }
 
-Verdict Gate::check_tenancy(const Identity& identity) const {
+GateVerdict Gate::check_tenancy(const Identity& identity) const {
   const HeadRecord& head = memory_.head(identity.head);
   const Tenancy tenancy = get(head.tenancy);
   if (tenancy != Tenancy(identity.incarnation, Standing::kLive)) {
@@ -39,7 +39,7 @@ Verdict Gate::check_tenancy(const Identity& identity) const {
   return {};
 }
 
-Verdict Gate::check(const Session& session, Op op) const {
+GateVerdict Gate::check(const Session& session, Op op) const {
   const Identity& identity = session.identity;
   if (identity.role == Role::kManager) return {};
   if (is_revoked(identity)) return {Status::kBadKey, FenceCause::kKeyRevoked};
@@ -48,7 +48,7 @@ Verdict Gate::check(const Session& session, Op op) const {
     if (identity.incarnation == Incarnation{}) return {op == Op::kLoad ? Status::kOk : Status::kDenied};
     return check_tenancy(identity);
   }
-  const Verdict verdict = check_tenancy(identity);
+  const GateVerdict verdict = check_tenancy(identity);
   if (verdict.status == Status::kOk && get(newest_serial(identity)) != session.serial) {
     return {Status::kReplaced};
   }

@@ -6,7 +6,7 @@
 
 namespace tenure::device {
 
-struct Verdict {
+struct GateVerdict {
   Status status = Status::kOk;
   FenceCause cause = FenceCause::kNone;
 };
@@ -18,13 +18,13 @@ class Gate {
   Admission admit(const Identity& identity);
 
   // kOk stays true to the end of the caller's section, as far as any fence or newer session can tell.
-  Verdict check(const Session& session, Op op) const;
+  GateVerdict check(const Session& session, Op op) const;
 
   bool is_revoked(const Identity& identity) const {
     return identity.key_generation < get(memory_.policy(identity.head).key_floor).value();
   }
   // kFenced unless the identity's incarnation, and a worker's slot, are live.
-  Verdict check_tenancy(const Identity& identity) const;
+  GateVerdict check_tenancy(const Identity& identity) const;
 
  private:
   static constexpr size_t kPurposes = raw(Purpose::kService) + 1;

@@ -7,14 +7,14 @@
 namespace tenure::device {
 namespace {
 
-bool is_offer_to_live(const Transfer& transfer) {
+bool is_offer_to_live(const OwnerChange& transfer) {
   const Owner to = transfer.to;
   return to == Owner::offeree(to.head(), Incarnation{to.incarnation_bits()}) &&
          transfer.to_incarnation == Standing::kLive;
 }
 
 // While an incarnation is being fenced nobody else may free its words, so the fence can count what it takes.
-bool may_free(const Caller& caller, const Transfer& transfer) {
+bool may_free(const Caller& caller, const OwnerChange& transfer) {
   if (transfer.from_incarnation == Standing::kFenced) return true;
   const bool live = transfer.from_incarnation == Standing::kLive;
   if (transfer.from.state() == BlockState::kOffered) {
@@ -49,7 +49,7 @@ bool may_move_offer(const Caller& caller, Head inbox, OfferState from, OfferStat
 
 }  // namespace
 
-bool may_transfer(const Caller& caller, const Transfer& transfer) {
+bool may_transfer(const Caller& caller, const OwnerChange& transfer) {
   if (!caller.is_live()) return false;
   if (transfer.from == Owner()) {
     return caller.is_slot(transfer.to) || (caller.is_manager() && is_offer_to_live(transfer));

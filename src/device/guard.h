@@ -32,7 +32,7 @@ inline Standing standing_of(Owner owner, Tenancy<Incarnation> tenancy) {
 }
 
 // A table CAS whose compare has passed, with what the control area says of both sides.
-struct Transfer {
+struct OwnerChange {
   Owner from;
   Owner to;
   Standing from_incarnation = Standing::kVacant;
@@ -40,7 +40,7 @@ struct Transfer {
   Standing to_incarnation = Standing::kVacant;
 };
 
-bool may_transfer(const Caller& caller, const Transfer& transfer);
+bool may_transfer(const Caller& caller, const OwnerChange& transfer);
 
 // A data access to a block with this word. `expect` is the request's, or 0.
 bool may_access(const Caller& caller, Word word, Word expect);

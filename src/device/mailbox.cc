@@ -32,7 +32,7 @@ Mailbox::Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census,
       bell_(bell ? std::move(bell) : [](std::optional<Head>) {}),
       clock_(std::move(clock)) {}
 
-Verdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload, Answer& answer) {
+GateVerdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload, Answer& answer) {
   const Head head = op == Op::kFence ? read_as<Fence>(payload).head : call.caller.head;
   // An agent's attach or fence may end the incarnation that its connection names, so it acts as none.
   if (call.caller.role == Role::kAgent && (op == Op::kAttach || op == Op::kFence)) {
@@ -41,7 +41,7 @@ Verdict Mailbox::run(Call call, const Session& session, Op op, ByteView payload,
 
   std::unique_lock lock(heads_[raw(head)]);
   const Incarnation was_fenced = get(memory_.head(head).tenancy).fenced_through();
-  Verdict verdict = gate_.check(session, op);
+  GateVerdict verdict = gate_.check(session, op);
   call.standing = verdict.status;
   if (op == Op::kAttach) verdict.status = attach(call, session.identity, read_as<Attach>(payload), answer);
   if (op == Op::kFence) verdict.status = fence(call, read_as<Fence>(payload));

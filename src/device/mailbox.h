@@ -11,14 +11,14 @@ namespace tenure::device {
 
 class Mailbox {
  public:
-  using Bell = decltype(Options::ring);
-  using Clock = decltype(Options::clock);
+  using Bell = decltype(DeviceOptions::ring);
+  using Clock = decltype(DeviceOptions::clock);
 
   Mailbox(Memory& memory, Lanes& lanes, Staging& staging, Census& census, const ControlArea& control,
           const Gate& gate, Bell bell, Clock clock);
 
   // REQUIRES: not in a section, and room for two records.
-  Verdict run(Call call, const Session& session, Op op, ByteView payload, Answer& answer);
+  GateVerdict run(Call call, const Session& session, Op op, ByteView payload, Answer& answer);
 
   // After a kill: whether a staged record's command committed, and then the fences that had only begun.
   bool is_committed(const log::Record& record) const;

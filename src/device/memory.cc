@@ -56,7 +56,7 @@ bool seal(const Fd& file, uint64_t end) {
 bool is_known(const Format& format) { return format == Format{} || format == Format{.version = 1}; }
 
 // Whether the file holds a device that may carry on. Throws if it holds something that must not be wiped.
-bool can_resume(const Fd& file, const Options& options, const FilePlan& plan) {
+bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& plan) {
   Superblock found;
   const ssize_t size = checked(pread(file.get(), &found, sizeof found, 0), "cannot read memory");
   if (size == 0) return false;
@@ -95,7 +95,7 @@ KeptClock kept_clock(const std::filesystem::path& memory) {
   return {found.clock_origin, found.floor};
 }
 
-Layout checked_layout(const Options& options) {
+Layout checked_layout(const DeviceOptions& options) {
   if (options.blocks == 0 || options.blocks > kMaxPoolBlocks) {
     throw std::invalid_argument(
         fmt::format("a device has 1 to {} blocks, not {}", kMaxPoolBlocks, options.blocks));
@@ -120,7 +120,7 @@ FilePlan::FilePlan(const Layout& layout)
       roots{body_arena.end(),
             round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)} {}
 
-Memory::Memory(const Options& options)
+Memory::Memory(const DeviceOptions& options)
     : layout_(checked_layout(options)),
       plan_(layout_),
       path_(options.memory),
@@ -161,7 +161,7 @@ void Memory::extend() {
   seal(file_, plan_.roots.end());
 }
 
-void Memory::prepare(const Options& options) {
+void Memory::prepare(const DeviceOptions& options) {
   const uint64_t lanes = std::max<uint64_t>(superblock().lanes_backed, options.lanes);
   const uint64_t hot = control_offset(layout_.homes.start);
   const uint64_t hot_end = plan_.rings + lanes * plan_.ring_bytes;

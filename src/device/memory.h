@@ -52,7 +52,7 @@ struct HeadNotes {
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
-struct Ring {
+struct StagingRing {
   uint64_t written;
   uint64_t settled;  // whose effect is complete: `written`, or one less
   DeviceTime last_stamp;
@@ -63,7 +63,7 @@ struct Ring {
 static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40);
 
 // Throws std::invalid_argument if the options are out of range.
-Layout checked_layout(const Options& options);
+Layout checked_layout(const DeviceOptions& options);
 
 struct FileRange {
   uint64_t offset = 0;
@@ -92,7 +92,7 @@ struct FilePlan {
 class Memory {
  public:
   // Locks the file for life. Throws, and leaves it untouched, if it is another layout's or another size's.
-  explicit Memory(const Options& options);
+  explicit Memory(const DeviceOptions& options);
 
   const Layout& layout() const { return layout_; }
   const FilePlan& plan() const { return plan_; }
@@ -100,7 +100,7 @@ class Memory {
 
   Superblock& superblock() const { return *map_.as<Superblock>(); }
   HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
-  Ring& ring(Lane lane) const { return *map_.as<Ring>(ring_offset(lane)); }
+  StagingRing& ring(Lane lane) const { return *map_.as<StagingRing>(ring_offset(lane)); }
   log::Record& record(Lane lane, uint64_t number) const {
     return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
   }
@@ -161,7 +161,7 @@ class Memory {
   bool allocate_file(uint64_t offset, uint64_t length) const;
   void need(bool allocated) const;
   void extend();
-  void prepare(const Options& options);
+  void prepare(const DeviceOptions& options);
 
   Layout layout_;
   FilePlan plan_;

@@ -148,9 +148,10 @@ TEST_F(MemoryTest, SuccessorWaitsForADyingServer) {
 }
 
 TEST(Memory, BadOptionsMakeNoFile) {
-  for (Options options :
-       {Options{.blocks = 0}, Options{.blocks = kMaxPoolBlocks + 1}, Options{.blocks = 1, .lanes = 0},
-        Options{.blocks = 1, .lanes = kMaxLanes + 1}, Options{.blocks = 1, .latency = "fast"}}) {
+  for (DeviceOptions options :
+       {DeviceOptions{.blocks = 0}, DeviceOptions{.blocks = kMaxPoolBlocks + 1},
+        DeviceOptions{.blocks = 1, .lanes = 0}, DeviceOptions{.blocks = 1, .lanes = kMaxLanes + 1},
+        DeviceOptions{.blocks = 1, .latency = "fast"}}) {
     options.memory = fmt::format("/dev/shm/tenure-never-{}", getpid());
     options.id_if_new = DeviceId{1};
     EXPECT_THROW(Device(options, kStart), std::invalid_argument);

@@ -12,7 +12,7 @@ Staging::Staging(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) 
 
 void Staging::recover(const std::function<bool(const log::Record&)>& finish) {
   for (const Lane lane : rings_) {
-    Ring& ring = memory_.ring(lane);
+    StagingRing& ring = memory_.ring(lane);
     if (ring.written == ring.settled) continue;
     if (finish(memory_.record(lane, ring.settled))) {
       settle(lane);
@@ -23,7 +23,7 @@ void Staging::recover(const std::function<bool(const log::Record&)>& finish) {
 }
 
 DeviceTime Staging::begin(const Call& call, log::Record record, DeviceTime after) {
-  Ring& ring = memory_.ring(call.lane);
+  StagingRing& ring = memory_.ring(call.lane);
   const DeviceTime earliest = std::max(call.now, std::max({after, ring.last_stamp, floor()}) + 1ns);
   record.stamp =
       earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
@@ -73,7 +73,7 @@ DeviceTime Staging::newest_stamp() const {
 }
 
 uint64_t Staging::first_above(Lane lane, DeviceTime stamp) const {
-  const Ring& ring = memory_.ring(lane);
+  const StagingRing& ring = memory_.ring(lane);
   uint64_t low = ring.drained;
   for (uint64_t high = get(ring.settled); low < high;) {
     const uint64_t middle = low + (high - low) / 2;

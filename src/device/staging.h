@@ -23,7 +23,7 @@ class Staging {
 
   // Waits until the lane can stage so many records. REQUIRES: not in a section.
   void await_room(Lane lane, uint64_t records) const {
-    const Ring& ring = memory_.ring(lane);
+    const StagingRing& ring = memory_.ring(lane);
     wait_until([&] { return ring.written + records - get(ring.drained) <= memory_.plan().ring_records; });
   }
 

@@ -254,7 +254,7 @@ Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) con
 
   const Status status = call.verdict(compared == Status::kOk, compared);
   if (status != Status::kOk) return {block, length, {from, to}, status};
-  const Transfer transfer = transfer_of(from, to);
+  const OwnerChange transfer = transfer_of(from, to);
   const Status verdict = call.verdict(may_transfer(call.caller, transfer));
   if (verdict == Status::kOk && census_.is_over_share(transfer, length, call.now)) {
     return {block, length, transfer, Status::kMismatch, true};
@@ -262,8 +262,8 @@ Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) con
   return {block, length, transfer, verdict};
 }
 
-Transfer Table::transfer_of(Owner from, Owner to) const {
-  Transfer transfer{from, to};
+OwnerChange Table::transfer_of(Owner from, Owner to) const {
+  OwnerChange transfer{from, to};
   if (from != Owner()) {
     transfer.from_incarnation = standing_of(from, get(memory_.head(from.head()).tenancy));
     transfer.from_slot = get(memory_.slot(from.head(), from.slot()).tenancy).standing();

@@ -46,7 +46,7 @@ class Table {
   struct Run {
     Block first{};
     uint32_t words = 0;
-    Transfer transfer;
+    OwnerChange transfer;
     Status status = Status::kOk;
     bool over_share = false;  // a lost race for the log, since it is routine; kQuota for the caller
   };
@@ -56,7 +56,7 @@ class Table {
   Run await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const;
   Run next_run(const Call& call, ByteView batch, uint32_t first) const;
   void carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses);
-  Transfer transfer_of(Owner from, Owner to) const;
+  OwnerChange transfer_of(Owner from, Owner to) const;
   bool is_pinned(Block first, uint32_t blocks) const;
   void apply(Block first, uint32_t words, Owner from, Owner to);
   SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }

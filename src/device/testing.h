@@ -98,7 +98,7 @@ struct Client {
 
 class Rig {
  public:
-  explicit Rig(Options settings = {}) : options(std::move(settings)) {
+  explicit Rig(DeviceOptions settings = {}) : options(std::move(settings)) {
     static std::atomic<unsigned> count = 0;
     options.memory = fmt::format("/dev/shm/tenure-rig-{}-{}", getpid(), count++);
     if (options.blocks == 0) options.blocks = 1100;  // three segments, the last one short
@@ -213,7 +213,7 @@ class Rig {
     return {};
   }
 
-  Options options;
+  DeviceOptions options;
   Layout layout;
   std::optional<Device> device;
   Client manager;

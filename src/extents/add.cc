@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "extents/desk.h"
+#include "extents/extent_operator.h"
 #include "worker/call.h"
 #include "worker/offering.h"
 
@@ -43,7 +43,7 @@ bool lies_on(const control::Site& site, const BlockRange& range) {
 
 }  // namespace
 
-Task<Extent> Desk::add(Head head, AddOrder order) {
+Task<Extent> ExtentOperator::add(Head head, AddOrder order) {
   // With an id that we made up there can be no earlier add, so a silent device need not hold this one up.
   const bool strict = !order.id.empty();
   if (!strict) order.id = fmt::format("{:016x}", runtime_.random());
@@ -57,7 +57,7 @@ Task<Extent> Desk::add(Head head, AddOrder order) {
   }
 }
 
-Task<std::optional<Extent>> Desk::earlier_add(Head head, const AddOrder& order) {
+Task<std::optional<Extent>> ExtentOperator::earlier_add(Head head, const AddOrder& order) {
   for (;;) {
     const std::vector<Found> all = co_await offers_to(head);
     const auto found = std::ranges::find_if(all, [&](const Found& each) {
@@ -77,13 +77,13 @@ Task<std::optional<Extent>> Desk::earlier_add(Head head, const AddOrder& order) 
 
 // Each of two adds with one id writes its record before it looks, so at least one sees the other and backs
 // off.
-Task<bool> Desk::is_only_add(Head head, std::string id) {
+Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
   const std::vector<Found> all = co_await offers_to(head);
   co_return std::ranges::count_if(all,
                                   [&](const Found& found) { return found.offer.terms.id.view() == id; }) == 1;
 }
 
-std::vector<size_t> Desk::devices_for(const AddOrder& order, const control::PoolStatus& status) {
+std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const control::PoolStatus& status) {
   std::vector<size_t> devices;
   for (size_t device = 0; device < devices_; ++device) {
     const auto lies_here = [&](const BlockRange& range) { return lies_on(port(device).site, range); };
@@ -102,7 +102,7 @@ std::vector<size_t> Desk::devices_for(const AddOrder& order, const control::Pool
 }
 
 // Nothing: it lost a race, and may be tried again.
-Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool strict) {
+Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict) {
   const control::PoolStatus status = co_await pool_.status();
   std::optional<Error> error;
   for (const size_t device : devices_for(order, status)) {
@@ -145,8 +145,8 @@ Task<std::optional<Extent>> Desk::try_add(Head head, const AddOrder& order, bool
   error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
 }
 
-Task<std::optional<Failure>> Desk::pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
-                                        worker::Entries& entries) {
+Task<std::optional<Failure>> ExtentOperator::pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
+                                                  worker::Entries& entries) {
   if (order.ranges.empty()) {
     const auto wanted = [] { return true; };
     const worker::Need need{order.blocks, order.contiguous, tenancy.session.runtime().now()};

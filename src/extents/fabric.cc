@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "control/within.h"
-#include "extents/desk.h"
+#include "extents/extent_operator.h"
 #include "net/loop.h"
 #include "worker/call.h"
 
@@ -24,7 +24,7 @@ struct Fabric::Parts {
   explicit Parts(const std::filesystem::path& directory)
       : config(cluster::load_config(directory)),
         pool(loop, config),
-        desk(loop, pool, config.devices.size(), config.managers_key()) {}
+        extent_operator(loop, pool, config.devices.size(), config.managers_key()) {}
 
   template <typename T>
   T run(Task<T> task, Timeout timeout) {
@@ -37,7 +37,7 @@ struct Fabric::Parts {
   const cluster::Config config;
   net::Loop loop;
   control::Operator pool;
-  extents::Desk desk;
+  extents::ExtentOperator extent_operator;
 };
 
 Fabric::Fabric(const std::filesystem::path& directory) : parts_(std::make_unique<Parts>(directory)) {}
@@ -46,15 +46,15 @@ Fabric& Fabric::operator=(Fabric&&) noexcept = default;
 Fabric::~Fabric() = default;
 
 Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeout) {
-  return parts_->run(parts_->desk.add(parts_->config.host(host).head, order), timeout);
+  return parts_->run(parts_->extent_operator.add(parts_->config.host(host).head, order), timeout);
 }
 
 uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {
   const Head head = parts_->config.host(host).head;
   const Instant until = parts_->loop.now() + worker::checked_timeout(wait);
-  const auto posted = parts_->run(parts_->desk.request_release(head, order), kDefaultTimeout);
+  const auto posted = parts_->run(parts_->extent_operator.request_release(head, order), kDefaultTimeout);
   for (;;) {
-    const BlockCount left = parts_->run(parts_->desk.outstanding(head, posted), kDefaultTimeout);
+    const BlockCount left = parts_->run(parts_->extent_operator.outstanding(head, posted), kDefaultTimeout);
     if (left == 0 || parts_->loop.now() >= until) return left;
     std::this_thread::sleep_for(kReleasePoll);
   }
@@ -63,7 +63,7 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   const Head head = parts_->config.host(host).head;
   const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
-  if (!status.unreached.empty()) extents::Desk::unreachable(raw(status.unreached.front().device));
+  if (!status.unreached.empty()) extents::ExtentOperator::unreachable(raw(status.unreached.front().device));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
     const HeadRecord record = device.heads.of(head);
@@ -73,9 +73,9 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
 }
 
 void Fabric::reclaim(const std::string& host, Timeout timeout) {
-  parts_->run(done(parts_->desk.reclaim(parts_->config.host(host).head)), timeout);
+  parts_->run(done(parts_->extent_operator.reclaim(parts_->config.host(host).head)), timeout);
 }
 
-Listing Fabric::list(Timeout timeout) { return parts_->run(parts_->desk.list(), timeout); }
+Listing Fabric::list(Timeout timeout) { return parts_->run(parts_->extent_operator.list(), timeout); }
 
 }  // namespace tenure

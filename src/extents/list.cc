@@ -1,7 +1,7 @@
 // Reading what stands: offers, extents and release requests.
 #include <fmt/core.h>
 
-#include "extents/desk.h"
+#include "extents/extent_operator.h"
 #include "worker/call.h"
 
 namespace tenure::extents {
@@ -14,11 +14,11 @@ std::string name_of(offers::Wish wish) {
 
 }  // namespace
 
-void Desk::unreachable(size_t device) {
+void ExtentOperator::unreachable(size_t device) {
   worker::unavailable(fmt::format("device {}: {}", device, explain(Status::kBroken))).raise();
 }
 
-Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
+Task<std::vector<ExtentOperator::Found>> ExtentOperator::offers_to(Head head) {
   std::vector<Task<std::optional<offers::Inbox>>> reading;
   for (size_t device = 0; device < devices_; ++device) {
     reading.push_back(offers::read_standing(port(device).reader, port(device).layout, head));
@@ -35,7 +35,7 @@ Task<std::vector<Desk::Found>> Desk::offers_to(Head head) {
   co_return found;
 }
 
-Task<std::optional<Extent>> Desk::describe(Head head, Found found) {
+Task<std::optional<Extent>> ExtentOperator::describe(Head head, Found found) {
   control::ManagerPort& on = pool_.port(found.device);
   const offers::Terms& terms = found.offer.terms;
   Extent extent{raw(head),
@@ -59,7 +59,7 @@ Task<std::optional<Extent>> Desk::describe(Head head, Found found) {
   co_return extent;
 }
 
-Task<> Desk::list_device(DeviceIndex device, control::Heads heads, Listing& listing) {
+Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, Listing& listing) {
   control::ManagerPort& on = pool_.port(device);
   for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
     const Tenancy<Incarnation> tenancy = heads.records[raw(head)].tenancy;
@@ -85,7 +85,7 @@ Task<> Desk::list_device(DeviceIndex device, control::Heads heads, Listing& list
   }
 }
 
-Task<Listing> Desk::list() {
+Task<Listing> ExtentOperator::list() {
   const control::PoolStatus status = co_await pool_.status();
   Listing listing;
   for (size_t device = 0; device < devices_; ++device) {

@@ -5,7 +5,7 @@
 #include <set>
 
 #include "control/sweep.h"
-#include "extents/desk.h"
+#include "extents/extent_operator.h"
 #include "worker/call.h"
 #include "worker/request_reader.h"
 
@@ -50,7 +50,7 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
 }  // namespace
 
 // Returns whether any record had that tag. An offer that is being taken is waited for.
-Task<bool> Desk::withdraw_by_tag(Head head, std::string tag) {
+Task<bool> ExtentOperator::withdraw_by_tag(Head head, std::string tag) {
   std::set<std::pair<DeviceIndex, DeviceTime>> first_seen;  // later offers are not this call's concern
   for (bool first = true;; first = false) {
     bool unsettled = false;
@@ -73,7 +73,7 @@ Task<bool> Desk::withdraw_by_tag(Head head, std::string tag) {
 }
 
 // Whether some worker holds blocks under that tag, or says so in time.
-Task<bool> Desk::await_listing(Head head, std::string tag, Duration patience) {
+Task<bool> ExtentOperator::await_listing(Head head, std::string tag, Duration patience) {
   const auto is_listed = [&tag](const Found& found) {
     return !found.offer.is_open() && found.offer.terms.tag.view() == tag;
   };
@@ -86,7 +86,7 @@ Task<bool> Desk::await_listing(Head head, std::string tag, Duration patience) {
   }
 }
 
-Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder& order) {
+Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head, const ReleaseOrder& order) {
   const control::PoolStatus status = co_await pool_.status();
   if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
   std::vector<Request> by_device(devices_);
@@ -118,7 +118,7 @@ Task<std::vector<Desk::Posted>> Desk::plan_release(Head head, const ReleaseOrder
   co_return planned;
 }
 
-Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder order) {
+Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head head, ReleaseOrder order) {
   if (std::ranges::count(std::array{!order.tag.empty(), order.range.count > 0, order.blocks > 0}, true) !=
       1) {
     throw std::invalid_argument("a release names one of a tag, a range and a size");
@@ -149,7 +149,7 @@ Task<std::vector<Desk::Posted>> Desk::request_release(Head head, ReleaseOrder or
                   raw(head), order.tag));
 }
 
-Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {
+Task<BlockCount> ExtentOperator::outstanding(Head head, std::vector<Posted> posted) {
   BlockCount total = 0;
   for (const auto& [device, request] : posted) {
     const BlockCount left = co_await left_of(head, device, request);
@@ -162,7 +162,7 @@ Task<BlockCount> Desk::outstanding(Head head, std::vector<Posted> posted) {
   co_return total;
 }
 
-Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
+Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request request) {
   control::ManagerPort& on = pool_.port(device);
   auto reading = request.wish == Wish::kTag ? offers::read_standing(on.reader, on.layout, head)
                                             : offers::read_inbox(on.reader, on.layout, head, false);
@@ -196,7 +196,7 @@ Task<BlockCount> Desk::left_of(Head head, DeviceIndex device, Request request) {
   co_return left;
 }
 
-Task<> Desk::reclaim(Head head) {
+Task<> ExtentOperator::reclaim(Head head) {
   const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
   if (!outcome.complete()) worker::unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {

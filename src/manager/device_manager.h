@@ -4,7 +4,7 @@
 #include "control/sweep.h"
 #include "manager/manager.h"
 #include "manager/silence.h"
-#include "offers/janitor.h"
+#include "offers/offer_cleaner.h"
 
 namespace tenure::manager {
 
@@ -31,7 +31,7 @@ class DeviceManager {
   const control::Start sweep_start_;
   Channel polls_;
   Channel chores_;
-  offers::Janitor offers_;
+  offers::OfferCleaner offers_;
   Silence silence_;
   control::Heads latest_;
   DeviceTime gained_at_;   // when there was last nothing to sweep, or less than before

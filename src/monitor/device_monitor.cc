@@ -84,7 +84,7 @@ class DeviceSite {
                   labels(), in_seconds(silence));
   }
 
-  void add_traffic(Metrics& metrics, const server::Counters& counters) const {
+  void add_traffic(Metrics& metrics, const server::ServerCounters& counters) const {
     for (Op op = Op::kLoad; op <= Op::kRing; op = op + 1) {
       metrics.counter({"device_requests_total", "Requests served. A batch of CASes is one."},
                       labels({{"op", std::string(name_of(op))}}), counters.requests[raw(op)]);

@@ -8,7 +8,7 @@
 
 namespace tenure::net {
 
-class Buffer {
+class ByteQueue {
  public:
   ByteView view() const { return {data_.get() + begin_, size()}; }
   size_t size() const { return end_ - begin_; }
@@ -36,7 +36,7 @@ class Buffer {
   // Gives back a large buffer that holds little. Ends the life of earlier views.
   void trim() {
     if (!is_large() || size() > kLarge) return;
-    Buffer smaller;
+    ByteQueue smaller;
     if (!empty()) smaller.append(view());
     *this = std::move(smaller);
   }

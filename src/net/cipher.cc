@@ -42,7 +42,7 @@ bool Cipher::Direction::run(ByteView from, std::byte* to, std::span<std::byte> t
          (!seals || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_size, tag.data()) == 1);
 }
 
-void Cipher::seal(ByteView plain, Buffer& sealed) {
+void Cipher::seal(ByteView plain, ByteQueue& sealed) {
   while (!plain.empty()) {
     const Length length = std::min(plain.size(), kMaxRecordBytes);
     sealed.append(bytes_of(length));
@@ -53,7 +53,7 @@ void Cipher::seal(ByteView plain, Buffer& sealed) {
   }
 }
 
-bool Cipher::open(Buffer& sealed, Buffer& plain) {
+bool Cipher::open(ByteQueue& sealed, ByteQueue& plain) {
   while (sealed.size() >= sizeof(Length)) {
     const auto length = read_as<Length>(sealed.view());
     if (length == 0 || length > kMaxRecordBytes) return false;

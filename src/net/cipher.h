@@ -15,9 +15,9 @@ class Cipher {
   // Neither key may ever serve another connection, since the records' numbers are the nonces.
   Cipher(const Key& sending, const Key& receiving) : sending_(sending, true), receiving_(receiving, false) {}
 
-  void seal(ByteView plain, Buffer& sealed);
+  void seal(ByteView plain, ByteQueue& sealed);
   // Moves every whole record. False if one is forged, repeated, out of order or too long.
-  bool open(Buffer& sealed, Buffer& plain);
+  bool open(ByteQueue& sealed, ByteQueue& plain);
 
  private:
   class Direction {

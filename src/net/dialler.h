@@ -18,7 +18,7 @@ class Dialler {
  public:
   // Called once, and never from the constructor. The pipe is null unless the status is kOk.
   // It may destroy the dialler.
-  using Done = std::function<void(Outcome, std::unique_ptr<Pipe>)>;
+  using Done = std::function<void(HandshakeOutcome, std::unique_ptr<Pipe>)>;
 
   Dialler(Runtime& runtime, Poller& poller, Resolver& resolver, Endpoint endpoint,
           const Credential& credential, Done done);
@@ -60,7 +60,7 @@ class Dialler {
   Fd socket_;
   Fd ring_memory_;
   std::optional<ClientHandshake> handshake_;
-  std::optional<Outcome> outcome_;
+  std::optional<HandshakeOutcome> outcome_;
   std::unique_ptr<Pipe> pipe_;
   std::optional<Poller::Entry> entry_;
   Runtime::Timer timer_;

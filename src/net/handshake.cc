@@ -15,7 +15,7 @@ std::optional<Cipher> Handshake::cipher() const {
 }
 
 // The input's length differs from that of the Identity which keys are derived from, so no result is a key.
-Key Handshake::derive(Use use, const Outcome& outcome) const {
+Key Handshake::derive(Use use, const HandshakeOutcome& outcome) const {
   crypto_generichash_state state;
   Key result;
   crypto_generichash_init(&state, key_.data(), key_.size(), result.size());
@@ -27,7 +27,7 @@ Key Handshake::derive(Use use, const Outcome& outcome) const {
   return result;
 }
 
-bool Handshake::check(const Key& proof, Use use, const Outcome& outcome) {
+bool Handshake::check(const Key& proof, Use use, const HandshakeOutcome& outcome) {
   proved_ = crypto_verify_32(proof.data(), derive(use, outcome).data()) == 0;
   if (!proved_) verdict_ = {.outcome = {.status = Status::kBadKey}};
   return proved_;
@@ -93,7 +93,7 @@ ByteView DeviceHandshake::advance() {
   return {};
 }
 
-Verdict DeviceHandshake::conclude(const Outcome& outcome) const {
+Verdict DeviceHandshake::conclude(const HandshakeOutcome& outcome) const {
   return {outcome, derive(Use::kDeviceProof, outcome)};
 }
 

@@ -22,23 +22,23 @@ struct Preamble {
 };
 
 // What each side puts into the session.
-struct Terms {
+struct SessionTerms {
   Key nonce{};
   uint64_t encrypt = 0;  // either side's wish is enough
 };
 
 struct Hello {
   Preamble preamble;
-  Terms terms;
+  SessionTerms terms;
   Identity identity;
 };
 
 struct Challenge {
   Preamble preamble;
-  Terms terms;
+  SessionTerms terms;
 };
 
-struct Outcome {
+struct HandshakeOutcome {
   Status status = Status::kBroken;
   FenceCause cause = FenceCause::kNone;
   std::array<uint8_t, 6> zero{};
@@ -46,7 +46,7 @@ struct Outcome {
 };
 
 struct Verdict {
-  Outcome outcome;
+  HandshakeOutcome outcome;
   Key proof{};  // zeros with kBadKey
 };
 
@@ -62,7 +62,7 @@ class Handshake {
   ByteView received(size_t size);
   bool failed() const { return room_.empty() && !proved_; }
   // kBroken until the end, since nothing proves a part of a verdict.
-  Outcome outcome() const { return room_.empty() ? verdict_.outcome : Outcome{}; }
+  HandshakeOutcome outcome() const { return room_.empty() ? verdict_.outcome : HandshakeOutcome{}; }
   // REQUIRES: the peer has proved its key.
   std::optional<Cipher> cipher() const;
 
@@ -81,8 +81,8 @@ class Handshake {
   void expect(T& message, size_t from = 0) {
     room_ = std::as_writable_bytes(std::span(&message, 1)).subspan(from);
   }
-  Key derive(Use use, const Outcome& outcome = {}) const;
-  bool check(const Key& proof, Use use, const Outcome& outcome = {});
+  Key derive(Use use, const HandshakeOutcome& outcome = {}) const;
+  bool check(const Key& proof, Use use, const HandshakeOutcome& outcome = {});
 
   Key key_{};
   Hello hello_;
@@ -117,7 +117,7 @@ class DeviceHandshake : public Handshake {
 
   // Who the peer says it is, once it has.
   const Identity* identity() const { return stage_ >= Stage::kProof ? &hello_.identity : nullptr; }
-  Verdict conclude(const Outcome& outcome) const;
+  Verdict conclude(const HandshakeOutcome& outcome) const;
 
  private:
   ByteView advance() override;

@@ -15,7 +15,7 @@ constexpr Identity kWorker{.device = DeviceId{0x1122334455667788},
                            .head = Head{7},
                            .role = Role::kWorker,
                            .slot = Slot{1}};
-constexpr Outcome kWelcome{.status = Status::kOk, .device = {kWorker.device, 0, 1024}};
+constexpr HandshakeOutcome kWelcome{.status = Status::kOk, .device = {kWorker.device, 0, 1024}};
 
 Key filled(unsigned char byte) {
   Key key;
@@ -62,8 +62,8 @@ struct Talk {
   std::vector<Bytes> messages;
 };
 
-Buffer sealed_by(Cipher& cipher, ByteView plain) {
-  Buffer sealed;
+ByteQueue sealed_by(Cipher& cipher, ByteView plain) {
+  ByteQueue sealed;
   cipher.seal(plain, sealed);
   return sealed;
 }
@@ -143,7 +143,7 @@ TEST(Handshake, MatchesTheSample) {
   talk.run();
   Cipher to_device = *talk.client.cipher();
   Cipher to_client = *talk.device.cipher();
-  Buffer request;
+  ByteQueue request;
   request.append(bytes_of(RequestHeader{sizeof(Cas), Op::kCas}));
   request.append(bytes_of(Cas{Address{0x80000000}, 0, 0x10006101e}));
   const ReplyHeader reply{.now = DeviceTime(1'800'000'000s)};
@@ -172,14 +172,14 @@ class CipherTest : public testing::Test {
 
   Cipher sender_{filled(1), filled(2)};
   Cipher receiver_{filled(2), filled(1)};
-  Buffer arrived_;
-  Buffer plain_;
+  ByteQueue arrived_;
+  ByteQueue plain_;
 };
 
 TEST_F(CipherTest, RecordsMayArriveInAnyPieces) {
   Bytes text(3 * Cipher::kMaxRecordBytes + 1);
   randombytes_buf(text.data(), text.size());
-  Buffer sealed = sealed_by(sender_, text);
+  ByteQueue sealed = sealed_by(sender_, text);
   for (size_t piece = 1; !sealed.empty(); piece += 3) {
     piece = std::min(piece, sealed.size());
     ASSERT_TRUE(accepts(sealed.view().first(piece)));
@@ -190,7 +190,7 @@ TEST_F(CipherTest, RecordsMayArriveInAnyPieces) {
 
 TEST_F(CipherTest, AnotherLibraryOpensItsRecords) {
   sealed_by(sender_, bytes_of("first"));
-  const Buffer sealed = sealed_by(sender_, bytes_of("second"));
+  const ByteQueue sealed = sealed_by(sender_, bytes_of("second"));
   const auto record = read_all<unsigned char>(sealed.view().subspan(4));
   const std::array<unsigned char, 12> nonce{1};
   std::array<unsigned char, sizeof "second"> plain{};
@@ -215,7 +215,7 @@ TEST_F(CipherTest, NoChangedRecordIsOpened) {
 }
 
 TEST_F(CipherTest, ARepeatIsRefused) {
-  const Buffer sealed = sealed_by(sender_, bytes_of("once"));
+  const ByteQueue sealed = sealed_by(sender_, bytes_of("once"));
   EXPECT_TRUE(accepts(sealed.view()));
   EXPECT_FALSE(accepts(sealed.view()));
 }

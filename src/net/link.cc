@@ -16,12 +16,12 @@ PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credent
     : hub_(hub), observer_(observer), urgent_(credential.identity.purpose < Purpose::kWatch) {
   dialler_.emplace(
       hub.runtime, hub.poller, hub.resolver, endpoint, credential,
-      [this](Outcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
+      [this](HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
 }
 
 PipeLink::~PipeLink() { close(); }
 
-void PipeLink::dialled(Outcome outcome, std::unique_ptr<Pipe> pipe) {
+void PipeLink::dialled(HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe) {
   dialler_.reset();
   if (!pipe) return observer_.on_close(outcome.status, outcome.cause);
   pipe_ = std::move(pipe);
@@ -36,7 +36,7 @@ void PipeLink::dialled(Outcome outcome, std::unique_ptr<Pipe> pipe) {
 void PipeLink::send(Op op, ByteView first, ByteView second) {
   if (!entry_) return;
   const RequestHeader header{.size = static_cast<uint32_t>(first.size() + second.size()), .op = op};
-  Buffer& output = pipe_->output();
+  ByteQueue& output = pipe_->output();
   for (const ByteView part : {bytes_of(header), first}) output.append(part);
   const bool large = second.size() >= kWorthAPacket;
   large ? pipe_->send_through(second) : output.append(second);
@@ -88,7 +88,7 @@ void PipeLink::serve() {
   const std::shared_ptr<Pipe> pipe = pipe_;
   const uint64_t before = progress();
   if (pipe->stuck()) write();
-  Buffer& input = pipe->input();
+  ByteQueue& input = pipe->input();
   pipe->receive(first_frame<ReplyHeader>(input.view()).missing);
   hub_.moved |= urgent_ && progress() != before;
 

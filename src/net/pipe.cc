@@ -40,7 +40,7 @@ void Pipe::receive(size_t missing) {
     input_.prepare(missing);  // so that a large frame is not moved as its records come
     size = std::min(size, kSealedBytes);
   }
-  Buffer& target = cipher_ ? sealed_input_ : input_;
+  ByteQueue& target = cipher_ ? sealed_input_ : input_;
   const size_t got = read(target.prepare(size));
   target.commit(got);
   progress_ += got;
@@ -111,7 +111,7 @@ bool Pipe::is_large() const {
 }
 
 void Pipe::trim() {
-  for (Buffer* buffer : {&input_, &output_, &sealed_input_, &sealed_output_}) buffer->trim();
+  for (ByteQueue* buffer : {&input_, &output_, &sealed_input_, &sealed_output_}) buffer->trim();
 }
 
 void Pipe::close() {

@@ -16,8 +16,8 @@ class Pipe {
   Pipe& operator=(const Pipe&) = delete;
   ~Pipe() { close(); }
 
-  Buffer& input() { return input_; }
-  Buffer& output() { return output_; }
+  ByteQueue& input() { return input_; }
+  ByteQueue& output() { return output_; }
   const Fd& socket() const { return socket_; }
   bool encrypted() const { return cipher_.has_value(); }
   Ring* ring() { return ring_ ? &*ring_ : nullptr; }
@@ -57,10 +57,10 @@ class Pipe {
   const pid_t owner_;
   std::optional<Cipher> cipher_;
   std::optional<Ring> ring_;
-  Buffer input_;
-  Buffer output_;
-  Buffer sealed_input_;
-  Buffer sealed_output_;
+  ByteQueue input_;
+  ByteQueue output_;
+  ByteQueue sealed_input_;
+  ByteQueue sealed_output_;
   uint64_t progress_ = 0;
   bool noticed_ = false;  // a read would find data or the end
   bool stuck_ = false;

@@ -29,7 +29,7 @@ void shake(Handshake& side, FuzzedDataProvider& input) {
 // Frames cover the stream exactly, however it is cut up.
 template <typename Header>
 void split(FuzzedDataProvider& input) {
-  Buffer buffer;
+  ByteQueue buffer;
   Bytes stream;
   size_t parsed = 0;
   while (input.remaining_bytes() > 0) {
@@ -49,8 +49,8 @@ void split(FuzzedDataProvider& input) {
 
 void forge(FuzzedDataProvider& input) {
   Cipher cipher(Key{1}, Key{2});
-  Buffer sealed;
-  Buffer plain;
+  ByteQueue sealed;
+  ByteQueue plain;
   do {
     sealed.append(next_piece(input, 8192));
   } while (cipher.open(sealed, plain) && input.remaining_bytes() > 0);

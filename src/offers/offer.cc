@@ -125,7 +125,7 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool ex
   if (!won(ended)) co_return false;
 
   // An unfinished offer may list words that it never won, and that a later one has offered since. What it did
-  // win is now in no record, and so a janitor frees it.
+  // win is now in no record, and so a offer_cleaner frees it.
   if (!offer.is_open() || offer.state.stage() == OfferStage::kWriting) co_return true;
 
   std::vector<Cas> freeing;

@@ -1,5 +1,5 @@
-// A janitor that ends an overdue offer says so in the party of the `unused` state, which names nobody. The
-// device then logs an event and counts it. An older device takes it for any other withdrawal.
+// A offer_cleaner that ends an overdue offer says so in the party of the `unused` state, which names nobody.
+// The device then logs an event and counts it. An older device takes it for any other withdrawal.
 #pragma once
 
 #include "protocol/records.h"

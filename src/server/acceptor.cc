@@ -17,7 +17,7 @@ size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 <
 
 }  // namespace
 
-Acceptor::Caller::Caller(Fd accepted, const Options& options, bool wants_ring)
+Acceptor::Caller::Caller(Fd accepted, const ServerOptions& options, bool wants_ring)
     : socket(std::move(accepted)),
       wants_ring(wants_ring),
       handshake(options.root_key, !wants_ring && (options.encrypt_loopback || !net::is_local(socket))),
@@ -25,7 +25,7 @@ Acceptor::Caller::Caller(Fd accepted, const Options& options, bool wants_ring)
   if (options.next_root_key) handshake.allow_next_root(*options.next_root_key);
 }
 
-Acceptor::Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
+Acceptor::Acceptor(const ServerOptions& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
                    Count& failures, Admitted admitted)
     : options_(options),
       backend_(backend),
@@ -164,7 +164,8 @@ device::Admission Acceptor::admit(const Identity& who) {
 void Acceptor::conclude(Caller& caller) {
   const Identity& who = *caller.handshake.identity();
   const device::Admission admission = admit(who);
-  const net::Outcome outcome{.status = admission.status, .cause = admission.cause, .device = backend_.info()};
+  const net::HandshakeOutcome outcome{
+      .status = admission.status, .cause = admission.cause, .device = backend_.info()};
   Arrival arrival{.session = admission.session, .verdict = caller.handshake.conclude(outcome)};
   if (admission.status != Status::kOk) {
     ++failures_;

@@ -17,7 +17,7 @@ class Acceptor {
   using Admitted = std::function<void(Arrival)>;
 
   // Listens, or throws. `cuts` may be null.
-  Acceptor(const Options& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
+  Acceptor(const ServerOptions& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
            Count& failures, Admitted admitted);
   ~Acceptor();
 
@@ -30,7 +30,7 @@ class Acceptor {
   };
 
   struct Caller {
-    Caller(Fd accepted, const Options& options, bool wants_ring);
+    Caller(Fd accepted, const ServerOptions& options, bool wants_ring);
 
     Fd socket;
     bool wants_ring;
@@ -51,7 +51,7 @@ class Acceptor {
   device::Admission admit(const Identity& who);
   void conclude(Caller& caller);
 
-  const Options& options_;
+  const ServerOptions& options_;
   Backend& backend_;
   const device::Lane lane_;
   const net::Cuts* const cuts_;

@@ -90,8 +90,8 @@ void Connection::receive() {
 
 void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
   if (!request_waits_) return;
-  net::Buffer& input = pipe_->input();
-  const net::Buffer& output = pipe_->output();
+  net::ByteQueue& input = pipe_->input();
+  const net::ByteQueue& output = pipe_->output();
   const DeviceTime now = device_now();
   size_t untimed_bytes = 0;
   for (bool first = true;; first = false) {

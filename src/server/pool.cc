@@ -93,13 +93,13 @@ std::string Pool::problem() const {
   return "";
 }
 
-Options Pool::complete(Options server) {
+ServerOptions Pool::complete(ServerOptions server) {
   server.on_next_key = [this](const Identity& who) { service_.note_next_key(who); };
   return server;
 }
 
-device::Options Pool::complete(const PoolOptions& options) {
-  device::Options device = options.device;
+device::DeviceOptions Pool::complete(const PoolOptions& options) {
+  device::DeviceOptions device = options.device;
   device.lanes = options.server.lanes.total();
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };

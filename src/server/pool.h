@@ -11,8 +11,8 @@
 namespace tenure::server {
 
 struct PoolOptions {
-  Options server;
-  device::Options device;  // all but `lanes`, `id_if_new`, `ring` and those about time
+  ServerOptions server;
+  device::DeviceOptions device;  // all but `lanes`, `id_if_new`, `ring` and those about time
   std::filesystem::path log;
   uint64_t log_bytes = 0;
 };
@@ -35,8 +35,8 @@ class Pool : private Backend {
                      device::ReplyBuffer& reply, DeviceTime now) override;
 
   std::string problem() const;
-  Options complete(Options server);
-  device::Options complete(const PoolOptions& options);
+  ServerOptions complete(ServerOptions server);
+  device::DeviceOptions complete(const PoolOptions& options);
   void save_log(const std::stop_token& stop);
   void tend_memory(const std::stop_token& stop);
 

@@ -37,10 +37,10 @@ LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
 }
 
 struct Server::Parts {
-  explicit Parts(Options given);
+  explicit Parts(ServerOptions given);
   void assign(Arrival arrival);
 
-  const Options options;
+  const ServerOptions options;
   const std::unique_ptr<const net::Cuts> cuts;
   Roster roster;
   BufferBudget buffers;
@@ -50,7 +50,7 @@ struct Server::Parts {
   std::optional<Acceptor> acceptor;
 };
 
-Server::Parts::Parts(Options given)
+Server::Parts::Parts(ServerOptions given)
     : options(std::move(given)),
       cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)),
       roster(options.limits.connections_each, most_connections(options.limits)),
@@ -72,7 +72,7 @@ void Server::Parts::assign(Arrival arrival) {
   std::ranges::min_element(lanes, {}, rank)->adopt(std::move(arrival));
 }
 
-Server::Server(Options options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
 Server::~Server() { stop(); }
 
 void Server::start(Backend& backend) {
@@ -107,10 +107,10 @@ Endpoint Server::endpoint() const {
 
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
 
-Counters Server::counters() const {
-  Counters counters{.failed_handshakes = parts_->failed_handshakes.get(),
-                    .evictions = parts_->roster.evictions(),
-                    .buffer_bytes = parts_->buffers.lent()};
+ServerCounters Server::counters() const {
+  ServerCounters counters{.failed_handshakes = parts_->failed_handshakes.get(),
+                          .evictions = parts_->roster.evictions(),
+                          .buffer_bytes = parts_->buffers.lent()};
   for (const Lane& lane : parts_->lanes) {
     for (size_t op = 0; op < counters.requests.size(); ++op) {
       counters.requests[op] += lane.tally().requests[op].get();

@@ -19,7 +19,7 @@ struct LaneCounts {
   unsigned cores = 2;  // that the threads of both kinds share
 };
 
-struct Options {
+struct ServerOptions {
   std::string listen = "127.0.0.1:0";
   std::filesystem::path ring_socket;  // empty: TCP only
   Key root_key{};
@@ -35,7 +35,7 @@ struct Options {
 };
 
 // Since the server began.
-struct Counters {
+struct ServerCounters {
   std::array<uint64_t, raw(Op::kRing) + 1> requests{};             // by Op
   std::array<uint64_t, raw(Purpose::kService) + 1> connections{};  // open now, by Purpose
   uint64_t malformed_frames = 0;
@@ -46,7 +46,7 @@ struct Counters {
 
 class Server {
  public:
-  explicit Server(Options options);
+  explicit Server(ServerOptions options);
   ~Server();
 
   // Listens, or throws, and serves on threads of its own until stop(). Once only.
@@ -58,7 +58,7 @@ class Server {
 
   // These two are safe from any thread.
   void ring(std::optional<Head> head);  // sends kRung to that head's agent, or with no head to the managers
-  Counters counters() const;
+  ServerCounters counters() const;
 
  private:
   struct Parts;

@@ -96,7 +96,7 @@ class ServerTest : public testing::TestWithParam<Via> {
   uint64_t claims_connections() const { return server_->counters().connections[raw(Purpose::kClaims)]; }
 
   TempFolder scratch_{"/dev/shm"};
-  Options options_ = options_for(GetParam(), scratch_);
+  ServerOptions options_ = options_for(GetParam(), scratch_);
   Scripted backend_;
   std::optional<Server> server_;
   net::Loop loop_;

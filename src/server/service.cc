@@ -39,7 +39,7 @@ bool is_well_formed(const ServiceRequest& request, ByteView rest) {
 
 }  // namespace
 
-Service::Service(Options options, DeviceTime now)
+Service::Service(ServerOptions options, DeviceTime now)
     : options_(std::move(options)), started_at_(now), questions_(options_.ring) {}
 
 void Service::execute(const Identity& caller, Status standing, Op op, ByteView payload,

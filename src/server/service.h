@@ -14,14 +14,14 @@ namespace tenure::server {
 
 class Service {
  public:
-  struct Options {
+  struct ServerOptions {
     std::filesystem::path log;  // the folder
     DeviceId memory{};
     std::function<void(Head)> ring;
     std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
   };
 
-  Service(Options options, DeviceTime now);
+  Service(ServerOptions options, DeviceTime now);
 
   // Commits one reply frame. `standing` is kOk unless the caller's key has been revoked.
   void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
@@ -41,7 +41,7 @@ class Service {
   std::optional<DeviceTime> memory_lost_at();
   void read_log(const ServiceRequest& request, Bytes& out) const;
 
-  const Options options_;
+  const ServerOptions options_;
   const DeviceTime started_at_;
   Questions questions_;
   std::map<std::pair<Role, Head>, Notice> notices_;

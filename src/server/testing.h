@@ -25,7 +25,7 @@ enum class Via : uint8_t { kTcp, kEncrypted, kRing };
 inline constexpr auto kVias = std::to_array({Via::kTcp, Via::kEncrypted, Via::kRing});
 inline void PrintTo(Via via, std::ostream* out) { *out << std::array{"Tcp", "Encrypted", "Ring"}[raw(via)]; }
 
-inline Options options_for(Via via, const TempFolder& scratch) {
+inline ServerOptions options_for(Via via, const TempFolder& scratch) {
   return {.ring_socket = via == Via::kRing ? scratch / "ring.sock" : "",
           .root_key = random_key(),
           .encrypt_loopback = via == Via::kEncrypted,

@@ -136,7 +136,7 @@ Task<Published> write_record(DeviceSession& session, std::vector<offers::Item> i
     body.insert(body.begin(), bytes_of(range).begin(), bytes_of(range).end());
     const std::optional<Reply> stored = co_await session.ask(Op::kStore, std::move(body));
     if (!stored) co_return Published::kLost;
-    // A janitor that has seen the record without terms for kStepLimit may be about to end it.
+    // A offer_cleaner that has seen the record without terms for kStepLimit may be about to end it.
     if (stored->ok() && stored->now - inbox->now < offers::kStepLimit) co_return Published::kReady;
     co_await end_record(session, offer);
     if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
@@ -300,7 +300,7 @@ Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal propos
   }
 
   co_await end_record(session, offer);
-  // A giver may not free offered words. With their record gone, a janitor does.
+  // A giver may not free offered words. With their record gone, a offer_cleaner does.
   if (outcome == Published::kBeaten)
     co_await let_go(tenancy, entries, giver ? session.owner() : offer.terms.offeree);
   co_return session.lost() ? Published::kLost : outcome;

@@ -13,7 +13,7 @@ import tenure  # isort: skip
 
 
 class Hoarder(contextlib.AbstractContextManager):
-    """A thread that claims for as long as it runs. It gives up its oldest claims when refused, or when asked."""
+    """A thread that claims for as long as it runs. It gives up its oldest claims if refused or asked."""
 
     def __init__(self, worker, evicts=False, answers=False, blocks=4):
         self.worker, self.evicts, self.blocks = worker, evicts, blocks

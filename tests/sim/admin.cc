@@ -22,7 +22,7 @@ Task<> run_then(Scheduler& scheduler, Task<> work, Runtime::Callback then) {
 Admin::Command::Command(World& world, Machine machine)
     : process(world.network, machine, "command"),
       op(process, world.sites, managers_key(world.root)),
-      desk(process, op, world.sites.size(), managers_key(world.root)) {}
+      extent_operator(process, op, world.sites.size(), managers_key(world.root)) {}
 
 Admin::Admin(World& world, const std::deque<ManagerHost>& managers)
     : world_(world), managers_(managers), machine_(world.new_machine()) {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "extents/desk.h"
+#include "extents/extent_operator.h"
 #include "manager_host.h"
 
 namespace tenure::sim {
@@ -19,7 +19,8 @@ class Admin {
   void revoke_keys(Head head, uint32_t below);
   // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
   void deal_in_extents(bool by_force);
-  // What a janitor does after seconds, at once: withdraws the head's offers that are being written or taken.
+  // What a offer_cleaner does after seconds, at once: withdraws the head's offers that are being written or
+  // taken.
   void cut_offers_short(DeviceIndex device, Head head);
   // One block, with the tag as its id.
   void add_one(Head head, const std::string& tag);
@@ -47,7 +48,7 @@ class Admin {
     Command(World& world, Machine machine);
     Process process;
     control::Operator op;
-    extents::Desk desk;
+    extents::ExtentOperator extent_operator;
     Task<> task;
   };
 

@@ -19,9 +19,9 @@ Task<> attempt(Scheduler& scheduler, Process& process, Task<T> work) {
   if (done) scheduler.count("extent commands completed");
 }
 
-Task<> ask_back(extents::Desk& desk, Head head, ReleaseOrder order) {
-  std::vector<extents::Desk::Posted> posted = co_await desk.request_release(head, order);
-  co_await desk.outstanding(head, posted);
+Task<> ask_back(extents::ExtentOperator& extent_operator, Head head, ReleaseOrder order) {
+  std::vector<extents::ExtentOperator::Posted> posted = co_await extent_operator.request_release(head, order);
+  co_await extent_operator.outstanding(head, posted);
 }
 
 Task<> withdraw_unfinished(control::ManagerPort& port, Head head) {
@@ -52,10 +52,12 @@ void Admin::deal_in_extents(bool by_force) {
     if (roll == 0 && by_force) {
       allow_fence(head, FenceCause::kReclaim);
       run([&](Command& command) {
-        return attempt(world_.scheduler, command.process, command.desk.reclaim(head));
+        return attempt(world_.scheduler, command.process, command.extent_operator.reclaim(head));
       });
     } else if (roll == 1) {
-      run([&](Command& command) { return attempt(world_.scheduler, command.process, command.desk.list()); });
+      run([&](Command& command) {
+        return attempt(world_.scheduler, command.process, command.extent_operator.list());
+      });
     } else if (roll < 6) {
       request_release(head);
     } else {
@@ -80,7 +82,7 @@ void Admin::add(Head head) {
   if (chance.one_in(2)) order.id = order.tag;
   world_.scheduler.trace("the operator adds {} for head {}", order.tag, raw(head));
   run([&](Command& command) {
-    return attempt(world_.scheduler, command.process, command.desk.add(head, order));
+    return attempt(world_.scheduler, command.process, command.extent_operator.add(head, order));
   });
 }
 
@@ -91,7 +93,7 @@ void Admin::cut_offers_short(DeviceIndex device, Head head) {
 void Admin::add_one(Head head, const std::string& tag) {
   const AddOrder order{.tag = tag, .blocks = 1, .id = tag};
   run([&](Command& command) {
-    return attempt(world_.scheduler, command.process, command.desk.add(head, order));
+    return attempt(world_.scheduler, command.process, command.extent_operator.add(head, order));
   });
 }
 
@@ -110,7 +112,7 @@ void Admin::request_release(Head head) {
     order.blocks = chance.between(1, 4);
   }
   run([&](Command& command) {
-    return attempt(world_.scheduler, command.process, ask_back(command.desk, head, order));
+    return attempt(world_.scheduler, command.process, ask_back(command.extent_operator, head, order));
   });
 }
 

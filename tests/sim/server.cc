@@ -43,13 +43,14 @@ void Server::start() {
   // A file with no name, so that a run which crashes leaves nothing behind.
   if (fresh) memory_ = Fd(checked(memfd_create("tenure-sim", MFD_CLOEXEC), "memfd_create"));
   device_.emplace(
-      device::Options{.memory = fmt::format("/proc/self/fd/{}", memory_.get()),
-                      .first_block = site.first_block,
-                      .blocks = site.blocks,
-                      .memory_budget = memory_budget_,
-                      .chunk_from = scheduler_.chance.one_in(4) ? 16 : device::Options().chunk_from,
-                      .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
-                      .ring = [this](std::optional<Head> head) { ring(head); }},
+      device::DeviceOptions{
+          .memory = fmt::format("/proc/self/fd/{}", memory_.get()),
+          .first_block = site.first_block,
+          .blocks = site.blocks,
+          .memory_budget = memory_budget_,
+          .chunk_from = scheduler_.chance.one_in(4) ? 16 : device::DeviceOptions().chunk_from,
+          .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
+          .ring = [this](std::optional<Head> head) { ring(head); }},
       clock());
 
   scheduler_.trace("d{} starts{}", raw(index), fresh ? ", empty" : "");

@@ -131,7 +131,7 @@ void time_data(Rig& rig) {
 
 void time_opening(BlockCount blocks, unsigned lanes) {
   std::optional<Rig> rig;
-  const double making = nanoseconds_of([&] { rig.emplace(Options{.blocks = blocks, .lanes = lanes}); });
+  const double making = nanoseconds_of([&] { rig.emplace(DeviceOptions{.blocks = blocks, .lanes = lanes}); });
   const double reopening = nanoseconds_of([&] { rig->open(); });
   struct stat status {};
   stat(rig->options.memory.c_str(), &status);

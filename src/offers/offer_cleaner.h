@@ -9,9 +9,9 @@
 
 namespace tenure::offers {
 
-class Janitor {
+class OfferCleaner {
  public:
-  Janitor(Channel& channel, const Layout& layout) : channel_(channel), layout_(layout) {}
+  OfferCleaner(Channel& channel, const Layout& layout) : channel_(channel), layout_(layout) {}
 
   // Never ends. With no head, it tends them all.
   Task<> run(std::optional<Head> only);

@@ -1,4 +1,4 @@
-#include "offers/janitor.h"
+#include "offers/offer_cleaner.h"
 
 #include <algorithm>
 #include <cstddef>
@@ -15,7 +15,7 @@ constexpr uint64_t kRoundsPerFullCheck = 16;
 
 }  // namespace
 
-Task<> Janitor::run(std::optional<Head> only) {
+Task<> OfferCleaner::run(std::optional<Head> only) {
   const Duration round_time = only ? kAgentsRound : kManagersRound;
   until_next_ = round_time;
   for (uint64_t round = 1;; ++round) {
@@ -37,7 +37,7 @@ Task<> Janitor::run(std::optional<Head> only) {
   }
 }
 
-Task<> Janitor::tend(Head head) {
+Task<> OfferCleaner::tend(Head head) {
   const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
   if (!inbox) co_return;
   BlockCount listed = 0;
@@ -57,7 +57,7 @@ Task<> Janitor::tend(Head head) {
   }
 }
 
-Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
+Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
   const OfferStage stage = offer.state.stage();
   if (stage == OfferStage::kWriting || stage == OfferStage::kTaken) {
     Sighting& sighting = unfinished_[offer.index];
@@ -80,7 +80,7 @@ Task<bool> Janitor::is_spent(const Inbox& inbox, const Offer& offer) {
   co_return held == 0U;
 }
 
-Task<bool> Janitor::may_be_live_slot(Owner party) {
+Task<bool> OfferCleaner::may_be_live_slot(Owner party) {
   if (party.state() != BlockState::kOwned) co_return false;
   std::vector<Range> ranges;
   ranges.push_back({layout_.heads.at(raw(party.head())), sizeof(Tenancy<Incarnation>)});
@@ -95,7 +95,7 @@ Task<bool> Janitor::may_be_live_slot(Owner party) {
 
 // The table is read before the records. A word's record is written before the word, so one that no record
 // lists afterwards has lost it.
-Task<> Janitor::free_orphans(Head head, Incarnation incarnation) {
+Task<> OfferCleaner::free_orphans(Head head, Incarnation incarnation) {
   std::map<Block, Word> orphans;
   const control::StretchVisitor collect = [&](const control::TableStretch& words) {
     for (size_t index = 0; index < words.size(); ++index) {

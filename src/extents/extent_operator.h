@@ -17,9 +17,9 @@ inline void extend(std::vector<BlockRange>& ranges, PoolBlock block) {
 }
 
 // Tasks throw tenure::Error and std::invalid_argument. They may wait for ever, so give each a deadline.
-class Desk {
+class ExtentOperator {
  public:
-  Desk(Runtime& runtime, control::Operator& pool, size_t devices, const Key& managers_key)
+  ExtentOperator(Runtime& runtime, control::Operator& pool, size_t devices, const Key& managers_key)
       : runtime_(runtime), pool_(pool), devices_(devices), key_(managers_key) {}
 
   Task<Extent> add(Head head, AddOrder order);
