@@ -19,7 +19,7 @@ set(TENURE_SANITIZE "" CACHE STRING "A value for -fsanitize=")
 
 include(cmake/Components.cmake)
 
-file(GLOB components CONFIGURE_DEPENDS src/*/CMakeLists.txt python/CMakeLists.txt)
+file(GLOB components CONFIGURE_DEPENDS src/*/*/CMakeLists.txt bench/CMakeLists.txt python/CMakeLists.txt)
 if(TENURE_TESTS)
   file(GLOB suites CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 endif()

@@ -20,7 +20,7 @@ The log must hold every access, and one thread drains it. Two costs pull against
 | callers | State for each caller; owners as 2-bit codes; field widths in a 16-bit form, so as not to branch on them |
 | lz4, zstd | Level 1, over blocks of 256 KiB |
 
-The first three are in [`log-encoding/encodings.cc`](log-encoding/encodings.cc). Callers is `src/log/codec.cc`,
+The first three are in [`log-encoding/encodings.cc`](log-encoding/encodings.cc). Callers is `src/device/log/codec.cc`,
 which that program calls "chosen". It checks that each gives the records back, and resets each at every 256 KiB
 page, as the writer must so that a reader can start anywhere.
 

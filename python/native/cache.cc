@@ -9,7 +9,7 @@
 #include <atomic>
 
 #include "binding.h"
-#include "cache/keeper.h"
+#include "client/cache/keeper.h"
 
 namespace tenure::python {
 namespace {

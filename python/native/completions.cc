@@ -6,9 +6,9 @@
 #include <unordered_map>
 
 #include "binding.h"
+#include "core/protocol/wire.h"
 #include "many.h"
 #include "pollable_queue.h"
-#include "protocol/wire.h"
 
 namespace tenure::python {
 namespace {

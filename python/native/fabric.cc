@@ -6,8 +6,8 @@
 
 #include <mutex>
 
-#include "base/units.h"
 #include "binding.h"
+#include "core/base/units.h"
 
 namespace tenure::python {
 namespace {

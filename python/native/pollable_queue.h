@@ -8,7 +8,7 @@
 #include <mutex>
 #include <optional>
 
-#include "base/system.h"
+#include "core/base/system.h"
 
 namespace tenure::python {
 

@@ -2,8 +2,8 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "binding.h"
+#include "core/protocol/wire.h"
 #include "many.h"
-#include "protocol/wire.h"
 
 namespace tenure::python {
 namespace {

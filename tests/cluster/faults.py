@@ -99,7 +99,7 @@ def claim_when_free(worker, blocks, contiguous=False):
 
 
 class Cuts:
-    """The switches of `tenure pool --cuts`, as src/net/cuts.h lays them out. Make it before start()."""
+    """The switches of `tenure pool --cuts`, as src/core/net/cuts.h lays them out. Make it before start()."""
 
     FIRST = (("device", 0), ("manager", 16), ("host", 24), ("agent", 1048))
 

@@ -12,7 +12,7 @@ MASK = 2**64 - 1
 AGENT, WORKER = 2, 3
 CAS, OPEN_SLOT = 3, 6
 RINGS = 12288
-TABLE = 0x100EAD000  # its address on a 4 GiB device (src/protocol/layout.h)
+TABLE = 0x100EAD000  # its address on a 4 GiB device (src/core/protocol/layout.h)
 
 
 def siphash(key, data):

@@ -13,7 +13,7 @@ from harness import BLOCK, BUILD, ROOT, Daemon, run, wait_until
 from monitoring import HOSTILE, address, beside, get, get_json, leak, wait_ready
 from tenure.cache import Cache
 
-RULES = ROOT / "src/monitor/alerts.yml"
+RULES = ROOT / "src/daemons/monitor/alerts.yml"
 DASHBOARD = RULES.with_name("dashboard.json")
 SECTIONS = ("device", "manager", "host")
 

@@ -7,8 +7,8 @@
 #include <random>
 #include <thread>
 
-#include "library/shared_loop.h"
-#include "net/cuts.h"
+#include "client/library/shared_loop.h"
+#include "core/net/cuts.h"
 #include "tenure/tenure.h"
 
 namespace tenure {

@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "extents/extent_operator.h"
+#include "control/extents/extent_operator.h"
 #include "manager_host.h"
 
 namespace tenure::sim {

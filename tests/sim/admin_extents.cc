@@ -1,6 +1,6 @@
 // The operator's extents. Workers judge what they accept, and the census whatever is left behind.
 #include "admin.h"
-#include "control/within.h"
+#include "control/pool/within.h"
 
 namespace tenure::sim {
 namespace {

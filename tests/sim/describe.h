@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "protocol/layout.h"
-#include "runtime/runtime.h"
+#include "core/protocol/layout.h"
+#include "core/runtime/runtime.h"
 
 namespace tenure::sim {
 

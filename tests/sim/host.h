@@ -2,7 +2,7 @@
 // boot clears, a socket between them, and a supervisor that starts whatever has died.
 #pragma once
 
-#include "agent/agent.h"
+#include "daemons/agent/agent.h"
 #include "user.h"
 
 namespace tenure::sim {

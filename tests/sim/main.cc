@@ -9,7 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "base/system.h"
+#include "core/base/system.h"
 #include "scenario.h"
 
 namespace tenure::sim {

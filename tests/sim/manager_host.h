@@ -1,7 +1,7 @@
 // A machine with the real manager, its disk, and a supervisor that starts it again.
 #pragma once
 
-#include "manager/manager.h"
+#include "daemons/manager/manager.h"
 #include "world.h"
 
 namespace tenure::sim {

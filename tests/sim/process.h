@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "runtime/runtime.h"
+#include "core/runtime/runtime.h"
 #include "scheduler.h"
 
 namespace tenure::sim {

@@ -10,8 +10,8 @@
 #include <string>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/units.h"
+#include "core/base/bytes.h"
+#include "core/base/units.h"
 
 namespace tenure::sim {
 

@@ -1,10 +1,10 @@
 // A real device, with what its server and its machine would give it: memory, a clock, keys and a log.
 #pragma once
 
-#include "audit/checker.h"
-#include "base/system.h"
-#include "control/site.h"
-#include "device/device.h"
+#include "control/pool/site.h"
+#include "core/base/system.h"
+#include "device/memory/device.h"
+#include "tools/audit/checker.h"
 #include "witness.h"
 
 namespace tenure::sim {

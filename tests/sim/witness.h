@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "alibis.h"
-#include "protocol/layout.h"
+#include "core/protocol/layout.h"
 
 namespace tenure::sim {
 

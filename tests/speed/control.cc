@@ -7,11 +7,11 @@
 
 #include <algorithm>
 
-#include "agent/agent.h"
-#include "base/temp_folder.h"
-#include "cluster/process.h"
-#include "control/operator.h"
-#include "net/loop.h"
+#include "control/pool/operator.h"
+#include "core/base/temp_folder.h"
+#include "core/config/process.h"
+#include "core/net/loop.h"
+#include "daemons/agent/agent.h"
 
 namespace tenure {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "device/testing.h"
+#include "device/memory/testing.h"
 
 namespace tenure::device {
 namespace {

@@ -5,9 +5,9 @@
 
 #include <ctime>
 
-#include "audit/audit.h"
-#include "log/testing.h"
-#include "log/writer.h"
+#include "device/log/testing.h"
+#include "device/log/writer.h"
+#include "tools/audit/audit.h"
 
 namespace tenure::log {
 namespace {

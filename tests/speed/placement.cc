@@ -5,8 +5,8 @@
 #include <fmt/core.h>
 
 #include "bench/demand.h"
-#include "control/testing.h"
-#include "worker/claimer.h"
+#include "client/worker/claimer.h"
+#include "control/pool/testing.h"
 
 namespace tenure::worker {
 namespace {

@@ -1,0 +1,59 @@
+// The fences of a run, gathered from the devices' head records and judged against the faults.
+#pragma once
+
+#include <tuple>
+
+#include "bench/plan.h"
+#include "bench/results.h"
+#include "control/pool/read.h"
+
+namespace tenure::bench {
+
+inline constexpr Duration kReclaimLimit = 10s;
+
+// An injection as it really fell.
+struct PastInjection {
+  Injection injection;
+  Instant from;
+  Instant until = Instant::max();  // of a device: until it answered again
+};
+
+// The devices are on this machine, so their clocks differ from ours by a constant.
+Instant local_time(DeviceTime time);
+
+class FenceLog {
+ public:
+  // `asked` is when the records were asked for.
+  void observe(DeviceIndex device, const control::Heads& heads, Instant asked);
+  void wipe(DeviceIndex device, Instant time);
+
+  // Tells the lives that were fenced.
+  void mark(const HolderLedger& ledger) const;
+  bool all_swept() const;
+  std::vector<HostFence> judge(std::span<const PastInjection> strikes) const;
+
+ private:
+  struct Fenced {
+    DeviceIndex device{};
+    Head head{};
+    Incarnation incarnation{};
+    HeadRecord record{};
+    Instant at;
+    Instant unfenced_at;  // the reading before
+    std::optional<Instant> swept_at;
+  };
+
+  // One life of a device's memory.
+  struct Memory {
+    std::map<Head, std::vector<size_t>> fences;  // places in fences_, oldest first
+    Instant read_at;
+    std::optional<Instant> wiped_at;
+  };
+
+  void mark(Life& life) const;
+
+  std::vector<Fenced> fences_;
+  std::vector<std::vector<Memory>> memories_{kMaxDevices, std::vector<Memory>(1)};  // by device and wipes
+};
+
+}  // namespace tenure::bench

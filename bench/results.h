@@ -1,0 +1,77 @@
+// What a run found, in a form that can be added to other machines' findings.
+#pragma once
+
+#include "bench/ledger.h"
+#include "bench/processes.h"
+#include "core/protocol/records.h"
+
+namespace tenure::bench {
+
+struct PhaseResult {
+  PhaseTally tally;
+  std::vector<KindTally> kinds;
+  double worst_host_p99_us = 0;
+  BlockCount held_at_end = 0;
+  Usage cpu_nanoseconds;
+  std::vector<BlockCount> held_by_host;  // at the end; only from a run on one machine
+
+  PhaseResult& operator+=(const PhaseResult& other);
+};
+
+// One fence of one host, over all the devices.
+struct HostFence {
+  Head head{};
+  FenceCause cause{};
+  BlockCount blocks = 0;
+  bool healthy = false;  // no fault explains it
+  std::optional<Duration> fault_to_fence;
+  std::optional<Duration> fence_to_free;  // none if that never came
+  bool overdue = false;
+};
+
+struct AuditResult {
+  uint64_t records = 0;
+  uint64_t rejections = 0;
+  uint64_t violations = 0;
+  bool whole = true;  // it saw every record that reached a log
+};
+
+struct Sample {
+  double seconds = 0;
+  Usage private_bytes;
+  uint64_t pool_bytes = 0;  // the devices' memory
+  uint64_t disk_bytes = 0;  // their logs
+};
+
+// The blocks in all workers' reserves, sampled every few milliseconds.
+struct ReserveUse {
+  void add(BlockCount blocks) {
+    ++samples;
+    sum += blocks;
+    peak = std::max(peak, blocks);
+  }
+  uint64_t samples = 0;
+  BlockCount sum = 0;
+  BlockCount peak = 0;
+};
+
+struct Results {
+  std::vector<PhaseResult> phases;
+  std::vector<Histogram> seconds;  // claims, by the second in which they were due
+  double worst_host_p99_us = 0;    // over the whole run
+  Counts<Check> checks;
+  Breaches breaches;
+  BlockCount leaked_blocks = 0;
+  bool room_judged = true;
+  std::vector<HostFence> fences;
+  std::optional<AuditResult> audit;
+  std::vector<Sample> samples;
+  std::optional<ReserveUse> reserves;
+  std::vector<std::string> problems;  // anything else that fails the run, and the audit's own words
+
+  uint64_t violations() const;
+  uint64_t healthy_hosts_fenced() const;
+  bool promises_held() const;
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,108 @@
+// What a workload file says. docs/workloads.md describes the format.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "core/base/units.h"
+
+namespace tenure::bench {
+
+enum class Victim : uint8_t { kOldest, kNewest, kRandom };
+enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict, kWait };
+
+struct Kind {
+  std::string name;
+  double calls = 1;
+  double space = 1;
+  uint32_t min_blocks = 1;
+  uint32_t max_blocks = 1;
+  bool contiguous = false;
+  Victim release = Victim::kRandom;
+  double pinned = 0;
+  uint32_t touch = 64;  // bytes
+  double touch_share = 0;
+  bool touches_all = false;  // every block, and not only the first and the last
+  bool read_back = true;
+  WhenRefused when_refused = WhenRefused::kGiveUp;
+  bool answers_requests = false;
+};
+
+inline constexpr double kClosedLoop = -1;
+
+struct Phase {
+  std::string name;
+  double seconds = 0;
+  double rate = kClosedLoop;
+  uint32_t depth = 1;
+  double fill = 0;
+  double swing = 0;
+  uint32_t burst = 1;
+  bool reshuffle = false;
+  uint32_t streaming_hosts = 0;  // the last heads, which also store whole blocks without pause
+  uint32_t absent_hosts = 0;     // the last heads, which make no calls and want no blocks
+};
+
+enum class Action : uint8_t { kKill, kPause, kCut, kFence, kWipe };
+enum class Party : uint8_t { kHost, kAgent, kWorker, kManager, kDevice };
+
+struct Fault {
+  double at = 0;
+  Action action{};
+  Party target{};
+  uint32_t count = 1;
+  bool busiest = false;
+  double seconds = 0;
+  double every = 0;
+};
+
+struct TraceRequest {
+  double at = 0;  // seconds from the start
+  std::vector<uint64_t> ids;
+};
+
+// A trace is a workload of one kind and one phase, whose calls come from `requests`.
+struct Workload {
+  std::string name;
+  uint64_t seed = 1;
+  BlockCount blocks = 0;
+  uint32_t devices = 1;
+  uint32_t managers = 2;
+  std::string latency = "switched";
+  uint32_t hosts = 1;
+  uint32_t workers_per_host = 1;
+  double skew = 0;
+  bool refill = false;  // a worker that restarts claims up to its targets as fast as it can
+  std::vector<Kind> kinds;
+  std::vector<Phase> phases;
+  std::vector<Fault> faults;
+  bool replays = false;
+  std::vector<std::vector<TraceRequest>> requests;  // by worker, each in order of time
+
+  uint32_t workers() const { return hosts * workers_per_host; }
+  Head head_of(uint32_t worker) const { return static_cast<Head>(worker / workers_per_host); }
+  // For a target with no agent to give it one.
+  Slot slot_of(uint32_t worker) const { return static_cast<Slot>(worker % workers_per_host); }
+  uint32_t count_of(Party party) const;
+  double seconds() const;
+  bool streams(const Phase& phase, Head head) const { return raw(head) + phase.streaming_hosts >= hosts; }
+};
+
+// Errors name the file and the line.
+Workload load_workload(const std::filesystem::path& file);
+
+// Of a trace: how many ids each worker may cache.
+size_t ids_per_worker(const Workload& workload);
+
+std::string_view name_of(Action action);
+std::string_view name_of(Party party);
+
+inline Duration from_seconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }
+inline Instant now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace tenure::bench

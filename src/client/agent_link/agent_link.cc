@@ -1,0 +1,119 @@
+#include "client/agent_link/agent_link.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "client/agent_link/messages.h"
+#include "client/agent_link/stand_in.h"
+#include "core/net/socket.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kRetry = 20ms;
+constexpr Duration kRetryIfRefused = 100ms;
+
+}  // namespace
+
+struct AgentLink::Parts {
+  void connect();
+  void join();
+  void receive();
+  void take_lock(Letter& letter);
+  void hang_up(const std::string& why, bool lasting);
+
+  net::Loop& loop;
+  const std::filesystem::path path;
+  const std::string name;
+  const Events events;
+  const pid_t process = getpid();
+
+  std::unique_ptr<StandIn> stand_in = std::make_unique<StandIn>(loop);
+  Fd socket;
+  std::unique_ptr<net::Loop::Watch> watch;
+  Runtime::Timer retry;
+  uint64_t use = 0;
+  Fd lock;  // closed before the socket, since the agent looks at the lock when the socket closes
+};
+
+void AgentLink::Parts::connect() {
+  try {
+    socket = net::connect_unix(path);
+  } catch (const std::system_error& error) {
+    const bool is_ours = error.code() == std::errc::too_many_files_open ||
+                         error.code() == std::errc::too_many_files_open_in_system;
+    return hang_up(is_ours ? error.what() : fmt::format("{}; is `tenure agent` running?", error.what()),
+                   false);
+  }
+  watch = loop.watch(socket.get(), [this] { receive(); });
+  join();
+}
+
+// If it cannot be sent, the socket is about to report a hang-up.
+void AgentLink::Parts::join() {
+  post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}});
+}
+
+// The agent does not know the last use, if there was one, so its lock must not keep anything alive.
+void AgentLink::Parts::take_lock(Letter& letter) {
+  // The kernel drops a descriptor that this process has no room for.
+  if (!letter.passed)
+    return hang_up("this process has too many open files to take one from the agent", false);
+  use = letter.fields.at("use");
+  lock = std::move(letter.passed);
+  struct flock whole {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  if (fcntl(lock.get(), F_SETLK, &whole) < 0) {
+    return hang_up("cannot lock the file from the agent: " + std::generic_category().message(errno), false);
+  }
+  join();
+}
+
+void AgentLink::Parts::receive() {
+  std::optional<Letter> letter = collect(socket);
+  if (!letter) return;
+  const Json& fields = letter->fields;
+  try {
+    if (letter->type.empty()) {
+      hang_up(fmt::format("the agent at {} has gone; is `tenure agent` running?", path.string()), false);
+    } else if (letter->type == "refused") {
+      hang_up(fields.at("why"), fields.at("lasting"));
+    } else if (letter->type == "lock") {
+      take_lock(*letter);
+    } else if (letter->type == "grant") {
+      const Grant grant = decode_grant(fields);
+      stand_in->update(grant);
+      events.granted(grant);
+    } else if (letter->type == "ring" && events.rung) {
+      events.rung(fields.at("device"));
+    } else if (letter->type == "ask") {
+      post(socket, "answer",
+           {{"id", fields.at("id")}, {"answer", events.asked ? events.asked(fields.at("topic")) : Json()}});
+    }
+  } catch (const Json::exception& error) {
+    hang_up(fmt::format("cannot understand the agent ({}); upgrade this library", error.what()), true);
+  }
+}
+
+void AgentLink::Parts::hang_up(const std::string& why, bool lasting) {
+  watch.reset();
+  socket = {};
+  retry = loop.after(lasting ? kRetryIfRefused : kRetry, [this] { connect(); });
+  if (events.failed) events.failed(why, lasting);
+}
+
+AgentLink::AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events)
+    : parts_(new Parts{loop, std::move(socket), std::move(worker_name), std::move(events)}) {
+  parts_->retry = loop.after(0s, [parts = parts_.get()] { parts->connect(); });
+}
+
+// A forked child shares the parent's epoll set, so it must not take the sockets out of it.
+AgentLink::~AgentLink() {
+  if (getpid() == parts_->process) return;
+  std::ignore = parts_->watch.release();
+  std::ignore = parts_->stand_in.release();
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,32 @@
+// A worker's end of the agent's socket. It joins, shows the agent that this process lives, and takes up the
+// same slot again when the agent restarts. Destroying it gives the slot up.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+
+#include "core/net/loop.h"
+#include "core/protocol/grant.h"
+
+namespace tenure::agent {
+
+class AgentLink {
+ public:
+  struct Events {
+    std::function<void(const Grant&)> granted;
+    std::function<void(DeviceIndex)> rung;  // there may be offers or release requests on that device
+    // The agent is not there, or refuses (`lasting`: as with 32 workers already). The link keeps trying.
+    std::function<void(const std::string& why, bool lasting)> failed;
+    // The agent asks on an operator's behalf: "metrics" or "holdings".
+    std::function<nlohmann::json(const std::string& topic)> asked;
+  };
+
+  AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events);
+  ~AgentLink();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,102 @@
+#include "client/agent_link/messages.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "core/net/socket.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr std::string_view kEnclosed = R"({"v":1,"type":"enclosed"})";
+constexpr off_t kMaxEnclosedBytes = 256 << 20;
+constexpr int kMaxDepth = 32;  // copying and printing JSON recurse
+
+std::string read_enclosure(const Fd& file) {
+  struct stat facts {};
+  if (fstat(file.get(), &facts) < 0 || !S_ISREG(facts.st_mode) || facts.st_size > kMaxEnclosedBytes) {
+    return {};
+  }
+  std::string text(facts.st_size, '\0');
+  return pread(file.get(), text.data(), text.size(), 0) == facts.st_size ? text : std::string();
+}
+
+}  // namespace
+
+bool post(const Fd& socket, std::string_view type, Json fields, const Fd& passed) {
+  fields["v"] = kMessageVersion;
+  fields["type"] = type;
+  const std::string text = dump(fields);
+  if (text.size() <= net::kMaxMessageBytes / 4) return net::send_message(socket, text, passed);
+  const Fd file(memfd_create("tenure-message", MFD_CLOEXEC));
+  return write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+         net::send_message(socket, kEnclosed, file);
+}
+
+std::optional<Letter> collect(const Fd& socket) {
+  std::optional<net::Message> message = net::receive_message(socket);
+  if (!message) return std::nullopt;
+  if (message->text == kEnclosed) message->text = read_enclosure(message->passed);
+  try {
+    Json fields =
+        Json::parse(message->text, [](int depth, Json::parse_event_t, Json&) { return depth < kMaxDepth; });
+    return Letter{fields.at("type"), fields.at("v"), std::move(fields), std::move(message->passed)};
+  } catch (const Json::exception&) {
+    return Letter{};
+  }
+}
+
+Json encode_grant(const Grant& grant) {
+  Json devices = Json::array();
+  for (const Ticket& ticket : grant.devices) {
+    Json& device = devices.emplace_back(Json{{"address", ticket.endpoint.address},
+                                             {"ring_socket", ticket.endpoint.ring_socket},
+                                             {"first_block", ticket.first_block},
+                                             {"blocks", ticket.blocks},
+                                             {"obstacle", ticket.obstacle},
+                                             {"cause", ticket.cause},
+                                             {"removed", ticket.removed}});
+    if (!ticket.credential) continue;
+    const Identity& identity = ticket.credential->identity;
+    device["credential"] = {{"device", identity.device},
+                            {"incarnation", identity.incarnation},
+                            {"epoch", identity.epoch},
+                            {"key_generation", identity.key_generation},
+                            {"key", ticket.credential->key}};
+  }
+  return {{"head", grant.head},
+          {"slot", grant.slot},
+          {"hosts", grant.hosts},
+          {"devices", std::move(devices)},
+          {"agent_stops", grant.agent_stops}};
+}
+
+Grant decode_grant(const Json& fields) {
+  Grant grant{fields.at("head"), fields.at("slot"), fields.at("hosts")};
+  grant.agent_stops = fields.value("agent_stops", false);
+  for (const Json& device : fields.at("devices")) {
+    Ticket ticket{.endpoint = {device.at("address"), device.at("ring_socket")},
+                  .first_block = device.at("first_block"),
+                  .blocks = device.at("blocks"),
+                  .obstacle = device.at("obstacle"),
+                  .cause = device.at("cause"),
+                  .removed = device.value("removed", false)};
+    if (device.contains("credential")) {
+      const Json& credential = device.at("credential");
+      ticket.credential = Credential{{.device = credential.at("device"),
+                                      .incarnation = credential.at("incarnation"),
+                                      .epoch = credential.at("epoch"),
+                                      .key_generation = credential.at("key_generation"),
+                                      .head = grant.head,
+                                      .role = Role::kWorker,
+                                      .slot = grant.slot,
+                                      .device_index = static_cast<DeviceIndex>(grant.devices.size())},
+                                     credential.at("key").get<Key>()};
+    }
+    grant.devices.push_back(std::move(ticket));
+  }
+  return grant;
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,44 @@
+#include "client/agent_link/stand_in.h"
+
+#include "core/protocol/layout.h"
+
+namespace tenure::agent {
+namespace {
+
+// Two adjacent words of a HeadRecord.
+struct Heartbeat {
+  uint64_t beat = 0;
+  DeviceTime grace_until;
+};
+static_assert(offsetof(HeadRecord, grace_until) - offsetof(HeadRecord, beat) ==
+              offsetof(Heartbeat, grace_until));
+
+}  // namespace
+
+void StandIn::update(const Grant& grant) {
+  for (size_t device = 0; device < grant.devices.size(); ++device) {
+    if (grant.devices[device].credential) tickets_[device] = grant.devices[device];
+    if (grant.devices[device].removed) tickets_.erase(device);
+  }
+  beats_.clear();
+  if (!grant.agent_stops) return;
+  for (const auto& [device, ticket] : tickets_) beats_.push_back(beat(ticket).in_background());
+}
+
+// The beat is random, because several workers store it. The grace is dated by the device's last reply, so it
+// may be over already after a stall; the beat is what counts then.
+Task<> StandIn::beat(Ticket ticket) {
+  const Credential credential = ticket.credential.value();  // NOLINT(bugprone-unchecked-optional-access)
+  Channel channel(runtime_, ticket.endpoint, credential.for_purpose(Purpose::kWatch));
+  const Address address =
+      Layout(ticket.blocks).heads.at(raw(credential.identity.head)) + offsetof(HeadRecord, beat);
+  for (const Instant end = runtime_.now() + kGrace - kGraceStep; runtime_.now() < end;) {
+    const Heartbeat heartbeat{runtime_.random(), channel.device_time() + kGraceStep};
+    const size_t known = channel.device_time() == DeviceTime() ? sizeof heartbeat.beat : sizeof heartbeat;
+    const Reply reply = co_await channel.store(address, bytes_of(heartbeat).first(known));
+    if (reply.status == Status::kFenced || reply.status == Status::kWrongDevice) co_return;
+    co_await sleep(runtime_, kBeatInterval);
+  }
+}
+
+}  // namespace tenure::agent

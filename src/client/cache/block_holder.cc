@@ -1,0 +1,153 @@
+#include "client/cache/block_holder.h"
+
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+namespace tenure::cache {
+namespace {
+
+// While the cache grows quickly, it takes its blocks from a reserve, so that no set waits for a claim.
+constexpr BlockCount kReserveBlocks = 64;
+constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
+constexpr Duration kProbeTimeout = 1s;
+// For each give and each accept. A device that is silent for longer loses its values.
+constexpr Duration kHandOverTimeout = 3s;
+
+}  // namespace
+
+BlockHolder::BlockHolder(Worker& worker, const Index& index) : worker_(worker), index_(index) { tend(); }
+
+void BlockHolder::tend() {
+  if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
+
+  fair_share_ = std::max<BlockCount>(1, worker_.pool_blocks() / worker_.pool_hosts());
+}
+
+void BlockHolder::set_patience(Duration patience, bool await_releases) {
+  patience_ = patience;
+  await_releases_ = await_releases;
+}
+
+Permit BlockHolder::hold(BlockId id, HeldBlock block) {
+  const Permit permit = block.claim->permit(block.place);
+  held_.emplace(id, std::move(block));
+  by_era_[Era{permit.era}].insert(id);
+  return permit;
+}
+
+std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
+  if (!claims_fail_) {
+    try {
+      // A reserve keeps itself full, so it is given up before that would take the cache past its limit.
+      ++claims_this_tick_;
+      if (room <= 2 * kReserveBlocks) {
+        reserve_.reset();
+      } else if (!reserve_ && claims_this_tick_ > kClaimsBeforeReserve) {
+        reserve_ = worker_.reserve(kReserveBlocks, 0s);
+      }
+      return hold(id, {std::make_shared<Claim>(reserve_ ? reserve_->take(1, patience_)
+                                                        : worker_.claim({}, patience_))});
+    } catch (const Error& error) {
+      spdlog::info("cannot grow past {} blocks: {}", held_.size(), error.what());
+    }
+  }
+  claims_fail_ = wishes_to_grow_ = true;
+  return std::nullopt;
+}
+
+void BlockHolder::release(std::span<const BlockId> ids) {
+  reserve_.reset();
+  std::map<std::shared_ptr<Claim>, std::vector<uint64_t>> by_claim;
+  for (const BlockId id : ids) {
+    const HeldBlock block = std::move(held_.extract(id).mapped());
+    const Permit permit = block.claim->permit(block.place);
+    by_claim[block.claim].push_back(permit.block);
+    const auto era = by_era_.find(Era{permit.era});
+    era->second.erase(id);
+    if (era->second.empty()) by_era_.erase(era);
+  }
+  for (const auto& [claim, blocks] : by_claim) {
+    try {
+      await_releases_ ? static_cast<void>(claim->release_blocks(blocks, patience_))
+                      : claim->release_blocks_async(blocks, [](const Result<uint64_t>&) {});
+    } catch (const Error&) {
+      await_releases_ = false;  // it goes on in the background
+    }
+  }
+}
+
+std::vector<Era> BlockHolder::eras() const {
+  std::vector<Era> eras;
+  for (const auto& [era, ids] : by_era_) eras.push_back(era);
+  return eras;
+}
+
+void BlockHolder::probe(Era era, Callback<> done) {
+  const HeldBlock& block = held_.at(*by_era_.at(era).begin());
+  const auto byte = std::make_shared<std::byte>();
+  block.claim->read_async(
+      block.place * kBlockBytes, {byte.get(), 1},
+      [byte, done = std::move(done)](Result<> result) { done(std::move(result)); }, kProbeTimeout);
+}
+
+std::string BlockHolder::tag() const { return fmt::format("tenure-cache-{:016x}", index_.header().id); }
+
+// In groups that can each be joined into one claim, since a host's inbox holds few offers.
+std::vector<std::vector<Claim>> BlockHolder::take_claims() {
+  std::vector<std::vector<Claim>> groups;
+  for (const auto& [era, ids] : by_era_) {
+    BlockCount blocks = kMaxClaimBlocks;
+    for (const BlockId id : ids) {
+      Claim& claim = *held_.at(id).claim;
+      if (claim.block_count() == 0) continue;  // it was taken with an earlier block
+      blocks += claim.block_count();
+      if (blocks > kMaxClaimBlocks) {
+        groups.emplace_back();
+        blocks = claim.block_count();
+      }
+      groups.back().push_back(std::move(claim));
+    }
+  }
+  return groups;
+}
+
+bool BlockHolder::hand_over() {
+  std::vector<std::vector<Claim>> groups = take_claims();
+  index_.header().offers = groups.size();  // first, since a give ends the permits that gets would use
+  uint32_t offers = 0;
+  for (std::vector<Claim>& group : groups) {
+    try {
+      Claim joined = worker_.join(group);
+      joined.give(worker_.head(), tag(), kHandOverTimeout);
+      spdlog::info("left {} blocks to the next keeper", joined.block_count());
+      ++offers;
+    } catch (const Error& error) {
+      spdlog::warn("cannot leave some blocks to the next keeper: {}", error.what());
+    }
+  }
+  if (offers > 0) index_.header().offers = offers;
+  return offers > 0;
+}
+
+std::map<BlockId, Permit> BlockHolder::take_over() {
+  std::map<std::pair<Era, PoolBlock>, BlockId> ids;
+  for (BlockId id{}; raw(id) < index_.header().blocks_used; id = id + 1) {
+    if (index_.permit(id).word != 0) ids[{index_.permit(id).era, index_.permit(id).block}] = id;
+  }
+  std::map<BlockId, Permit> permits;
+  try {
+    for (uint32_t left = index_.header().offers; left > 0; --left) {
+      const auto claim = std::make_shared<Claim>(worker_.accept({.tag = tag()}, kHandOverTimeout));
+      for (uint32_t place = 0; place < claim->block_count(); ++place) {
+        const Permit permit = claim->permit(place);
+        const BlockId id = ids.at({Era{permit.era}, permit.block});
+        permits[id] = hold(id, {claim, place});
+      }
+    }
+  } catch (const Error& error) {
+    spdlog::warn("some of the last keeper's blocks are lost: {}", error.what());
+  }
+  return permits;
+}
+
+}  // namespace tenure::cache

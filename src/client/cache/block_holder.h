@@ -1,0 +1,61 @@
+// The keeper's claims: taking and releasing blocks, and passing them all to the next keeper.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "client/cache/store.h"
+
+namespace tenure::cache {
+
+class BlockHolder final : public BlockSupply {
+ public:
+  BlockHolder(Worker& worker, const Index& index);
+
+  std::optional<Permit> claim(BlockId id, BlockCount room) override;
+  void release(std::span<const BlockId> ids) override;
+  BlockCount fair_share() const override { return fair_share_; }
+
+  // How long a claim may take, and whether a release is waited for as long.
+  void set_patience(Duration patience, bool await_releases);
+  // After a claim has failed, no user waits for another. The caller tries in the background while this is
+  // true.
+  bool take_wish_to_grow() { return std::exchange(wishes_to_grow_, false); }
+  void claims_work_again() { claims_fail_ = false; }
+  // To be called a few times a second.
+  void tend();
+
+  std::vector<Era> eras() const;
+  uint64_t claim_id(BlockId id) const { return held_.at(id).claim->id(); }
+  // Reads one byte from the device, which is the only way in which a worker learns of a fence.
+  void probe(Era era, Callback<> done);
+
+  // Offers every block to this host, and notes in the index how many offers that took.
+  // False if it could offer none.
+  bool hand_over();
+  // Accepts what the last keeper offered. Returns the blocks that came back.
+  std::map<BlockId, Permit> take_over();
+
+ private:
+  struct HeldBlock {
+    std::shared_ptr<Claim> claim;
+    uint32_t place = 0;  // in the claim
+  };
+
+  Permit hold(BlockId id, HeldBlock block);
+  std::string tag() const;
+  std::vector<std::vector<Claim>> take_claims();
+
+  Worker& worker_;
+  const Index& index_;
+  absl::btree_map<BlockId, HeldBlock> held_;
+  std::map<Era, absl::btree_set<BlockId>> by_era_;
+  std::optional<Reserve> reserve_;
+  unsigned claims_this_tick_ = 0;
+  BlockCount fair_share_ = 1;
+  Duration patience_{};
+  bool await_releases_ = false;
+  bool claims_fail_ = false;
+  bool wishes_to_grow_ = false;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,62 @@
+#include "client/cache/eviction_order.h"
+
+#include <algorithm>
+
+namespace tenure::cache {
+namespace {
+
+constexpr uint64_t kNever = UINT64_MAX;
+
+}  // namespace
+
+size_t EvictionOrder::most() const { return std::max<size_t>(1024, index_.header().entries_used / 16); }
+
+void EvictionOrder::add(EntryRef ref) {
+  const uint64_t used = index_.entry(ref.id()).used;
+  if (used >= horizon_) return;
+  heap_.push_back({used, ref});
+  std::ranges::push_heap(heap_, std::greater());
+  if (heap_.size() < 2 * most()) return;
+  prune();
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+void EvictionOrder::prune() {
+  const auto first_dropped = heap_.begin() + static_cast<ptrdiff_t>(most());
+  std::ranges::nth_element(heap_, first_dropped);
+  horizon_ = first_dropped->used;
+  heap_.erase(first_dropped, heap_.end());
+}
+
+void EvictionOrder::collect() {
+  horizon_ = kNever;
+  index_.for_each_entry([this](EntryId id, uint64_t word) {
+    const IndexEntry& entry = index_.entry(id);
+    if ((word & state::kStored) == 0 || entry.used >= horizon_ || (space_ && entry.space != *space_)) return;
+    heap_.push_back({entry.used, {id, word}});
+    if (heap_.size() >= 2 * most()) prune();
+  });
+  std::ranges::make_heap(heap_, std::greater());
+}
+
+std::optional<EntryRef> EvictionOrder::take_oldest() {
+  // Readers that never rest could make every candidate young again for ever, so their uses count only so
+  // long.
+  for (size_t passed_over = 0; !heap_.empty() || horizon_ != kNever;) {
+    if (heap_.empty()) {
+      collect();
+      continue;
+    }
+    std::ranges::pop_heap(heap_, std::greater());
+    const UsedValue oldest = heap_.back();
+    heap_.pop_back();
+    const IndexEntry& entry = index_.entry(oldest.ref.id());
+    if (const uint64_t word = entry.state; !oldest.ref.is_current(word) || (word & state::kStored) == 0)
+      continue;
+    if (entry.used == oldest.used || ++passed_over > 4 * most()) return oldest.ref;
+    add(oldest.ref);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,42 @@
+// Finds the least recently used value, of the whole cache or of one namespace.
+//
+// Readers only write the time of a use into the entry, so there is no list to keep in order. Instead one pass
+// over the index collects the oldest sixteenth, and those are handed out until they run out. The order is
+// exact.
+#pragma once
+
+#include <vector>
+
+#include "client/cache/index.h"
+
+namespace tenure::cache {
+
+class EvictionOrder {
+ public:
+  explicit EvictionOrder(const Index& index, std::optional<NamespaceId> space = {})
+      : index_(index), space_(space) {}
+
+  // Must be called for each value that becomes stored.
+  void add(EntryRef ref);
+  // The caller must evict it.
+  std::optional<EntryRef> take_oldest();
+
+ private:
+  struct UsedValue {
+    uint64_t used = 0;
+    EntryRef ref;
+    auto operator<=>(const UsedValue&) const = default;
+  };
+
+  size_t most() const;
+  void collect();
+  // Keeps the oldest candidates only.
+  void prune();
+
+  const Index& index_;
+  const std::optional<NamespaceId> space_;
+  std::vector<UsedValue> heap_;  // oldest on top
+  uint64_t horizon_ = 0;         // every value last used before this time is in the heap
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,80 @@
+#include "client/cache/free_runs.h"
+
+namespace tenure::cache {
+
+ValuePiece FreeRuns::run_at(uint64_t place, uint64_t length) {
+  return {static_cast<BlockId>(place / kBlockBytes), place % kBlockBytes, length};
+}
+
+void FreeRuns::add(BlockId block) {
+  if (raw(block) >= open_.size()) open_.resize(raw(block) + 1);
+  open_[raw(block)] = true;
+  list({block, 0, kBlockBytes});
+}
+
+void FreeRuns::remove(BlockId block) { unlist({block, 0, kBlockBytes}); }
+
+void FreeRuns::set_open(BlockId block, bool open) {
+  if (open_[raw(block)] == open) return;
+  std::vector<ValuePiece> runs;
+  const uint64_t start = raw(block) * kBlockBytes;
+  for (auto run = lengths_.lower_bound(start); run != lengths_.end() && run->first < start + kBlockBytes;
+       ++run) {
+    runs.push_back(run_at(run->first, run->second));
+  }
+  for (const ValuePiece run : runs) unlist(run);
+  open_[raw(block)] = open;
+  for (const ValuePiece run : runs) list(run);
+}
+
+std::optional<ValuePiece> FreeRuns::take(uint64_t wanted, uint64_t least) {
+  if (by_length_.empty()) return std::nullopt;
+  wanted = std::min(wanted, kBlockBytes);
+  const auto fitting = by_length_.lower_bound({BlockId{}, 0, wanted});
+  const ValuePiece run = fitting != by_length_.end() ? *fitting : *by_length_.rbegin();
+  if (run.length() < std::min(wanted, least)) return std::nullopt;
+  const ValuePiece piece = run_at(run.place(), std::min(wanted, run.length()));
+  occupy(piece);
+  return piece;
+}
+
+void FreeRuns::occupy(ValuePiece piece) {
+  const auto [start, length] = *std::prev(lengths_.upper_bound(piece.place()));
+  const uint64_t end = piece.place() + piece.length();
+  unlist(run_at(start, length));
+  if (start < piece.place()) list(run_at(start, piece.place() - start));
+  if (end < start + length) list(run_at(end, start + length - end));
+}
+
+void FreeRuns::give_back(ValuePiece piece) {
+  uint64_t start = piece.place();
+  uint64_t end = start + piece.length();
+  if (const auto after = lengths_.find(end); after != lengths_.end() && end % kBlockBytes != 0) {
+    const ValuePiece run = run_at(end, after->second);
+    end += run.length();
+    unlist(run);
+  }
+  if (const auto after = lengths_.lower_bound(start); after != lengths_.begin() && piece.offset() != 0) {
+    if (const auto [before, length] = *std::prev(after); before + length == start) {
+      start = before;
+      unlist(run_at(before, length));
+    }
+  }
+  list(run_at(start, end - start));
+}
+
+void FreeRuns::list(ValuePiece run) {
+  lengths_[run.place()] = run.length();
+  if (run.length() == kBlockBytes) empty_.insert(run.block());
+  if (!open_[raw(run.block())]) return;
+  by_length_.insert(run);
+  free_bytes_ += run.length();
+}
+
+void FreeRuns::unlist(ValuePiece run) {
+  lengths_.erase(run.place());
+  if (run.length() == kBlockBytes) empty_.erase(run.block());
+  if (by_length_.erase(run) > 0) free_bytes_ -= run.length();
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,45 @@
+// Which bytes of the keeper's blocks are free. A value need not be contiguous: it takes whatever free runs
+// there are, in any blocks. So no size fits badly, and evicting a value makes room for any other of its size.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <vector>
+
+#include "client/cache/layout.h"
+
+namespace tenure::cache {
+
+class FreeRuns {
+ public:
+  // The block is wholly free, and open. REQUIRES: it is new, or was removed.
+  void add(BlockId block);
+  // REQUIRES: the block is empty.
+  void remove(BlockId block);
+  // Nothing is taken from a block that is not open.
+  void set_open(BlockId block, bool open);
+
+  // `wanted` bytes of the shortest run that holds them, or else all of the longest, if that has `least`.
+  std::optional<ValuePiece> take(uint64_t wanted, uint64_t least);
+  // REQUIRES: the piece is free.
+  void occupy(ValuePiece piece);
+  void give_back(ValuePiece piece);
+
+  uint64_t free_bytes() const { return free_bytes_; }  // in open blocks
+  const absl::btree_set<BlockId>& empty_blocks() const { return empty_; }
+
+ private:
+  void list(ValuePiece run);
+  void unlist(ValuePiece run);
+  static ValuePiece run_at(uint64_t place, uint64_t length);
+
+  absl::btree_map<uint64_t, uint32_t> lengths_;  // of all free runs, by place
+  absl::btree_set<ValuePiece> by_length_;        // those in open blocks
+  absl::btree_set<BlockId> empty_;
+  std::vector<bool> open_;
+  uint64_t free_bytes_ = 0;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,237 @@
+#include "client/cache/host_access.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <map>
+
+namespace tenure::cache {
+namespace {
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kJoinTimeout = 3s;
+
+struct Accesses {
+  Mutex mutex;
+  std::map<std::filesystem::path, std::weak_ptr<HostAccess>> by_socket ABSL_GUARDED_BY(mutex);
+};
+
+// Never destroyed, since a Cache may be used until the process ends. A forked child starts with none.
+Accesses* accesses = new Accesses;
+std::atomic<unsigned> forks = 0;
+[[maybe_unused]] const int kWatchingForks = pthread_atfork(nullptr, nullptr, [] {
+  ++forks;
+  accesses = new Accesses;
+});
+
+}  // namespace
+
+std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_socket,
+                                           const CacheOptions& options) {
+  Accesses& all = *accesses;
+  const MutexLock lock(all.mutex);
+  std::shared_ptr<HostAccess> access = all.by_socket[agent_socket].lock();
+  if (!access) {
+    // A forked child leaks it, because its thread and its locks were the parent's.
+    access.reset(new HostAccess(agent_socket, options), [](HostAccess* self) {
+      if (!self->is_inherited()) delete self;
+    });
+    all.by_socket[agent_socket] = access;
+  }
+  return access;
+}
+
+HostAccess::HostAccess(std::filesystem::path agent_socket, CacheOptions options)
+    : agent_socket_(std::move(agent_socket)),
+      options_(std::move(options)),
+      interrupted_([this] { return stopping_ || (options_.interrupted && options_.interrupted()); }),
+      forks_at_birth_(forks) {}
+
+HostAccess::~HostAccess() {
+  {
+    const MutexLock lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_all();
+  if (thread_.joinable()) thread_.join();
+  if (worker_) worker_->close(1s);  // an exit should not wait for a dead device; the agent cleans up
+}
+
+bool HostAccess::is_inherited() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
+
+void HostAccess::join(const CacheOptions& options) {
+  if (options.capacity) {
+    const MutexLock lock(mutex_);
+    capacities_.emplace(options.name_space, *options.capacity);
+    ++capacity_changes_;
+  }
+  bool first = false;
+  std::call_once(first_join_, [&] {
+    first = true;
+    connect(options.timeout);
+    const MutexLock lock(mutex_);
+    joined_ = true;
+    start_thread();
+  });
+  if (first || !options.capacity) return;
+  try {
+    if (std::unique_ptr<KeeperLink> link = borrow_link()) greet(std::move(link), options.timeout);
+  } catch (const std::runtime_error& error) {
+    lose_keeper(error);
+  }
+}
+
+void HostAccess::leave(const CacheOptions& options) {
+  if (!options.capacity) return;
+  const MutexLock lock(mutex_);
+  capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
+  ++capacity_changes_;
+}
+
+void HostAccess::start_thread() {
+  if (thread_.joinable()) return;
+  try {
+    thread_ = std::thread([this] { watch(); });
+  } catch (const std::system_error&) {
+    // The process is at its limit of threads. Every call tries again.
+  }
+}
+
+void HostAccess::watch() {
+  pthread_setname_np(pthread_self(), "tenure-cache");
+  for (Duration pause = kCheckInterval;;) {
+    bool in_order = false;
+    {
+      const MutexLock lock(mutex_);
+      if (!stopping_) mutex_.wait(changed_, Instant::clock::now() + pause);
+      if (stopping_) return;
+      if (anchor_ && anchor_->is_readable()) {
+        anchor_.reset();
+        keeper_answers_ = false;
+        keeper_dead_ = true;
+      }
+      in_order = keeper_answers_ && changes_stated_ == capacity_changes_;
+    }
+    report_counts();
+    if (!in_order) connect(kJoinTimeout);
+    pause = in_order ? kCheckInterval : kRetryInterval;
+  }
+}
+
+void HostAccess::connect(Duration timeout) {
+  try {
+    if (view().worker == nullptr) {
+      auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
+                                                              .name = "cache-user",
+                                                              .timeout = kJoinTimeout,
+                                                              .interrupted = interrupted_}));
+      const MutexLock lock(mutex_);
+      worker_ = std::move(worker);
+    }
+    greet(KeeperLink::starting(agent_socket_, options_.keeper_command, interrupted_), timeout);
+  } catch (const std::exception& error) {
+    lose_keeper(error);
+  }
+}
+
+void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
+  KeeperRequest hello{.verb = Verb::kHello};
+  std::vector<StatedCapacity> stated;
+  uint64_t changes = 0;
+  {
+    const MutexLock lock(mutex_);
+    const std::shared_ptr<const Index> present = index();
+    if (!present) throw NoKeeper("the keeper has no index");
+    keeper_dead_ = false;
+    hello.index = present->header().id;
+    for (const auto& [name_space, bytes] : capacities_) stated.push_back({present->id_of(name_space), bytes});
+    changes = capacity_changes_;
+  }
+  link->ask<CacheStats>(hello, bytes_of_all(stated), timeout, interrupted_);
+  const MutexLock lock(mutex_);
+  if (changes < changes_stated_) return;
+  changes_stated_ = changes;
+  anchor_ = std::move(link);
+  idle_.clear();
+  keeper_answers_ = true;
+  warned_ = false;
+}
+
+void HostAccess::lose_keeper(const std::exception& why) {
+  {
+    const MutexLock lock(mutex_);
+    if (std::exchange(keeper_answers_, false)) changed_.notify_all();
+    keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr;
+    if (std::exchange(warned_, true) || stopping_) return;
+  }
+  if (options_.warn) {
+    options_.warn(
+        fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what()));
+  }
+}
+
+std::shared_ptr<const Index> HostAccess::index() {
+  // Nobody can retire a dead keeper's index if its file was removed.
+  if (index_ && !index_->is_retired() && !keeper_dead_) return index_;
+  index_.reset();
+  index_ = Index::open(beside(agent_socket_, "index"));
+  if (index_) {
+    for (const std::string& name_space : std::exchange(to_clear_, {}))
+      index_->clear(index_->id_of(name_space));
+  }
+  return index_;
+}
+
+HostAccess::IndexAndWorker HostAccess::view() {
+  const MutexLock lock(mutex_);
+  if (joined_) start_thread();
+  return {keeper_dead_ || !worker_ ? nullptr : index_, worker_.get()};
+}
+
+bool HostAccess::erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase) {
+  for (std::shared_ptr<const Index> present; !present || present->is_retired(); erase(*present)) {
+    const MutexLock lock(mutex_);
+    try {
+      present = index();
+    } catch (const std::runtime_error&) {
+      to_clear_.insert(name_space);
+      return false;
+    }
+    if (!present) return false;
+  }
+  return true;
+}
+
+void HostAccess::count_gets(const Index* index, uint64_t hits, uint64_t misses) {
+  if (index != nullptr) index->count_gets(hits, misses);
+  hits_ += hits;
+  misses_ += misses;
+}
+
+void HostAccess::report_counts() {
+  Worker* const worker = view().worker;
+  if (worker == nullptr) return;
+  if (hits_ > 0) worker->count("cache_hits", hits_.exchange(0));
+  if (misses_ > 0) worker->count("cache_misses", misses_.exchange(0));
+}
+
+std::unique_ptr<KeeperLink> HostAccess::borrow_link() {
+  {
+    const MutexLock lock(mutex_);
+    if (!keeper_answers_) return nullptr;
+    if (!idle_.empty()) {
+      std::unique_ptr<KeeperLink> link = std::move(idle_.back());
+      idle_.pop_back();
+      return link;
+    }
+  }
+  return std::make_unique<KeeperLink>(agent_socket_);
+}
+
+void HostAccess::give_back(std::unique_ptr<KeeperLink> link) {
+  const MutexLock lock(mutex_);
+  idle_.push_back(std::move(link));
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,84 @@
+// A process's way to its host's cache: one worker slot, the index, and connections to the keeper. All of the
+// process's caches share it, because a host has only 32 slots.
+//
+// While the slot or the keeper is lacking, a thread keeps trying to get it, and no caller waits.
+#pragma once
+
+#include <set>
+#include <thread>
+
+#include "client/cache/index.h"
+#include "client/cache/keeper_link.h"
+#include "core/base/mutex.h"
+#include "tenure/cache.h"
+
+namespace tenure::cache {
+
+class HostAccess {
+ public:
+  // What a call works with. It has a worker whenever it has an index.
+  struct IndexAndWorker {
+    std::shared_ptr<const Index> index;
+    Worker* worker = nullptr;
+  };
+
+  static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
+                                        const CacheOptions& options);
+  HostAccess(std::filesystem::path agent_socket, CacheOptions options);
+  ~HostAccess();
+
+  // In a forked child nothing else may be called.
+  bool is_inherited() const;
+  // For each Cache. The first one's join waits for a slot and a keeper.
+  void join(const CacheOptions& options);
+  void leave(const CacheOptions& options);
+
+  // It has no index while the keeper is known to be dead, since its values are then being swept.
+  IndexAndWorker view();
+  // Runs `erase` on the host's present index. False if there is none that can be opened.
+  bool erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase);
+  void count_gets(const Index* index, uint64_t hits, uint64_t misses);
+
+  // Null while the keeper is out of reach; it may also throw. Closing a link abandons its unfinished
+  // reservations.
+  std::unique_ptr<KeeperLink> borrow_link();
+  void give_back(std::unique_ptr<KeeperLink> link);
+  void lose_keeper(const std::exception& why);
+  const Interrupted& interrupted() const { return interrupted_; }
+
+ private:
+  std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void watch();
+  void connect(Duration timeout);
+  void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
+  void report_counts();
+
+  const std::filesystem::path agent_socket_;
+  const CacheOptions options_;
+  const Interrupted interrupted_;
+  const unsigned forks_at_birth_;
+  std::once_flag first_join_;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
+  std::atomic<uint64_t> misses_ = 0;
+
+  Mutex mutex_;
+  std::condition_variable changed_;
+  std::thread thread_ ABSL_GUARDED_BY(mutex_);
+  std::unique_ptr<Worker> worker_ ABSL_GUARDED_BY(mutex_);  // set once
+  std::shared_ptr<const Index> index_ ABSL_GUARDED_BY(mutex_);
+  // The capacities stand while this link does.
+  std::unique_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
+  std::multiset<std::pair<std::string, uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);
+  uint64_t capacity_changes_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t changes_stated_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
+  bool joined_ ABSL_GUARDED_BY(mutex_) = false;
+  bool keeper_answers_ ABSL_GUARDED_BY(mutex_) = false;
+  bool keeper_dead_ ABSL_GUARDED_BY(mutex_) = false;
+  bool warned_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,207 @@
+#include "client/cache/index.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sched.h>
+#include <sodium.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+namespace tenure::cache {
+namespace {
+
+using Hash = std::array<uint64_t, 2>;
+
+Hash hash(const void* secret, std::string_view text) {
+  Hash result{};
+  crypto_shorthash_siphashx24(reinterpret_cast<unsigned char*>(result.data()),
+                              reinterpret_cast<const unsigned char*>(text.data()), text.size(),
+                              static_cast<const unsigned char*>(secret));
+  return result;
+}
+
+Fd open_if_there(const std::filesystem::path& path) {
+  Fd file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file && errno != ENOENT) throw_errno("cannot open " + path.string());
+  return file;
+}
+
+uint64_t size_of(const Fd& file) { return checked(lseek(file.get(), 0, SEEK_END), "cannot size the index"); }
+
+}  // namespace
+
+Index::Index(Fd descriptor)
+    : descriptor_(std::move(descriptor)),
+      mapping_(descriptor_, sizeof(IndexFile)),
+      file_(*mapping_.as<IndexFile>()) {
+  madvise(&file_, sizeof file_, MADV_DONTDUMP);  // a core dump would fill every hole
+}
+
+std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
+  Fd file = open_if_there(path);
+  if (!file || size_of(file) < sizeof(IndexPreamble)) return nullptr;
+  const Mapping start(file, sizeof(IndexPreamble));
+  const IndexPreamble& preamble = *start.as<IndexPreamble>();
+  if (preamble.magic != kMagic || preamble.retired != 0) return nullptr;
+  if (preamble.version != kVersion || size_of(file) != sizeof(IndexFile)) {
+    throw OtherVersion(fmt::format("the keeper's index has version {}, and this library reads version {}",
+                                   preamble.version, kVersion));
+  }
+  return std::unique_ptr<Index>(new Index(std::move(file)));
+}
+
+std::unique_ptr<Index> Index::create(const std::filesystem::path& path) {
+  if (const Fd old = open_if_there(path); old && size_of(old) >= sizeof(IndexPreamble)) {
+    Mapping(old, sizeof(IndexPreamble)).as<IndexPreamble>()->retired = 1;
+  }
+  std::filesystem::remove(path);
+  Fd file = open_file(path, O_RDWR | O_CREAT | O_EXCL);
+  checked(ftruncate(file.get(), sizeof(IndexFile)), "cannot size " + path.string());
+  // Otherwise a full file system would end a user with SIGBUS.
+  checked(fallocate(file.get(), 0, 0, offsetof(IndexFile, entries)), "cannot allocate " + path.string());
+  std::unique_ptr<Index> index(new Index(std::move(file)));
+  IndexHeader& header = index->header();
+  randombytes_buf(&header.id, sizeof header.id);
+  randombytes_buf(header.secret.data(), header.secret.size());
+  header.preamble.version = kVersion;
+  std::atomic_ref(header.preamble.magic).store(kMagic);
+  return index;
+}
+
+NamespaceId Index::id_of(std::string_view name_space) const { return name_of(name_space, "").space; }
+
+HashedKey Index::name_of(std::string_view name_space, std::string_view key) const {
+  const Hash of_namespace = hash(header().secret.data(), name_space);
+  return {hash(of_namespace.data(), key), NamespaceId{of_namespace[0]}};
+}
+
+HashedKey Index::name_in(EntryId id) const {
+  const IndexEntry& value = entry(id);
+  return {{value.hash[0], value.hash[1]}, value.space};
+}
+
+Index::SeenEntries Index::walk(const HashedKey& name) const {
+  const std::atomic<uint32_t>& removals = removals_of(name);
+  while (true) {
+    SeenEntries found;
+    const uint32_t before = removals;
+    for (EntryId id = bucket_of(name); id != EntryId{} && removals == before; id = entry(id).next) {
+      const IndexEntry& value = entry(id);
+      if (value.hash[0] != name.hash[0] || value.hash[1] != name.hash[1]) continue;
+      const uint64_t word = value.state;
+      found.push_back({{id, word}, state::is_visible(word)});
+    }
+    if (removals == before) return found;
+  }
+}
+
+std::optional<Location> Index::find(const HashedKey& name, Duration patience) const {
+  // A walk during a replacement can pass the new entry too early and the old one too late. The next differs.
+  for (SeenEntries last; header().offers == 0;) {
+    const SeenEntries found = walk(name);
+    const auto* const first = std::ranges::find(found, true, &SeenEntry::visible);
+    if (first != found.end()) {
+      std::optional<Location> location = locate(first->ref);
+      if (!location) continue;
+      if (is_retired() || is_silent(*location, patience)) break;
+      return location;
+    }
+    if (found == last) break;
+    last = found;
+  }
+  return std::nullopt;
+}
+
+std::optional<Location> Index::locate(EntryRef ref) const {
+  const IndexEntry& value = entry(ref.id());
+  Location location{.entry = ref, .size = value.size};
+  for_each_piece(value, [&](ValuePiece piece) {
+    if (!ref.is_current(value.state)) return;
+    const SharedPermit& shared = permit(piece.block());
+    location.runs.push_back(
+        {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
+  });
+  if (!ref.is_current(value.state)) return std::nullopt;
+  return location;
+}
+
+bool Index::is_silent(const Location& location, Duration patience) const {
+  const auto silences =
+      std::span(header().silences).first(std::min(header().silences_used.load(), kMaxDevices));
+  return std::ranges::any_of(silences, [&](const SilentDevice& silence) {
+    return silence.time.load() > patience && std::ranges::any_of(location.runs, [&](const PermitRun& run) {
+             return Era{run.permit.era} == silence.era;
+           });
+  });
+}
+
+template <typename Change>
+bool Index::update(EntryRef ref, Change change) const {
+  std::atomic<uint64_t>& shared = entry(ref.id()).state;
+  for (uint64_t word = shared; ref.is_current(word);) {
+    if (shared.compare_exchange_weak(word, change(word))) return true;
+  }
+  return false;
+}
+
+void Index::touch(EntryRef ref) const {
+  entry(ref.id()).used.store(Instant::clock::now().time_since_epoch().count(), std::memory_order_relaxed);
+}
+
+bool Index::begin_read(EntryRef ref) const {
+  return update(ref, [](uint64_t word) { return word + state::kReader; });
+}
+
+bool Index::end_read(EntryRef ref) const {
+  return update(ref, [](uint64_t word) { return word - state::kReader; });
+}
+
+void Index::count_gets(uint64_t hits, uint64_t misses) const {
+  GetCounts& counts = header().gets[static_cast<unsigned>(sched_getcpu()) % header().gets.size()];
+  if (hits > 0) counts.hits += hits;
+  if (misses > 0) counts.misses += misses;
+}
+
+bool Index::finish(EntryRef ref) const {
+  touch(ref);
+  if (!update(ref, [](uint64_t word) { return word & ~state::kWriting; })) return false;
+  invalidate_older(ref);
+  return true;
+}
+
+void Index::invalidate(EntryRef ref) const {
+  if (!update(ref, [](uint64_t word) { return word & ~state::kValid; })) return;
+  const uint32_t chunk = raw(ref.id()) / kChunkEntries;
+  header().erased[chunk / 64] |= uint64_t{1} << chunk % 64;
+  header().any_erased = 1;
+}
+
+void Index::invalidate_older(EntryRef ref) const {
+  // If the entry has been reused, the walk does not find it, and the keeper has dealt with the older ones.
+  const SeenEntries found = walk(name_in(ref.id()));
+  const auto* const own = std::ranges::find(found, ref, &SeenEntry::ref);
+  if (own == found.end()) return;
+  for (const auto* older = found.end() - 1; older != own; --older) invalidate(older->ref);
+}
+
+void Index::withdraw(EntryRef ref) const {
+  invalidate_older(ref);
+  invalidate(ref);
+}
+
+bool Index::erase(const HashedKey& name) const {
+  const SeenEntries found = walk(name);
+  std::for_each(found.rbegin(), found.rend(), [this](const SeenEntry& seen) { invalidate(seen.ref); });
+  return std::ranges::any_of(found, &SeenEntry::visible);
+}
+
+void Index::clear(NamespaceId space) const {
+  for_each_entry([&](EntryId id, uint64_t word) {
+    if ((word & state::kValid) != 0 && entry(id).space == space) withdraw({id, word});
+  });
+}
+
+}  // namespace tenure::cache

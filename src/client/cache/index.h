@@ -1,0 +1,132 @@
+// What any process of a host may do to the cache's index. No step takes a lock or waits for another process,
+// so any of them may be paused or killed at any step.
+//
+// What always holds:
+//  1. Only the keeper links and unlinks entries. It links a new one at the head of its bucket, so a key's
+//     entries lie newest first. A reader takes the first of them that is valid and not being written.
+//  2. After the keeper unlinks an entry, it raises the bucket's count of removals before it reuses the entry.
+//     So a walk that saw the count unchanged saw every entry that was linked throughout.
+//  3. Whoever makes a key's entry invalid first does so to its older ones, oldest first. So an earlier value
+//     never comes back. A writer does the same to the older ones before its set returns.
+//  4. An entry's version rises before its bytes are reused. So bytes that were read between two sights of the
+//     same version are that value's.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "client/cache/layout.h"
+#include "core/base/system.h"
+#include "tenure/tenure.h"
+
+namespace tenure::cache {
+
+struct Location {
+  EntryRef entry;
+  uint64_t size = 0;
+  absl::InlinedVector<PermitRun, 2> runs;
+};
+
+class OtherVersion : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+class Index {
+ public:
+  // Nothing if there is no such file, or if it is retired. Throws OtherVersion or std::system_error.
+  static std::unique_ptr<Index> open(const std::filesystem::path& path);
+  // Retires any index at `path`, of whichever version, and puts an empty one in its place.
+  static std::unique_ptr<Index> create(const std::filesystem::path& path);
+
+  IndexHeader& header() const { return file_.header; }
+  bool is_retired() const { return header().preamble.retired != 0; }
+  NamespaceId id_of(std::string_view name_space) const;
+  HashedKey name_of(std::string_view name_space, std::string_view key) const;
+
+  // Where the key's value lies, unless a device that holds some of it has been silent for over `patience`.
+  std::optional<Location> find(const HashedKey& name, Duration patience) const;
+  // Counts as a use of the value.
+  void touch(EntryRef ref) const;
+  // Between these two the keeper avoids reusing the value's bytes. False if it has reused them all the same.
+  bool begin_read(EntryRef ref) const;
+  bool end_read(EntryRef ref) const;
+  void count_gets(uint64_t hits, uint64_t misses) const;
+
+  // Nothing if the keeper has reused the entry.
+  std::optional<Location> locate(EntryRef ref) const;
+  // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to
+  // readers, unless it was erased or replaced meanwhile. False if the keeper has taken the reservation back.
+  bool finish(EntryRef ref) const;
+
+  // Whether readers could see a value.
+  bool erase(const HashedKey& name) const;
+  // Erases one entry, and the older ones of its key.
+  void withdraw(EntryRef ref) const;
+  void clear(NamespaceId space) const;
+
+  IndexEntry& entry(EntryId id) const { return file_.entries[raw(id) % kMaxEntries]; }
+  SharedPermit& permit(BlockId id) const { return file_.blocks[raw(id) % kMaxCacheBlocks]; }
+
+  template <typename Visit>
+  void for_each_piece(const IndexEntry& value, Visit visit) const {
+    const uint64_t size = value.size;
+    ValuePiece piece = value.piece;
+    LinkId more = value.more;
+    // A user may read links that are being reused, so only the size is sure to end the loop.
+    for (uint64_t seen = 0; seen < size;) {
+      visit(piece);
+      seen += piece.length();
+      if (more == LinkId{}) break;
+      piece = link(more).piece;
+      more = link(more).next;
+    }
+  }
+
+  // Visits every entry that has ever been used, with its state.
+  template <typename Visit>
+  void for_each_entry(Visit visit) const {
+    const uint32_t end = header().entries_used;
+    for (EntryId id{1}; raw(id) < end; id = id + 1) visit(id, entry(id).state.load());
+  }
+
+ private:
+  friend class IndexEditor;
+
+  struct SeenEntry {
+    EntryRef ref;
+    bool visible = false;
+    bool operator==(const SeenEntry&) const = default;
+  };
+  using SeenEntries = absl::InlinedVector<SeenEntry, 2>;
+
+  explicit Index(Fd descriptor);
+
+  PieceLink& link(LinkId id) const { return file_.links[raw(id) % kMaxLinks]; }
+  std::atomic<EntryId>& bucket_of(const HashedKey& name) const {
+    return file_.buckets[name.hash[0] % kBuckets];
+  }
+  std::atomic<uint32_t>& removals_of(const HashedKey& name) const {
+    return file_.removals[name.hash[0] % file_.removals.size()];
+  }
+  HashedKey name_in(EntryId id) const;
+
+  // The key's entries, newest first.
+  SeenEntries walk(const HashedKey& name) const;
+  bool is_silent(const Location& location, Duration patience) const;
+  void invalidate(EntryRef ref) const;
+  void invalidate_older(EntryRef ref) const;
+  // Applies `change` to the state. False if the entry has been reused.
+  template <typename Change>
+  bool update(EntryRef ref, Change change) const;
+
+  Fd descriptor_;
+  Mapping mapping_;
+  IndexFile& file_;
+};
+
+}  // namespace tenure::cache

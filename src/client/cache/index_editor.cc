@@ -1,0 +1,115 @@
+#include "client/cache/index_editor.h"
+
+#include <fcntl.h>
+
+#include <bit>
+
+namespace tenure::cache {
+
+template <typename Table>
+bool IndexEditor::has_room(const Table& table, uint32_t used) const {
+  constexpr uint32_t kStep = 4096;
+  if (used % kStep != 0) return true;
+  if (used == table.size()) return false;
+  const auto offset = reinterpret_cast<const std::byte*>(&table[used]) - index_.mapping_.bytes().data();
+  return fallocate(index_.descriptor_.get(), 0, offset, kStep * sizeof table[0]) == 0;
+}
+
+std::optional<LinkId> IndexEditor::add_link(ValuePiece piece, LinkId next) {
+  IndexHeader& header = index_.header();
+  LinkId id = header.unused_links;
+  if (id != LinkId{}) header.unused_links = index_.link(id).next;
+  while (id == LinkId{}) {
+    if (!has_room(index_.file_.links, header.links_used)) return std::nullopt;
+    id = LinkId{header.links_used++};
+  }
+  index_.link(id).piece = piece;
+  index_.link(id).next = next;
+  return id;
+}
+
+void IndexEditor::remove_links(LinkId first) {
+  for (LinkId id = first; id != LinkId{};) {
+    id = index_.link(id).next.exchange(std::exchange(index_.header().unused_links, id));
+  }
+}
+
+std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
+                                         std::span<const ValuePiece> pieces) {
+  IndexHeader& header = index_.header();
+  while (header.unused_entries == EntryId{}) {
+    if (!has_room(index_.file_.entries, header.entries_used)) return std::nullopt;
+    header.unused_entries = EntryId{header.entries_used++};
+  }
+  LinkId more{};
+  for (size_t index = pieces.size(); index-- > 1;) {
+    const std::optional<LinkId> link = add_link(pieces[index], more);
+    if (!link) {
+      remove_links(more);
+      return std::nullopt;
+    }
+    more = *link;
+  }
+  const EntryId id = header.unused_entries;
+  IndexEntry& entry = index_.entry(id);
+  header.unused_entries = entry.next;
+  entry.hash[0] = name.hash[0];
+  entry.hash[1] = name.hash[1];
+  entry.space = name.space;
+  entry.size = size;
+  entry.piece = pieces.empty() ? ValuePiece() : pieces[0];
+  entry.more = more;
+  entry.next = index_.bucket_of(name).load();
+  // A new version, since a user may have taken a reference to the unused entry.
+  const uint64_t word = state::version(entry.state) + state::kVersionStep + state::kValid + state::kWriting;
+  entry.state = word;
+  index_.bucket_of(name) = id;
+  return EntryRef(id, word);
+}
+
+bool IndexEditor::revoke(EntryRef ref) {
+  std::atomic<uint64_t>& shared = index_.entry(ref.id()).state;
+  for (uint64_t word = shared; (word & state::kWriting) != 0;) {
+    if (shared.compare_exchange_weak(word, state::version(word) + state::kVersionStep)) return true;
+  }
+  return false;
+}
+
+void IndexEditor::remove(EntryId id) {
+  IndexEntry& entry = index_.entry(id);
+  const HashedKey name = index_.name_in(id);
+  entry.state = state::version(entry.state) + state::kVersionStep;
+  std::atomic<EntryId>* before = &index_.bucket_of(name);
+  while (*before != id) before = &index_.entry(*before).next;
+  *before = entry.next.load();
+  ++index_.removals_of(name);
+  remove_links(entry.more);
+  entry.next = std::exchange(index_.header().unused_entries, id);
+}
+
+std::optional<BlockId> IndexEditor::add_block() {
+  if (!has_room(index_.file_.blocks, index_.header().blocks_used)) return std::nullopt;
+  return BlockId{index_.header().blocks_used++};
+}
+
+void IndexEditor::set_permit(BlockId id, const Permit& permit) {
+  SharedPermit& shared = index_.permit(id);
+  shared.block = permit.block;
+  shared.word = permit.word;
+  shared.era = Era{permit.era};
+}
+
+std::vector<uint32_t> IndexEditor::take_erased_chunks() {
+  IndexHeader& header = index_.header();
+  std::vector<uint32_t> chunks;
+  if (header.any_erased.exchange(0) == 0) return chunks;
+  for (uint32_t word = 0; word * 64 * kChunkEntries < header.entries_used; ++word) {
+    if (header.erased[word] == 0) continue;
+    for (uint64_t bits = header.erased[word].exchange(0); bits != 0; bits &= bits - 1) {
+      chunks.push_back(word * 64 + std::countr_zero(bits));
+    }
+  }
+  return chunks;
+}
+
+}  // namespace tenure::cache

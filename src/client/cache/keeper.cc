@@ -1,0 +1,171 @@
+#include "client/cache/keeper.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "client/cache/sessions.h"
+#include "core/net/socket.h"
+
+namespace tenure::cache {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kTick = 250ms;
+constexpr Duration kLinger =
+    10s;  // with no user and no value, before a keeper that was started on demand ends
+
+// Anyone may read it, because the next keeper may be another user's.
+Fd open_lock(const Path& path) {
+  return Fd(
+      checked(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), "cannot open " + path.string()));
+}
+
+// A service holds this lock from before it waits for its place until it ends.
+bool service_waits(const Fd& service_lock) {
+  if (flock(service_lock.get(), LOCK_SH | LOCK_NB) != 0) return true;
+  flock(service_lock.get(), LOCK_UN);
+  return false;
+}
+
+// Whoever may join the agent may use the cache.
+void share_like(const Path& agent_socket, const Path& path) {
+  struct stat agent {};
+  checked(stat(agent_socket.c_str(), &agent), "cannot find " + agent_socket.string());
+  // Only root can give a file to another user, and only a member to a group.
+  std::ignore = chown(path.c_str(), -1, agent.st_gid);
+  checked(chmod(path.c_str(), agent.st_mode & 0666), "cannot share " + path.string());
+  std::ignore = chown(path.c_str(), agent.st_uid, -1);
+}
+
+// Tells whether a path still names the file that it named at first.
+class WatchedFile {
+ public:
+  explicit WatchedFile(Path path) : path_(std::move(path)), file_(open_file(path_, O_PATH)) {}
+
+  bool stands() const {
+    struct stat own {};
+    struct stat named {};
+    return fstat(file_.get(), &own) == 0 && stat(path_.c_str(), &named) == 0 && own.st_ino == named.st_ino;
+  }
+  // A successor's stays, in a run folder that was made anew.
+  void remove() const {
+    if (stands()) unlink(path_.c_str());
+  }
+
+ private:
+  Path path_;
+  Fd file_;
+};
+
+// The last keeper's index if that keeper left its blocks, or else a new one.
+std::unique_ptr<Index> open_index(const Path& agent_socket) {
+  const Path path = beside(agent_socket, "index");
+  try {
+    if (auto index = Index::open(path); index && index->header().offers > 0) return index;
+  } catch (const OtherVersion& error) {
+    spdlog::warn("the cache starts empty: {}", error.what());
+  }
+  auto index = Index::create(path);
+  share_like(agent_socket, path);
+  return index;
+}
+
+class Keeper {
+ public:
+  Keeper(const Path& agent_socket, Worker& worker)
+      : agent_socket_(agent_socket),
+        index_(open_index(agent_socket)),
+        index_file_(beside(agent_socket, "index")),
+        holder_(worker, *index_),
+        store_(*index_, holder_, holder_.take_over()),
+        upkeep_(loop_, worker, *index_, holder_, store_) {
+    spdlog::info("serving head {} at {}, with {} values", worker.head(), socket_path().string(),
+                 store_.values());
+  }
+
+  // `service_lock` is for a keeper that was started on demand.
+  void serve(const Fd* service_lock) {
+    Fd listener = net::listen_unix(socket_path(), 0600);
+    share_like(agent_socket_, socket_path());
+    const WatchedFile socket_file(socket_path());
+    bool removed = false;
+    {
+      Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_);
+      bool stopped = false;
+      const Fd signals = stop_signals();
+      const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
+      for (Instant needed = loop_.now(); !stopped && !removed;) {
+        for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
+          const bool busy = store_.collect_some_erased() || sessions.polls();
+          loop_.turn(busy ? loop_.now() : tick);
+        }
+        sessions.tend();
+        store_.tend();
+        holder_.tend();
+        upkeep_.tend();
+        if (sessions.count() > 0 || store_.values() > 0) needed = loop_.now();
+        stopped |=
+            service_lock != nullptr && (service_waits(*service_lock) || loop_.now() > needed + kLinger);
+        removed = !socket_file.stands() || !index_file_.stands();
+      }
+      socket_file.remove();
+    }
+    store_.close();
+    if (!removed && holder_.hand_over()) return;
+    index_->header().preamble.retired = 1;
+    index_file_.remove();
+  }
+
+ private:
+  static Fd stop_signals() {
+    sigset_t set;
+    sigemptyset(&set);
+    sigaddset(&set, SIGTERM);
+    sigaddset(&set, SIGINT);
+    return Fd(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot wait for signals"));
+  }
+  Path socket_path() const { return beside(agent_socket_, "sock"); }
+
+  const Path agent_socket_;
+  net::Loop loop_;
+  const std::unique_ptr<Index> index_;
+  const WatchedFile index_file_;
+  BlockHolder holder_;
+  Store store_;
+  Upkeep upkeep_;
+};
+
+}  // namespace
+
+void run_keeper(const Path& agent_socket, bool on_demand) {
+  const Path service_path = beside(agent_socket, "service");
+  const Path lock_path = beside(agent_socket, "lock");
+  const Fd service_lock = open_lock(service_path);
+  const Fd lock = open_lock(lock_path);
+  if (on_demand) {
+    if (service_waits(service_lock) || !lock_within(0s, lock, LOCK_EX, lock_path)) return;
+    // Serving stacks end their whole process tree when they stop.
+    if (checked(fork(), "cannot detach") != 0) _exit(0);
+  } else {
+    if (!lock_within(1s, service_lock, LOCK_EX, service_path)) {
+      throw std::runtime_error(
+          fmt::format("a keeper already serves {}: stop it first", agent_socket.string()));
+    }
+    while (!lock_within(5s, lock, LOCK_EX, lock_path)) {
+      spdlog::warn("waiting for the keeper that holds {} to end", lock_path.string());
+    }
+  }
+  allow_many_files();
+  net::block_stop_signals();
+  Worker worker = connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
+  Keeper(agent_socket, worker).serve(on_demand ? &service_lock : nullptr);
+  worker.close(1s);  // the agent frees whatever is left
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,165 @@
+#include "client/cache/keeper_link.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <pthread.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <set>
+#include <thread>
+
+#include "core/base/mutex.h"
+#include "core/net/socket.h"
+
+namespace tenure::cache {
+namespace {
+
+using Path = std::filesystem::path;
+
+constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
+constexpr Duration kInterruptCheck = 100ms;
+constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
+
+// A forked child closes every link, or it would keep the reservations and capacities of a parent that has
+// died.
+struct OpenLinks {
+  Mutex mutex;
+  std::set<Fd*> sockets ABSL_GUARDED_BY(mutex);
+};
+
+OpenLinks& open_links() {
+  static OpenLinks* const kLinks = [] {
+    pthread_atfork([]() ABSL_NO_THREAD_SAFETY_ANALYSIS { open_links().mutex.lock(); },
+                   []() ABSL_NO_THREAD_SAFETY_ANALYSIS { open_links().mutex.unlock(); },
+                   []() ABSL_NO_THREAD_SAFETY_ANALYSIS {
+                     for (Fd* socket : open_links().sockets) *socket = {};
+                     open_links().mutex.unlock();
+                   });
+    return new OpenLinks;
+  }();
+  return *kLinks;
+}
+
+// In a session of its own, with none of this process's descriptors or blocked signals.
+pid_t spawn(std::vector<std::string> command, const Path& log) {
+  std::vector<char*> arguments;
+  for (std::string& word : command) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  posix_spawn_file_actions_t files;
+  posix_spawn_file_actions_init(&files);
+  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_APPEND | O_CREAT, 0666);
+  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);  // its signal mask is empty
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  pid_t pid = 0;
+  const int error = posix_spawnp(&pid, arguments[0], &files, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&files);
+  if (error == 0) return pid;
+  throw NoKeeper(
+      fmt::format("no keeper runs, and `{}` cannot start one ({}): run `tenure cache` as a service",
+                  command[0], std::generic_category().message(error)));
+}
+
+// A process that starts a keeper. It ends as soon as that keeper has detached, or has found another.
+class Starter {
+ public:
+  explicit Starter(pid_t pid) : pid_(pid) {}
+  Starter(const Starter&) = delete;
+  ~Starter() {
+    if (pid_ == 0) return;
+    kill(pid_, SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+
+  bool has_failed() {
+    if (pid_ != 0 && waitpid(pid_, &status_, WNOHANG) != 0) pid_ = 0;
+    return status_ != 0;
+  }
+
+ private:
+  pid_t pid_;
+  int status_ = 0;
+};
+
+}  // namespace
+
+KeeperLink::KeeperLink(const Path& agent_socket) {
+  OpenLinks& links = open_links();
+  const MutexLock lock(links.mutex);
+  try {
+    socket_ = net::connect_unix(beside(agent_socket, "sock"));
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::wrong_protocol_type) {
+      throw std::runtime_error(
+          fmt::format("the keeper speaks version 1, and this library version {}: restart it", kVersion));
+    }
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::connection_refused)
+      throw;
+    throw NoKeeper(error.what());
+  }
+  links.sockets.insert(&socket_);
+}
+
+KeeperLink::~KeeperLink() {
+  OpenLinks& links = open_links();
+  const MutexLock lock(links.mutex);
+  links.sockets.erase(&socket_);
+  socket_ = {};
+}
+
+std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
+                                                 const Interrupted& interrupted) {
+  const Path log = beside(agent_socket, "log");
+  const Instant deadline = Instant::clock::now() + kStartTimeout;
+  command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
+  for (std::optional<Starter> starter;; std::this_thread::sleep_for(10ms)) {
+    try {
+      return std::make_unique<KeeperLink>(agent_socket);
+    } catch (const NoKeeper&) {
+      if (!starter) starter.emplace(spawn(command, log));
+      if (starter->has_failed() || Instant::clock::now() > deadline || interrupted()) {
+        throw NoKeeper("the keeper did not start: see " + log.string());
+      }
+    }
+  }
+}
+
+std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, Duration timeout,
+                                 const Interrupted& interrupted) {
+  Bytes message = copy_of(bytes_of(request));
+  append(message, items);
+  const bool sent =
+      net::send_message(socket_, {reinterpret_cast<const char*>(message.data()), message.size()});
+  Instant now = Instant::clock::now();
+  spinner_.reset(now);
+  for (const Instant end = now + kPollFor; now < end && spinner_.allowed(now) && !is_readable();) {
+    spinner_.pause(now);
+    now = Instant::clock::now();
+  }
+  for (const Instant deadline = now + timeout; sent; now = Instant::clock::now()) {
+    pollfd readable{.fd = socket_.get(), .events = POLLIN};
+    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
+        std::clamp<Duration>(deadline - now, 0s, kInterruptCheck));
+    if (poll(&readable, 1, static_cast<int>(wait.count())) > 0) {
+      std::optional<net::Message> reply = net::receive_message(socket_);
+      if (!reply || reply->text.empty()) break;
+      return std::move(reply->text);
+    }
+    if (now >= deadline || interrupted()) throw std::runtime_error("the keeper does not answer");
+  }
+  throw std::runtime_error("the keeper has gone");
+}
+
+bool KeeperLink::is_readable() const {
+  pollfd readable{.fd = socket_.get(), .events = POLLIN};
+  return poll(&readable, 1, 0) > 0;
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,52 @@
+// A user's connection to the keeper, for one thread at a time. Every failure is a std::runtime_error.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "client/cache/messages.h"
+#include "core/base/bytes.h"
+#include "core/base/system.h"
+#include "core/net/spinner.h"
+
+namespace tenure::cache {
+
+class NoKeeper : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+using Interrupted = std::function<bool()>;
+
+class KeeperLink {
+ public:
+  // Throws NoKeeper if none listens.
+  explicit KeeperLink(const std::filesystem::path& agent_socket);
+  // Runs `command` first if none listens. Several users may do so at once: a lock lets one of their keepers
+  // stay.
+  static std::unique_ptr<KeeperLink> starting(const std::filesystem::path& agent_socket,
+                                              std::vector<std::string> command,
+                                              const Interrupted& interrupted);
+  ~KeeperLink();
+
+  // The reply, which holds one or more of T.
+  template <typename T>
+  std::vector<T> ask(const KeeperRequest& request, ByteView items, Duration timeout,
+                     const Interrupted& interrupted) {
+    const std::string reply = exchange(request, items, timeout, interrupted);
+    if (reply.size() % sizeof(T) != 0) throw std::runtime_error("the keeper's reply is malformed");
+    return read_all<T>(bytes_of_all(reply));
+  }
+  // Between requests, that means that the keeper has gone.
+  bool is_readable() const;
+
+ private:
+  std::string exchange(const KeeperRequest& request, ByteView items, Duration timeout,
+                       const Interrupted& interrupted);
+
+  Fd socket_;
+  net::Spinner spinner_;
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,156 @@
+// The index file, which the keeper and every user of a host's cache map. docs/formats/cache-keeper.md
+// describes it.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "core/base/units.h"
+
+namespace tenure::cache {
+
+// Of the index file and of the keeper's socket.
+inline constexpr uint32_t kVersion = 2;
+inline constexpr uint64_t kMagic = 0x454843414352'4e54;  // "TNRCACHE"
+
+inline constexpr uint32_t kMaxEntries = 1 << 24;
+inline constexpr uint32_t kMaxLinks = 1 << 24;
+inline constexpr uint32_t kMaxCacheBlocks = 1 << 22;
+inline constexpr uint32_t kBuckets = 1 << 22;
+inline constexpr uint32_t kChunkEntries = 256;  // that share a bit of IndexHeader::erased
+
+enum class EntryId : uint32_t {};      // 0 is none
+enum class LinkId : uint32_t {};       // 0 is none
+enum class BlockId : uint32_t {};      // a place in the index's table of blocks
+enum class NamespaceId : uint64_t {};  // a keyed hash of the namespace
+enum class Era : uint64_t {};          // a device and the host's incarnation on it, as in a Permit
+
+// A key, as the index knows it. The hash is keyed by a secret of the index, and covers the namespace.
+struct HashedKey {
+  std::array<uint64_t, 2> hash{};
+  NamespaceId space{};
+};
+
+// A run of 1 to kBlockBytes bytes in one block. Pieces sort by length first.
+class ValuePiece {
+ public:
+  ValuePiece() = default;
+  ValuePiece(BlockId block, uint64_t offset, uint64_t length)
+      : bits_((length - 1) << kLengthShift | (raw(block) * kBlockBytes + offset)) {}
+
+  uint64_t place() const { return bits_ % (uint64_t{1} << kLengthShift); }  // in all blocks, end to end
+  BlockId block() const { return static_cast<BlockId>(place() / kBlockBytes); }
+  uint64_t offset() const { return place() % kBlockBytes; }
+  uint64_t length() const { return (bits_ >> kLengthShift) + 1; }
+  auto operator<=>(const ValuePiece&) const = default;
+
+ private:
+  static constexpr int kLengthShift = 43;
+  static_assert(kMaxCacheBlocks * kBlockBytes == uint64_t{1} << kLengthShift);
+  uint64_t bits_ = 0;
+};
+
+// An entry's state word. Its version rises before its place in the index, or its bytes, are used again.
+namespace state {
+inline constexpr uint64_t kValid = 1;    // set by the keeper with the reservation; anyone may clear it
+inline constexpr uint64_t kWriting = 2;  // its writer has not finished
+inline constexpr uint64_t kStored = 4;   // the keeper has seen it finished, and counts it as a value
+inline constexpr uint64_t kReader = 8;   // one reader. The count only delays reuse: readers check the version
+inline constexpr uint64_t kVersionStep = kMaxEntries;
+
+constexpr uint64_t version(uint64_t word) { return word & ~(kVersionStep - 1); }
+constexpr bool is_visible(uint64_t word) { return (word & (kValid | kWriting)) == kValid; }
+constexpr bool has_readers(uint64_t word) { return word % kVersionStep >= kReader; }
+}  // namespace state
+
+// One use of an entry: its number and its version.
+class EntryRef {
+ public:
+  EntryRef() = default;
+  EntryRef(EntryId id, uint64_t word) : bits_(state::version(word) | raw(id)) {}
+
+  EntryId id() const { return static_cast<EntryId>(bits_ % kMaxEntries); }
+  bool is_current(uint64_t word) const { return state::version(word) == state::version(bits_); }
+  explicit operator bool() const { return bits_ != 0; }
+  auto operator<=>(const EntryRef&) const = default;
+
+ private:
+  uint64_t bits_ = 0;
+};
+
+struct IndexEntry {
+  std::atomic<uint64_t> state;
+  std::array<std::atomic<uint64_t>, 2> hash;
+  std::atomic<NamespaceId> space;
+  std::atomic<uint64_t> used;  // nanoseconds of the monotonic clock
+  std::atomic<uint64_t> size;
+  std::atomic<ValuePiece> piece;  // the first, unless the size is 0
+  std::atomic<EntryId> next;      // in its bucket, newest first; or in the list of unused entries
+  std::atomic<LinkId> more;       // the other pieces
+};
+static_assert(sizeof(IndexEntry) == 64);
+
+struct PieceLink {
+  std::atomic<ValuePiece> piece;
+  std::atomic<LinkId> next;
+};
+
+struct SharedPermit {
+  std::atomic<uint64_t> block;
+  std::atomic<uint64_t> word;
+  std::atomic<Era> era;
+};
+
+struct SilentDevice {
+  std::atomic<Era> era;
+  std::atomic<Duration> time;  // for which the keeper's probe has gone unanswered
+};
+
+struct alignas(64) GetCounts {
+  std::atomic<uint64_t> hits;
+  std::atomic<uint64_t> misses;
+};
+
+// The first bytes of an index of any version.
+struct IndexPreamble {
+  uint64_t magic;
+  uint32_t version;
+  std::atomic<uint32_t> retired;  // no keeper will use this index again, so nothing in it may be served
+};
+
+struct IndexHeader {
+  IndexPreamble preamble;
+  uint64_t id;  // random
+  std::array<unsigned char, 16> secret;
+  std::atomic<uint32_t> offers;  // in which the last keeper left its blocks to the next; 0 while one serves
+  std::atomic<uint32_t> silences_used;
+  std::array<SilentDevice, kMaxDevices> silences;
+
+  // Only the keeper changes these.
+  alignas(64) std::atomic<uint32_t> entries_used;
+  uint32_t links_used;
+  uint32_t blocks_used;
+  EntryId unused_entries;
+  LinkId unused_links;
+  uint64_t evictions;
+
+  alignas(64) std::atomic<uint32_t> any_erased;
+  // Hints, by which the keeper finds the entries that users have made invalid.
+  alignas(64) std::array<std::atomic<uint64_t>, kMaxEntries / kChunkEntries / 64> erased;
+  std::array<GetCounts, 64> gets;  // by core, so that readers share no cache line
+};
+
+// The file is sparse. The keeper allocates each part of the last three tables before anyone can be led to it.
+struct IndexFile {
+  IndexHeader header;
+  std::array<std::atomic<uint32_t>, 4096> removals;  // by bucket number modulo its size
+  std::array<std::atomic<EntryId>, kBuckets> buckets;
+  alignas(4096) std::array<IndexEntry, kMaxEntries> entries;
+  std::array<PieceLink, kMaxLinks> links;
+  std::array<SharedPermit, kMaxCacheBlocks> blocks;
+};
+static_assert(offsetof(IndexFile, entries) == 0x1008000);
+
+}  // namespace tenure::cache

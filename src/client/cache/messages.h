@@ -1,0 +1,45 @@
+// What passes between a cache's users and its keeper: one request, then one reply, on a Unix socket.
+#pragma once
+
+#include <filesystem>
+
+#include "client/cache/layout.h"
+
+namespace tenure::cache {
+
+inline constexpr size_t kMaxBatch = 256;  // values in one reservation
+
+enum class Verb : uint32_t {
+  kHello = 1,  // with StatedCapacity items, which stand while the connection does; the reply is CacheStats
+  kStats,      // the reply is CacheStats
+  // With Wanted items. The reply is an EntryRef for each of the first few, or one empty one if the first has
+  // no room. Reservations that the connection has not finished are abandoned at its next request, or when it
+  // ends.
+  kReserve,
+};
+
+struct KeeperRequest {
+  uint32_t version = kVersion;
+  Verb verb{};
+  uint64_t index = 0;  // IndexHeader::id
+  NamespaceId space{};
+  Duration patience{};  // how long the keeper may wait for a device
+  Era out_of_memory{};  // for kReserve: these values were refused by that device for lack of memory
+};
+
+struct StatedCapacity {
+  NamespaceId space{};
+  uint64_t bytes = 0;
+};
+
+struct Wanted {
+  std::array<uint64_t, 2> hash{};
+  uint64_t size = 0;
+};
+
+// One of the keeper's files: "sock", "index", "lock", "service" or "log".
+inline std::filesystem::path beside(std::filesystem::path agent_socket, const std::string& suffix) {
+  return agent_socket.replace_extension(".cache." + suffix);
+}
+
+}  // namespace tenure::cache

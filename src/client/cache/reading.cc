@@ -1,0 +1,68 @@
+#include "client/cache/reading.h"
+
+#include "client/cache/value_mover.h"
+
+namespace tenure::cache {
+namespace {
+
+// A read is tried again if the value was replaced or moved under it.
+constexpr int kAttempts = 3;
+
+using Loader = ValueMover<std::byte>;
+
+bool fits(const CacheGet& item, uint64_t size) {
+  const uint64_t room = size_of(item.parts);
+  return item.exact ? size == room : size <= room;
+}
+
+// Returns the items that are worth another attempt.
+absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, const CacheOptions& options,
+                                          std::span<CacheGet* const> items) {
+  absl::InlinedVector<CacheGet*, 1> again;
+  absl::InlinedVector<std::pair<CacheGet*, Location>, 1> found;
+  for (CacheGet* item : items) {
+    std::optional<Location> location =
+        index.find(index.name_of(options.name_space, item->key), options.timeout / 2);
+    if (!location) continue;
+    if (!fits(*item, location->size)) {
+      item->size = location->size;
+    } else if (index.begin_read(location->entry)) {
+      index.touch(location->entry);
+      found.emplace_back(item, std::move(*location));
+    } else {
+      again.push_back(item);
+    }
+  }
+  absl::InlinedVector<Loader::Value, 1> loads;
+  for (const auto& [item, location] : found) loads.push_back({&location, item->parts});
+  Loader::move(worker, loads, options.timeout);
+  for (size_t at = 0; at < found.size(); ++at) {
+    const auto& [item, location] = found[at];
+    if (!index.end_read(location.entry)) {
+      again.push_back(item);
+    } else if (loads[at].outcome == Moved::kWhole) {
+      item->loaded = true;
+      item->size = location.size;
+    }
+  }
+  return again;
+}
+
+}  // namespace
+
+void get_values(HostAccess& host, const CacheOptions& options, std::span<CacheGet> items) {
+  absl::InlinedVector<CacheGet*, 1> left;
+  for (CacheGet& item : items) {
+    item.loaded = false;
+    item.size.reset();
+    left.push_back(&item);
+  }
+  const HostAccess::IndexAndWorker view = host.view();
+  for (int attempts = 0; attempts < kAttempts && !left.empty() && view.index; ++attempts) {
+    left = attempt(*view.index, *view.worker, options, left);
+  }
+  const uint64_t hits = std::ranges::count(items, true, &CacheGet::loaded);
+  host.count_gets(view.index.get(), hits, items.size() - hits);
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,153 @@
+#include "client/cache/sessions.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "core/net/socket.h"
+#include "tenure/cache.h"
+
+namespace tenure::cache {
+namespace {
+
+// Waking the keeper can take 50 microseconds, which a set that is less than this after the last would notice.
+constexpr Duration kPollFor = 1ms;
+
+}  // namespace
+
+Sessions::Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder& holder, Store& store,
+                   Upkeep& upkeep)
+    : loop_(loop),
+      listener_(std::move(listener)),
+      index_(index),
+      holder_(holder),
+      store_(store),
+      upkeep_(upkeep) {
+  tend();
+}
+
+Sessions::~Sessions() {
+  for (auto& [socket, session] : sessions_) abandon_reservations(session, Store::Stores::kMayLand);
+}
+
+void Sessions::tend() {
+  if (!listening_) listening_ = loop_.watch(listener_.get(), [this] { accept(); });
+  settle_reservations();
+}
+
+bool Sessions::polls() {
+  const Instant now = net::steady_now();
+  if (now >= poll_until_ || !spinner_.allowed(now)) return false;
+  spinner_.pause(now);
+  return true;
+}
+
+void Sessions::accept() {
+  try {
+    Fd socket = net::accept_from(listener_);
+    if (!socket) return;
+    const int number = socket.get();
+    auto watch = loop_.watch(number, [this, number] {
+      if (!serve(sessions_.at(number))) end(number);
+    });
+    sessions_.emplace(number, UserSession{std::move(socket), std::move(watch)});
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}", error.what());
+    listening_.reset();  // until the next tend()
+  }
+}
+
+void Sessions::end(int socket) {
+  UserSession& session = sessions_.at(socket);
+  abandon_reservations(session, Store::Stores::kMayLand);
+  const bool stated = !session.capacities.empty();
+  sessions_.erase(socket);
+  if (stated) gather_capacities();
+}
+
+void Sessions::abandon_reservations(UserSession& session, Store::Stores stores) {
+  for (const EntryRef reserved : std::exchange(session.reserved, {})) store_.abandon(reserved, stores);
+}
+
+void Sessions::settle_reservations() {
+  for (auto& [socket, session] : sessions_) {
+    std::erase_if(session.reserved, [this](EntryRef reserved) { return store_.settle(reserved); });
+  }
+  store_.collect_some_erased();
+}
+
+void Sessions::gather_capacities() {
+  Capacities largest;
+  for (const auto& [socket, session] : sessions_) {
+    for (const auto& [space, bytes] : session.capacities) largest[space] = std::max(largest[space], bytes);
+  }
+  store_.set_capacities(std::move(largest));
+}
+
+bool Sessions::serve(UserSession& session) {
+  const std::optional<net::Message> message = net::receive_message(session.socket);
+  if (!message) return true;
+  const ByteView bytes = bytes_of_all(message->text);
+  if (bytes.size() < sizeof(KeeperRequest)) return false;
+  const auto request = read_as<KeeperRequest>(bytes);
+  const ByteView items = bytes.subspan(sizeof request);
+  if (request.version != kVersion || request.index != index_.header().id || request.patience < 0s)
+    return false;
+  abandon_reservations(session, Store::Stores::kMayLand);
+  settle_reservations();
+
+  Bytes reply;
+  if (request.verb == Verb::kHello && items.size() % sizeof(StatedCapacity) == 0) {
+    session.capacities = read_all<StatedCapacity>(items);
+    gather_capacities();
+    for (const StatedCapacity& stated : session.capacities) store_.fit_to_capacity(stated.space);
+    reply = stats(request.space);
+  } else if (request.verb == Verb::kStats && items.empty()) {
+    store_.collect_erased();
+    reply = stats(request.space);
+  } else if (request.verb == Verb::kReserve && !items.empty() && items.size() % sizeof(Wanted) == 0) {
+    reserve(session, request, read_all<Wanted>(items));
+    reply =
+        session.reserved.empty() ? copy_of(bytes_of(EntryRef())) : copy_of(bytes_of_all(session.reserved));
+  }
+  if (net::send_message(session.socket, {reinterpret_cast<const char*>(reply.data()), reply.size()}))
+    return true;
+  abandon_reservations(session, Store::Stores::kNone);
+  return false;
+}
+
+// It stops at the first value that finds no room, which may find some once those before it can be evicted.
+void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::span<const Wanted> values) {
+  values = values.first(std::min(values.size(), kMaxBatch));
+  const Instant now = net::steady_now();
+  if (now < std::exchange(last_reservation_, now) + kPollFor) poll_until_ = now + kPollFor;
+  spinner_.reset(now);
+  upkeep_.avoid_silent_devices(request.patience);
+  if (request.out_of_memory != Era{}) {
+    uint64_t bytes = 0;
+    for (const Wanted& value : values) bytes += value.size;
+    holder_.set_patience(request.patience, true);
+    upkeep_.free_memory(request.out_of_memory, bytes);
+  }
+  holder_.set_patience(request.patience, false);
+  for (const Wanted& value : values) {
+    const std::optional<EntryRef> reserved = store_.reserve({value.hash, request.space}, value.size);
+    if (!reserved) break;
+    session.reserved.push_back(*reserved);
+  }
+}
+
+Bytes Sessions::stats(NamespaceId space) const {
+  CacheStats stats{.values = store_.values(),
+                   .value_bytes = store_.value_bytes(),
+                   .claimed_bytes = store_.block_count() * kBlockBytes,
+                   .capacity = store_.capacity(space),
+                   .evictions = index_.header().evictions,
+                   .keeper_pid = static_cast<uint64_t>(getpid())};
+  for (const GetCounts& counts : index_.header().gets) {
+    stats.hits += counts.hits;
+    stats.misses += counts.misses;
+  }
+  return copy_of(bytes_of(stats));
+}
+
+}  // namespace tenure::cache

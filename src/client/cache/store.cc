@@ -1,0 +1,409 @@
+#include "client/cache/store.h"
+
+#include <algorithm>
+
+namespace tenure::cache {
+namespace {
+
+// How long the bytes of a replaced value are kept for a reader, which may have been paused or killed.
+constexpr Duration kReaderPatience = 1s;
+// A user can die between erasing an entry and saying so. Each tend() therefore looks through this many
+// chunks.
+constexpr uint32_t kPatrolChunks = 64;
+constexpr int kChunksAtOnce = 4;
+
+// Without a floor, mixed sizes would grind the free space, and then every value, into crumbs.
+uint64_t shortest_piece(uint64_t size) { return std::clamp<uint64_t>(size / 8, 64, 128 << 10); }
+
+BlockCount blocks_for(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes; }
+
+}  // namespace
+
+Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Permit>& held)
+    : index_(index),
+      editor_(index),
+      supply_(supply),
+      order_(index),
+      blocks_(index.header().blocks_used, BlockState::kReleased) {
+  for (BlockId id{}; raw(id) < blocks_.size(); id = id + 1) {
+    free_.add(id);
+    free_.set_open(id, held.contains(id));
+  }
+  for (const auto& [id, permit] : held) {
+    editor_.set_permit(id, permit);
+    blocks_[raw(id)] = BlockState::kOpen;
+    ++held_by_era_[Era{permit.era}];
+  }
+  block_count_ = held.size();
+  index.header().offers = 0;
+  adopt_values();
+}
+
+void Store::adopt_values() {
+  index_.for_each_entry([this](EntryId id, uint64_t word) {
+    if ((word & state::kStored) == 0) return;
+    const IndexEntry& entry = index_.entry(id);
+    bool whole = true;
+    index_.for_each_piece(entry, [&](ValuePiece piece) {
+      free_.occupy(piece);
+      whole &= is_held(piece.block());
+    });
+    charge(entry.space, entry.size);
+    count_as_stored({id, word});
+    if ((word & state::kValid) == 0 || !whole) index_.withdraw({id, word});
+  });
+  collect_erased();
+}
+
+void Store::charge(NamespaceId space, uint64_t size) {
+  auto found = namespaces_.find(space);
+  if (found == namespaces_.end()) {
+    found = namespaces_.emplace(space, Namespace{.order = EvictionOrder(index_, space)}).first;
+  }
+  ++found->second.entries;
+  found->second.bytes += size;
+}
+
+void Store::refund(const IndexEntry& entry) {
+  const auto found = namespaces_.find(entry.space);
+  found->second.bytes -= entry.size;
+  if (--found->second.entries == 0) namespaces_.erase(found);
+}
+
+uint64_t Store::bytes_in(NamespaceId space) const {
+  const auto found = namespaces_.find(space);
+  return found == namespaces_.end() ? 0 : found->second.bytes;
+}
+
+uint64_t Store::capacity(NamespaceId space) const {
+  const auto found = capacities_.find(space);
+  return found == capacities_.end() ? supply_.fair_share() * kBlockBytes : found->second;
+}
+
+// The sum of the stated capacities, and no less than the fair share if some namespace has none.
+BlockCount Store::most_blocks(NamespaceId space) const {
+  BlockCount most = 0;
+  size_t stated_in_use = 0;
+  for (const auto& [stated, bytes] : capacities_) {
+    most += std::min<BlockCount>(bytes / kBlockBytes, kMaxCacheBlocks);
+    stated_in_use += namespaces_.count(stated);
+  }
+  if (!capacities_.contains(space) || stated_in_use < namespaces_.size()) {
+    most = std::max(most, supply_.fair_share());
+  }
+  for (const GrowthLimit& limit : limits_) most = std::min(most, limit.blocks);
+  return most;
+}
+
+BlockCount Store::answering_blocks() const {
+  BlockCount count = block_count_;
+  for (const auto& [era, held] : held_by_era_) count -= silent_.contains(era) ? held : 0;
+  return count;
+}
+
+std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
+  if (size > capacity(name.space)) return std::nullopt;
+  // A namespace that is over its capacity, as when a larger one has ended, only stops growing.
+  const uint64_t most_bytes =
+      capacities_.contains(name.space) ? std::max(capacity(name.space), bytes_in(name.space)) : UINT64_MAX;
+  absl::InlinedVector<ValuePiece, 4> pieces;
+  for (uint64_t missing = size;;) {
+    if (missing > 0) {
+      if (const std::optional<ValuePiece> piece = free_.take(missing, shortest_piece(size))) {
+        pieces.push_back(*piece);
+        missing -= piece->length();
+      } else if (!make_room(name.space, size, missing, most_bytes)) {
+        break;
+      }
+    } else if (bytes_in(name.space) + size > most_bytes) {
+      if (!evict_oldest_in(name.space)) break;
+    } else if (const std::optional<EntryRef> added = editor_.add(name, size, pieces)) {
+      charge(name.space, size);
+      return added;
+    } else if (!evict_oldest(order_)) {
+      break;
+    }
+  }
+  for (const ValuePiece piece : pieces) free_.give_back(piece);
+  return std::nullopt;
+}
+
+bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes) {
+  if (!erased_chunks_.empty()) {
+    collect_some_erased();
+    return true;
+  }
+  if (free_discarded(kReaderPatience)) return true;
+  const bool could_fit = size <= answering_blocks() * kBlockBytes;
+  if (could_fit && bytes_in(space) + size > most_bytes) return evict_oldest_in(space);
+  release_empty_blocks(false);
+  if (grow(space)) return true;
+  // Evicting everything in vain would turn one value that cannot fit into an empty cache.
+  if (size > answering_blocks() * kBlockBytes) return false;
+  if (missing > value_bytes_ + free_.free_bytes()) return free_discarded(0s);
+  // Much is free, but only in crumbs between small values. Evicting those in order of use would take most of
+  // them before a long run came free.
+  if (free_.free_bytes() > size + block_count_ * kBlockBytes / 8) {
+    const BlockCount count = std::max(blocks_for(missing), block_count_ / 256);
+    const uint64_t before = values_;
+    evict_values_in(coldest_blocks(count, [this](BlockId id) { return !silent_.contains(era_of(id)); }));
+    if (values_ < before) return true;
+  }
+  return evict_oldest(order_) || free_discarded(0s);
+}
+
+bool Store::grow(NamespaceId space) {
+  const BlockCount most = most_blocks(space);
+  if (answering_blocks() >= most) return false;
+  if (unused_blocks_.empty()) {
+    const std::optional<BlockId> added = editor_.add_block();
+    if (!added) return false;
+    unused_blocks_.push_back(*added);
+    blocks_.push_back(BlockState::kUnused);
+  }
+  const BlockId id = unused_blocks_.back();
+  const std::optional<Permit> permit = supply_.claim(id, most - answering_blocks());
+  if (!permit) return false;
+  if (silent_.contains(Era{permit->era})) {
+    supply_.release({&id, 1});
+    return false;
+  }
+  unused_blocks_.pop_back();
+  editor_.set_permit(id, *permit);
+  blocks_[raw(id)] = BlockState::kOpen;
+  free_.add(id);
+  ++held_by_era_[Era{permit->era}];
+  ++block_count_;
+  return true;
+}
+
+void Store::count_as_stored(EntryRef ref) {
+  IndexEntry& entry = index_.entry(ref.id());
+  entry.state |= state::kStored;
+  ++values_;
+  value_bytes_ += entry.size;
+  order_.add(ref);
+  namespaces_.at(entry.space).order.add(ref);
+}
+
+bool Store::settle(EntryRef reserved) {
+  const IndexEntry& entry = index_.entry(reserved.id());
+  if ((entry.state & state::kWriting) != 0) return false;
+  count_as_stored(reserved);
+  if ((entry.state & state::kValid) == 0) discard(reserved);
+  return true;
+}
+
+void Store::abandon(EntryRef reserved, Stores stores) {
+  if (!editor_.revoke(reserved)) {
+    settle(reserved);
+    return;
+  }
+  const IndexEntry& entry = index_.entry(reserved.id());
+  index_.for_each_piece(entry, [&](ValuePiece piece) {
+    if (stores == Stores::kNone) return;
+    free_.set_open(piece.block(), false);
+    if (is_held(piece.block())) blocks_[raw(piece.block())] = BlockState::kDraining;
+  });
+  refund(entry);
+  free_entry(reserved.id());
+}
+
+bool Store::evict_oldest(EvictionOrder& order) {
+  const std::optional<EntryRef> oldest = order.take_oldest();
+  if (oldest) evict(*oldest);
+  return oldest.has_value();
+}
+
+bool Store::evict_oldest_in(NamespaceId space) {
+  const auto found = namespaces_.find(space);
+  return found != namespaces_.end() && evict_oldest(found->second.order);
+}
+
+void Store::evict(EntryRef ref) {
+  index_.header().evictions += index_.entry(ref.id()).state & state::kValid;
+  discard(ref);
+}
+
+void Store::discard(EntryRef ref) {
+  IndexEntry& entry = index_.entry(ref.id());
+  index_.withdraw(ref);
+  --values_;
+  value_bytes_ -= entry.size;
+  refund(entry);
+  if (state::has_readers(entry.state.fetch_and(~state::kStored))) {
+    still_read_.emplace_back(ref.id(), Instant::clock::now());
+  } else {
+    free_entry(ref.id());
+  }
+}
+
+void Store::free_entry(EntryId id) {
+  index_.for_each_piece(index_.entry(id), [this](ValuePiece piece) { free_.give_back(piece); });
+  editor_.remove(id);
+}
+
+bool Store::free_discarded(Duration patience) {
+  return 0 < std::erase_if(still_read_, [&](const auto& discarded) {
+           const auto [id, since] = discarded;
+           const bool done =
+               !state::has_readers(index_.entry(id).state) || Instant::clock::now() >= since + patience;
+           if (done) free_entry(id);
+           return done;
+         });
+}
+
+void Store::collect_chunk(uint32_t chunk) {
+  const uint32_t end = std::min((chunk + 1) * kChunkEntries, index_.header().entries_used.load());
+  for (EntryId id{chunk * kChunkEntries}; raw(id) < end; id = id + 1) {
+    const uint64_t word = index_.entry(id).state;
+    if ((word & (state::kStored | state::kValid)) == state::kStored) discard({id, word});
+  }
+}
+
+bool Store::collect_some_erased() {
+  if (erased_chunks_.empty()) erased_chunks_ = editor_.take_erased_chunks();
+  for (int done = 0; done < kChunksAtOnce && !erased_chunks_.empty(); ++done) {
+    collect_chunk(erased_chunks_.back());
+    erased_chunks_.pop_back();
+  }
+  return !erased_chunks_.empty() || index_.header().any_erased != 0;
+}
+
+void Store::collect_erased() {
+  std::ranges::copy(editor_.take_erased_chunks(), std::back_inserter(erased_chunks_));
+  for (const uint32_t chunk : std::exchange(erased_chunks_, {})) collect_chunk(chunk);
+}
+
+void Store::tend() {
+  collect_some_erased();
+  const uint32_t chunks = index_.header().entries_used / kChunkEntries + 1;
+  for (uint32_t done = 0; done < std::min(chunks, kPatrolChunks); ++done)
+    collect_chunk(next_patrol_++ % chunks);
+  free_discarded(kReaderPatience);
+  release_empty_blocks(true);
+  std::erase_if(limits_, [](const GrowthLimit& limit) { return limit.until <= Instant::clock::now(); });
+}
+
+void Store::close() {
+  collect_erased();
+  free_discarded(0s);
+  release_empty_blocks(true);
+}
+
+void Store::fit_to_capacity(NamespaceId space) {
+  if (bytes_in(space) == 0) return;
+  collect_erased();
+  while (bytes_in(space) > capacity(space) && evict_oldest_in(space)) continue;
+  // What is left may be spread over more blocks than the capacity, but they may not be shared.
+  if (const BlockCount most = capacity(space) / kBlockBytes;
+      namespaces_.size() == 1 && bytes_in(space) > 0 && block_count_ > most) {
+    evict_blocks(coldest_blocks(block_count_ - most));
+  }
+}
+
+void Store::limit_growth(BlockCount blocks, Duration period) {
+  limits_.push_back({blocks, Instant::clock::now() + period});
+}
+
+bool Store::is_held(BlockId id) const {
+  return blocks_[raw(id)] == BlockState::kOpen || blocks_[raw(id)] == BlockState::kDraining;
+}
+
+std::vector<BlockId> Store::blocks_of(Era era) const {
+  std::vector<BlockId> ids;
+  for (BlockId id{}; raw(id) < blocks_.size(); id = id + 1) {
+    if (is_held(id) && era_of(id) == era) ids.push_back(id);
+  }
+  return ids;
+}
+
+void Store::release(std::span<const BlockId> ids) {
+  for (const BlockId id : ids) {
+    blocks_[raw(id)] = BlockState::kReleased;
+    free_.set_open(id, false);
+    if (--held_by_era_[era_of(id)] == 0) held_by_era_.erase(era_of(id));
+  }
+  block_count_ -= ids.size();
+  if (!ids.empty()) supply_.release(ids);
+}
+
+void Store::release_empty_blocks(bool open_too) {
+  std::vector<BlockId> empty;
+  std::ranges::copy_if(free_.empty_blocks(), std::back_inserter(empty),
+                       [&](BlockId id) { return open_too || blocks_[raw(id)] != BlockState::kOpen; });
+  std::vector<BlockId> held;
+  std::ranges::copy_if(empty, std::back_inserter(held), [this](BlockId id) { return is_held(id); });
+  release(held);
+  for (const BlockId id : empty) {
+    free_.remove(id);
+    editor_.set_permit(id, {});
+    blocks_[raw(id)] = BlockState::kUnused;
+    unused_blocks_.push_back(id);
+  }
+}
+
+void Store::evict_values_in(std::span<const BlockId> ids) {
+  if (std::ranges::all_of(ids, [this](BlockId id) { return free_.empty_blocks().contains(id); })) return;
+  std::vector<bool> chosen(blocks_.size());
+  for (const BlockId id : ids) chosen[raw(id)] = true;
+  index_.for_each_entry([&](EntryId id, uint64_t word) {
+    if ((word & (state::kStored | state::kWriting | state::kValid)) == 0) return;
+    bool inside = false;
+    index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) { inside |= chosen[raw(piece.block())]; });
+    if (!inside) return;
+    if ((word & state::kStored) != 0) return evict({id, word});
+    index_.header().evictions += state::is_visible(word) ? 1 : 0;
+    index_.withdraw({id, word});  // a reservation, which settle() or abandon() frees
+  });
+}
+
+void Store::evict_blocks(std::span<const BlockId> ids) {
+  evict_values_in(ids);
+  release(ids);
+}
+
+void Store::lose(Era era) {
+  const uint64_t evictions = index_.header().evictions;
+  evict_blocks(blocks_of(era));
+  index_.header().evictions = evictions;
+  silent_.erase(era);
+}
+
+std::vector<BlockId> Store::coldest_blocks(BlockCount count,
+                                           const std::function<bool(BlockId)>& eligible) const {
+  std::vector<uint64_t> last_used(blocks_.size());
+  index_.for_each_entry([&](EntryId id, uint64_t word) {
+    if ((word & state::kValid) == 0) return;
+    const uint64_t used = (word & state::kWriting) != 0 ? UINT64_MAX : index_.entry(id).used.load();
+    index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) {
+      last_used[raw(piece.block())] = std::max(last_used[raw(piece.block())], used);
+    });
+  });
+  std::vector<BlockId> ids;
+  for (BlockId id{}; raw(id) < blocks_.size(); id = id + 1) {
+    if (is_held(id) && (!eligible || eligible(id))) ids.push_back(id);
+  }
+  count = std::min<BlockCount>(count, ids.size());
+  std::ranges::nth_element(ids, ids.begin() + static_cast<ptrdiff_t>(count), {},
+                           [&](BlockId id) { return last_used[raw(id)]; });
+  ids.resize(count);
+  return ids;
+}
+
+void Store::set_silent(Era era, bool silent) {
+  if (silent ? !silent_.insert(era).second : silent_.erase(era) == 0) return;
+  for (const BlockId id : blocks_of(era))
+    free_.set_open(id, !silent && blocks_[raw(id)] == BlockState::kOpen);
+  if (silent) {
+    blocks_before_silence_ = std::max(blocks_before_silence_, block_count_);
+    return;
+  }
+  // Other blocks may have taken the place of the silent ones.
+  BlockCount most = blocks_before_silence_;
+  for (const auto& [space, contents] : namespaces_) most = std::max(most, most_blocks(space));
+  if (answering_blocks() > most) evict_blocks(coldest_blocks(answering_blocks() - most));
+  if (silent_.empty()) blocks_before_silence_ = 0;
+}
+
+}  // namespace tenure::cache

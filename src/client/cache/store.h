@@ -1,0 +1,140 @@
+// The keeper's decisions: where a new value goes, what is evicted for it, and how many blocks to hold.
+//
+// What always holds:
+//  1. Bytes are reused only when every store to them has been answered.
+//  2. Where that is not known, they are never reused under the same claim. The block takes no new value and
+//  is
+//     released once it is empty. From then on the device rejects every access that names the old claim.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "client/cache/eviction_order.h"
+#include "client/cache/free_runs.h"
+#include "client/cache/index_editor.h"
+
+namespace tenure::cache {
+
+// Where the store's blocks come from.
+class BlockSupply {
+ public:
+  virtual ~BlockSupply() = default;
+  // `room` is how many blocks the store may yet take, with this one.
+  virtual std::optional<Permit> claim(BlockId id, BlockCount room) = 0;
+  virtual void release(std::span<const BlockId> ids) = 0;
+  // How many blocks a host's cache holds at most, unless its users ask for more.
+  virtual BlockCount fair_share() const = 0;
+};
+
+using Capacities = std::map<NamespaceId, uint64_t>;  // in bytes
+
+class Store {
+ public:
+  // Carries on with the index's values, as far as they lie in the blocks of `held`.
+  // REQUIRES: the index is new, or its last store was closed.
+  Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Permit>& held = {});
+
+  // Room for a value, which its writer fills and then finishes. Grows where it can, and otherwise evicts.
+  std::optional<EntryRef> reserve(const HashedKey& name, uint64_t size);
+  // Ends a reservation if its writer has finished, and says whether it had.
+  bool settle(EntryRef reserved);
+  // Ends a reservation whether or not its writer has finished.
+  enum class Stores { kNone, kMayLand };
+  void abandon(EntryRef reserved, Stores stores);
+  // Frees the room of the values that users have erased or replaced.
+  void collect_erased();
+  // A few milliseconds of the same, so that sets go on after a large clear. True if more is left.
+  bool collect_some_erased();
+  // To be called a few times a second. Releases the empty blocks.
+  void tend();
+  // Leaves the index fit for another store. REQUIRES: no reservation stands.
+  void close();
+
+  void set_capacities(Capacities capacities) { capacities_ = std::move(capacities); }
+  // Evicts the namespace's oldest values until it is within its capacity.
+  void fit_to_capacity(NamespaceId space);
+  uint64_t capacity(NamespaceId space) const;
+
+  // Gives up these blocks, and every value that lies partly in one.
+  void evict_blocks(std::span<const BlockId> ids);
+  // The same where the blocks were lost, which counts as no eviction.
+  void lose(Era era);
+  // At most `count` of the blocks that pass `eligible`, those first whose latest use is longest ago.
+  std::vector<BlockId> coldest_blocks(BlockCount count,
+                                      const std::function<bool(BlockId)>& eligible = {}) const;
+  // Holds no more than `blocks` for that long.
+  void limit_growth(BlockCount blocks, Duration period);
+  // A silent device's blocks take no values, and do not count towards any limit.
+  void set_silent(Era era, bool silent);
+
+  uint64_t values() const { return values_; }
+  uint64_t value_bytes() const { return value_bytes_; }
+  BlockCount block_count() const { return block_count_; }
+  Era era_of(BlockId id) const { return index_.permit(id).era; }
+
+ private:
+  enum class BlockState : uint8_t {
+    kUnused,
+    kOpen,
+    kDraining,  // takes no new values
+    kReleased,  // but some entry still names it
+  };
+  struct Namespace {
+    uint64_t entries = 0;  // stored or reserved
+    uint64_t bytes = 0;
+    EvictionOrder order;
+  };
+  struct GrowthLimit {
+    BlockCount blocks = 0;
+    Instant until;
+  };
+
+  void adopt_values();
+  void charge(NamespaceId space, uint64_t size);
+  void refund(const IndexEntry& entry);
+  uint64_t bytes_in(NamespaceId space) const;
+  void count_as_stored(EntryRef ref);
+  bool evict_oldest(EvictionOrder& order);
+  bool evict_oldest_in(NamespaceId space);
+  bool make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes);
+  bool grow(NamespaceId space);
+  BlockCount most_blocks(NamespaceId space) const;
+  BlockCount answering_blocks() const;
+
+  // REQUIRES: the entry is stored.
+  void discard(EntryRef ref);
+  void evict(EntryRef ref);
+  void free_entry(EntryId id);
+  // Frees the discarded values whose readers are done, or have had `patience`. True if there were any.
+  bool free_discarded(Duration patience);
+  void collect_chunk(uint32_t chunk);
+  void release(std::span<const BlockId> ids);
+  void release_empty_blocks(bool open_too);
+  void evict_values_in(std::span<const BlockId> ids);
+  std::vector<BlockId> blocks_of(Era era) const;
+  bool is_held(BlockId id) const;
+
+  const Index& index_;
+  IndexEditor editor_;
+  BlockSupply& supply_;
+  FreeRuns free_;
+  EvictionOrder order_;
+  std::map<NamespaceId, Namespace> namespaces_;  // those with entries
+  Capacities capacities_;
+  std::vector<std::pair<EntryId, Instant>> still_read_;  // discarded, and when
+  std::vector<BlockState> blocks_;
+  std::vector<BlockId> unused_blocks_;
+  std::map<Era, BlockCount> held_by_era_;
+  std::set<Era> silent_;
+  std::vector<GrowthLimit> limits_;
+  BlockCount block_count_ = 0;
+  BlockCount blocks_before_silence_ = 0;
+  uint64_t values_ = 0;
+  uint64_t value_bytes_ = 0;
+  std::vector<uint32_t> erased_chunks_;  // yet to be looked through
+  uint32_t next_patrol_ = 0;             // a chunk
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,179 @@
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <list>
+#include <random>
+
+#include "client/cache/testing.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr std::array<uint64_t, 3> kRealSizes = {658'432, 3'271'557, (32 << 20) + 28};
+
+// No two values, reserved or stored, share a byte, and each lies whole in blocks that are held.
+void expect_apart(const TestCache& cache) {
+  std::map<uint64_t, uint64_t> ends;
+  cache.index->for_each_entry([&](EntryId id, uint64_t word) {
+    if ((word & (state::kValid | state::kWriting)) == 0) return;
+    uint64_t size = 0;
+    cache.index->for_each_piece(cache.index->entry(id), [&](ValuePiece piece) {
+      EXPECT_TRUE(ends.emplace(piece.place(), piece.place() + piece.length()).second);
+      EXPECT_TRUE((word & state::kValid) == 0 || cache.supply.held.contains(piece.block()));
+      size += piece.length();
+    });
+    EXPECT_EQ(size, cache.index->entry(id).size);
+  });
+  uint64_t last_end = 0;
+  for (const auto& [start, end] : ends) EXPECT_LE(std::exchange(last_end, end), start);
+}
+
+TEST(Store, KeepsValuesApartAndLeaksNothingThroughRandomSteps) {
+  for (unsigned seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCache cache;
+    std::mt19937_64 random(seed);
+    std::vector<EntryRef> reserved;
+    const auto take_reserved = [&] {
+      std::swap(reserved[random() % reserved.size()], reserved.back());
+      const EntryRef taken = reserved.back();
+      reserved.pop_back();
+      return taken;
+    };
+    const auto abandon_all = [&] {
+      while (!reserved.empty()) cache.store->abandon(take_reserved(), Store::Stores::kMayLand);
+    };
+    for (int step = 0; step < 1000; ++step) {
+      const std::string key = std::to_string(random() % 50);
+      const std::string name_space = std::to_string(random() % 2);
+      const unsigned choice = random() % 100;
+      if (choice < 40) {
+        const uint64_t size = random() % (uint64_t{1} << random() % 24);
+        if (const EntryRef ref = cache.reserve(key, size, name_space)) reserved.push_back(ref);
+      } else if (choice < 80 && !reserved.empty()) {
+        choice < 77 ? cache.finish(take_reserved())
+                    : cache.store->abandon(take_reserved(), Store::Stores::kMayLand);
+      } else if (choice < 88) {
+        cache.index->erase(cache.name(key, name_space));
+      } else if (choice < 92) {
+        cache.store->tend();
+      } else if (choice < 94) {
+        cache.store->evict_blocks(cache.store->coldest_blocks(random() % 3));
+      } else if (choice < 96) {
+        cache.supply.era = Era{1 + random() % 2};
+        cache.store->set_silent(Era{1 + random() % 2}, random() % 3 == 0);
+      } else if (choice < 97) {
+        cache.store->lose(Era{1 + random() % 2});
+      } else if (choice < 99) {
+        cache.store->set_capacities({{cache.index->id_of(name_space), (1 + random() % 8) * kBlockBytes}});
+        cache.store->fit_to_capacity(cache.index->id_of(name_space));
+      } else {
+        abandon_all();
+        cache.store->close();
+        if (!cache.supply.held.empty() && random() % 2 == 0)
+          cache.supply.held.erase(cache.supply.held.begin());
+        cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
+      }
+      expect_apart(cache);
+      ASSERT_EQ(cache.store->block_count(), cache.supply.held.size());
+    }
+    abandon_all();
+    for (const char* name_space : {"0", "1"}) cache.index->clear(cache.index->id_of(name_space));
+    cache.store->tend();
+    EXPECT_EQ(cache.store->values() + cache.store->value_bytes() + cache.supply.held.size(), 0);
+  }
+}
+
+TEST(Store, EvictsInExactOrderOfUse) {
+  constexpr size_t kRoom = 4096;  // more than one pass over the index collects
+  TestCache cache;
+  cache.supply.share = 1;
+  std::mt19937 random(1);
+  std::list<std::string> order;
+  std::map<std::string, std::list<std::string>::iterator> places;
+  for (int step = 0; step < 30'000; ++step) {
+    const std::string key = std::to_string(random() % (2 * kRoom));
+    const std::optional<Location> found = cache.find(key);
+    ASSERT_EQ(found.has_value(), places.contains(key)) << step;
+    if (found) {
+      cache.index->touch(found->entry);
+      order.erase(places[key]);
+    } else {
+      ASSERT_TRUE(cache.set(key, kBlockBytes / kRoom));
+    }
+    places[key] = order.insert(order.end(), key);
+    if (order.size() <= kRoom) continue;
+    places.erase(order.front());
+    order.pop_front();
+  }
+}
+
+TEST(Store, ValuesOfRealSizesFillNearlyAllThatIsClaimed) {
+  std::mt19937 random(1);
+  std::discrete_distribution<size_t> equal_bytes(
+      {1.0 / kRealSizes[0], 1.0 / kRealSizes[1], 1.0 / kRealSizes[2]});
+  const std::vector<std::function<uint64_t()>> mixes = {
+      [] { return kRealSizes[0]; }, [] { return kRealSizes[1]; }, [] { return kRealSizes[2]; },
+      [&] { return kRealSizes.at(equal_bytes(random)); },
+      [&] { return std::exp2(std::uniform_real_distribution(10.0, 25.0)(random)); }};
+  for (const auto& draw : mixes) {
+    TestCache cache;
+    cache.supply.share = 512;
+    double worst = 1;
+    for (uint64_t key = 1, written = 0; written < uint64_t{20} << 30; ++key) {
+      const uint64_t size = draw();
+      ASSERT_TRUE(cache.set(std::to_string(key), size));
+      if (const auto read = cache.find(std::to_string(key - random() % std::min<uint64_t>(key, 500)))) {
+        cache.index->touch(read->entry);
+      }
+      written += size;
+      if (cache.index->header().evictions > 0) worst = std::min(worst, cache.store->value_bytes() / 0x1p30);
+    }
+    EXPECT_GT(worst, 0.94);
+  }
+}
+
+TEST(Store, ALargeValueDoesNotEmptyACacheOfSmallOnes) {
+  TestCache cache;
+  constexpr uint64_t kSmall = 8 * kBlockBytes / 256;
+  for (uint64_t key = 0; key < kSmall; ++key) ASSERT_TRUE(cache.set(std::to_string(key), 256));
+  for (uint64_t step = 0; step < kSmall; ++step) {
+    cache.index->touch(cache.find(std::to_string(step * 7919 % kSmall))->entry);
+  }
+  ASSERT_TRUE(cache.set("large", kRealSizes[0]));
+  EXPECT_GT(cache.store->values(), kSmall / 2);
+}
+
+TEST(Store, NeverReusesBytesWhoseStoresMayYetLand) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("a", 100));
+  const Permit shared = cache.find("a")->runs[0].permit;
+  const EntryRef abandoned = cache.reserve("b", 100);
+  cache.store->abandon(abandoned, Store::Stores::kMayLand);
+  EXPECT_FALSE(cache.index->finish(abandoned));
+  ASSERT_TRUE(cache.set("c", 100));
+  EXPECT_NE(cache.find("c")->runs[0].permit.word, shared.word);
+  EXPECT_EQ(cache.present("abc"), "ac");
+}
+
+TEST(Store, AValueThatCannotFitEvictsNothing) {
+  TestCache cache;
+  cache.supply.pool_blocks = 2;
+  ASSERT_TRUE(cache.set("a", 100));
+  EXPECT_FALSE(cache.set("b", 2 * kBlockBytes + 1));
+  EXPECT_EQ(cache.present("ab"), "a");
+}
+
+TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {
+  TestCache cache;
+  cache.store->set_capacities(
+      {{cache.index->id_of("x"), 2 * kBlockBytes}, {cache.index->id_of("y"), 9 * kBlockBytes}});
+  for (const char* key : {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j"}) {
+    ASSERT_TRUE(cache.set(key, kBlockBytes, "x") && cache.set(key, kBlockBytes, "y"));
+  }
+  EXPECT_EQ(cache.present("abcdefghij", "x"), "ij");
+  EXPECT_EQ(cache.present("abcdefghij", "y"), "bcdefghij");
+}
+
+}  // namespace
+}  // namespace tenure::cache

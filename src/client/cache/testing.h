@@ -1,0 +1,62 @@
+// A store whose blocks are only counted, and the calls of a user on it.
+#pragma once
+
+#include "client/cache/store.h"
+#include "core/base/temp_folder.h"
+
+namespace tenure::cache {
+
+class CountedSupply final : public BlockSupply {
+ public:
+  std::optional<Permit> claim(BlockId id, BlockCount /*room*/) override {
+    if (held.size() >= pool_blocks) return std::nullopt;
+    return held[id] = {.block = raw(id), .word = ++claims, .era = raw(era)};
+  }
+  void release(std::span<const BlockId> ids) override {
+    for (const BlockId id : ids) held.erase(id);
+  }
+  BlockCount fair_share() const override { return share; }
+
+  BlockCount share = 8;
+  BlockCount pool_blocks = UINT32_MAX;
+  Era era{1};  // of the next claims
+  uint64_t claims = 0;
+  std::map<BlockId, Permit> held;
+};
+
+struct TestCache {
+  HashedKey name(std::string_view key, std::string_view name_space = "") const {
+    return index->name_of(name_space, key);
+  }
+  std::optional<Location> find(std::string_view key, std::string_view name_space = "") const {
+    return index->find(name(key, name_space), 1s);
+  }
+  EntryRef reserve(std::string_view key, uint64_t size, std::string_view name_space = "") {
+    return store->reserve(name(key, name_space), size).value_or(EntryRef());
+  }
+  void finish(EntryRef reserved) {
+    index->finish(reserved);
+    store->settle(reserved);
+    store->collect_erased();
+  }
+  bool set(std::string_view key, uint64_t size, std::string_view name_space = "") {
+    const EntryRef reserved = reserve(key, size, name_space);
+    if (reserved) finish(reserved);
+    return static_cast<bool>(reserved);
+  }
+  // Which of these one-letter keys are there.
+  std::string present(std::string_view keys, std::string_view name_space = "") const {
+    std::string found;
+    std::ranges::copy_if(keys, std::back_inserter(found), [&](char key) {
+      return find({&key, 1}, name_space).has_value();
+    });
+    return found;
+  }
+
+  TempFolder folder;
+  std::unique_ptr<Index> index = Index::create(folder.path() / "index");
+  CountedSupply supply;
+  std::optional<Store> store{std::in_place, *index, supply};
+};
+
+}  // namespace tenure::cache

@@ -1,0 +1,157 @@
+#include "client/cache/upkeep.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/eventfd.h>
+
+namespace tenure::cache {
+namespace {
+
+constexpr Duration kAbandonDeviceAfter = 10s;  // of silence, while another device grants claims
+constexpr Duration kClaimTimeout = 1s;
+// How long the cache does not grow, or its next sets would take back what it gave up.
+constexpr Duration kStaySmallForOperator = 60s;
+constexpr Duration kStaySmallInShortage = 2s;
+constexpr Duration kStaySmallOutOfMemory = 10s;
+
+}  // namespace
+
+void Upkeep::PostedWork::post(std::function<void()> work) {
+  const MutexLock lock(mutex);
+  waiting.push_back(std::move(work));
+  eventfd_write(bell.get(), 1);
+}
+
+Upkeep::Upkeep(net::Loop& loop, Worker& worker, const Index& index, BlockHolder& holder, Store& store)
+    : worker_(worker),
+      index_(index),
+      holder_(holder),
+      store_(store),
+      evictions_counted_(index.header().evictions) {
+  inbox_->bell = Fd(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd"));
+  watch_ = loop.watch(inbox_->bell.get(), [this] { run_posted_work(); });
+  worker.on_release_request([this, inbox = inbox_](const ReleaseRequest& request) {
+    inbox->post([this, request] { answer(request); });
+  });
+  publish_silences();
+}
+
+void Upkeep::run_posted_work() {
+  std::vector<std::function<void()>> posted;
+  {
+    const MutexLock lock(inbox_->mutex);
+    eventfd_t rings = 0;
+    eventfd_read(inbox_->bell.get(), &rings);
+    posted.swap(inbox_->waiting);
+  }
+  for (const std::function<void()>& work : posted) work();
+}
+
+void Upkeep::tend() {
+  worker_.count("cache_evictions", index_.header().evictions - evictions_counted_);
+  evictions_counted_ = index_.header().evictions;
+  const std::vector<Era> eras = holder_.eras();
+  for (const Era era : silent_for(0s)) {
+    if (std::ranges::count(eras, era) > 0 || probes_[era].under_way) continue;
+    store_.set_silent(era, false);
+    probes_.erase(era);
+  }
+  publish_silences();
+  for (const Era era : holder_.eras()) probe(era);
+  if (!claim_under_way_ && (holder_.take_wish_to_grow() || !silent_for(kAbandonDeviceAfter).empty()))
+    try_claim();
+}
+
+void Upkeep::answer(const ReleaseRequest& request) {
+  const absl::btree_set<uint64_t> blocks(request.blocks.begin(), request.blocks.end());
+  const absl::btree_set<uint64_t> claims(request.claims.begin(), request.claims.end());
+  const std::vector<BlockId> chosen = store_.coldest_blocks(request.amount, [&](BlockId id) {
+    if (!blocks.empty()) return blocks.contains(index_.permit(id).block);
+    return claims.empty() || claims.contains(holder_.claim_id(id));
+  });
+  spdlog::info("giving back {} of {} blocks, as asked", chosen.size(), store_.block_count());
+  store_.evict_blocks(chosen);
+  if (request.to_defragment) return;
+  store_.limit_growth(store_.block_count(), request.shortage ? kStaySmallInShortage : kStaySmallForOperator);
+}
+
+void Upkeep::free_memory(Era era, uint64_t bytes) {
+  store_.tend();  // releases the blocks that the refused stores left empty
+  store_.limit_growth(store_.block_count(), kStaySmallOutOfMemory);
+  // Only a released block gives its memory back, and the value may straddle one more block than it fills.
+  store_.evict_blocks(
+      store_.coldest_blocks(bytes / kBlockBytes + 2, [&](BlockId id) { return store_.era_of(id) == era; }));
+}
+
+void Upkeep::probe(Era era) {
+  DeviceProbe& probe = probes_[era];
+  if (std::exchange(probe.under_way, true)) return;
+  if (!probe.unanswered_since) probe.unanswered_since = Instant::clock::now();
+  holder_.probe(era, [this, era, inbox = inbox_](const Result<>& result) {
+    inbox->post([this, era, result] { probed(era, result); });
+  });
+}
+
+void Upkeep::probed(Era era, const Result<>& result) {
+  probes_[era].under_way = false;
+  if (!result.ok() && result.error().failure() == Failure::kUnavailable) return;
+  if (!result.ok()) lose(era, result.error().what());
+  probes_.erase(era);
+  store_.set_silent(era, false);
+  publish_silences();
+}
+
+std::vector<Era> Upkeep::silent_for(Duration time) const {
+  std::vector<Era> eras;
+  for (const auto& [era, probe] : probes_) {
+    if (probe.unanswered_since && Instant::clock::now() - *probe.unanswered_since >= time)
+      eras.push_back(era);
+  }
+  return eras;
+}
+
+void Upkeep::avoid_silent_devices(Duration patience) {
+  for (const Era era : silent_for(patience)) store_.set_silent(era, true);
+}
+
+// Lengths of time and not moments, so that a keeper that is paused in mid-probe makes no device seem silent.
+void Upkeep::publish_silences() {
+  uint32_t count = 0;
+  for (const Era era : silent_for(0s)) {
+    if (count == kMaxDevices) break;
+    SilentDevice& silence = index_.header().silences[count++];
+    silence.era = era;
+    silence.time = Instant::clock::now() - *probes_[era].unanswered_since;
+  }
+  index_.header().silences_used = count;
+}
+
+void Upkeep::try_claim() {
+  claim_under_way_ = true;
+  worker_.claim_async(
+      {},
+      [this, inbox = inbox_](Result<Claim> result) {
+        const std::optional<Era> working =
+            result.ok() ? std::optional(Era{result.value().permit(0).era}) : std::nullopt;
+        if (result.ok()) result.value() = {};
+        inbox->post([this, working] {
+          claim_under_way_ = false;
+          if (working) claimed(*working);
+        });
+      },
+      kClaimTimeout);
+}
+
+void Upkeep::claimed(Era working) {
+  holder_.claims_work_again();
+  for (const Era era : silent_for(kAbandonDeviceAfter)) {
+    if (era != working) lose(era, "its device has stopped answering");
+  }
+}
+
+void Upkeep::lose(Era era, std::string_view why) {
+  const BlockCount before = store_.block_count();
+  store_.lose(era);
+  if (before > store_.block_count()) spdlog::warn("lost {} blocks: {}", before - store_.block_count(), why);
+}
+
+}  // namespace tenure::cache

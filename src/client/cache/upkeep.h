@@ -1,0 +1,56 @@
+// What the keeper does of its own accord: it watches its devices, and gives blocks back when it is asked to.
+#pragma once
+
+#include "client/cache/block_holder.h"
+#include "core/base/mutex.h"
+#include "core/net/loop.h"
+
+namespace tenure::cache {
+
+class Upkeep {
+ public:
+  Upkeep(net::Loop& loop, Worker& worker, const Index& index, BlockHolder& holder, Store& store);
+
+  // To be called a few times a second.
+  void tend();
+  // Keeps new values off the devices that have left a probe unanswered for longer than this.
+  void avoid_silent_devices(Duration patience);
+  // Frees about that much of the device's backing memory, and stops the cache from taking more for a while.
+  void free_memory(Era era, uint64_t bytes);
+
+ private:
+  // Work that the library's thread leaves for the loop's. Callbacks share it, and may outlive the Upkeep.
+  struct PostedWork {
+    void post(std::function<void()> work);
+
+    Fd bell;
+    Mutex mutex;
+    std::vector<std::function<void()>> waiting ABSL_GUARDED_BY(mutex);
+  };
+  struct DeviceProbe {
+    std::optional<Instant> unanswered_since;
+    bool under_way = false;
+  };
+
+  void run_posted_work();
+  void answer(const ReleaseRequest& request);
+  void probe(Era era);
+  void probed(Era era, const Result<>& result);
+  void try_claim();
+  void claimed(Era working);
+  void lose(Era era, std::string_view why);
+  void publish_silences();
+  std::vector<Era> silent_for(Duration time) const;
+
+  Worker& worker_;
+  const Index& index_;
+  BlockHolder& holder_;
+  Store& store_;
+  std::shared_ptr<PostedWork> inbox_ = std::make_shared<PostedWork>();
+  std::unique_ptr<net::Loop::Watch> watch_;
+  std::map<Era, DeviceProbe> probes_;
+  bool claim_under_way_ = false;
+  uint64_t evictions_counted_;
+};
+
+}  // namespace tenure::cache

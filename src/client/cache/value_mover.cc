@@ -1,0 +1,100 @@
+#include "client/cache/value_mover.h"
+
+namespace tenure::cache {
+namespace {
+
+// Of a batch's small values, this much is under way at a time. A larger value keeps the link busy by itself.
+constexpr uint64_t kWindow = 1 << 20;
+
+template <typename Byte>
+absl::InlinedVector<std::span<Byte>, 2> slice(std::span<const std::span<Byte>> parts, uint64_t start,
+                                              uint64_t length) {
+  absl::InlinedVector<std::span<Byte>, 2> sliced;
+  for (const std::span<Byte> part : parts) {
+    const uint64_t skipped = std::min(start, part.size());
+    const uint64_t taken = std::min(length, part.size() - skipped);
+    if (taken > 0) sliced.push_back(part.subspan(skipped, taken));
+    start -= skipped;
+    length -= taken;
+  }
+  return sliced;
+}
+
+}  // namespace
+
+template <typename Byte>
+void ValueMover<Byte>::run(std::span<Value> values) {
+  for (const Value& value : values) unstarted_ += value.location->size;
+  for (Value& value : values) start_value(value);
+  const MutexLock lock(mutex_);
+  while (under_way_ > 0) mutex_.wait(changed_);
+}
+
+// One access for each stretch of the value that lies on one device.
+template <typename Byte>
+void ValueMover<Byte>::start_value(Value& value) {
+  uint64_t position = 0;
+  for (std::span<const PermitRun> runs = value.location->runs; !runs.empty();) {
+    size_t count = 0;
+    uint64_t length = 0;
+    while (count < runs.size() && runs[count].permit.era == runs[0].permit.era)
+      length += runs[count++].length;
+    if (!admit(value, length)) return;
+    start(value, runs.first(count), slice(value.parts, position, length), length);
+    runs = runs.subspan(count);
+    position += length;
+  }
+}
+
+template <typename Byte>
+bool ValueMover<Byte>::admit(Value& value, uint64_t length) {
+  const MutexLock lock(mutex_);
+  while (under_way_ >= kWindow) mutex_.wait(changed_);
+  if (stalled_) value.outcome = std::max(value.outcome, Moved::kSkipped);
+  if (value.outcome != Moved::kWhole) return false;
+  under_way_ += length;
+  return true;
+}
+
+template <typename Byte>
+void ValueMover<Byte>::start(Value& value, std::span<const PermitRun> runs, Parts parts, uint64_t length) {
+  const auto done = [this, &value, era = Era{runs[0].permit.era}, length](const Result<>& result) {
+    finish(value, era, length, result);
+  };
+  unstarted_ -= length;
+  // Where this thread would wait next anyway, it reads the answers itself, and no other need wake it.
+  const bool blocks = unstarted_ == 0 || length >= kWindow;
+  try {
+    if constexpr (std::is_const_v<Byte>) {
+      if (!blocks) return worker_.store_async(runs, parts, done, timeout_);
+      worker_.store(runs, parts, timeout_);
+    } else {
+      if (!blocks) return worker_.load_async(runs, parts, done, timeout_);
+      worker_.load(runs, parts, timeout_);
+    }
+    done(std::monostate());
+  } catch (const Error& error) {
+    done(error);
+  } catch (const std::exception& error) {  // must not unwind past the accesses under way
+    done(Error(Failure::kNotOwner, error.what()));
+  }
+}
+
+template <typename Byte>
+void ValueMover<Byte>::finish(Value& value, Era era, uint64_t length, const Result<>& result) {
+  const MutexLock lock(mutex_);
+  under_way_ -= length;
+  if (!result.ok()) {
+    const bool unavailable = result.error().failure() == Failure::kUnavailable;
+    const bool out_of_memory = unavailable && Unavailable(result.error()).reason() == "memory";
+    value.outcome = std::max(value.outcome, out_of_memory ? Moved::kOutOfMemory : Moved::kFailed);
+    value.failed_on = era;
+    stalled_ |= unavailable && !out_of_memory;
+  }
+  changed_.notify_one();
+}
+
+template class ValueMover<std::byte>;
+template class ValueMover<const std::byte>;
+
+}  // namespace tenure::cache

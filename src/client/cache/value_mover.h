@@ -1,0 +1,60 @@
+// Moves values between their users' buffers and the places that the index names.
+#pragma once
+
+#include <condition_variable>
+
+#include "client/cache/index.h"
+#include "core/base/mutex.h"
+
+namespace tenure::cache {
+
+template <typename Byte>
+uint64_t size_of(std::span<const std::span<Byte>> parts) {
+  uint64_t size = 0;
+  for (const std::span<Byte> part : parts) size += part.size();
+  return size;
+}
+
+// Later ones override earlier ones, where a value's accesses differ.
+enum class Moved : uint8_t {
+  kWhole,
+  kSkipped,      // because another value's device did not answer
+  kOutOfMemory,  // on the device
+  kFailed,       // so some of its stores may yet land
+};
+
+template <typename Byte>  // const for stores
+class ValueMover {
+ public:
+  using Parts = std::span<const std::span<Byte>>;
+  struct Value {
+    const Location* location = nullptr;
+    Parts parts;  // at least as long as the value
+    Moved outcome = Moved::kWhole;
+    Era failed_on{};
+  };
+
+  static void move(Worker& worker, std::span<Value> values, Timeout timeout) {
+    ValueMover(worker, timeout).run(values);
+  }
+
+ private:
+  ValueMover(Worker& worker, Timeout timeout) : worker_(worker), timeout_(timeout) {}
+
+  void run(std::span<Value> values);
+  void start_value(Value& value);
+  // Waits for room in the window. False if the value has failed.
+  bool admit(Value& value, uint64_t length);
+  void start(Value& value, std::span<const PermitRun> runs, Parts parts, uint64_t length);
+  void finish(Value& value, Era era, uint64_t length, const Result<>& result);
+
+  Worker& worker_;
+  const Timeout timeout_;
+  uint64_t unstarted_ = 0;  // bytes
+  Mutex mutex_;             // also guards the values' outcomes
+  std::condition_variable changed_;
+  uint64_t under_way_ ABSL_GUARDED_BY(mutex_) = 0;  // bytes
+  bool stalled_ ABSL_GUARDED_BY(mutex_) = false;
+};
+
+}  // namespace tenure::cache

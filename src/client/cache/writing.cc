@@ -1,0 +1,105 @@
+#include "client/cache/writing.h"
+
+#include "client/cache/value_mover.h"
+
+namespace tenure::cache {
+namespace {
+
+constexpr uint64_t kBatchBytes =
+    256 << 20;  // reserved at once, so that making room keeps nobody waiting long
+constexpr int kAttemptsOutOfMemory = 3;
+
+using Storer = ValueMover<const std::byte>;
+
+// The sets of one call. They are finished in order, so that the last of several to one key stands.
+class ValueWriter {
+ public:
+  ValueWriter(const Index& index, Worker& worker, HostAccess& host, const CacheOptions& options)
+      : index_(index), worker_(worker), host_(host), options_(options) {}
+
+  void run(std::span<CacheSet> items) {
+    link_ = host_.borrow_link();
+    while (link_ && !items.empty()) items = items.subspan(write_some(items));
+    if (link_) host_.give_back(std::move(link_));
+  }
+
+ private:
+  std::vector<EntryRef> reserve(std::span<const CacheSet> items) {
+    std::vector<Wanted> wanted;
+    for (uint64_t bytes = 0; wanted.size() < std::min(items.size(), kMaxBatch) && bytes < kBatchBytes;) {
+      const CacheSet& item = items[wanted.size()];
+      wanted.push_back({index_.name_of(options_.name_space, item.key).hash, size_of(item.parts)});
+      bytes += wanted.back().size;
+    }
+    const KeeperRequest request{.verb = Verb::kReserve,
+                                .index = index_.header().id,
+                                .space = index_.id_of(options_.name_space),
+                                .patience = options_.timeout / 2,
+                                .out_of_memory = std::exchange(out_of_memory_, {})};
+    return link_->ask<EntryRef>(request, bytes_of_all(wanted), options_.timeout, host_.interrupted());
+  }
+
+  // Returns how many items it is done with.
+  size_t write_some(std::span<CacheSet> items) {
+    const std::vector<EntryRef> reserved = reserve(items);
+    if (!reserved[0]) return 1;
+    std::vector<Location> locations;
+    for (const EntryRef ref : reserved) {
+      std::optional<Location> location = index_.locate(ref);
+      if (!location) throw std::runtime_error("the keeper has gone");
+      locations.push_back(std::move(*location));
+    }
+    std::vector<Storer::Value> stores;
+    for (const Location& location : locations) stores.push_back({&location, items[stores.size()].parts});
+    Storer::move(worker_, stores, options_.timeout);
+
+    size_t done = stores.size();
+    bool may_land = false;
+    for (size_t at = 0; at < stores.size(); ++at) {
+      const Moved outcome = stores[at].outcome;
+      if (outcome != Moved::kWhole) index_.withdraw(reserved[at]);
+      may_land |= outcome == Moved::kFailed;
+      items[at].stored = outcome != Moved::kFailed && index_.finish(reserved[at]) && outcome == Moved::kWhole;
+      if (outcome == Moved::kOutOfMemory && at < done) {
+        done = at;
+        out_of_memory_ = stores[at].failed_on;
+      }
+    }
+    if (may_land) link_.reset();
+    // The rest are set again once the keeper has freed some memory, unless that has been in vain.
+    attempts_ = done == 0 ? attempts_ + 1 : 0;
+    return attempts_ == kAttemptsOutOfMemory ? items.size() : done;
+  }
+
+  const Index& index_;
+  Worker& worker_;
+  HostAccess& host_;
+  const CacheOptions& options_;
+  std::unique_ptr<KeeperLink> link_;
+  Era out_of_memory_{};
+  int attempts_ = 0;
+};
+
+}  // namespace
+
+void set_values(HostAccess& host, const CacheOptions& options, std::span<CacheSet> items) {
+  for (CacheSet& item : items) item.stored = false;
+  const HostAccess::IndexAndWorker view = host.view();
+  try {
+    if (view.index) ValueWriter(*view.index, *view.worker, host, options).run(items);
+  } catch (const std::runtime_error& error) {
+    host.lose_keeper(error);
+  }
+  // What was stored in an index that has been retired is lost, and its successor may hold an earlier value.
+  if (view.index && view.index->is_retired()) {
+    for (CacheSet& item : items) item.stored = false;
+  }
+  if (std::ranges::all_of(items, &CacheSet::stored)) return;
+  host.erase_in(options.name_space, [&](const Index& index) {
+    for (const CacheSet& item : items) {
+      if (!item.stored) index.erase(index.name_of(options.name_space, item.key));
+    }
+  });
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "client/cache/host_access.h"
+
+namespace tenure::cache {
+
+// Has the keeper reserve room, stores the values, and shows them to readers. Erases the keys whose sets fail.
+void set_values(HostAccess& host, const CacheOptions& options, std::span<CacheSet> items);
+
+}  // namespace tenure::cache

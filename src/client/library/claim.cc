@@ -1,0 +1,172 @@
+#include <fmt/core.h>
+
+#include "client/library/engine.h"
+
+namespace tenure {
+namespace {
+
+using worker::Holding;
+using worker::WorkerCore;
+
+// These make a Handle of the pointer only when they run, under the lock.
+auto accessing(Holding* handle, uint64_t offset, worker::Buffer buffer) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access(handle, offset, buffer, left, std::move(done));
+  };
+}
+
+auto releasing(Holding* handle) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<bool> done) {
+    core.release(handle, left, std::move(done));
+    return worker::Cancel();
+  };
+}
+
+auto releasing(Holding* handle, std::span<const uint64_t> blocks) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
+    core.release_part(handle, blocks, left, std::move(done));
+    return worker::Cancel();
+  };
+}
+
+auto giving(Holding* handle, unsigned head, const std::string& tag, Timeout lifetime) {
+  return [=, &tag](WorkerCore& core, Timeout left, worker::Done<> done) {
+    core.extents().give(handle, head, tag, lifetime, left, std::move(done));
+    return worker::Cancel();
+  };
+}
+
+const worker::TableEntry& entry_at(Holding* handle, size_t index) {
+  const size_t count = handle ? handle->entries.size() : 0;
+  if (index >= count) {
+    throw std::invalid_argument(fmt::format("a claim of {} blocks has no block {}", count, index));
+  }
+  return handle->entries[index];
+}
+
+}  // namespace
+
+Claim::Claim(std::shared_ptr<library::Engine> engine, Holding* holding)
+    : engine_(std::move(engine)), holding_(holding) {}
+
+Claim::Claim(Claim&& other) noexcept
+    : engine_(std::move(other.engine_)), holding_(std::exchange(other.holding_, nullptr)) {}
+
+Claim& Claim::operator=(Claim&& other) noexcept {
+  Claim taken(std::move(other));
+  std::swap(engine_, taken.engine_);
+  std::swap(holding_, taken.holding_);
+  return *this;
+}
+
+Claim::~Claim() {
+  if (holding_) engine_->drop(holding_);
+}
+
+library::Engine& Claim::engine() const {
+  if (!engine_) throw std::invalid_argument("this Claim is empty, or was moved from");
+  return *engine_;
+}
+
+// A holding's blocks never change, so these need no lock.
+uint64_t Claim::id() const { return holding_ ? holding_->id : 0; }
+size_t Claim::block_count() const { return holding_ ? holding_->entries.size() : 0; }
+
+uint64_t Claim::block(size_t index) const {
+  const Block block = entry_at(holding_, index).block;
+  return holding_->tenancy->session.pool_block(block);
+}
+
+std::vector<uint64_t> Claim::blocks() const {
+  std::vector<uint64_t> blocks(block_count());
+  for (size_t index = 0; index < blocks.size(); ++index) blocks[index] = block(index);
+  return blocks;
+}
+
+std::vector<uint64_t> Claim::held_blocks() const {
+  return engine().with_core([this](WorkerCore& /*core*/) {
+    std::vector<uint64_t> blocks;
+    if (holding_->let_go) return blocks;
+    holding_->for_each_held([&](const worker::TableEntry& entry) {
+      blocks.push_back(holding_->tenancy->session.pool_block(entry.block));
+    });
+    return blocks;
+  });
+}
+
+Permit Claim::permit(size_t index) const {
+  const Word word = entry_at(holding_, index).word;
+  return {block(index), word.bits(), holding_->tenancy->session.era()};
+}
+
+void Claim::write(uint64_t offset, std::span<const std::byte> data, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, data)).value();
+}
+
+void Claim::write(uint64_t offset, std::span<const worker::Source> parts, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, parts)).value();
+}
+
+void Claim::read(uint64_t offset, std::span<std::byte> into, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, into)).value();
+}
+
+void Claim::read(uint64_t offset, std::span<const worker::Target> parts, Timeout timeout) {
+  engine().block<std::monostate>(timeout, accessing(holding_, offset, parts)).value();
+}
+
+bool Claim::release(Timeout timeout) {
+  return holding_ && !engine_->inert() && engine_->block<bool>(timeout, releasing(holding_)).value();
+}
+
+uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout) {
+  return engine().block<uint64_t>(timeout, releasing(holding_, blocks)).value();
+}
+
+void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout lifetime) {
+  engine().block<std::monostate>(timeout, giving(holding_, head, tag, lifetime)).value();
+}
+
+void Claim::put_back() {
+  const auto begin = [this](WorkerCore& core, Timeout /*left*/, worker::Done<> done) {
+    core.extents().put_back(holding_);
+    done(std::monostate());
+    return worker::Cancel();
+  };
+  engine().start<std::monostate>(kDefaultTimeout, begin, [](const Result<>&) {});
+}
+
+void Claim::release_blocks_async(std::span<const uint64_t> blocks, Callback<uint64_t> done, Timeout timeout) {
+  engine().start<uint64_t>(timeout, releasing(holding_, blocks), std::move(done));
+}
+
+void Claim::give_async(unsigned head, const std::string& tag, Callback<> done, Timeout timeout,
+                       Timeout lifetime) {
+  engine().start<std::monostate>(timeout, giving(holding_, head, tag, lifetime), std::move(done));
+}
+
+void Claim::write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done, Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, data), std::move(done));
+}
+
+void Claim::write_async(uint64_t offset, std::span<const worker::Source> parts, Callback<> done,
+                        Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, parts), std::move(done));
+}
+
+void Claim::read_async(uint64_t offset, std::span<std::byte> into, Callback<> done, Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, into), std::move(done));
+}
+
+void Claim::read_async(uint64_t offset, std::span<const worker::Target> parts, Callback<> done,
+                       Timeout timeout) {
+  engine().start<std::monostate>(timeout, accessing(holding_, offset, parts), std::move(done));
+}
+
+void Claim::release_async(Callback<bool> done, Timeout timeout) {
+  if (!holding_ || engine_->inert())
+    return library::run_callback_unnested([done = std::move(done)] { done(false); });
+  engine_->start<bool>(timeout, releasing(holding_), std::move(done));
+}
+
+}  // namespace tenure

@@ -1,0 +1,202 @@
+#include "client/library/engine.h"
+
+#include <fmt/core.h>
+#include <pthread.h>
+
+#include <atomic>
+
+#include "client/library/report.h"
+
+namespace tenure::library {
+namespace {
+
+constexpr Duration kInterruptCheck = 100ms;
+// How long the first grant is awaited from the devices that are slower than the quickest.
+constexpr Duration kStragglers = 200ms;
+
+std::atomic<unsigned> forks{0};
+[[maybe_unused]] const int kCountingForks = pthread_atfork(nullptr, nullptr, [] { ++forks; });
+
+size_t credentials_in(const Grant& grant) {
+  return std::ranges::count_if(grant.devices,
+                               [](const Ticket& ticket) { return ticket.credential.has_value(); });
+}
+
+}  // namespace
+
+Engine::Engine(const ConnectOptions& options)
+    : forks_at_birth_(forks), interrupted_(options.interrupted), core_(shared_loop_.loop, options.cache) {}
+
+std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
+  // A forked child leaks it: tearing down the shared epoll set would deafen the parent.
+  std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
+    if (!self->inert()) delete self;
+  });
+  engine->await_first_grant(options);
+  if (options.background_thread) engine->shared_loop_.start_background(engine);
+  return engine;
+}
+
+void Engine::begin_joining(const ConnectOptions& options, const std::filesystem::path& socket) {
+  const auto give_up_after = [this](Duration delay) {
+    return shared_loop_.loop.after(delay, [this] {
+      shared_loop_.mutex.assume_held();
+      shared_loop_.finish(joined_);
+    });
+  };
+  agent::AgentLink::Events events;
+  events.granted = [this, give_up_after](const Grant& grant) {
+    shared_loop_.mutex.assume_held();
+    const bool first = credentials_in(core_.router().grant()) == 0;
+    core_.update(grant);
+    if (joined_.done()) return;
+    join_obstacle_ = explain(core_.obstacle());
+    const size_t removed = std::ranges::count_if(grant.devices, &Ticket::removed);
+    if (credentials_in(grant) + removed == grant.devices.size() || core_.obstacle() == Status::kBanned) {
+      shared_loop_.finish(joined_);
+    }
+    if (first && credentials_in(grant) > 0) join_deadline_ = give_up_after(kStragglers);
+  };
+  events.rung = [this](DeviceIndex device) {
+    shared_loop_.mutex.assume_held();
+    core_.extents().ring(raw(device));
+  };
+  events.failed = [this](const std::string& why, bool lasting) {
+    shared_loop_.mutex.assume_held();
+    join_obstacle_ = why;
+    if (lasting) shared_loop_.finish(joined_);
+  };
+  events.asked = [this](const std::string& topic) {
+    shared_loop_.mutex.assume_held();
+    return report(topic, core_, counts_);
+  };
+
+  join_deadline_ = give_up_after(worker::checked_timeout(options.timeout));
+  agent_.emplace(shared_loop_.loop, socket, options.name, std::move(events));
+}
+
+void Engine::await_first_grant(const ConnectOptions& options) {
+  const std::filesystem::path socket = agent_socket(options);
+  {
+    const MutexLock lock(shared_loop_.mutex);
+    begin_joining(options, socket);
+  }
+  if (!shared_loop_.perform(joined_, next_interrupt_check())) wait_unless_interrupted(joined_);
+  const MutexLock lock(shared_loop_.mutex);
+  join_deadline_ = {};
+  if (credentials_in(core_.router().grant()) > 0) return;
+  if (core_.obstacle() == Status::kBanned) worker::fenced(FenceCause::kBan).raise();
+  worker::unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_))
+      .raise();
+}
+
+void Engine::close(Timeout timeout) {
+  if (inert()) return;
+  timeout = worker::checked_timeout(timeout);
+  listen(nullptr);
+  CallerFlag flag;
+  SharedLoop::BlockingCall closed(flag);
+  {
+    const MutexLock lock(shared_loop_.mutex);
+    if (std::exchange(closing_, true)) return;
+    core_.close(timeout, [&](const Result<>&) {
+      shared_loop_.mutex.assume_held();
+      shared_loop_.finish(closed);
+    });
+  }
+  shared_loop_.wait(closed);
+  {
+    const MutexLock lock(shared_loop_.mutex);
+    agent_.reset();
+  }
+  shared_loop_.stop();
+}
+
+bool Engine::inert() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
+
+void Engine::check_process() const {
+  if (inert()) {
+    worker::unavailable("this worker belongs to the parent process; connect again after a fork").raise();
+  }
+}
+
+Timeout Engine::lock_within(Timeout timeout) {
+  timeout = worker::checked_timeout(timeout);
+  check_process();
+  if (shared_loop_.mutex.try_lock()) return timeout;
+  const Instant deadline = shared_loop_.loop.now() + timeout;
+  shared_loop_.mutex.lock();
+  return std::max<Duration>(deadline - shared_loop_.loop.now(), 0s);
+}
+
+Instant Engine::next_interrupt_check() const {
+  return interrupted_ ? shared_loop_.loop.now() + kInterruptCheck : Instant::max();
+}
+
+bool Engine::wait_unless_interrupted(SharedLoop::BlockingCall& call) {
+  while (!interrupted_()) {
+    if (shared_loop_.wait(call, next_interrupt_check())) return true;
+  }
+  return false;
+}
+
+Result<Claim> Engine::to_claim(Result<worker::Handle> result) {
+  if (!result.ok()) return result.error();
+  return Claim(shared_from_this(), result.value().detach());
+}
+
+Result<std::vector<Result<Claim>>> Engine::to_claims(Result<worker::Outcomes> result) {
+  if (!result.ok()) return result.error();
+  std::vector<Result<Claim>> claims;
+  claims.reserve(result.value().size());
+  for (Result<worker::Handle>& outcome : result.value()) claims.push_back(to_claim(std::move(outcome)));
+  return claims;
+}
+
+void Engine::cancel(const worker::Cancel& cancel) {
+  if (inert()) return;
+  const MutexLock lock(shared_loop_.mutex);
+  if (const auto call = cancel.lock()) call->cancel();
+  shared_loop_.dispatch();
+}
+
+void Engine::drop(worker::Holding* detached) {
+  if (!inert()) shared_loop_.drop(detached);
+}
+
+void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {
+  // Declared before the lock, since the old listener may own a Claim.
+  auto shared = listener ? std::make_shared<decltype(listener)>(std::move(listener)) : nullptr;
+  check_process();
+  const MutexLock lock(shared_loop_.mutex);
+  std::swap(listener_, shared);
+  if (!listener_) return core_.extents().on_release_request(nullptr);
+  core_.extents().on_release_request([this](ReleaseRequest request) {
+    shared_loop_.mutex.assume_held();
+    shared_loop_.expect_callback();
+    shared_loop_.post_callback(
+        [listener = listener_, request = std::move(request)] { (*listener)(request); });
+  });
+  shared_loop_.dispatch();
+}
+
+void Engine::poll(Instant until) {
+  const auto alive = shared_from_this();  // a callback may destroy the Worker
+  check_process();
+  const MutexLock lock(shared_loop_.mutex);
+  shared_loop_.poll(until);
+}
+
+void Engine::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
+  const auto alive = shared_from_this();
+  check_process();
+  shared_loop_.poll_for(begin, done, until);
+}
+
+void Engine::count(const std::string& name, uint64_t amount) {
+  check_process();
+  const MutexLock lock(shared_loop_.mutex);
+  counts_[name] += amount;
+}
+
+}  // namespace tenure::library

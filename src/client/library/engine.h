@@ -1,0 +1,168 @@
+// Runs the worker's logic for a real program: joins it to the agent, and turns its calls into blocking and
+// asynchronous ones. A Worker and its Claims share one.
+#pragma once
+
+#include <map>
+
+#include "client/agent_link/agent_link.h"
+#include "client/library/shared_loop.h"
+#include "client/worker/worker_core.h"
+#include "tenure/tenure.h"
+
+namespace tenure::library {
+
+class Engine : public std::enable_shared_from_this<Engine> {
+ public:
+  // Returns once the worker may claim.
+  static std::shared_ptr<Engine> join(const ConnectOptions& options);
+  void close(Timeout timeout);
+
+  // Whether this is a forked child of the process that joined. Nothing here may then be touched, not even the
+  // lock.
+  bool inert() const;
+
+  // `begin(core, time_left, done)` starts the operation, perhaps on another thread. It returns a Cancel
+  // unless the operation may simply be left to finish.
+  template <typename T, typename Begin>
+  Result<T> block(Timeout timeout, Begin begin) {
+    check_process();
+    CallerFlag flag;
+    auto call = std::make_unique<BlockedCall<T, Begin>>(flag, *this, worker::checked_timeout(timeout),
+                                                        std::move(begin));
+    if (!shared_loop_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
+      {
+        const MutexLock lock(shared_loop_.mutex);
+        if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
+        if (!call->result && !call->thrown) {
+          call.release()->abandoned = true;
+          return worker::interrupted();
+        }
+      }
+      shared_loop_.wait(*call);  // the turning thread may have yet to mark it done
+    }
+    if (call->thrown) std::rethrow_exception(call->thrown);
+    return std::move(*call->result);  // NOLINT(bugprone-unchecked-optional-access)
+  }
+
+  template <typename T, typename Begin, typename Finish>
+  worker::Cancel start(Timeout timeout, Begin begin, Finish finish) {
+    struct Started : Recycled {
+      Finish finish;
+      std::optional<Result<T>> result;
+      std::shared_ptr<Engine> closed;  // no thread keeps a closed engine alive for its callbacks
+    };
+    // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
+    std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
+    std::shared_ptr<Engine> alive;
+    const Timeout left = lock_within(timeout);
+    const MutexLock lock(shared_loop_.mutex, std::adopt_lock);
+    if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
+    dropped_.release();
+    worker::Cancel cancel = begin(core_, left, [this, started = owned.get()](Result<T> result) {
+      shared_loop_.mutex.assume_held();
+      started->result.emplace(std::move(result));
+      shared_loop_.post_callback(
+          [due = std::unique_ptr<Started>(started)] { due->finish(std::move(*due->result)); });
+    });
+    std::ignore = owned.release();  // nothing was thrown, so the core will answer, and that takes it over
+    shared_loop_.expect_callback();
+    shared_loop_.dispatch();
+    return cancel;
+  }
+  void cancel(const worker::Cancel& cancel);
+
+  // Runs `use(core)` under the lock, for what needs no answer from a device.
+  template <typename Use>
+  auto with_core(Use use) {
+    check_process();
+    const MutexLock lock(shared_loop_.mutex);
+    return use(core_);
+  }
+
+  // The same, for a `use` that returns whether it has left the loop work that should not wait.
+  template <typename Use>
+  void prompt(Use use) {
+    check_process();
+    const MutexLock lock(shared_loop_.mutex);
+    if (use(core_)) shared_loop_.dispatch_now();
+  }
+
+  // Outside the lock, a Handle may only be moved, and must end up here.
+  Result<Claim> to_claim(Result<worker::Handle> result);
+  auto wrapping_claim(Callback<Claim> done) {
+    return
+        [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
+  }
+  Result<std::vector<Result<Claim>>> to_claims(Result<worker::Outcomes> result);
+  void drop(worker::Holding* detached);
+  void listen(std::function<void(const ReleaseRequest&)> listener);
+  void poll(Instant until);
+  void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until);
+  void count(const std::string& name, uint64_t amount);
+
+ private:
+  template <typename T, typename Begin>
+  struct BlockedCall final : SharedLoop::BlockingCall, Recycled {
+    BlockedCall(CallerFlag& flag, Engine& owner, Timeout limit, Begin how)
+        : BlockingCall(flag), engine(owner), timeout(limit), operation(std::move(how)) {}
+
+    void begin(Duration queued) noexcept override {
+      engine.shared_loop_.mutex.assume_held();
+      try {
+        cancel = operation(engine.core_, std::max<Duration>(timeout - queued, 0s),
+                           [this](Result<T> outcome) { answer(std::move(outcome)); });
+        begun = true;
+        if (!result) return;
+      } catch (...) {
+        thrown = std::current_exception();
+      }
+      engine.shared_loop_.finish(*this);
+    }
+
+    void answer(Result<T> outcome) {
+      engine.shared_loop_.mutex.assume_held();
+      result.emplace(std::move(outcome));
+      cancel.reset();  // so that its memory is freed by the thread that will use it again
+      if (abandoned) {
+        delete this;
+      } else if (begun) {
+        engine.shared_loop_.finish(*this);
+      }
+    }
+
+    Engine& engine;
+    const Timeout timeout;
+    Begin operation;
+    worker::Cancel cancel;
+    std::optional<Result<T>> result;
+    std::exception_ptr thrown;
+    bool begun = false;      // until then it must not be finished, since its caller would destroy it
+    bool abandoned = false;  // by a caller that was interrupted, so its answer destroys it
+  };
+
+  explicit Engine(const ConnectOptions& options);
+  void check_process() const;
+  // Returns what is left of `timeout`.
+  Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(shared_loop_.mutex);
+  Instant next_interrupt_check() const;
+  bool wait_unless_interrupted(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
+  void await_first_grant(const ConnectOptions& options);
+
+  const unsigned forks_at_birth_;
+  const std::function<bool()> interrupted_;
+  SharedLoop shared_loop_{dropped_};
+  worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  DroppedClaims dropped_{core_};
+  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  CallerFlag joined_flag_;
+  SharedLoop::BlockingCall joined_{joined_flag_};
+  std::string join_obstacle_ ABSL_GUARDED_BY(shared_loop_.mutex) = "no answer";
+  Runtime::Timer join_deadline_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  bool closing_ ABSL_GUARDED_BY(shared_loop_.mutex) = false;
+  std::optional<agent::AgentLink> agent_ ABSL_GUARDED_BY(shared_loop_.mutex);
+};
+
+}  // namespace tenure::library

@@ -1,0 +1,349 @@
+#include "client/library/shared_loop.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
+#include <malloc.h>
+
+#include <climits>
+#include <csignal>
+
+#include "core/base/prefetch.h"
+#include "core/net/spinner.h"
+
+namespace tenure::library {
+namespace {
+
+// How long the loop may go unturned after a blocking call, in the hope of another. It is less while an
+// asynchronous call waits for news, as an accept does.
+constexpr Duration kLull = 5ms;
+constexpr Duration kLullWithCallbacks = 1ms;
+// The thread that turned last has the loop's memory in its cache, so it gets this long to come back.
+constexpr Duration kGrace = 2us;
+// Each sleeper costs the turning thread a system call, which makes the others' spins run out too. So a spin
+// must outlast the waking of many.
+constexpr Duration kLongestSpin = 500us;
+// While calls are posted several at a time, the background thread turns the loop for all of them. It stays
+// for this long after the last such batch, and polls this long for the next call.
+constexpr size_t kCrowd = 3;
+constexpr Duration kCrowdMemory = 2ms;
+constexpr Duration kLinger = 20us;
+// A callback that calls poll() is waiting for other callbacks, so they run inside it, up to this depth.
+constexpr unsigned kPollNesting = 16;
+constexpr unsigned kAnyNesting = UINT_MAX;
+constexpr unsigned kPausesPerLook = 32;
+constexpr size_t kCallBytes = 256;
+constexpr size_t kLargeBacklog = 16'384;
+constexpr size_t kRoomKept = 4096;
+
+// The loop that this thread is about to turn, so that its asynchronous calls need wake nobody.
+constinit thread_local const SharedLoop* about_to_turn = nullptr;
+constinit thread_local net::Spinner spinner;
+
+}  // namespace
+
+void SharedLoop::start_background(std::shared_ptr<void> owner) {
+  const MutexLock lock(mutex);
+  // The program's signals are for its own threads.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  background_ = std::thread([this, owner = std::move(owner)] { run_background(); });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void SharedLoop::stop() {
+  std::thread background;
+  {
+    const MutexLock lock(mutex);
+    stopped_ = true;
+    background = std::move(background_);
+    background_woken_.notify_one();
+    loop.wake();
+    run_callbacks(kAnyNesting);
+  }
+  if (background.get_id() == std::this_thread::get_id()) background.detach();
+  if (background.joinable()) background.join();
+}
+
+bool SharedLoop::perform(BlockingCall& call, Instant until) {
+  if (!turning() && mutex.try_lock()) {
+    {
+      const MutexLock lock(mutex, std::adopt_lock);
+      begin_posted();
+      call.begin(0s);
+      if (lead(call, until)) return call.done();
+    }
+    return follow(call, until) || wait(call, until);
+  }
+  call.posted_at_ = loop.now();
+  if (post(call)) return follow(call, until) || wait(call, until);
+  {
+    const MutexLock lock(mutex);
+    begin_posted();
+    call.begin(loop.now() - call.posted_at_);
+  }
+  return wait(call, until);
+}
+
+bool SharedLoop::wait(BlockingCall& call, Instant until) {
+  do {
+    const MutexLock lock(mutex);
+    taking_over_ = false;
+    if (lead(call, until)) break;
+  } while (!follow(call, until));
+  return call.done();
+}
+
+// Turns the loop until the call is done or `until` has come. False if another thread is turning it instead.
+bool SharedLoop::lead(BlockingCall& call, Instant until) {
+  caller_expected_ = true;
+  begin_posted();
+  std::erase(followers_, &call.flag_);
+  for (; !call.done() && (until == Instant::max() || loop.now() < until); begin_posted()) {
+    if (!may_turn()) {
+      followers_.push_back(&call.flag_);
+      loop.flush();
+      return false;
+    }
+    turn(until);
+  }
+  run_callbacks();
+  step_aside();
+  return true;
+}
+
+// Waits while another thread turns the loop. True if the call is done; otherwise this thread must take the
+// lock.
+bool SharedLoop::follow(BlockingCall& call, Instant until) {
+  Instant now = loop.now();
+  const Instant spin_until = loop.replies_are_quick() && spinner.allowed(now) ? now + kLongestSpin : now;
+  spinner.reset(now);
+  for (Instant last_turned = now; now < spin_until; now = loop.now()) {
+    // Reading the clock all the time would slow the thread that shares this core.
+    for (unsigned pauses = 0; pauses < kPausesPerLook && !call.done(); ++pauses) relax_cpu();
+    if (call.done()) return true;
+    if (turning()) last_turned = now;
+    if (now - last_turned > kGrace && wins_vacant_loop()) return false;
+    spinner.pause(now);
+  }
+  // Those who finish a call or step aside look at this count afterwards, so no wake-up is lost.
+  ++sleepers_;
+  const absl::Cleanup awake = [this] { --sleepers_; };
+  for (; !call.done(); call.flag_.sleep(until)) {
+    call.flag_.clear_nudge();
+    if (wins_vacant_loop() || loop.now() >= until) return false;
+  }
+  return true;
+}
+
+// Only one follower goes for the lock. The others would queue for it long after their calls were done.
+bool SharedLoop::wins_vacant_loop() { return !turning() && !taking_over_ && !taking_over_.exchange(true); }
+
+// False if every place is taken.
+bool SharedLoop::post(BlockingCall& call) {
+  for (std::atomic<BlockingCall*>& place : posted_) {
+    BlockingCall* none = nullptr;
+    if (place.load(std::memory_order_relaxed) != nullptr || !place.compare_exchange_strong(none, &call))
+      continue;
+    if (!any_posted_.load() && !any_posted_.exchange(true)) loop.wake();
+    return true;
+  }
+  return false;
+}
+
+void SharedLoop::begin_posted() {
+  absl::InlinedVector<BlockingCall*, kMostPosted> calls;
+  if (any_posted_.load()) {
+    any_posted_ = false;
+    for (std::atomic<BlockingCall*>& place : posted_) {
+      BlockingCall* const call = place.load();
+      if (call == nullptr) continue;
+      place.store(nullptr, std::memory_order_relaxed);
+      calls.push_back(call);
+      // Its lines are in another core's cache, and fetching them one by one would take most of this thread's
+      // time.
+      for (size_t offset = 0; offset < kCallBytes; offset += 64) {
+        prefetch_to_write(reinterpret_cast<const char*>(call) + offset);
+      }
+    }
+  }
+  // Only now, so that a claim which a thread dropped before its call is released before that call begins.
+  dropped_.release();
+  if (calls.empty()) return;
+  const Instant now = loop.now();
+  caller_expected_ = true;
+  if (calls.size() + followers_.size() >= kCrowd) crowded_until_ = now + kCrowdMemory;
+  for (BlockingCall* call : calls) {
+    followers_.push_back(&call->flag_);
+    call->begin(now - call->posted_at_);
+  }
+}
+
+void SharedLoop::finish(BlockingCall& call) {
+  loop.hurry();
+  finished_.push_back(&call.flag_);
+  // Setting a flag that another core polls is slow, and several that are set together take no longer than
+  // one.
+  if (in_turn_ && may_turn()) return;
+  mark_finished_done();
+  if (!may_turn()) loop.wake();  // its caller may be the very thread that is asleep in the loop
+}
+
+void SharedLoop::mark_finished_done() {
+  if (finished_.empty()) return;
+  for (CallerFlag* flag : finished_) {
+    // Only now: until it is done, its caller may join the followers again.
+    std::erase(followers_, flag);
+    flag->set_done();
+  }
+  // A change of nothing, which unlike a load cannot overtake those stores.
+  if (sleepers_.fetch_add(0) > 0) std::ranges::for_each(finished_, CallerFlag::wake);
+  finished_.clear();
+}
+
+void SharedLoop::drop(worker::Holding* holding) {
+  const DroppedClaims::Duty duty = dropped_.add(holding);
+  if (duty == DroppedClaims::Duty::kNone) return;
+  const MutexLock lock(mutex);
+  dropped_.release();
+  if (!background_.joinable()) return;
+  send_drops_at_ = Instant();
+  background_woken_.notify_one();
+  if (turner_.load() == background_.get_id()) loop.wake();
+}
+
+void SharedLoop::dispatch() {
+  if (stopped_) {
+    std::vector<UserCallback> due = std::exchange(callbacks_, {});
+    mutex.unlock();
+    for (UserCallback& callback : due) run_callback_unnested(std::move(callback));
+    mutex.lock();
+    return;
+  }
+  if (!background_.joinable() || about_to_turn == this) return;
+  caller_expected_ = false;
+  if (turning() && !callbacks_.empty()) loop.wake();
+  step_aside();
+}
+
+void SharedLoop::poll(Instant until) {
+  begin_posted();
+  if (may_turn()) {
+    turn(until, kPollNesting);
+  } else {
+    run_callbacks(kPollNesting);
+  }
+  step_aside();
+}
+
+void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
+  {
+    const SharedLoop* const outer = std::exchange(about_to_turn, this);
+    const absl::Cleanup restore = [outer] { about_to_turn = outer; };
+    begin();
+  }
+  const MutexLock lock(mutex);
+  caller_expected_ = true;
+  for (begin_posted(); !done && !stopped_ && loop.now() < until; begin_posted()) {
+    if (may_turn()) {
+      turn(until);
+      continue;
+    }
+    loop.flush();
+    loop.wake();
+    mutex.unlock();
+    while (turning() && !done && loop.now() < until) relax_cpu();
+    mutex.lock();
+  }
+  done ? step_aside() : dispatch();
+}
+
+void SharedLoop::turn(Instant until, unsigned nesting) {
+  if (!turning()) turner_ = std::this_thread::get_id();
+  ++turns_;
+  in_turn_ = true;
+  loop.turn(may_run_callbacks(nesting) ? Instant() : until, &mutex);
+  in_turn_ = false;
+  mark_finished_done();
+  run_callbacks(nesting);
+}
+
+void SharedLoop::run_callbacks(unsigned nesting) {
+  if (!may_run_callbacks(nesting)) return;
+  std::vector<UserCallback> due = std::exchange(callbacks_, std::exchange(spare_, {}));
+  callbacks_expected_ -= due.size();
+  step_aside();  // they may take long
+  mutex.unlock();
+  for (UserCallback& callback : due) run_callback(std::move(callback));
+  due.clear();
+  mutex.lock();
+  if (due.capacity() <= kRoomKept) spare_ = std::move(due);
+}
+
+// Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
+// Callers that are spinning notice by themselves.
+void SharedLoop::step_aside() {
+  if (!may_turn()) return loop.flush();
+  if (turning()) turner_ = std::thread::id();
+  if (any_posted_) begin_posted();
+  loop.flush();
+  if (!followers_.empty() && sleepers_ > 0) {
+    followers_.front()->nudge();
+    CallerFlag::wake(followers_.front());
+  }
+  if (crowded() || (followers_.empty() && callbacks_expected_ > 0 && background_should_turn())) {
+    background_woken_.notify_one();
+  }
+}
+
+bool SharedLoop::background_should_turn() const {
+  return crowded() || !caller_expected_ || !callbacks_.empty() ||
+         (callbacks_expected_ > 0 && loop.awaits_replies());
+}
+
+bool SharedLoop::crowded() const { return crowded_until_ != Instant() && loop.now() < crowded_until_; }
+
+// The callers that have just had their answers are about to call again.
+void SharedLoop::await_posted() {
+  turner_ = std::this_thread::get_id();
+  mutex.unlock();
+  const Instant end = loop.now() + kLinger;
+  while (!any_posted_.load(std::memory_order_relaxed) && loop.now() < end) relax_cpu();
+  mutex.lock();
+}
+
+// After an outage in which many calls piled up, malloc would keep their memory for good.
+void SharedLoop::maybe_give_memory_back() {
+  if (most_expected_ < kLargeBacklog || callbacks_expected_ > most_expected_ / 64) return;
+  most_expected_ = 0;
+  step_aside();
+  mutex.unlock();
+  malloc_trim(0);
+  mutex.lock();
+}
+
+void SharedLoop::run_background() {
+  const MutexLock lock(mutex);
+  for (; !stopped_; maybe_give_memory_back()) {
+    if (send_drops_at_ != Instant::max() && loop.now() >= send_drops_at_) {
+      send_drops_at_ = dropped_.send() ? loop.now() + dropped_.hold() : Instant::max();
+    }
+    if (may_turn() && background_should_turn()) {
+      if (crowded() && !loop.awaits_replies()) await_posted();
+      begin_posted();
+      turn(send_drops_at_);
+      continue;
+    }
+    run_callbacks();
+    step_aside();
+    if (stopped_ || !callbacks_.empty()) continue;
+    const uint64_t turns_before = turns_;
+    const Instant lull_ends = loop.now() + (callbacks_expected_ > 0 ? kLullWithCallbacks : kLull);
+    mutex.wait(background_woken_, std::min(lull_ends, send_drops_at_));
+    if (turns_ == turns_before) caller_expected_ = false;
+  }
+  step_aside();
+}
+
+}  // namespace tenure::library

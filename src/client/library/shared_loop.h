@@ -1,0 +1,128 @@
+// Shares one event loop among a program's threads.
+//
+// One thread at a time turns the loop. A blocking call that finds nobody there turns it itself, so it costs
+// no hand-over between threads. One that finds another thread there posts its work to that thread, and polls
+// its own flag: it never touches the lock, and the calls of many threads share a request. A background thread
+// turns the loop when nobody else does, and stays out of the way while one thread keeps making blocking
+// calls. When many do, it turns the loop for all of them, so that its memory stays in one cache.
+#pragma once
+
+#include <thread>
+
+#include "client/library/callbacks.h"
+#include "client/library/caller_flag.h"
+#include "client/library/dropped_claims.h"
+#include "core/base/mutex.h"
+#include "core/net/loop.h"
+
+namespace tenure::library {
+
+class SharedLoop {
+ public:
+  class BlockingCall {
+   public:
+    explicit BlockingCall(CallerFlag& flag) : flag_(flag) {}
+    virtual ~BlockingCall() = default;
+    bool done() const { return flag_.done(); }
+
+   private:
+    friend class SharedLoop;
+    // Runs once, under the lock, on whichever thread has it. It must lead to SharedLoop::finish.
+    virtual void begin(Duration /*queued*/) noexcept {}
+
+    CallerFlag& flag_;
+    Instant posted_at_;
+  };
+
+  explicit SharedLoop(DroppedClaims& dropped) : dropped_(dropped) {}
+
+  // `owner` is kept alive until the thread has ended.
+  void start_background(std::shared_ptr<void> owner) ABSL_LOCKS_EXCLUDED(mutex);
+  // Runs the callbacks that are left, and ends the thread.
+  void stop() ABSL_LOCKS_EXCLUDED(mutex);
+
+  // Begins the call and waits for it. Returns whether it is done, as opposed to `until` having come.
+  bool perform(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
+  // The same for a call that has begun.
+  bool wait(BlockingCall& call, Instant until = Instant::max()) ABSL_LOCKS_EXCLUDED(mutex);
+  // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
+  void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
+      ABSL_LOCKS_EXCLUDED(mutex);
+  // Takes over a detached Handle, and releases it in the background.
+  void drop(worker::Holding* holding) ABSL_LOCKS_EXCLUDED(mutex);
+
+  // The call may be destroyed as soon as this has marked it done.
+  void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+
+  // An asynchronous call has begun, and later its callback is due, to run with no lock held.
+  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    most_expected_ = std::max(most_expected_, ++callbacks_expected_);
+  }
+  void post_callback(UserCallback callback) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    callbacks_.push_back(std::move(callback));
+    loop.hurry();
+  }
+  // After a call that nobody will wait for: sees to it that its requests leave, and that its answer is
+  // noticed.
+  void dispatch() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // The same for work that has no callback, and yet should not wait for the end of a lull.
+  void dispatch_now() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    dispatch();
+    background_woken_.notify_one();
+  }
+
+  void poll(Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+
+  Mutex mutex;
+  net::Loop loop;  // guarded by `mutex`, but for the calls that say otherwise
+
+ private:
+  static constexpr size_t kMostPosted = 64;
+
+  bool post(BlockingCall& call);
+  bool lead(BlockingCall& call, Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool follow(BlockingCall& call, Instant until) ABSL_LOCKS_EXCLUDED(mutex);
+  bool wins_vacant_loop();
+  bool turning() const { return turner_.load() != std::thread::id(); }
+  bool may_turn() const { return !turning() || turner_.load() == std::this_thread::get_id(); }
+  void mark_finished_done() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // `nesting` is how many callbacks this thread may already be inside, and still run more.
+  void turn(Instant until, unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool may_run_callbacks(unsigned nesting) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    return !callbacks_.empty() && callback_depth() <= nesting;
+  }
+  void run_callbacks(unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void step_aside() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool background_should_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void await_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void maybe_give_memory_back() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void run_background() ABSL_LOCKS_EXCLUDED(mutex);
+
+  DroppedClaims& dropped_;
+  std::vector<CallerFlag*> followers_ ABSL_GUARDED_BY(mutex);  // begun, and left to another thread
+  std::vector<CallerFlag*> finished_ ABSL_GUARDED_BY(mutex);   // and not yet marked done
+  bool in_turn_ ABSL_GUARDED_BY(mutex) = false;
+  std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
+  std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
+  size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
+  size_t most_expected_ ABSL_GUARDED_BY(mutex) = 0;  // since memory was last given back
+
+  std::thread background_ ABSL_GUARDED_BY(mutex);
+  std::condition_variable background_woken_;
+  uint64_t turns_ ABSL_GUARDED_BY(mutex) = 0;
+  bool caller_expected_ ABSL_GUARDED_BY(mutex) = false;  // the latest call blocked, so another soon may
+  Instant send_drops_at_ ABSL_GUARDED_BY(mutex) = Instant::max();
+  Instant crowded_until_ ABSL_GUARDED_BY(mutex);
+  bool stopped_ ABSL_GUARDED_BY(mutex) = false;
+
+  // Other threads poll or write these without the lock, so each has its own cache line.
+  alignas(64) std::atomic<std::thread::id> turner_;  // written under the lock; none once it has stepped aside
+  alignas(64) std::atomic<unsigned> sleepers_ = 0;
+  std::atomic<bool> taking_over_ = false;  // a follower is on its way to the lock
+  alignas(64) std::atomic<bool> any_posted_ = false;
+  alignas(64) std::array<std::atomic<BlockingCall*>, kMostPosted> posted_{};
+};
+
+}  // namespace tenure::library

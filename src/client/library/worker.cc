@@ -1,0 +1,190 @@
+#include "client/library/engine.h"
+#include "core/config/config.h"
+
+namespace tenure {
+namespace {
+
+using worker::WorkerCore;
+
+auto accessing(uint64_t address, worker::Buffer buffer) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access_raw(address, buffer, left, std::move(done));
+  };
+}
+
+auto claiming(ClaimRequest request) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+    return core.claim(request, left, std::move(done));
+  };
+}
+
+auto claiming(std::span<const ClaimRequest> requests) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Outcomes> done) {
+    return core.claim_many(requests, left, std::move(done));
+  };
+}
+
+auto releasing(std::span<worker::Holding* const> holdings) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
+    core.release_many(holdings, left, std::move(done));
+    return worker::Cancel();
+  };
+}
+
+auto accepting(const AcceptRequest& request) {
+  return [&request](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+    return core.extents().accept(request.tag, request.blocks, left, std::move(done));
+  };
+}
+
+}  // namespace
+
+std::filesystem::path agent_socket(const ConnectOptions& options) {
+  return cluster::find_agent_socket(options.socket, options.directory, options.head);
+}
+
+Worker connect(const ConnectOptions& options) { return Worker(library::Engine::join(options)); }
+
+Worker& Worker::operator=(Worker&& other) noexcept {
+  Worker taken(std::move(other));
+  std::swap(engine_, taken.engine_);
+  return *this;
+}
+
+Worker::~Worker() { close(); }
+
+void Worker::close(Timeout timeout) {
+  if (engine_) engine_->close(timeout);
+}
+
+unsigned Worker::head() const {
+  return engine_->with_core([](WorkerCore& core) { return raw(core.router().grant().head); });
+}
+
+unsigned Worker::slot() const {
+  return engine_->with_core([](WorkerCore& core) { return raw(core.router().grant().slot); });
+}
+
+uint64_t Worker::incarnation() const { return incarnations().front(); }
+
+std::vector<uint64_t> Worker::incarnations() const {
+  return engine_->with_core([](WorkerCore& core) {
+    std::vector<uint64_t> numbers;
+    for (size_t device = 0; device < core.router().devices(); ++device) {
+      const auto& tenancy = core.router().tenancy(device);
+      numbers.push_back(tenancy ? raw(tenancy->session.identity().incarnation) : 0);
+    }
+    return numbers;
+  });
+}
+
+uint64_t Worker::pool_blocks() const {
+  return engine_->with_core([](WorkerCore& core) {
+    const Ticket& last = core.router().grant().devices.back();
+    return last.first_block + last.blocks;
+  });
+}
+
+unsigned Worker::pool_hosts() const {
+  return engine_->with_core([](WorkerCore& core) { return core.router().grant().hosts; });
+}
+
+Counters Worker::counters() const {
+  const worker::Traffic traffic =
+      engine_->with_core([](WorkerCore& core) { return core.router().traffic(); });
+  return {traffic.requests, traffic.cases.sent, traffic.cases.missed};
+}
+
+Claim Worker::claim(ClaimRequest request, Timeout timeout) {
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, claiming(request))).value());
+}
+
+void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout) {
+  engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
+}
+
+std::vector<Result<Claim>> Worker::claim_many(std::span<const ClaimRequest> requests, Timeout timeout) {
+  return std::move(engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests))).value());
+}
+
+void Worker::claim_many_async(std::span<const ClaimRequest> requests,
+                              Callback<std::vector<Result<Claim>>> done, Timeout timeout) {
+  auto finish = [engine = engine_.get(), done = std::move(done)](Result<worker::Outcomes> outcomes) {
+    done(engine->to_claims(std::move(outcomes)));
+  };
+  engine_->start<worker::Outcomes>(timeout, claiming(requests), std::move(finish));
+}
+
+std::vector<worker::Holding*> Worker::holdings_of(const ClaimList& claims) const {
+  std::vector<worker::Holding*> holdings;
+  holdings.reserve(claims.claims_.size());
+  for (const Claim* claim : claims.claims_) {
+    if (claim->holding_ != nullptr && claim->engine_ != engine_) {
+      throw std::invalid_argument("one of those claims is another worker's");
+    }
+    holdings.push_back(claim->holding_);
+  }
+  return holdings;
+}
+
+uint64_t Worker::release_many(const ClaimList& claims, Timeout timeout) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  return engine_->inert() ? 0 : engine_->block<uint64_t>(timeout, releasing(holdings)).value();
+}
+
+void Worker::release_many_async(const ClaimList& claims, Callback<uint64_t> done, Timeout timeout) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  if (engine_->inert()) return library::run_callback_unnested([done = std::move(done)] { done(0); });
+  engine_->start<uint64_t>(timeout, releasing(holdings), std::move(done));
+}
+
+Claim Worker::join(const ClaimList& claims) {
+  const std::vector<worker::Holding*> holdings = holdings_of(claims);
+  return std::move(
+      engine_->to_claim(engine_->with_core([&](WorkerCore& core) { return core.join(holdings); })).value());
+}
+
+Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request))).value());
+}
+
+std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
+                                           Timeout timeout) {
+  const worker::Cancel cancel =
+      engine_->start<worker::Handle>(timeout, accepting(request), engine_->wrapping_claim(std::move(done)));
+  return [weak = std::weak_ptr(engine_), cancel] {
+    if (const auto engine = weak.lock()) engine->cancel(cancel);
+  };
+}
+
+void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {
+  engine_->listen(std::move(listener));
+}
+
+void Worker::store(uint64_t address, std::span<const std::byte> data, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(address, data)).value();
+}
+
+void Worker::load(uint64_t address, std::span<std::byte> into, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(address, into)).value();
+}
+
+void Worker::store_async(uint64_t address, std::span<const std::byte> data, Callback<> done,
+                         Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(address, data), std::move(done));
+}
+
+void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(address, into), std::move(done));
+}
+
+void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }
+
+void Worker::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done,
+                      std::chrono::steady_clock::time_point until) {
+  engine_->poll_for(begin, done, until);
+}
+
+void Worker::count(const std::string& name, uint64_t amount) { engine_->count(name, amount); }
+
+}  // namespace tenure

@@ -1,0 +1,55 @@
+#include "client/worker/buffer.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+
+Buffer::Buffer(std::span<const Source> parts) : writes_(true) { list(parts); }
+Buffer::Buffer(std::span<const Target> parts) { list(parts); }
+
+template <typename Span>
+void Buffer::list(std::span<const Span> parts) {
+  if (parts.size() == 1) {  // the usual case, which needs no allocation
+    only_ = unconst(parts[0]);
+    size_ = only_.size();
+    return;
+  }
+  std::vector<Part> listed;
+  listed.reserve(parts.size());
+  for (const Span part : parts) {
+    if (!part.empty()) listed.push_back({size_, unconst(part)});
+    size_ += part.size();
+  }
+  if (listed.size() == 1) only_ = listed.front().bytes;
+  if (listed.size() > 1) parts_ = std::make_shared<const std::vector<Part>>(std::move(listed));
+}
+
+Target Buffer::rest_of_part(uint64_t position) const {
+  if (!parts_) return only_.subspan(position);
+  const Part& part = *std::prev(std::ranges::upper_bound(*parts_, position, {}, &Part::position));
+  return part.bytes.subspan(position - part.position);
+}
+
+ByteView Buffer::bytes(uint64_t position, size_t length, Bytes& scratch) const {
+  if (const Target rest = rest_of_part(position); rest.size() >= length) return rest.first(length);
+  scratch.clear();
+  scratch.reserve(length);
+  while (scratch.size() < length) {
+    const Target rest = rest_of_part(position + scratch.size());
+    const Target wanted = rest.first(std::min(rest.size(), length - scratch.size()));
+    scratch.insert(scratch.end(), wanted.begin(), wanted.end());
+  }
+  return scratch;
+}
+
+void Buffer::fill(uint64_t position, ByteView bytes) const {
+  while (!bytes.empty()) {
+    const Target rest = rest_of_part(position);
+    const size_t length = std::min(rest.size(), bytes.size());
+    std::memcpy(rest.data(), bytes.data(), length);
+    bytes = bytes.subspan(length);
+    position += length;
+  }
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,52 @@
+// The caller's memory for one access: bytes to write or room to read into, in one part or in a list of them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "core/base/bytes.h"
+
+namespace tenure::worker {
+
+using Source = ByteView;
+using Target = std::span<std::byte>;
+
+class Buffer {
+ public:
+  // NOLINTBEGIN(google-explicit-constructor)
+  Buffer(Source bytes) : only_(unconst(bytes)), size_(bytes.size()), writes_(true) {}
+  Buffer(Target room) : only_(room), size_(room.size()) {}
+  // These copy the list, and not the bytes.
+  Buffer(std::span<const Source> parts);
+  Buffer(std::span<const Target> parts);
+  // NOLINTEND(google-explicit-constructor)
+
+  size_t size() const { return size_; }
+  bool writes() const { return writes_; }
+
+  // Some of the bytes to write, end to end. They are gathered in `scratch` if they lie in several parts.
+  ByteView bytes(uint64_t position, size_t length, Bytes& scratch) const;
+  // REQUIRES: !writes().
+  void fill(uint64_t position, ByteView bytes) const;
+
+ private:
+  struct Part {
+    uint64_t position;
+    Target bytes;
+  };
+
+  static Target unconst(Source bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+  template <typename Span>
+  void list(std::span<const Span> parts);
+  // From that position to the end of its part.
+  Target rest_of_part(uint64_t position) const;
+
+  Target only_;
+  std::shared_ptr<const std::vector<Part>> parts_;  // none if there is only one
+  size_t size_ = 0;
+  bool writes_ = false;
+};
+
+inline size_t size_of(const Buffer& buffer) { return buffer.size(); }
+
+}  // namespace tenure::worker

@@ -1,0 +1,332 @@
+#include "client/worker/extent_calls.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+// A ring usually comes first. This is for when it is lost.
+constexpr Duration kAcceptPoll = 250ms;
+// Nothing announces that a device has fallen silent or that an inbox has room, so whoever waits looks again.
+constexpr Duration kLookAgain = 25ms;
+// Two clocks' rates differ by less than one part in this many.
+constexpr int kClockDrift = 2000;
+constexpr std::string_view kOutcomeUnknown =
+    "timed out during a hand-over: once the device answers, the blocks are either on offer or the claim's "
+    "again";
+
+// The caller's last chance to call a give off.
+Task<bool> commit_unless_answered(const OpenCall<>& call, bool& committing) {
+  committing = !call.answered();
+  co_return committing;
+}
+
+std::vector<offers::Gap> gaps_of(const Holding& holding) {
+  std::vector<offers::Gap> gaps;
+  for (uint32_t index = 0; index < holding.entries.size(); ++index) {
+    if (!holding.holds(index)) gaps.push_back({index, holding.entries[index].block});
+  }
+  return gaps;
+}
+
+Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, const Taken& taken,
+            const offers::Offer& offer) {
+  std::vector<bool> gaps(taken.entries.size() + taken.gaps.size());
+  Entries entries(gaps.size());
+  for (const offers::Gap& gap : taken.gaps) {
+    gaps[gap.position] = true;
+    entries[gap.position].block = gap.block;
+  }
+  auto next = taken.entries.begin();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!gaps[index]) entries[index] = *next++;
+  }
+  Handle handle = ledger.add(std::move(tenancy), std::move(entries));
+  handle->need_extras().origin = std::make_shared<Origin>(Origin{offer, offer.terms.is_extent()});
+  if (!taken.gaps.empty()) handle->extras->gaps = std::move(gaps);
+  return handle;
+}
+
+}  // namespace
+
+void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime,
+                       Duration timeout, Done<> done) {
+  if (head >= kMaxHeads) {
+    throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
+  }
+  if (lifetime <= 0s || lifetime > offers::kLongestLifetime) {
+    throw std::invalid_argument("a hand-over's lifetime is above zero and at most 24 hours");
+  }
+  Proposal proposal{
+      .to = static_cast<Head>(head), .tag = offers::Tag::of(tag, "a tag"), .lifetime = lifetime};
+  hand_over(handle, std::move(proposal), timeout, std::move(done));
+}
+
+Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done) {
+  OpenCall<> call(std::move(done));
+  DeviceSession& session = handle->tenancy->session;
+  Entries entries = handle->held();
+  if (session.lost() || handle->let_go || entries.empty()) {
+    call.answer(session.lost() ? fenced(session.cause()) : not_held());
+    co_return;
+  }
+  ledger_.remove(*handle);
+  handle->need_extras().let_go_twice = false;
+  const auto failed = [head = raw(proposal.to)](std::string_view fate, std::string_view why) {
+    return fmt::format("hand-over to head {} failed, and the claim {}: {}", head, fate, why);
+  };
+  constexpr std::string_view kStays = "stays with the giver";
+
+  bool committing = false;
+  Runtime::Timer deadline;
+  deadline = runtime_.after(timeout, [&] {
+    if (committing) {
+      deadline = runtime_.after(kOfferGrace, [&call] { call.answer(unavailable(kOutcomeUnknown)); });
+    } else {
+      take_back(handle);
+      call.answer(unavailable(failed(kStays, "timed out")));
+    }
+  });
+  proposal.gaps = gaps_of(*handle);
+  proposal.confirm = [&] { return commit_unless_answered(call, committing); };
+  co_await handle->drained();
+  const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
+  if (call.answered() && !committing) co_return;  // the claim is the caller's again
+
+  if (leaves_blocks(outcome)) take_back(handle);
+  if (outcome == Published::kReady) call.answer(std::monostate());
+  if (session.lost()) call.answer(fenced(session.cause()));
+  const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
+  call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
+}
+
+void ExtentCalls::take_back(const Handle& handle) {
+  if (closed_ || handle->extras->let_go_twice) {
+    discard(handle);
+  } else {
+    ledger_.restore(handle);
+  }
+}
+
+Job ExtentCalls::discard(Handle handle) {
+  co_await handle->drained();
+  co_await give_back(*handle->tenancy, handle->held());
+}
+
+Job ExtentCalls::discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries) {
+  co_await give_back(*tenancy, std::move(entries));
+}
+
+void ExtentCalls::put_back(const Handle& handle) {
+  if (!handle->extras || !handle->extras->origin) {
+    throw std::invalid_argument("only a claim that was accepted can be put back");
+  }
+  if (ledger_.remove(*handle)) offer_again(handle);
+}
+
+// Words that have been owned no longer match their old record, so the worker gives them to its own host.
+Job ExtentCalls::offer_again(Handle handle) {
+  DeviceSession& session = handle->tenancy->session;
+  const offers::Offer old = handle->extras->origin->offer;
+  const Proposal proposal{.to = session.identity().head,
+                          .id = old.terms.id,
+                          .tag = old.terms.tag,
+                          .deadline = old.terms.deadline,
+                          .gaps = gaps_of(*handle)};
+  std::multiset<std::string>& returning = devices_[raw(session.identity().device_index)].returning;
+  const auto mark = returning.emplace(old.terms.tag.view());
+  co_await handle->drained();
+  while (!handle->held().empty()) {
+    const Published outcome = co_await publish(*handle->tenancy, handle->held(), proposal);
+    if (!leaves_blocks(outcome)) break;
+    // With no room in the inbox, the blocks wait here.
+    if (pass_to_waiting_accept(handle)) break;
+    if (closed_ || session.claims().device_time() >= old.terms.deadline) {
+      discard(handle);
+      break;
+    }
+    co_await sleep(runtime_, kLookAgain);
+  }
+  if (old.terms.is_extent()) co_await end_record(session, old);
+  returning.erase(mark);
+  for (const std::shared_ptr<Accepting>& accepting : accepting_) accepting->serial = ++accepts_;
+  ring_all();
+}
+
+bool ExtentCalls::pass_to_waiting_accept(const Handle& handle) {
+  Origin& origin = *handle->extras->origin;
+  const auto waiting = std::ranges::find_if(accepting_, [&](const std::shared_ptr<Accepting>& accepting) {
+    return accepting->waits() && accepting->tag == origin.offer.terms.tag.view() &&
+           accepting->most >= handle->held().size();
+  });
+  if (waiting == accepting_.end()) return false;
+  Handle again =
+      hold(ledger_, handle->tenancy, {Status::kOk, handle->held(), gaps_of(*handle)}, origin.offer);
+  again->extras->origin->listed = false;
+  (*waiting)->call.answer(std::move(again));
+  return true;
+}
+
+void ExtentCalls::Accepting::time_out() {
+  call.answer(unavailable(fmt::format("timed out: no offer was taken under the tag \"{}\"", tag)));
+}
+
+Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
+  offers::Tag::of(tag, "a tag");
+  if (closed_) return fail(done, worker_closed());
+  const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
+  accepting->deadline = runtime_.after(timeout, [this, self = accepting.get()] {
+    self->overdue = true;
+    self->deadline = runtime_.after(kOfferGrace, [self] { self->time_out(); });
+    match_offers();
+  });
+  accepting_.push_back(accepting);
+  ring_all();
+  return accepting;
+}
+
+void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
+  listener_ = std::move(listener);
+  ring_all();
+}
+
+RequestReader::Watchers::iterator ExtentCalls::watch_requests(RequestReader::Watcher watcher) {
+  const auto place = watchers_.insert(watchers_.end(), std::move(watcher));
+  ring_all();
+  return place;
+}
+
+void ExtentCalls::ring_all() {
+  for (size_t device = 0; device < router_.devices(); ++device) ring(device);
+}
+
+void ExtentCalls::ring(size_t device) {
+  std::erase_if(accepting_, [](const auto& accepting) { return accepting->call.answered(); });
+  if (closed_ || device >= router_.devices() || (accepting_.empty() && !reads_requests())) return;
+  devices_[device].rung = true;
+  if (!devices_[device].reading) read_device(device);
+}
+
+void ExtentCalls::close() {
+  closed_ = true;
+  for (const auto& accepting : accepting_) accepting->call.answer(worker_closed());
+}
+
+Job ExtentCalls::read_device(size_t device) {
+  PerDevice& here = devices_[device];
+  here.reading = true;
+  while (std::exchange(here.rung, false) && router_.is_live(device)) {
+    const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
+    // A device that it never used holds nothing to ask for, and needs no connection.
+    const bool may_be_asked = reads_requests() && tenancy->session.claims().requests_sent() > 0;
+    Task<> asking = may_be_asked ? here.requests.read(*tenancy, ledger_, watchers_, listener_) : Task<>();
+    if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
+    if (may_be_asked) co_await asking;
+  }
+  here.reading = false;
+  here.poll = runtime_.after(accepting_.empty() ? RequestReader::kPoll : kAcceptPoll,
+                             [this, device] { ring(device); });
+}
+
+Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready) {
+  DeviceSession& session = tenancy->session;
+  Channel& channel = session.claims();
+  const uint64_t accepts = accepts_;
+  std::optional<offers::Inbox> inbox =
+      co_await offers::read_inbox(channel, session.layout(), session.identity().head);
+  ReadyOffers fresh{tenancy, inbox ? channel.links_opened() : 0, accepts, runtime_.now(),
+                    channel.device_time()};
+  if (ready.reader.lock() == tenancy && ready.link == fresh.link) {
+    // A reply that was held up makes its device's offers seem newer. An earlier one may tell the time better.
+    const Duration since = fresh.read_at - ready.read_at;
+    fresh.device_time = std::max(fresh.device_time, ready.device_time + since - since / kClockDrift);
+  }
+  if (inbox) fresh.offers = std::move(inbox->offers);
+  std::erase_if(fresh.offers,
+                [](const offers::Offer& offer) { return offer.state.stage() != OfferStage::kReady; });
+  std::ranges::stable_sort(fresh.offers, {}, [](const offers::Offer& offer) { return offer.terms.deadline; });
+  ready = std::move(fresh);
+  match_offers();
+}
+
+void ExtentCalls::match_offers() {
+  bool held_back = false;
+  for (const std::shared_ptr<Accepting>& accepting : accepting_) {
+    if (accepting->waits()) held_back |= match(accepting);
+  }
+  if (held_back) next_match_ = runtime_.after(kLookAgain, [this] { match_offers(); });
+}
+
+// Starts on the offer that is due first, once every device that answers has been read since the accept began.
+// True if there is an offer, but the accept must wait.
+bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
+  const Instant now = runtime_.now();
+  const offers::Offer* first = nullptr;
+  size_t place = 0;
+  bool all_read = true;
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (!router_.answers(device)) continue;
+    const ReadyOffers& ready = devices_[device].ready;
+    if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
+        ready.reader.lock() != router_.tenancy(device)) {
+      all_read = false;
+      continue;
+    }
+    const auto found = std::ranges::find_if(ready.offers, [&](const offers::Offer& offer) {
+      return offer.terms.tag.view() == accepting->tag && ready.due(offer) > now;
+    });
+    if (found == ready.offers.end()) continue;
+    if (first == nullptr || ready.due(*found) < devices_[place].ready.due(*first)) {
+      first = &*found;
+      place = device;
+    }
+  }
+  if (first == nullptr) {
+    if (accepting->overdue && all_read) accepting->time_out();
+    return false;
+  }
+  if (!all_read || devices_[place].taking) return true;
+  if (!first->terms.is_extent() && first->terms.count > accepting->most) {
+    accepting->call.answer(unavailable(fmt::format(
+        "the hand-over under the tag \"{}\" has {} blocks and is taken whole, so accept that many or "
+        "more; it still stands",
+        accepting->tag, first->terms.count)));
+  } else {
+    take(accepting, place, *first);
+  }
+  return false;
+}
+
+Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer) {
+  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
+  PerDevice& here = devices_[device];
+  const OfferState listed_as = offer.state;
+  accepting->taking = here.taking = true;
+  const std::function<bool()> wanted = [&accepting] { return !accepting->call.answered(); };
+  Taken taken = co_await take_offer(*tenancy, offer, wanted);
+  accepting->taking = here.taking = false;
+
+  // An offer that could not be taken is tried again only after another read.
+  if (taken.status == Status::kOk || wanted()) {
+    std::erase_if(here.ready.offers, [&](const offers::Offer& listed) {
+      return listed.index == offer.index && listed.state == listed_as;
+    });
+  }
+  if (taken.status == Status::kBadRequest)
+    accepting->call.answer(unavailable(explain(Published::kOldDevice)));
+  if (taken.status == Status::kOk) {
+    was_given_any_ |= !offer.terms.is_extent();
+    if (wanted() && taken.entries.size() > accepting->most) {
+      discard(tenancy,
+              Entries(taken.entries.begin() + static_cast<ptrdiff_t>(accepting->most), taken.entries.end()));
+      taken.entries.resize(accepting->most);
+    }
+    Handle handle = hold(ledger_, tenancy, taken, offer);
+    wanted() ? accepting->call.answer(std::move(handle)) : put_back(handle);
+  }
+  match_offers();
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,109 @@
+// A worker's calls about offers: giving, accepting, and hearing release requests.
+#pragma once
+
+#include <list>
+
+#include "client/worker/call.h"
+#include "client/worker/offering.h"
+#include "client/worker/request_reader.h"
+#include "client/worker/router.h"
+#include "core/runtime/job.h"
+
+namespace tenure::worker {
+
+// How far a give or an accept may outlast its timeout: to learn the outcome of a commit that it has sent, or
+// for an accept to look once at what is on offer.
+inline constexpr Duration kOfferGrace = 100ms;
+
+class ExtentCalls {
+ public:
+  ExtentCalls(Runtime& runtime, Router& router, HoldingLedger& ledger, Jobs& jobs)
+      : runtime_(runtime), router_(router), ledger_(ledger), jobs_(jobs) {}
+
+  // These three throw std::invalid_argument.
+  // The handle is dead while its give is under way, and lives again if the give is refused or comes too late.
+  void give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime, Duration timeout,
+            Done<> done);
+  Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done);
+  // Offers an accepted claim to this host again, with its tag and its deadline.
+  void put_back(const Handle& handle);
+
+  void on_release_request(std::function<void(ReleaseRequest)> listener);
+  RequestReader::Watchers::iterator watch_requests(RequestReader::Watcher watcher);
+  void unwatch_requests(RequestReader::Watchers::iterator watcher) { watchers_.erase(watcher); }
+  // There may be offers or release requests on that device.
+  void ring(size_t device);
+  // Ends the accepts that wait, and refuses later ones.
+  void close();
+
+  Jobs& jobs() { return jobs_; }
+
+ private:
+  struct Accepting final : Cancellable {
+    Accepting(uint64_t nth, std::string_view under, BlockCount at_most, Done<Handle> done)
+        : serial(nth), tag(under), most(at_most), call(std::move(done)) {}
+    void cancel() override { call.cancel(); }
+    bool waits() const { return !taking && !call.answered(); }
+    void time_out();
+
+    uint64_t serial;  // it believes only the reads that began after it got this
+    const std::string tag;
+    const BlockCount most;
+    OpenCall<Handle> call;
+    Runtime::Timer deadline;
+    bool overdue = false;
+    bool taking = false;
+  };
+
+  // One device's ready offers, as last read. A read that failed shows none.
+  struct ReadyOffers {
+    std::weak_ptr<DeviceTenancy> reader;
+    uint64_t link = 0;     // Channel::links_opened(), or 0 if it failed
+    uint64_t accepts = 0;  // the last serial given out before the read began
+    Instant read_at;
+    DeviceTime device_time{};           // at `read_at`
+    std::vector<offers::Offer> offers;  // by deadline
+
+    Instant due(const offers::Offer& offer) const { return read_at + (offer.terms.deadline - device_time); }
+  };
+
+  struct PerDevice {
+    bool rung = false;
+    bool reading = false;
+    bool taking = false;  // one offer at a time, or two accepts could go for the same
+    ReadyOffers ready;
+    std::multiset<std::string> returning;  // the tags of the offers that are being put back
+    RequestReader requests;
+    Runtime::Timer poll;
+  };
+
+  Job hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done);
+  void take_back(const Handle& handle);
+  Job discard(Handle handle);
+  Job discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
+  Job offer_again(Handle handle);
+  bool pass_to_waiting_accept(const Handle& handle);
+
+  bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
+  void ring_all();
+  Job read_device(size_t device);
+  Task<> read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOffers& ready);
+  void match_offers();
+  bool match(const std::shared_ptr<Accepting>& accepting);
+  Job take(std::shared_ptr<Accepting> accepting, size_t device, offers::Offer offer);
+
+  Runtime& runtime_;
+  Router& router_;
+  HoldingLedger& ledger_;
+  Jobs& jobs_;
+  std::list<std::shared_ptr<Accepting>> accepting_;
+  uint64_t accepts_ = 0;
+  Runtime::Timer next_match_;
+  std::function<void(ReleaseRequest)> listener_;
+  RequestReader::Watchers watchers_;
+  bool was_given_any_ = false;  // if so, it reads release requests even with no listener
+  std::array<PerDevice, kMaxDevices> devices_;
+  bool closed_ = false;
+};
+
+}  // namespace tenure::worker

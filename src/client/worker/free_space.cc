@@ -1,0 +1,30 @@
+#include "client/worker/free_space.h"
+
+namespace tenure::worker {
+
+Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
+  constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
+  Runtime& runtime = session_.runtime();
+  const Instant sent = runtime.now();
+  const BlockCount claimed = claimed_;
+  ranges.push_back({session_.layout().room.start, sizeof(Room)});
+  std::optional<Reply> reply = co_await session_.read(ranges);
+  if (!reply) co_return reply;
+
+  const size_t rest = reply->payload.size() - sizeof(Room);
+  room_ = read_as<Room>(ByteView(reply->payload).subspan(rest));
+  reply->payload.resize(rest);
+  looked_at_ = sent;
+  claimed_seen_ = claimed;
+  freed_seen_ = freed_;
+  clock_lead_ = reply->now.time_since_epoch() - runtime.now().time_since_epoch();
+  latest_trip_ = runtime.now() - sent;
+  quick_trip_ = std::min(quick_trip_ + quick_trip_ / 16, latest_trip_);
+  // Work that was answered before the claim began is a whole round trip old by the time of the look.
+  rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? quick_trip_ / 2 : 0s);
+  // With one line for all, everyone who looked within a round trip would cross it together.
+  last_blocks_ = most_last_blocks() - runtime.random() % (most_last_blocks() / 2 + 1);
+  co_return reply;
+}
+
+}  // namespace tenure::worker

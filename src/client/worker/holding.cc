@@ -1,0 +1,88 @@
+#include "client/worker/holding.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+
+// Room for some thousands of holdings, taken from the kernel and given back to it whole.
+struct HoldingSlab {
+  static constexpr size_t kCapacity = 2048;
+
+  explicit HoldingSlab(HoldingLedger& owner) : ledger(&owner) {}
+  HoldingSlab(const HoldingSlab&) = delete;
+  HoldingSlab& operator=(const HoldingSlab&) = delete;
+  ~HoldingSlab() { std::ranges::destroy(holdings()); }
+
+  std::span<Holding> holdings() const { return {memory.as<Holding>(), made}; }
+
+  Mapping memory{kCapacity * sizeof(Holding)};
+  size_t made = 0;
+  size_t in_use = 0;
+  HoldingLedger* ledger;  // null once the ledger is gone; the slab then goes with its last holding
+};
+
+void HoldingLedger::recycle(Holding& holding) {
+  HoldingSlab* const slab = holding.slab;
+  holding.entries.clear();
+  holding.tenancy.reset();
+  holding.extras.reset();
+  const bool emptied = --slab->in_use == 0;
+  if (slab->ledger != nullptr) {
+    slab->ledger->spare_.push_back(&holding);
+    slab->ledger->empty_slabs_ += emptied ? 1 : 0;
+  } else if (emptied) {
+    delete slab;
+  }
+}
+
+HoldingLedger::HoldingLedger() = default;
+
+HoldingLedger::~HoldingLedger() {
+  for (const Handle& handle : handles()) remove(*handle);
+  for (std::unique_ptr<HoldingSlab>& slab : slabs_) {
+    if (slab->in_use > 0) slab.release()->ledger = nullptr;
+  }
+}
+
+Holding& HoldingLedger::take_spare() {
+  if (!spare_.empty()) {
+    Holding& holding = *spare_.back();
+    spare_.pop_back();
+    return holding;
+  }
+  if (slabs_.empty() || slabs_.back()->made == HoldingSlab::kCapacity) {
+    slabs_.push_back(std::make_unique<HoldingSlab>(*this));
+    ++empty_slabs_;
+  }
+  HoldingSlab& slab = *slabs_.back();
+  return *new (slab.memory.as<Holding>() + slab.made++) Holding{.slab = &slab};
+}
+
+Handle HoldingLedger::add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries) {
+  Holding& holding = take_spare();
+  if (holding.slab->in_use++ == 0) --empty_slabs_;
+  holding.id = ++ids_;
+  holding.tenancy = std::move(tenancy);
+  holding.entries = std::move(entries);
+  Handle handle(&holding);
+  restore(handle);
+  return handle;
+}
+
+void HoldingLedger::free_empty_slabs() {
+  std::erase_if(spare_, [](const Holding* holding) { return holding->slab->in_use == 0; });
+  std::erase_if(slabs_, [](const auto& slab) { return slab->in_use == 0; });
+  spare_.shrink_to_fit();
+  empty_slabs_ = 0;
+}
+
+HoldingLedger::Iterator& HoldingLedger::Iterator::operator++() {
+  if (!rest_.empty()) rest_ = rest_.subspan(1);
+  for (;;) {
+    while (!rest_.empty() && rest_.front().let_go) rest_ = rest_.subspan(1);
+    if (!rest_.empty() || next_slab_ == ledger_->slabs_.size()) return *this;
+    rest_ = ledger_->slabs_[next_slab_++]->holdings();
+  }
+}
+
+}  // namespace tenure::worker

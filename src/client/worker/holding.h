@@ -1,0 +1,183 @@
+// What stands behind a claim's handle.
+#pragma once
+
+#include "client/worker/device_tenancy.h"
+
+namespace tenure::worker {
+
+struct HoldingSlab;
+struct Origin;
+
+// A handle dies once: when it is released or given, or when its session is lost. No request is made for a
+// dead one, or for one whose give is under way.
+struct Holding {
+  struct DrainWait {
+    uint64_t turn = 0;
+    uint32_t accesses = 0;  // that began before it, and have not ended
+    std::coroutine_handle<> coroutine;
+  };
+
+  // What few claims need. A worker may hold millions, and each release finds its holding out of cache.
+  struct Extras {
+    std::shared_ptr<Origin> origin;  // the offer that it came from, if any
+    std::vector<bool> gaps;          // by entry: released on its own. Empty if none was
+    std::vector<DrainWait> waiters;
+    uint64_t turns = 0;         // how many have ever waited
+    bool let_go_twice = false;  // so if a give of it is refused, nobody wants it back
+  };
+
+  Entries entries;  // in the order that offsets run through them; never changed
+  std::shared_ptr<DeviceTenancy> tenancy;
+  std::unique_ptr<Extras> extras;
+  uint64_t id = 0;
+  HoldingSlab* slab = nullptr;
+  uint32_t handles = 0;
+  uint32_t accesses : 31 = 0;
+  uint32_t let_go : 1 = 0;
+
+  Extras& need_extras() { return extras ? *extras : *(extras = std::make_unique<Extras>()); }
+  bool holds(size_t index) const { return !extras || extras->gaps.empty() || !extras->gaps[index]; }
+  template <typename Visit>
+  void for_each_held(Visit visit) const {
+    for (size_t index = 0; index < entries.size(); ++index) {
+      if (holds(index)) visit(entries[index]);
+    }
+  }
+  Entries held() const {
+    Entries all;
+    all.reserve(entries.size());
+    for_each_held([&all](const TableEntry& entry) { all.push_back(entry); });
+    return all;
+  }
+
+  // Returns what end_access needs.
+  uint64_t begin_access() {
+    ++accesses;
+    return extras ? extras->turns : 0;
+  }
+  void end_access(uint64_t turns_before) {
+    --accesses;
+    if (!extras) return;
+    std::vector<DrainWait>& waiters = extras->waiters;
+    for (DrainWait& waiter : waiters) waiter.accesses -= waiter.turn > turns_before ? 1 : 0;
+    while (!waiters.empty() && waiters.front().accesses == 0) {
+      const std::coroutine_handle<> first = waiters.front().coroutine;
+      waiters.erase(waiters.begin());
+      first.resume();
+    }
+  }
+
+  // Awaitable: until no access that has begun can still reach the device. Later ones do not hold it up.
+  struct Drained {
+    Holding& holding;
+    bool await_ready() const { return holding.accesses == 0; }
+    void await_suspend(std::coroutine_handle<> waiter) {
+      Extras& extras = holding.need_extras();
+      extras.waiters.push_back({++extras.turns, holding.accesses, waiter});
+    }
+    void await_resume() const {}
+  };
+  Drained drained() { return {*this}; }
+};
+
+// A counted reference to a Holding. The count is not atomic: like all of this logic, it is for one thread at
+// a time.
+class Handle {
+ public:
+  Handle() = default;
+  Handle(Holding* holding) : holding_(holding) {  // NOLINT(google-explicit-constructor)
+    if (holding_ != nullptr) ++holding_->handles;
+  }
+  Handle(const Handle& other) : Handle(other.holding_) {}
+  Handle(Handle&& other) noexcept : holding_(other.detach()) {}
+  Handle& operator=(Handle other) noexcept {
+    std::swap(holding_, other.holding_);
+    return *this;
+  }
+  ~Handle();
+
+  // These two let a reference be kept as a bare pointer.
+  Holding* detach() { return std::exchange(holding_, nullptr); }
+  static Handle adopt(Holding* detached) {
+    Handle handle;
+    handle.holding_ = detached;
+    return handle;
+  }
+
+  Holding* get() const { return holding_; }
+  Holding* operator->() const { return holding_; }
+  Holding& operator*() const { return *holding_; }
+  explicit operator bool() const { return holding_ != nullptr; }
+  bool operator==(const Handle&) const = default;
+
+ private:
+  Holding* holding_ = nullptr;
+};
+
+// Keeps the holdings, in slabs. One lives until it has been let go and has no Handle, even past the ledger.
+class HoldingLedger {
+ public:
+  HoldingLedger();
+  ~HoldingLedger();
+
+  Handle add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
+
+  // False if it was let go before. REQUIRES: the caller has a Handle to it.
+  bool remove(Holding& holding) {
+    if (holding.let_go && holding.extras) holding.extras->let_go_twice = true;
+    if (holding.let_go) return false;
+    holding.let_go = true;
+    --size_;
+    return true;
+  }
+
+  // Undoes remove(), for a give that was refused.
+  void restore(const Handle& handle) {
+    handle->let_go = false;
+    ++size_;
+  }
+
+  // Gives back the memory of empty slabs, if they are many. Not during a walk over handles().
+  void trim() {
+    if (empty_slabs_ > 1 + slabs_.size() / 4) free_empty_slabs();
+  }
+
+  class Iterator {
+   public:
+    explicit Iterator(const HoldingLedger& ledger) : ledger_(&ledger) { ++*this; }
+    Handle operator*() const { return &rest_.front(); }
+    Iterator& operator++();
+    bool operator==(std::default_sentinel_t /*end*/) const { return rest_.empty(); }
+
+   private:
+    const HoldingLedger* ledger_;
+    std::span<Holding> rest_;  // of the current slab
+    size_t next_slab_ = 0;
+  };
+  struct Handles {
+    Iterator begin() const { return Iterator(ledger); }
+    static std::default_sentinel_t end() { return {}; }
+    size_t size() const { return ledger.size_; }
+    const HoldingLedger& ledger;
+  };
+  // Those that have not been let go, in no order. They may be let go during the walk.
+  Handles handles() const { return {*this}; }
+
+ private:
+  friend class Handle;
+  static void recycle(Holding& holding);
+  Holding& take_spare();
+  void free_empty_slabs();
+
+  std::vector<std::unique_ptr<HoldingSlab>> slabs_;
+  std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
+  size_t empty_slabs_ = 0;
+  size_t size_ = 0;
+  uint64_t ids_ = 0;
+};
+
+inline Handle::~Handle() {
+  if (holding_ != nullptr && --holding_->handles == 0 && holding_->let_go) HoldingLedger::recycle(*holding_);
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,82 @@
+#include "client/worker/reserved_blocks.h"
+
+#include <gtest/gtest.h>
+
+#include "control/pool/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+class ReserveOnOneDevice : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 32 * kSegmentBlocks;
+
+  void open(BlockCount most) {
+    Grant grant;
+    grant.devices.push_back({pool.sites[0].endpoint, 0, kBlocks, Credential{rig.worker(0).identity()}});
+    core.update(grant);
+    reserve.emplace(core, most, 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+  }
+  // Takes and releases 4 blocks at that interval. Returns how many takes found nothing.
+  unsigned churn(Duration interval, Duration time) {
+    unsigned misses = 0;
+    for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(interval)) {
+      const Handle claim = reserve->try_take(4);
+      claim ? core.release_later(claim) : void(++misses);
+    }
+    return misses;
+  }
+
+  control::TestPool pool;
+  device::Rig& rig = pool.add(kBlocks);
+  WorkerCore core{pool};
+  std::optional<ReservedBlocks> reserve;
+};
+
+TEST_F(ReserveOnOneDevice, ServesASteadyLoadWithNoMissAndFewRequests) {
+  open(1024);
+  EXPECT_EQ(reserve->size(), 1024);
+  EXPECT_EQ(churn(500us, 2s), 0);
+  EXPECT_LT(core.router().traffic().requests, 0.1 * 2 * 4000);
+}
+
+TEST_F(ReserveOnOneDevice, FollowsTheLoadDownAndUp) {
+  open(4096);
+  EXPECT_EQ(churn(10ms, 10s), 0);
+  EXPECT_LE(reserve->size(), 40);
+  EXPECT_LT(churn(20us, 50ms), 100);
+  EXPECT_EQ(churn(20us, 50ms), 0);
+  pool.pass(7s);
+  EXPECT_EQ(rig.header().free, kBlocks);
+  EXPECT_EQ(churn(10ms, 1s), 1);
+}
+
+TEST_F(ReserveOnOneDevice, EmptiesWhileThePoolIsShortAlthoughItIsInUse) {
+  open(256);
+  const device::Client rival = rig.worker(1);
+  std::vector<uint32_t> taken;
+  for (uint32_t block = 0; block < kBlocks && rig.header().free > 100; ++block) {
+    if (rig.word(block).is_free() && rig.claim(rival, block) == Status::kOk) taken.push_back(block);
+    rig.drain();
+  }
+  churn(100ms, 3s);
+  EXPECT_EQ(rig.record(0).owned, 0);
+  for (const uint32_t block : std::span(taken).first(2000)) rig.release(rival, block);
+  churn(100ms, 3s);
+  EXPECT_GT(reserve->size(), 0);
+}
+
+TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {
+  open(1);
+  for (int step = 0; step < 12; ++step) {
+    reserve.emplace(core, 3000, 1s, [](const Result<>&) {});
+    pool.pass(step * control::TestPool::kRoundTrip / 2);
+    reserve.reset();
+    pool.pass(100ms);
+    EXPECT_EQ(rig.header().free, kBlocks) << step;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::worker

@@ -1,0 +1,67 @@
+#include "client/worker/router.h"
+
+namespace tenure::worker {
+namespace {
+
+void add(Traffic& sum, DeviceSession& session) {
+  sum.requests += session.claims().requests_sent();
+  sum.cases.sent += session.cas_counts().sent;
+  sum.cases.missed += session.cas_counts().missed;
+}
+
+}  // namespace
+
+void Router::update(const Grant& grant) {
+  std::erase_if(retired_, [](const auto& tenancy) { return tenancy.use_count() == 1; });
+  tenancies_.resize(std::max(tenancies_.size(), grant.devices.size()));
+  grant_ = grant;
+  for (size_t device = 0; device < grant.devices.size(); ++device) {
+    const Ticket& ticket = grant.devices[device];
+    std::shared_ptr<DeviceTenancy>& tenancy = tenancies_[device];
+    if (ticket.removed && tenancy) retire(std::exchange(tenancy, nullptr), FenceCause::kDeviceLost);
+    if (!ticket.credential) continue;
+    if (tenancy && tenancy->session.identity().same_tenancy(ticket.credential->identity)) {
+      tenancy->session.claims().rekey(*ticket.credential);
+      tenancy->session.bulk().rekey(*ticket.credential);
+      continue;
+    }
+    if (auto old = std::exchange(tenancy, std::make_shared<DeviceTenancy>(runtime_, ticket))) {
+      const bool same_memory = old->session.identity().device == tenancy->session.identity().device;
+      retire(std::move(old), same_memory ? ticket.cause : FenceCause::kDeviceLost);
+    }
+  }
+}
+
+void Router::end_all(FenceCause cause) {
+  for (std::shared_ptr<DeviceTenancy>& tenancy : tenancies_) {
+    if (tenancy) retire(std::exchange(tenancy, nullptr), cause);
+  }
+}
+
+void Router::retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause) {
+  DeviceSession& session = retired_.emplace_back(std::move(tenancy))->session;
+  add(past_, session);
+  session.lose(cause);
+  session.claims().shut(Status::kFenced, session.cause());
+  session.bulk().shut(Status::kFenced, session.cause());
+}
+
+bool Router::answers(size_t device) const {
+  return is_live(device) && !tenancies_[device]->session.claims().seems_down();
+}
+
+DeviceSet Router::answering() const {
+  DeviceSet found;
+  for (size_t device = 0; device < devices(); ++device) found[device] = answers(device);
+  return found;
+}
+
+Traffic Router::traffic() const {
+  Traffic sum = past_;
+  for (const auto& tenancy : tenancies_) {
+    if (tenancy) add(sum, tenancy->session);
+  }
+  return sum;
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,24 @@
+// Reads and writes of the data blocks.
+#pragma once
+
+#include "client/worker/buffer.h"
+#include "client/worker/call.h"
+#include "client/worker/holding.h"
+
+namespace tenure::worker {
+
+// Through a handle, in pieces that each carry their block's word. REQUIRES: the range lies within the claim.
+Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
+
+struct RawRun {
+  uint64_t position = 0;  // in the buffer
+  Range range;
+};
+using RawRuns = absl::InlinedVector<RawRun, 1>;
+
+// The device alone judges these. A run that expects no word goes in one request, and so may have at most
+// kMaxAccessBytes. The timeout starts anew after each run. REQUIRES: the runs cover the buffer, in order.
+Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
+                    Done<> done);
+
+}  // namespace tenure::worker

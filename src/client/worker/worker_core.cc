@@ -1,0 +1,280 @@
+#include "client/worker/worker_core.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tenure::worker {
+namespace {
+
+constexpr Duration kClosePoll = 200us;
+
+ClaimOrder order_for(const ClaimRequest& request, Instant now, Duration timeout) {
+  if (request.blocks < 1 || request.blocks > kMaxClaimBlocks) {
+    throw std::invalid_argument(
+        fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, request.blocks));
+  }
+  return {request.blocks, request.contiguous && request.blocks > 1, request.wait, now, now + timeout};
+}
+
+// The claims of one claim_many. It keeps itself until the last of them has its answer.
+struct ManyClaims final : Cancellable {
+  void cancel() override {
+    for (const Cancel& each : claims) {
+      if (const auto claim = each.lock()) claim->cancel();
+    }
+  }
+  void count_answer() {
+    if (--unanswered > 0) return;
+    const std::shared_ptr<ManyClaims> last = std::move(self);
+    done(std::move(outcomes));
+  }
+
+  Done<Outcomes> done;
+  Outcomes outcomes;
+  std::vector<Cancel> claims;
+  size_t unanswered = 1;  // until all have begun
+  std::shared_ptr<ManyClaims> self;
+};
+
+struct ManyReleases {
+  void count_answer(Result<bool> freed) {
+    if (outcome.ok())
+      outcome = freed.ok() ? Result(outcome.value() + (freed.value() ? 1 : 0)) : freed.error();
+    if (--unanswered == 0) done(std::move(outcome));
+  }
+
+  Done<uint64_t> done;
+  size_t unanswered = 1;  // until all have begun
+  Result<uint64_t> outcome = 0;
+};
+
+}  // namespace
+
+// A transfer keeps its tenancy alive from inside the tenancy's channel, so the channels must be emptied.
+WorkerCore::~WorkerCore() {
+  closed_ = true;
+  direct_claims_.close();
+  claimer_.close();
+  extents_.close();
+  router_.end_all(FenceCause::kWorkerGone);
+}
+
+void WorkerCore::update(const Grant& grant) {
+  if (closed_) return;
+  router_.update(grant);
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (!router_.is_live(device)) continue;
+    router_.tenancy(device)->session.claims().on_silence(
+        [this, device] { direct_claims_.try_elsewhere(device); });
+  }
+  claimer_.regranted();
+  for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
+}
+
+Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
+  return direct_claims_.claim(order_for(request, runtime_.now(), timeout), std::move(done));
+}
+
+Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done) {
+  if (requests.size() > kMostClaimsAtOnce) {
+    throw std::invalid_argument(
+        fmt::format("one call makes at most {} claims, not {}", kMostClaimsAtOnce, requests.size()));
+  }
+  const Instant now = runtime_.now();
+  for (const ClaimRequest& request : requests) order_for(request, now, timeout);  // all are checked first
+  const auto many = std::make_shared<ManyClaims>();
+  many->self = many;
+  many->done = std::move(done);
+  many->outcomes.assign(requests.size(), Handle());
+  many->unanswered += requests.size();
+  many->claims.reserve(requests.size());
+  for (size_t index = 0; index < requests.size(); ++index) {
+    const auto keep = [all = many.get(), index](Result<Handle> outcome) {
+      all->outcomes[index] = std::move(outcome);
+      all->count_answer();
+    };
+    many->claims.push_back(direct_claims_.claim(order_for(requests[index], now, timeout), keep));
+  }
+  many->count_answer();
+  return many;
+}
+
+void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done) {
+  release_by(handle, runtime_.now() + timeout, std::move(done));
+}
+
+void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
+  if (!ledger_.remove(*handle)) return done(false);
+  if (handle->accesses > 0 || handle->extras) {
+    free_when_drained(handle, handle->held(), deadline, std::move(done));
+    return;
+  }
+  ++tally_.releases;
+  handle->tenancy->releases.release(handle->entries, deadline, std::move(done));
+}
+
+void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
+  const Instant deadline = runtime_.now() + timeout;
+  const auto many = std::make_shared<ManyReleases>(std::move(done));
+  for (Holding* holding : holdings) {
+    if (holding == nullptr) continue;
+    ++many->unanswered;
+    release_by(holding, deadline, [many](Result<bool> freed) { many->count_answer(std::move(freed)); });
+  }
+  many->count_answer(false);
+}
+
+void WorkerCore::release_later(const Handle& handle) {
+  if (handle->accesses > 0 || handle->extras) return release_by(handle, Instant::max(), [](const auto&) {});
+  if (!ledger_.remove(*handle)) return;
+  ++tally_.releases;
+  handle->tenancy->releases.release_later(handle->entries, release_hold_);
+}
+
+void WorkerCore::send_releases() {
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.is_live(device)) router_.tenancy(device)->releases.send();
+  }
+}
+
+// Answers with how many it freed, or with whether it freed any.
+template <typename Freed>
+Job WorkerCore::free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done) {
+  OpenCall<Freed> call(std::move(done));
+  call.limit(runtime_, deadline, handle->tenancy->session.obstacle());
+  tally_.releases += entries.empty() ? 0 : 1;
+  co_await handle->drained();
+  AwaitedRelease freeing(*handle->tenancy, entries);
+  Result<bool> freed = co_await freeing;
+  if (!freed.ok()) call.answer(freed.error());
+  if (freed.ok()) call.answer(static_cast<Freed>(freed.value() ? entries.size() : 0));
+}
+
+size_t WorkerCore::calls_in_progress() const {
+  size_t calls = jobs_.size() + direct_claims_.in_flight();
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.is_live(device) && router_.tenancy(device)->releases.pending_blocks() > 0) ++calls;
+  }
+  return calls;
+}
+
+void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
+                              Done<BlockCount> done) {
+  const std::set<PoolBlock> named(blocks.begin(), blocks.end());
+  Entries part;
+  for (size_t index = 0; index < handle->entries.size() && !handle->let_go; ++index) {
+    const TableEntry& entry = handle->entries[index];
+    if (!handle->holds(index) || !named.contains(handle->tenancy->session.pool_block(entry.block))) continue;
+    handle->need_extras().gaps.resize(handle->entries.size());
+    handle->extras->gaps[index] = true;
+    part.push_back(entry);
+  }
+  free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
+}
+
+Cancel WorkerCore::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
+                          Done<> done) {
+  const uint64_t size = handle->entries.size() * kBlockBytes;
+  if (offset > size || size_of(buffer) > size - offset) {
+    throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
+                                            size_of(buffer), offset, size));
+  }
+  if (closed_) return fail(done, worker_closed());
+  return transfer(handle, offset, buffer, timeout, std::move(done));
+}
+
+size_t WorkerCore::device_at(uint64_t pool_address, uint64_t length) const {
+  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
+    const Ticket& ticket = router_.grant().devices[device];
+    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
+    const uint64_t size = ticket.blocks * kBlockBytes;
+    if (address < size && length <= size - address) return device;
+  }
+  throw std::invalid_argument(
+      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+}
+
+Cancel WorkerCore::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
+  const uint64_t length = size_of(buffer);
+  if (length > kMaxAccessBytes) {
+    throw std::invalid_argument(
+        fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
+  }
+  if (closed_) return fail(done, worker_closed());
+  const size_t device = device_at(pool_address, length);
+  if (!router_.tenancy(device)) return fail(done, unavailable(explain(obstacle())));
+  const Address address{pool_address - router_.grant().devices[device].first_block * kBlockBytes};
+  return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer), timeout,
+                      std::move(done));
+}
+
+Cancel WorkerCore::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
+                                    Done<> done) {
+  RawRuns ranges;
+  uint64_t position = 0;
+  size_t device = 0;
+  for (const auto& [permit, offset, length] : runs) {
+    if (offset > kBlockBytes || length > kBlockBytes - offset) {
+      throw std::invalid_argument(
+          fmt::format("{} bytes at offset {} pass the end of a permit's block", length, offset));
+    }
+    if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+      throw std::invalid_argument("that is not a claim's permit");
+    const size_t own = device_at(permit.block * kBlockBytes, kBlockBytes);
+    if (std::exchange(device, own) != own && !ranges.empty())
+      throw std::invalid_argument("those runs lie on several devices");
+    const Address address{(permit.block - router_.grant().devices[device].first_block) * kBlockBytes +
+                          offset};
+    ranges.push_back({std::exchange(position, position + length), {address, length, Word(permit.word)}});
+  }
+  if (runs.empty() || position != size_of(buffer)) {
+    throw std::invalid_argument(fmt::format("there are {} runs of {} bytes, but buffers of {}", runs.size(),
+                                            position, size_of(buffer)));
+  }
+  if (closed_) return fail(done, worker_closed());
+  const std::shared_ptr<DeviceTenancy>& tenancy = router_.tenancy(device);
+  if (!tenancy) return fail(done, unavailable(explain(obstacle())));
+  if (std::ranges::any_of(runs,
+                          [&](const PermitRun& run) { return run.permit.era != tenancy->session.era(); })) {
+    return fail(done, error_for(Status::kNotOwner, {}));
+  }
+  return transfer_raw(tenancy, std::move(ranges), std::move(buffer), timeout, std::move(done));
+}
+
+Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
+  Entries entries;
+  for (const Holding* holding : holdings) {
+    if (holding == nullptr || holding->let_go) return not_held();
+    if (holding->tenancy->session.lost()) return fenced(holding->tenancy->session.cause());
+    if (holding->tenancy != holdings[0]->tenancy)
+      throw std::invalid_argument("those claims lie on several devices");
+    holding->for_each_held([&entries](const TableEntry& entry) { entries.push_back(entry); });
+  }
+  if (entries.empty() || entries.size() > kMaxClaimBlocks) {
+    throw std::invalid_argument(fmt::format("a claim has 1 to 65,536 blocks, not {}", entries.size()));
+  }
+  if (std::set(holdings.begin(), holdings.end()).size() < holdings.size()) {
+    throw std::invalid_argument("a claim cannot be joined with itself");
+  }
+  const std::shared_ptr<DeviceTenancy> tenancy = holdings[0]->tenancy;
+  for (const Handle handle : holdings) ledger_.remove(*handle);
+  return ledger_.add(tenancy, std::move(entries));
+}
+
+Job WorkerCore::close(Duration timeout, Done<> done) {
+  closed_ = true;
+  direct_claims_.close();
+  claimer_.close();
+  extents_.close();
+  for (const Handle& handle : ledger_.handles()) release_later(handle);
+  send_releases();
+  const Instant deadline = runtime_.now() + timeout;
+  while (calls_in_progress() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
+  router_.end_all(FenceCause::kWorkerGone);
+  while (jobs_.size() > 1) co_await sleep(runtime_, kClosePoll);
+  done(std::monostate());
+}
+
+}  // namespace tenure::worker

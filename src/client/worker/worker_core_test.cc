@@ -1,0 +1,121 @@
+#include "client/worker/worker_core.h"
+
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+class Outage : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 32 * kSegmentBlocks;
+
+  void join(size_t devices) { core.update(grant_on_new_devices(pool, devices, kBlocks)); }
+  Cancel claim(Duration timeout) {
+    return core.claim({1}, timeout, [this](const Result<Handle>& result) { granted += result.ok() ? 1 : 0; });
+  }
+
+  control::TestPool pool;
+  size_t granted = 0;
+  WorkerCore core{pool};
+};
+
+TEST_F(Outage, ClaimsThatTimedOutDoNotPileUpAndAPatientOneIsStillGranted) {
+  join(1);
+  pool.down[0] = true;
+  for (int count = 0; count < 20'000; ++count) {
+    claim(50us);
+    pool.pass(100us);
+  }
+  EXPECT_LT(core.calls_in_progress(), 5000);
+  claim(10s);
+  pool.down[0] = false;
+  pool.pass(2s);
+  EXPECT_EQ(granted, 1);
+  EXPECT_EQ(pool.rigs[0].header().free, kBlocks - 1);
+}
+
+TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
+  join(2);
+  pool.down[0] = true;
+  claim(10s);
+  pool.pass(200ms);
+  const Cancel later = claim(10s);
+  pool.pass(200ms);
+  EXPECT_EQ(granted, 2);
+  EXPECT_TRUE(later.expired());
+}
+
+TEST(DeviceSession, ARequestThatTheDeviceCallsMalformedIsSentOnce) {
+  control::TestPool pool;
+  const Credential credential{pool.add(kSegmentBlocks).worker(0).identity()};
+  // The ticket is for a larger device, so the table is not where the session expects it.
+  DeviceSession session(pool, {pool.sites[0].endpoint, 0, 64 * kSegmentBlocks, credential});
+  Entries entries(2);
+  const auto change = [&]() -> Task<std::vector<Miss>> {
+    co_return co_await session.pass(entries, session.owner());
+  };
+  const Range nothing{session.layout().table.at(0), 0};
+  Task<std::vector<Miss>> changing = change();
+  Task<std::optional<Reply>> reading = session.read(std::span(&nothing, 1));
+  pool.pass(10ms);
+  ASSERT_FALSE(changing.running() || reading.running());
+  EXPECT_EQ(std::ranges::count(changing.result(), Status::kBadRequest, &Miss::status), 2);
+  EXPECT_FALSE(reading.result());
+  EXPECT_FALSE(session.lost());
+  EXPECT_EQ(session.claims().requests_sent(), 2);
+}
+
+TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
+  control::TestPool pool;
+  device::Rig& rig = pool.add(kSegmentBlocks);
+  WorkerCore core(pool);
+  Grant grant;
+  grant.devices.push_back({pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.worker(0).identity()}});
+  core.update(grant);
+  Handle handle;
+  const auto keep = [&handle](Result<Handle> result) { handle = result.ok() ? result.value() : nullptr; };
+
+  core.claim({3}, 1s, keep);
+  pool.pass(10ms);
+  unsigned cut_short = 0;
+  constexpr unsigned kSteps = 20;
+  for (unsigned step = 0; step < kSteps; ++step) {
+    core.extents().give(std::exchange(handle, nullptr), 0, "tag", 60s, 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+    const Cancel accepting = core.extents().accept("tag", 3, 1s, keep);
+    pool.pass(step * control::TestPool::kRoundTrip / 2);
+    if (const auto call = accepting.lock()) call->cancel();
+    if (!handle) {
+      ++cut_short;
+      core.extents().accept("tag", 3, 1s, keep);
+    }
+    pool.pass(10ms);
+    ASSERT_TRUE(handle) << step;
+    EXPECT_EQ(handle->entries.size(), 3);
+  }
+  EXPECT_GT(cut_short, 0);
+  EXPECT_LT(cut_short, kSteps);
+}
+
+struct Waiting {
+  OpenCall<> call{[](const Result<>&) {}};
+};
+
+TEST(Backlog, DropsAnsweredClaimsFromBehindAnOpenOne) {
+  Backlog<Waiting> backlog;
+  const auto patient = std::make_shared<Waiting>();
+  backlog.push(patient);
+  for (int count = 0; count < 100'000; ++count) {
+    const auto quick = std::make_shared<Waiting>();
+    backlog.push(quick);
+    quick->call.cancel();
+  }
+  const auto left = backlog.take();
+  EXPECT_LT(left.size(), 2000);
+  EXPECT_EQ(left.front(), patient);
+}
+
+}  // namespace
+}  // namespace tenure::worker

@@ -1,0 +1,182 @@
+// Giving a host capacity. A manager finds blocks as a worker does, and offers them as a giver does.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/worker/call.h"
+#include "client/worker/offering.h"
+#include "control/extents/extent_operator.h"
+
+namespace tenure::extents {
+namespace {
+
+using worker::Published;
+
+constexpr Duration kLongestBackoff = 50ms;
+
+BlockCount size_of(const AddOrder& order) {
+  BlockCount blocks = order.blocks;
+  for (const BlockRange& range : order.ranges) blocks += std::min(range.count, kMaxClaimBlocks + 1);
+  return blocks;
+}
+
+void check(const AddOrder& order) {
+  offers::Tag::of(order.tag, "a tag");
+  offers::Id::of(order.id, "an id");
+  if (!order.ranges.empty() && (order.blocks > 0 || order.contiguous)) {
+    throw std::invalid_argument("an extent has either a size or listed ranges, not both");
+  }
+  if (size_of(order) == 0) throw std::invalid_argument("an extent needs a size or listed ranges");
+  if (size_of(order) > kMaxClaimBlocks) {
+    throw std::invalid_argument(
+        fmt::format("an extent has 1 to {} blocks (128 GiB); add several for more", kMaxClaimBlocks));
+  }
+  if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
+    throw std::invalid_argument("an offer lasts for up to 24 hours");
+  }
+}
+
+bool lies_on(const control::Site& site, const BlockRange& range) {
+  const BlockCount offset = range.first - site.first_block;
+  return range.count > 0 && offset < site.blocks && range.count <= site.blocks - offset;
+}
+
+}  // namespace
+
+Task<Extent> ExtentOperator::add(Head head, AddOrder order) {
+  // With an id that we made up there can be no earlier add, so a silent device need not hold this one up.
+  const bool strict = !order.id.empty();
+  if (!strict) order.id = fmt::format("{:016x}", runtime_.random());
+  check(order);
+  for (;;) {
+    std::optional<Extent> extent;
+    if (strict) extent = co_await earlier_add(head, order);
+    if (!extent) extent = co_await try_add(head, order, strict);
+    if (extent) co_return *extent;
+    co_await sleep(runtime_, Duration(runtime_.random() % kLongestBackoff.count()));
+  }
+}
+
+Task<std::optional<Extent>> ExtentOperator::earlier_add(Head head, const AddOrder& order) {
+  for (;;) {
+    const std::vector<Found> all = co_await offers_to(head);
+    const auto found = std::ranges::find_if(all, [&](const Found& each) {
+      return each.offer.terms.id.view() == order.id && each.offer.state.stage() != OfferStage::kWriting;
+    });
+    if (found == all.end()) co_return std::nullopt;
+    const offers::Terms& terms = found->offer.terms;
+    if (terms.tag.view() != order.tag || terms.count != size_of(order)) {
+      throw std::invalid_argument(
+          fmt::format("the id \"{}\" names another offer, of {} blocks under the tag \"{}\"", order.id,
+                      terms.count, terms.tag.view()));
+    }
+    std::optional<Extent> extent = co_await describe(head, *found);
+    if (extent) co_return extent;
+  }
+}
+
+// Each of two adds with one id writes its record before it looks, so at least one sees the other and backs
+// off.
+Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
+  const std::vector<Found> all = co_await offers_to(head);
+  co_return std::ranges::count_if(all,
+                                  [&](const Found& found) { return found.offer.terms.id.view() == id; }) == 1;
+}
+
+std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const control::PoolStatus& status) {
+  std::vector<size_t> devices;
+  for (size_t device = 0; device < devices_; ++device) {
+    const auto lies_here = [&](const BlockRange& range) { return lies_on(port(device).site, range); };
+    if (std::ranges::all_of(order.ranges, lies_here)) devices.push_back(device);
+  }
+  if (devices.empty()) {
+    throw std::invalid_argument(
+        "the listed ranges must not be empty, and must lie on one device of the pool");
+  }
+  const size_t first = devices.front();
+  std::erase_if(devices, [&](size_t device) { return !status.devices[device].heads.ok(); });
+  if (devices.empty()) unreachable(first);
+  std::ranges::stable_sort(devices, std::greater(),
+                           [&](size_t device) { return status.devices[device].heads.header.free; });
+  return devices;
+}
+
+// Nothing: it lost a race, and may be tried again.
+Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict) {
+  const control::PoolStatus status = co_await pool_.status();
+  std::optional<Error> error;
+  for (const size_t device : devices_for(order, status)) {
+    const control::Site& site = port(device).site;
+    Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
+    identity.device_index = static_cast<DeviceIndex>(device);
+    worker::DeviceTenancy tenancy(runtime_,
+                                  {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
+
+    worker::Entries entries;
+    const std::optional<Failure> failure = co_await pick(tenancy, order, entries);
+    Published outcome = Published::kLost;
+    if (!failure) {
+      worker::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
+                                order.lifetime};
+      if (strict) proposal.confirm = [this, head, &order] { return is_only_add(head, order.id); };
+      outcome = co_await worker::publish(tenancy, entries, proposal);
+    }
+    // So that the ring has left before the tenancy's channel closes.
+    co_await tenancy.session.reachable();
+    co_await sleep(runtime_, 0s);  // and not from inside one of that channel's handlers
+
+    if (outcome == Published::kReady) {
+      Extent extent{
+          raw(head),     static_cast<unsigned>(device), order.id, order.tag, false, entries.size(), {},
+          order.lifetime};
+      for (const worker::TableEntry& entry : entries)
+        extend(extent.ranges, tenancy.session.pool_block(entry.block));
+      co_return extent;
+    }
+    if (tenancy.session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
+      co_return std::nullopt;
+    }
+    if (failure || outcome == Published::kQuota) {
+      error = worker::refused(failure.value_or(Failure::kQuota), size_of(order));
+    } else {
+      error = worker::unavailable(explain(outcome));
+    }
+  }
+  error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
+}
+
+Task<std::optional<Failure>> ExtentOperator::pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
+                                                  worker::Entries& entries) {
+  if (order.ranges.empty()) {
+    const auto wanted = [] { return true; };
+    const worker::Need need{order.blocks, order.contiguous, tenancy.session.runtime().now()};
+    worker::Placement::Gather gathering{tenancy.placement, need, entries, wanted};
+    co_return co_await gathering;
+  }
+
+  worker::DeviceSession& on = tenancy.session;
+  for (const BlockRange& range : order.ranges) {
+    const Block first = Block{} + (range.first - on.pool_block(Block{}));
+    const Range words{on.layout().table.at(raw(first)), range.count * sizeof(Word)};
+    const std::optional<Reply> reply = co_await on.read(std::span(&words, 1));
+    if (!reply) co_return Failure::kFenced;
+    for (uint64_t index = 0; index < range.count; ++index) {
+      const worker::TableEntry entry{first + index, read_as<Word>(reply->payload, index)};
+      if (on.is_mine(entry.block)) {
+        throw std::invalid_argument(fmt::format("block {} is listed twice", range.first + index));
+      }
+      if (!entry.word.is_free()) {
+        Error(Failure::kFull,
+              fmt::format("block {} is not free: head {} has it", range.first + index,
+                          raw(entry.word.owner().head())),
+              "full")
+            .raise();
+      }
+      on.set_mine(entry.block, true);
+      entries.push_back(entry);
+    }
+  }
+  co_return std::nullopt;
+}
+
+}  // namespace tenure::extents

@@ -1,0 +1,80 @@
+// The operator's side of extents, as protocol logic: fabric.cc gives it a real runtime and deadlines.
+// Destroying one of its tasks at any step is a crash, which leaks nothing.
+#pragma once
+
+#include "client/worker/holding.h"
+#include "control/offers/request.h"
+#include "control/pool/operator.h"
+#include "tenure/extent.h"
+
+namespace tenure::extents {
+
+using offers::kLongestLifetime;
+
+inline void extend(std::vector<BlockRange>& ranges, PoolBlock block) {
+  if (ranges.empty() || ranges.back().first + ranges.back().count != block) ranges.push_back({block, 0});
+  ++ranges.back().count;
+}
+
+// Tasks throw tenure::Error and std::invalid_argument. They may wait for ever, so give each a deadline.
+class ExtentOperator {
+ public:
+  ExtentOperator(Runtime& runtime, control::Operator& pool, size_t devices, const Key& managers_key)
+      : runtime_(runtime), pool_(pool), devices_(devices), key_(managers_key) {}
+
+  Task<Extent> add(Head head, AddOrder order);
+
+  struct Posted {
+    DeviceIndex device{};
+    offers::Request request;
+  };
+  Task<std::vector<Posted>> request_release(Head head, ReleaseOrder order);
+  // What is left of them. Those that are met are retracted.
+  Task<BlockCount> outstanding(Head head, std::vector<Posted> posted);
+
+  // Fences and sweeps, with or without a manager.
+  Task<> reclaim(Head head);
+
+  Task<Listing> list();
+
+  [[noreturn]] static void unreachable(size_t device);
+
+ private:
+  struct Found {
+    DeviceIndex device{};
+    DeviceTime now{};
+    offers::Offer offer;
+  };
+
+  control::ManagerPort& port(size_t device) { return pool_.port(static_cast<DeviceIndex>(device)); }
+  template <typename T>
+  static T reached(std::optional<T> answer, size_t device) {
+    if (!answer) unreachable(device);
+    return std::move(*answer);
+  }
+
+  // The head's offers and extents on every device.
+  Task<std::vector<Found>> offers_to(Head head);
+  // Nothing if its record ended meanwhile.
+  Task<std::optional<Extent>> describe(Head head, Found found);
+  Task<BlockCount> left_of(Head head, DeviceIndex device, offers::Request request);
+  Task<> list_device(DeviceIndex device, control::Heads heads, Listing& listing);
+
+  Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
+  Task<bool> is_only_add(Head head, std::string id);
+  Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
+  Task<std::optional<Failure>> pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
+                                    worker::Entries& entries);
+  std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
+
+  Task<bool> withdraw_by_tag(Head head, std::string tag);
+  Task<bool> await_listing(Head head, std::string tag, Duration patience);
+  Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
+
+  Runtime& runtime_;
+  control::Operator& pool_;
+  const size_t devices_;
+  const Key key_;
+};
+
+}  // namespace tenure::extents

@@ -1,0 +1,213 @@
+// Taking capacity back: by asking, or by force.
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "client/worker/call.h"
+#include "client/worker/request_reader.h"
+#include "control/extents/extent_operator.h"
+#include "control/pool/sweep.h"
+
+namespace tenure::extents {
+namespace {
+
+using offers::Request;
+using offers::Wish;
+
+constexpr Duration kLookAgain = 1ms;
+// Workers list the hand-overs that they hold only when they are asked for them. One that has missed the ring
+// takes the longer time, and those that have heard it answer within the shorter.
+constexpr Duration kListingPatience = worker::RequestReader::kPoll + 250ms;
+constexpr Duration kListingTime = 50ms;
+
+// Asks each slot for a part in proportion to what it holds.
+void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
+               std::vector<Request>& by_device) {
+  std::vector<std::pair<size_t, control::WorkerStatus>> holders;
+  BlockCount held = 0;
+  for (size_t device = 0; device < by_device.size(); ++device) {
+    by_device[device].keep.fill(UINT32_MAX);
+    for (const control::WorkerStatus& worker : status.devices[device].workers) {
+      if (worker.head != head || worker.record.owned == 0) continue;
+      holders.emplace_back(device, worker);
+      held += worker.record.owned;
+    }
+  }
+  if (wanted > held) {
+    throw std::invalid_argument(fmt::format("head {} holds only {} blocks, not {}", raw(head), held, wanted));
+  }
+  for (const auto& [device, worker] : holders) {
+    const BlockCount part = wanted * worker.record.owned / held;
+    wanted -= part;
+    held -= worker.record.owned;
+    if (part == 0) continue;
+    by_device[device].wish = Wish::kAmount;
+    by_device[device].keep[raw(worker.slot)] = worker.record.owned - part;
+  }
+}
+
+}  // namespace
+
+// Returns whether any record had that tag. An offer that is being taken is waited for.
+Task<bool> ExtentOperator::withdraw_by_tag(Head head, std::string tag) {
+  std::set<std::pair<DeviceIndex, DeviceTime>> first_seen;  // later offers are not this call's concern
+  for (bool first = true;; first = false) {
+    bool unsettled = false;
+    const std::vector<Found> all = co_await offers_to(head);
+    for (const Found& found : all) {
+      const offers::Offer& offer = found.offer;
+      if (offer.terms.tag.view() != tag) continue;
+      if (first) first_seen.emplace(found.device, offer.terms.deadline);
+      if (!offer.is_open() || !first_seen.contains({found.device, offer.terms.deadline})) continue;
+      control::ManagerPort& on = pool_.port(found.device);
+      bool withdrawn = false;
+      if (offer.state.stage() == OfferStage::kReady)
+        withdrawn = co_await offers::withdraw(on.reader, on.layout, offer);
+      unsettled |= !withdrawn;
+    }
+    if (!unsettled) break;
+    co_await sleep(runtime_, kLookAgain);
+  }
+  co_return !first_seen.empty();
+}
+
+// Whether some worker holds blocks under that tag, or says so in time.
+Task<bool> ExtentOperator::await_listing(Head head, std::string tag, Duration patience) {
+  const auto is_listed = [&tag](const Found& found) {
+    return !found.offer.is_open() && found.offer.terms.tag.view() == tag;
+  };
+  for (const Instant end = runtime_.now() + patience;;) {
+    const bool last = runtime_.now() >= end;
+    const std::vector<Found> all = co_await offers_to(head);
+    if (std::ranges::any_of(all, is_listed)) co_return true;
+    if (last) co_return false;
+    co_await sleep(runtime_, kListingTime);
+  }
+}
+
+Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head, const ReleaseOrder& order) {
+  const control::PoolStatus status = co_await pool_.status();
+  if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
+  std::vector<Request> by_device(devices_);
+  if (order.blocks > 0) share_out(order.blocks, head, status, by_device);
+  for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
+    const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
+    if (status.devices[device].heads.of(head).owned > 0) by_device[device] = {.wish = Wish::kTag, .tag = tag};
+  }
+
+  std::vector<Posted> planned;
+  BlockCount covered = 0;
+  for (size_t device = 0; device < devices_; ++device) {
+    const control::Site& site = port(device).site;
+    Request& request = by_device[device];
+    const PoolBlock begin = std::max(order.range.first, site.first_block);
+    const PoolBlock end = std::min(order.range.first + order.range.count, site.first_block + site.blocks);
+    if (begin < end) {
+      request = {.first = Block{} + (begin - site.first_block),
+                 .count = static_cast<uint32_t>(end - begin),
+                 .wish = Wish::kRange};
+      covered += end - begin;
+    }
+    const std::vector<HeadRecord>& records = status.devices[device].heads.records;
+    if (request.wish == Wish::kNone || raw(head) >= records.size()) continue;
+    request.incarnation = records[raw(head)].tenancy.number();
+    planned.push_back({static_cast<DeviceIndex>(device), request});
+  }
+  if (covered != order.range.count) throw std::invalid_argument("the range passes the end of the pool");
+  co_return planned;
+}
+
+Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head head, ReleaseOrder order) {
+  if (std::ranges::count(std::array{!order.tag.empty(), order.range.count > 0, order.blocks > 0}, true) !=
+      1) {
+    throw std::invalid_argument("a release names one of a tag, a range and a size");
+  }
+  if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
+    throw std::invalid_argument("a release request lasts for up to 24 hours");
+  }
+  bool known = order.tag.empty();
+  if (!known) known = co_await withdraw_by_tag(head, order.tag);
+  std::vector<Posted> planned = co_await plan_release(head, order);
+  for (Posted& posted : planned) {
+    control::ManagerPort& on = pool_.port(posted.device);
+    const Status status =
+        co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
+    if (status == Status::kQuota) {
+      worker::unavailable("the host has too many release requests standing; wait for some to end").raise();
+    }
+    if (status != Status::kOk) unreachable(raw(posted.device));
+  }
+  if (!order.tag.empty() && !planned.empty()) {
+    if (!known) known = co_await await_listing(head, order.tag, std::min(kListingPatience, order.lifetime));
+    if (known) co_await sleep(runtime_, kListingTime);
+  }
+  if (known) co_return planned;
+  co_await outstanding(head, planned);  // which retracts them
+  throw std::invalid_argument(
+      fmt::format("head {} has no extent, hand-over or offer with the tag \"{}\"; see `tenure extent list`",
+                  raw(head), order.tag));
+}
+
+Task<BlockCount> ExtentOperator::outstanding(Head head, std::vector<Posted> posted) {
+  BlockCount total = 0;
+  for (const auto& [device, request] : posted) {
+    const BlockCount left = co_await left_of(head, device, request);
+    if (left == 0) {
+      co_await offers::retract_request(pool_.port(device).reader, pool_.port(device).layout, head,
+                                       request.until);
+    }
+    total += left;
+  }
+  co_return total;
+}
+
+Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request request) {
+  control::ManagerPort& on = pool_.port(device);
+  auto reading = request.wish == Wish::kTag ? offers::read_standing(on.reader, on.layout, head)
+                                            : offers::read_inbox(on.reader, on.layout, head, false);
+  auto read = co_await reading;
+  const offers::Inbox inbox = reached(std::move(read), raw(device));
+  const Incarnation incarnation = inbox.head.tenancy.number();
+  if (!inbox.head.tenancy.is_live() || !request.concerns(incarnation)) co_return 0;
+
+  BlockCount left = 0;
+  if (request.wish == Wish::kTag) {
+    for (const offers::Offer& offer : inbox.offers) {
+      if (offer.terms.tag.view() != request.tag.view()) continue;
+      std::optional<BlockCount> held = offer.terms.count;
+      if (!offer.is_open()) held = co_await offers::count_held(on.reader, on.layout, offer);
+      left += reached(held, raw(device));
+    }
+  } else if (request.wish == Wish::kAmount) {
+    const Region<SlotRecord> region{on.layout.slots.at(Layout::slot_index(head, Slot{})), kMaxSlots};
+    const auto slots = co_await control::read_region(on.reader, region, region.count);
+    if (!slots.ok()) unreachable(raw(device));
+    for (size_t slot = 0; slot < kMaxSlots; ++slot) {
+      left += slots.records[slot].owned - std::min<BlockCount>(slots.records[slot].owned, request.keep[slot]);
+    }
+  } else {
+    const Region<Word> region{on.layout.table.at(raw(request.first)), request.count};
+    const auto words = co_await control::read_region(on.reader, region, region.count);
+    if (!words.ok()) unreachable(raw(device));
+    left = std::ranges::count_if(words.records,
+                                 [&](Word word) { return word.owner().names(head, incarnation); });
+  }
+  co_return left;
+}
+
+Task<> ExtentOperator::reclaim(Head head) {
+  const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
+  if (!outcome.complete()) worker::unavailable(outcome.shortfall()).raise();
+  for (size_t device = 0; device < devices_; ++device) {
+    while (!port(device).site.removed) {
+      const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));
+      if (!heads.ok()) unreachable(device);
+      if (heads.of(head).stale == 0) break;
+      Channel bulk = port(device).pinned(heads.id, Purpose::kBulk);
+      co_await control::sweep_heads(bulk, port(device).layout, heads, control::random_start(runtime_));
+    }
+  }
+}
+
+}  // namespace tenure::extents

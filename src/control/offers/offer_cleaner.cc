@@ -1,0 +1,129 @@
+#include "control/offers/offer_cleaner.h"
+
+#include <algorithm>
+#include <cstddef>
+
+#include "control/pool/table_scan.h"
+
+namespace tenure::offers {
+namespace {
+
+constexpr Duration kManagersRound = 250ms;
+constexpr Duration kAgentsRound = 1s;
+// Records that tie up no blocks can wait.
+constexpr uint64_t kRoundsPerFullCheck = 16;
+
+}  // namespace
+
+Task<> OfferCleaner::run(std::optional<Head> only) {
+  const Duration round_time = only ? kAgentsRound : kManagersRound;
+  until_next_ = round_time;
+  for (uint64_t round = 1;; ++round) {
+    co_await sleep(channel_.runtime(), std::exchange(until_next_, round_time));
+    uint64_t count = 1;
+    if (!only) {
+      const Reply seen =
+          co_await channel_.load(layout_.header.start + offsetof(ControlHeader, heads_seen), sizeof count);
+      count = seen.ok() ? read_as<uint64_t>(seen.payload) : 0;
+      if (count == 0) continue;
+    }
+    const Head first = only.value_or(Head{});
+    const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
+    for (uint64_t index = 0; heads.ok() && index < count; ++index) {
+      const bool full_check =
+          (round + index) % kRoundsPerFullCheck == 0 || with_unfinished_.erase(first + index) > 0;
+      if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0) co_await tend(first + index);
+    }
+  }
+}
+
+Task<> OfferCleaner::tend(Head head) {
+  const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
+  if (!inbox) co_return;
+  BlockCount listed = 0;
+  for (const Offer& offer : inbox->offers) {
+    if (offer.is_open()) listed += offer.terms.count;
+    const bool spent = co_await is_spent(*inbox, offer);
+    const bool expired = offer.is_open() && offer.state.stage() != OfferStage::kWriting &&
+                         inbox->is_for_live_head(offer) && inbox->now >= offer.terms.deadline;
+    if (spent) co_await withdraw(channel_, layout_, offer, expired);
+  }
+  // The count and the records are not one snapshot, so a scan waits for a second sighting.
+  if (inbox->head.offered <= listed) {
+    may_have_orphans_.erase(head);
+  } else if (!may_have_orphans_.insert(head).second) {
+    may_have_orphans_.erase(head);
+    co_await free_orphans(head, inbox->head.tenancy.number());
+  }
+}
+
+Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
+  const OfferStage stage = offer.state.stage();
+  if (stage == OfferStage::kWriting || stage == OfferStage::kTaken) {
+    Sighting& sighting = unfinished_[offer.index];
+    if (sighting.state != offer.state) sighting = {offer.state, inbox.now};
+    // A stall of the device counts as one round, since it held up the offer's parties as well.
+    sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
+    with_unfinished_.insert(static_cast<Head>(offer.index / kOffersPerHead));
+    if (sighting.stuck < kStepLimit) co_return false;
+    if (!inbox.is_for_live_head(offer) || inbox.now >= offer.terms.deadline) co_return true;
+    const bool at_work = co_await may_be_live_slot(Owner::from_bits(offer.state.party()));
+    co_return !at_work;
+  }
+  if (!inbox.is_for_live_head(offer)) co_return true;
+  if (inbox.now < offer.terms.deadline) {
+    if (offer.is_open()) until_next_ = std::min(until_next_, offer.terms.deadline - inbox.now);
+    co_return false;
+  }
+  if (offer.is_open()) co_return true;
+  const std::optional<BlockCount> held = co_await count_held(channel_, layout_, offer);
+  co_return held == 0U;
+}
+
+Task<bool> OfferCleaner::may_be_live_slot(Owner party) {
+  if (party.state() != BlockState::kOwned) co_return false;
+  std::vector<Range> ranges;
+  ranges.push_back({layout_.heads.at(raw(party.head())), sizeof(Tenancy<Incarnation>)});
+  ranges.push_back(
+      {layout_.slots.at(Layout::slot_index(party.head(), party.slot())), sizeof(Tenancy<Epoch>)});
+  const Reply reply = co_await channel_.load(ranges);
+  if (!reply.ok()) co_return true;
+  const auto host = read_as<Tenancy<Incarnation>>(reply.payload);
+  co_return host.is_live() && party.names(party.head(), host.number()) &&
+      read_as<Tenancy<Epoch>>(reply.payload, 1).is_live();
+}
+
+// The table is read before the records. A word's record is written before the word, so one that no record
+// lists afterwards has lost it.
+Task<> OfferCleaner::free_orphans(Head head, Incarnation incarnation) {
+  std::map<Block, Word> orphans;
+  const control::StretchVisitor collect = [&](const control::TableStretch& words) {
+    for (size_t index = 0; index < words.size(); ++index) {
+      if (words[index].owner() == Owner::offeree(head, incarnation))
+        orphans.emplace(words.first + index, words[index]);
+    }
+  };
+  const Status scanned = co_await control::scan_table(channel_, layout_, collect);
+  if (scanned != Status::kOk) co_return;
+  const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
+  if (!inbox) co_return;
+  for (const Offer& offer : inbox->offers) {
+    if (!offer.is_open()) continue;
+    // Its state moved on between the two reads, so what it lists is unknown.
+    if (offer.terms.count == 0 && offer.state.stage() != OfferStage::kWriting) co_return;
+    const std::optional<std::vector<Item>> items = co_await read_items(channel_, layout_, offer);
+    if (!items) co_return;
+    for (const Item& item : *items) {
+      const auto orphan = orphans.find(item.block);
+      if (orphan != orphans.end() && orphan->second == offer.word_of(item)) orphans.erase(orphan);
+    }
+  }
+  std::vector<Cas> freeing;
+  freeing.reserve(orphans.size());
+  for (const auto& [block, word] : orphans) {
+    freeing.push_back({layout_.table.at(raw(block)), word.bits(), word.freed().bits()});
+  }
+  co_await cas_all(channel_, std::move(freeing));
+}
+
+}  // namespace tenure::offers

@@ -1,0 +1,39 @@
+// Takes back what offers leave behind when somebody dies, stalls or never comes.
+// Managers run one for every head and agents one for their own; any number may run at once.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "control/offers/offer.h"
+
+namespace tenure::offers {
+
+class OfferCleaner {
+ public:
+  OfferCleaner(Channel& channel, const Layout& layout) : channel_(channel), layout_(layout) {}
+
+  // Never ends. With no head, it tends them all.
+  Task<> run(std::optional<Head> only);
+
+ private:
+  Task<> tend(Head head);
+  Task<bool> is_spent(const Inbox& inbox, const Offer& offer);
+  Task<bool> may_be_live_slot(Owner party);
+  Task<> free_orphans(Head head, Incarnation incarnation);
+
+  struct Sighting {
+    OfferState state;
+    DeviceTime last{};
+    Duration stuck{};
+  };
+
+  Channel& channel_;
+  const Layout layout_;
+  std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
+  std::set<Head> with_unfinished_;
+  std::set<Head> may_have_orphans_;
+  Duration until_next_{};
+};
+
+}  // namespace tenure::offers

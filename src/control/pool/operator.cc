@@ -1,0 +1,265 @@
+#include "control/pool/operator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "control/pool/shares.h"
+#include "control/pool/within.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr Duration kRetry = 50ms;
+constexpr Duration kDiskPoll = 10ms;
+constexpr unsigned kDiskPolls = 50;
+
+using Copies = std::vector<Replica>;
+
+void check(Head head) {
+  if (raw(head) >= kMaxHeads) {
+    throw std::invalid_argument(
+        fmt::format("there is no head {}: heads end at {}", raw(head), kMaxHeads - 1));
+  }
+}
+
+uint32_t quota_value(std::optional<BlockCount> blocks) {
+  if (blocks > kMaxPoolBlocks) throw std::invalid_argument("a quota cannot be larger than 128 TiB");
+  return blocks ? *blocks + 1 : 0;
+}
+
+// Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
+class Assignment {
+ public:
+  void apply(const Policy& policy, Setting& setting, uint32_t value) {
+    const bool stands =
+        made_ && setting.value() == value && setting.counter() > policy.pool.counter_floor.counter();
+    if (!stands) setting = policy.successor(setting, raw(kOperator), value);
+    made_ = true;
+  }
+
+ private:
+  bool made_ = false;
+};
+
+auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
+  check(head);
+  return [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.heads[head].*field, value);
+  };
+}
+
+// Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
+// device and was tied to an incarnation that had already ended.
+class FenceOrder {
+ public:
+  FenceOrder(const Runtime& runtime, Head head, FenceCause cause)
+      : runtime_(&runtime), head_(head), cause_(cause) {
+    check(head);
+  }
+
+  void operator()(Policy& policy, const Copies& copies) {
+    const bool first = baselines_.empty();
+    baselines_.resize(copies.size());
+    bool overtaken = false;
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Replica& copy = copies[device];
+      if (!copy.ok() || raw(head_) >= copy.heads.records.size()) continue;
+      Baseline& baseline = baselines_[device];
+      if (baseline.id != copy.heads.id) baseline = {copy.heads.id, current_at_start(copy.heads)};
+      overtaken |= copy.records[raw(head_)].fence.value() < static_cast<uint32_t>(raw(baseline.incarnation));
+    }
+    elapsed_ = runtime_->now() - began_;
+    if (!first && !overtaken) return;
+    Setting& order = policy.heads[head_].fence;
+    order = policy.successor(order, raw(cause_), 0);
+  }
+
+ private:
+  struct Baseline {
+    DeviceId id{};
+    Incarnation incarnation{};  // the order must be tied to this one or a later one
+  };
+
+  // On a device that was away at first, a manager may have been quicker. Any fence since the start will do.
+  Incarnation current_at_start(const Heads& heads) const {
+    const HeadRecord& record = heads.records[raw(head_)];
+    return heads.now - record.fenced_at < elapsed_ ? Incarnation{} : record.tenancy.number();
+  }
+
+  const Runtime* runtime_;
+  Head head_;
+  FenceCause cause_;
+  Instant began_ = runtime_->now();
+  Duration elapsed_{};  // at the last call, and so before the copies were read
+  std::vector<Baseline> baselines_;
+};
+
+}  // namespace
+
+std::string ChangeOutcome::shortfall() const {
+  std::string text;
+  for (const Unreached& device : unreached) {
+    text += fmt::format("device {}: {}. ", raw(device.device), explain(device.why));
+  }
+  if (!recorded) return text + "No device is known to have the change; run the command again.";
+  if (!unreached.empty()) text += "The other devices have the change, and the managers will finish it. ";
+  if (unshared && unreached.empty()) text += "The quota is not yet shared out; the managers will finish it. ";
+  if (!saved) {
+    text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
+  }
+  if (!text.empty()) text.pop_back();
+  return text;
+}
+
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
+    : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
+  replicas_.extend(sites);
+}
+
+Task<ChangeOutcome> Operator::fence(Head head, FenceCause cause, Duration timeout) {
+  return change(FenceOrder(runtime_, head, cause), false, timeout);
+}
+
+Task<ChangeOutcome> Operator::ban(Head head, Duration timeout) {
+  return change(assign(head, &HeadPolicy::banned, 1), true, timeout);
+}
+
+Task<ChangeOutcome> Operator::unban(Head head, Duration timeout) {
+  return change(assign(head, &HeadPolicy::banned, 0), true, timeout);
+}
+
+Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
+  return change(assign(head, &HeadPolicy::quota, quota_value(blocks)), true, timeout, {head});
+}
+
+Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
+  auto edit = [value = quota_value(blocks), assignment = Assignment()](Policy& policy,
+                                                                       const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.default_quota, value);
+  };
+  std::vector<Head> all;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) all.push_back(head);
+  return change(edit, true, timeout, std::move(all));
+}
+
+Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
+  check(head);
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    Setting& quota = policy.heads[head].quota;
+    const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
+    assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own);
+  };
+  return change(edit, true, timeout, {head});
+}
+
+Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
+  auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
+                                                                               const Copies& copies) mutable {
+    Setting& floor = policy.heads[head].key_floor;
+    // The floor goes first, or the old key could attach again after the incarnation that the order is for.
+    const Setting before = std::exchange(floor, std::max(floor, Setting(0, 0, generation)));
+    if (floor == before) order(policy, copies);
+  };
+  return change(std::move(edit), true, timeout);
+}
+
+Task<ChangeOutcome> Operator::set_draining(DeviceIndex device, bool draining, Duration timeout) {
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    const uint32_t bit = 1U << raw(device);
+    assignment.apply(policy, policy.draining, (policy.draining.value() & ~bit) | (draining ? bit : 0));
+  };
+  return change(edit, true, timeout);
+}
+
+Task<ChangeOutcome> Operator::set_silence(Duration silence, Duration timeout) {
+  if (silence < kShortestSilence || silence > kLongestSilence) {
+    throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
+  }
+  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    assignment.apply(policy, policy.pool.silence_ms, silence / 1ms);
+  };
+  return change(edit, true, timeout);
+}
+
+Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout) {
+  if (period < 0s || period > kLongestSilence) {
+    throw std::invalid_argument("a suspension lasts at most 24 hours");
+  }
+  auto edit = [=, assignment = Assignment(), until = 0U](Policy& policy, const Copies& copies) mutable {
+    if (until == 0 && period > 0s) {
+      const DeviceTime end = std::ranges::find_if(copies, &Replica::serves)->heads.now + period;
+      until = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+    }
+    assignment.apply(policy, policy.pool.suspended_until, until);
+  };
+  return change(edit, true, timeout);
+}
+
+Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
+                                     std::vector<Head> limited) {
+  ChangeOutcome outcome;
+  for (size_t device = 0; device < replicas_.ports().size(); ++device) {
+    if (!replicas_.sites()[device].removed) outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
+  }
+  Task<std::optional<bool>> pursuit =
+      within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
+  co_await pursuit;
+  co_return outcome;
+}
+
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
+  Policy policy;
+  for (;;) {
+    const Copies copies = co_await replicas_.settle(policy);
+    if (!policy.pool.fits(copies.size())) {
+      throw std::runtime_error(
+          fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",
+                      policy.pool.split.value(), copies.size()));
+    }
+    outcome.unreached.clear();
+    for (size_t device = 0; device < copies.size(); ++device) {
+      const Status why = copies[device].ok() ? Status::kNotReady : copies[device].heads.status;
+      if (!copies[device].serves() && why != Status::kRemoved)
+        outcome.unreached.push_back({static_cast<DeviceIndex>(device), why});
+    }
+    // Only a device that has the policy can tell which counter comes next.
+    if (std::ranges::any_of(copies, &Replica::serves)) {
+      const Policy before = policy;
+      edit(policy, copies);
+      if (policy != before) {
+        outcome.saved = false;
+        outcome.unshared = !limited.empty();
+        continue;
+      }
+      outcome.recorded = true;
+      if (outcome.unshared) {
+        const bool ended = co_await share_out(replicas_, policy, copies, limited);
+        outcome.unshared = !ended || !outcome.unreached.empty();
+      }
+      if (!outcome.saved) outcome.saved = !needs_disk && outcome.unreached.empty();
+      if (!outcome.saved) outcome.saved = co_await ask_for_disk(copies);
+      if (outcome.complete()) co_return true;
+    }
+    co_await sleep(runtime_, kRetry);
+  }
+}
+
+// Managers have no address: they learn of the question, and answer it, through a device.
+Task<bool> Operator::ask_for_disk(const Copies& copies) {
+  const auto copy = std::ranges::find_if(copies, &Replica::serves);
+  const ManagerPort& port = replicas_.ports()[copy - copies.begin()];
+  Channel channel = port.pinned(copy->heads.id, Purpose::kBulk);
+  const DeviceTime asked = copy->heads.now;
+  Reply reply =
+      co_await channel.store(ManagersBoard::at(port.layout, offsetof(ManagersBoard, asked)), bytes_of(asked));
+  for (unsigned poll = 0; reply.ok() && poll < kDiskPolls; ++poll) {
+    co_await sleep(runtime_, kDiskPoll);
+    reply = co_await channel.load(ManagersBoard::at(port.layout, offsetof(ManagersBoard, saved)),
+                                  sizeof(DeviceTime));
+    if (reply.ok() && read_as<DeviceTime>(reply.payload) >= asked) co_return true;
+  }
+  co_return false;
+}
+
+}  // namespace tenure::control

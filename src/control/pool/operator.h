@@ -1,0 +1,107 @@
+// What commands do to a pool, with the managers' key:
+//
+//   control::Operator op(loop, config);
+//   const control::ChangeOutcome outcome = loop.run(op.fence(Head{3}));
+//
+// Every call ends by its timeout, and says which devices it could not reach. Calls may overlap, and must end
+// or be destroyed before the Operator is. A value out of range is std::invalid_argument.
+#pragma once
+
+#include "control/pool/replicas.h"
+
+namespace tenure::control {
+
+struct Unreached {
+  DeviceIndex device{};
+  Status why = Status::kBroken;
+};
+
+struct ChangeOutcome {
+  std::vector<Unreached> unreached;
+  bool recorded = false;  // some device has it, so managers finish it when the others return
+  bool saved = false;     // a manager's disk has it too, or it needs none
+  bool unshared = false;  // a quota that the devices' shares may not follow yet
+
+  bool complete() const { return unreached.empty() && saved && !unshared; }
+  std::string shortfall() const;  // for a user: why it is not complete, and what happens next
+};
+
+struct WorkerStatus {
+  Head head{};
+  Slot slot{};
+  SlotRecord record{};
+  std::string name;
+  std::string version;
+};
+
+struct DeviceStatus {
+  Heads heads;                        // heads.status says whether it was reached
+  std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
+  Backing backing{};
+  Policy policy;  // this device's own copy
+};
+
+struct PoolStatus {
+  std::vector<DeviceStatus> devices;
+  std::vector<Unreached> unreached;
+  Policy policy;
+  // Over the devices that were reached. Blocks that await a sweep count as owned, and again as stale.
+  BlockCount total = 0;
+  BlockCount free = 0;
+  BlockCount owned = 0;
+  BlockCount offered = 0;
+  BlockCount stale = 0;
+
+  Duration suspension() const;  // how much longer nobody is fenced for silence
+};
+
+class Operator {
+ public:
+  static constexpr Duration kTimeout = 5s;
+
+  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
+  Operator(Runtime& runtime, const cluster::Config& config)
+      : Operator(runtime, sites_of(config), config.managers_key()) {}
+
+  // Reads try once, so a device that refuses connections costs no wait.
+  Task<PoolStatus> status(Duration timeout = kTimeout);
+  Task<Heads> heads(DeviceIndex device, Duration timeout = kTimeout);
+  Task<Loaded<Word>> table(DeviceIndex device, Duration timeout = 30s);  // by Block; not one snapshot
+
+  // Changes keep trying until they are complete.
+  // Fences the incarnation that each device has now. `cause` is kOperator or kReclaim. It needs no manager.
+  Task<ChangeOutcome> fence(Head head, FenceCause cause = FenceCause::kOperator, Duration timeout = kTimeout);
+  Task<ChangeOutcome> ban(Head head, Duration timeout = kTimeout);
+  Task<ChangeOutcome> unban(Head head, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  // For every head that has none of its own.
+  Task<ChangeOutcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
+  // A drained head has a quota of 0, and gets its own back afterwards. set_quota also ends a drain.
+  Task<ChangeOutcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
+  // Refuses the head's keys below `generation` for good, and fences it.
+  Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
+  // A draining device grants no claims. Those that it has stay.
+  Task<ChangeOutcome> set_draining(DeviceIndex device, bool draining, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
+  // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
+  Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
+
+  Runtime& runtime() const { return runtime_; }
+  // For commands that talk to one device themselves.
+  ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }
+
+ private:
+  // Makes the policy as the caller wants it. It runs after each reading of the devices, until it changes
+  // nothing.
+  using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
+
+  // `limited` are the heads whose quota it changes.
+  Task<ChangeOutcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {});
+  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome);
+  Task<bool> ask_for_disk(const std::vector<Replica>& copies);
+
+  Runtime& runtime_;
+  Replicas replicas_;
+};
+
+}  // namespace tenure::control

@@ -1,0 +1,106 @@
+// The half of Operator that only looks.
+#include <algorithm>
+
+#include "control/pool/operator.h"
+#include "control/pool/within.h"
+#include "core/base/text.h"
+
+namespace tenure::control {
+namespace {
+
+Task<Loaded<WorkerStatus>> read_workers(ManagerPort& port, const Heads& heads) {
+  const uint64_t count = heads.records.size() * kMaxSlots;
+  const Loaded<SlotRecord> slots = co_await read_region(port.reader, port.layout.slots, count);
+  Loaded<WorkerStatus> workers{slots.status};
+  std::vector<Range> labels;
+  for (size_t index = 0; index < slots.records.size(); ++index) {
+    const SlotRecord& slot = slots.records[index];
+    if (!heads.records[index / kMaxSlots].tenancy.is_live() || (!slot.tenancy.is_live() && slot.owned == 0)) {
+      continue;
+    }
+    workers.records.push_back(
+        {static_cast<Head>(index / kMaxSlots), static_cast<Slot>(index % kMaxSlots), slot});
+    labels.push_back({port.layout.labels.at(index), sizeof(SlotLabel)});
+  }
+  for (size_t first = 0; first < labels.size(); first += kMaxBatch) {
+    const auto batch = std::span(labels).subspan(first, std::min<size_t>(kMaxBatch, labels.size() - first));
+    const Reply reply = co_await port.reader.load(batch);
+    if (!reply.ok()) co_return Loaded<WorkerStatus>{reply.status};
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const auto label = read_as<SlotLabel>(reply.payload, index);
+      workers.records[first + index].name = unpadded(label.name);
+      workers.records[first + index].version = unpadded(label.version);
+    }
+  }
+  co_return workers;
+}
+
+Task<DeviceStatus> read_device(ManagerPort& port, Policy& policy) {
+  Replica copy = co_await read_replica(port.reader, port.layout);
+  Policy own = copy.ok() ? copy.policy() : Policy();
+  policy.merge(own);
+  Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
+  DeviceStatus device{std::move(copy.heads), std::move(workers.records), {}, std::move(own)};
+  if (device.heads.ok() && workers.ok()) {
+    const Loaded<Backing> backing = co_await read_region(port.reader, port.layout.backing, 1);
+    if (backing.ok()) device.backing = backing.records[0];
+  }
+  if (!workers.ok()) device.heads = Heads{workers.status};
+  co_return device;
+}
+
+// Counts that are read while they change need not add up, so `owned` is what the others leave.
+void add_up(PoolStatus& pool, const Heads& heads, BlockCount blocks) {
+  BlockCount offered = 0;
+  for (const HeadRecord& record : heads.records) offered += record.offered;
+  const BlockCount free = std::min(heads.header.free, blocks);
+  offered = std::min(offered, blocks - free);
+  pool.total += blocks;
+  pool.free += free;
+  pool.offered += offered;
+  pool.owned += blocks - free - offered;
+  pool.stale += heads.stale();
+}
+
+}  // namespace
+
+Duration PoolStatus::suspension() const {
+  Duration left{};
+  for (const DeviceStatus& device : devices) {
+    if (device.heads.ok()) left = std::max(left, policy.pool.suspension_end() - device.heads.now);
+  }
+  return left;
+}
+
+Task<PoolStatus> Operator::status(Duration timeout) {
+  PoolStatus pool;
+  std::vector<Task<std::optional<DeviceStatus>>> reads;
+  for (ManagerPort& port : replicas_.ports()) {
+    reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));
+  }
+  for (size_t index = 0; index < reads.size(); ++index) {
+    std::optional<DeviceStatus> read = co_await reads[index];
+    const Heads& heads = pool.devices.emplace_back(std::move(read).value_or(DeviceStatus())).heads;
+    if (heads.ok()) {
+      add_up(pool, heads, replicas_.ports()[index].site.blocks);
+    } else if (heads.is_unreached()) {
+      pool.unreached.push_back({static_cast<DeviceIndex>(index), heads.status});
+    }
+  }
+  co_return pool;
+}
+
+Task<Heads> Operator::heads(DeviceIndex device, Duration timeout) {
+  auto reading = within(runtime_, timeout, read_heads(port(device).reader, port(device).layout));
+  std::optional<Heads> heads = co_await reading;
+  co_return std::move(heads).value_or(Heads());
+}
+
+Task<Loaded<Word>> Operator::table(DeviceIndex device, Duration timeout) {
+  const Region<Word> region = port(device).layout.table;
+  auto reading = within(runtime_, timeout, read_region(port(device).reader, region, region.count));
+  std::optional<Loaded<Word>> words = co_await reading;
+  co_return std::move(words).value_or(Loaded<Word>());
+}
+
+}  // namespace tenure::control

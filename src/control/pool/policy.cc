@@ -1,0 +1,157 @@
+#include "control/pool/policy.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace tenure::control {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int kFileVersion = 1;
+constexpr uint32_t kLastCounter = (1 << 24) - 1;
+
+template <typename Settings, size_t kCount = 4>
+using Fields = std::array<std::pair<const char*, Setting Settings::*>, kCount>;
+
+constexpr Fields<PoolPolicy> kPoolFields{{{"silence_ms", &PoolPolicy::silence_ms},
+                                          {"suspended_until", &PoolPolicy::suspended_until},
+                                          {"counter_floor", &PoolPolicy::counter_floor},
+                                          {"split", &PoolPolicy::split}}};
+constexpr Fields<HeadPolicy> kHeadFields{{{"banned", &HeadPolicy::banned},
+                                          {"key_floor", &HeadPolicy::key_floor},
+                                          {"quota", &HeadPolicy::quota},
+                                          {"fence", &HeadPolicy::fence}}};
+
+constexpr Fields<Policy, 2> kDefaultFields{
+    {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
+
+template <typename Settings, size_t kCount>
+void take_larger(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields) {
+  for (const auto& [name, field] : fields) ours.*field = std::max(ours.*field, theirs.*field);
+}
+
+template <typename Settings, size_t kCount>
+uint32_t highest_of(const Settings& settings, const Fields<Settings, kCount>& fields) {
+  uint32_t highest = 0;
+  for (const auto& [name, field] : fields) highest = std::max(highest, (settings.*field).counter());
+  return highest;
+}
+
+template <typename Settings, size_t kCount>
+void put(Json& object, const Settings& settings, const Fields<Settings, kCount>& fields) {
+  for (const auto& [name, field] : fields) {
+    if (const Setting setting = settings.*field; setting != Setting()) {
+      object[name] = {
+          {"counter", setting.counter()}, {"author", setting.author()}, {"value", setting.value()}};
+    }
+  }
+}
+
+uint32_t number_in(const Json& object, const char* name, uint32_t most) {
+  const Json& number = object.at(name);
+  if (!number.is_number_unsigned() || number.get<uint64_t>() > most) {
+    throw std::runtime_error(fmt::format("\"{}\" must be a whole number from 0 to {}", name, most));
+  }
+  return number;
+}
+
+template <typename Settings, size_t kCount>
+Settings take(const Json& object, const Fields<Settings, kCount>& fields) {
+  Settings settings;
+  for (const auto& [name, field] : fields) {
+    if (!object.contains(name)) continue;
+    const Json& entry = object.at(name);
+    settings.*field = Setting(number_in(entry, "counter", kLastCounter), number_in(entry, "author", 15),
+                              number_in(entry, "value", UINT32_MAX));
+  }
+  return settings;
+}
+
+}  // namespace
+
+std::optional<BlockCount> Policy::limit(Head head) const {
+  const auto own = heads.find(head);
+  if (own != heads.end() && own->second.limit()) return own->second.limit();
+  return HeadPolicy{.quota = default_quota}.limit();
+}
+
+// A default also binds heads that have never attached, so that it holds from their first claim.
+std::vector<Head> Policy::heads_concerned() const {
+  std::vector<Head> concerned;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+    if (default_quota != Setting() || heads.contains(head)) concerned.push_back(head);
+  }
+  return concerned;
+}
+
+void Policy::merge(const Policy& other) {
+  take_larger(*this, other, kDefaultFields);
+  take_larger(pool, other.pool, kPoolFields);
+  for (const auto& [head, theirs] : other.heads) take_larger(heads[head], theirs, kHeadFields);
+}
+
+uint32_t Policy::highest_counter() const {
+  uint32_t highest = std::max(highest_of(pool, kPoolFields), highest_of(*this, kDefaultFields));
+  for (const auto& [head, settings] : heads) highest = std::max(highest, highest_of(settings, kHeadFields));
+  return highest;
+}
+
+Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const {
+  const uint32_t counter = std::max(current.counter(), pool.counter_floor.counter());
+  if (counter == kLastCounter) {
+    throw std::runtime_error("this setting has been changed as often as it can be");
+  }
+  return {counter + 1, author, value};
+}
+
+// D'Hondt's method. Largest remainders would let a part grow as the quota falls.
+std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites) {
+  BlockCount total = 0;
+  std::vector<BlockCount> sizes;
+  for (const Site& site : sites) total += sizes.emplace_back(site.removed ? 0 : site.blocks);
+  std::vector<BlockCount> parts;
+  BlockCount left = quota;
+  for (const BlockCount size : sizes) left -= parts.emplace_back(quota * size / total);
+  for (; left > 0; --left) {
+    size_t best = 0;
+    for (size_t next = 1; next < sites.size(); ++next) {
+      if (sizes[next] * (parts[best] + 1) > sizes[best] * (parts[next] + 1)) best = next;
+    }
+    ++parts[best];
+  }
+  return parts;
+}
+
+std::string format_policy(const Policy& policy) {
+  Json file = {{"version", kFileVersion}, {"pool", Json::object()}, {"heads", Json::array()}};
+  put(file["pool"], policy.pool, kPoolFields);
+  put(file["pool"], policy, kDefaultFields);
+  for (const auto& [head, settings] : policy.heads) {
+    put(file["heads"].emplace_back(Json{{"head", raw(head)}}), settings, kHeadFields);
+  }
+  return file.dump(2) + "\n";
+}
+
+Policy parse_policy(std::string_view text) {
+  try {
+    const Json file = Json::parse(text);
+    if (const uint32_t version = number_in(file, "version", UINT32_MAX); version != kFileVersion) {
+      throw std::runtime_error(
+          fmt::format("it is of version {}, and this program reads version {}", version, kFileVersion));
+    }
+    Policy policy = take(file.at("pool"), kDefaultFields);
+    policy.pool = take(file.at("pool"), kPoolFields);
+    for (const Json& entry : file.at("heads")) {
+      const auto head = static_cast<Head>(number_in(entry, "head", kMaxHeads - 1));
+      take_larger(policy.heads[head], take(entry, kHeadFields), kHeadFields);
+    }
+    return policy;
+  } catch (const Json::exception& error) {
+    throw std::runtime_error(error.what());
+  }
+}
+
+}  // namespace tenure::control

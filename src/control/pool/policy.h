@@ -1,0 +1,97 @@
+// What operators have decided: bans, quotas, revoked keys, ordered fences and the silence timeout.
+// Every device and every manager's disk holds a copy. docs/formats/policy.md has the rules in full.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "control/pool/site.h"
+#include "core/base/bytes.h"
+#include "core/protocol/layout.h"
+
+namespace tenure::control {
+
+inline constexpr Duration kDefaultSilence = 3s;
+inline constexpr Duration kShortestSilence = 1s;
+inline constexpr Duration kLongestSilence = 24h;
+
+struct HeadPolicy {
+  static constexpr uint32_t kDrained = 1U << 31;  // in `quota`: the limit is 0 until this is cleared
+
+  Setting banned;
+  Setting key_floor;  // has no counter, so that it only rises
+  Setting quota;      // plus one; 0 is no limit
+  Setting fence;      // the latest ordered: its author is the FenceCause, and it has no value
+
+  bool drained() const { return (quota.value() & kDrained) != 0; }
+  std::optional<BlockCount> limit() const {
+    if (drained()) return 0;
+    return quota.value() == 0 ? std::nullopt : std::optional<BlockCount>(quota.value() - 1);
+  }
+  bool operator==(const HeadPolicy&) const = default;
+};
+
+struct PoolPolicy {
+  Setting silence_ms;       // 0: kDefaultSilence
+  Setting suspended_until;  // nobody is fenced for silence before this second of a device's clock
+  Setting counter_floor;    // a change's counter must be higher than this one's
+  Setting split;            // among how many devices quotas are split
+
+  Duration silence() const { return silence_ms.value() != 0 ? silence_ms.value() * 1ms : kDefaultSilence; }
+  // Whether a party that knows of so many devices knows of all.
+  bool fits(size_t devices) const { return devices >= split.value(); }
+  DeviceTime suspension_end() const { return DeviceTime(suspended_until.value() * 1s); }
+  bool operator==(const PoolPolicy&) const = default;
+};
+
+struct Policy {
+  PoolPolicy pool;
+  std::map<Head, HeadPolicy> heads;
+  Setting default_quota;  // plus one, for each head that has none of its own; 0 is no limit
+  Setting draining;       // a bit for each device that is to grant no more claims
+
+  bool drains(size_t device) const { return (draining.value() >> device & 1) != 0; }
+
+  // The head's own quota, or else the default.
+  std::optional<BlockCount> limit(Head head) const;
+  // Those that have, or once had, a limit or another setting.
+  std::vector<Head> heads_concerned() const;
+
+  // Takes the larger of each setting, so the order of merges does not matter.
+  void merge(const Policy& other);
+  uint32_t highest_counter() const;
+  // A setting that overrides `current`, and all that a manager's disk may hold in its place.
+  Setting successor(Setting current, uint8_t author, uint32_t value) const;
+  bool operator==(const Policy&) const = default;
+};
+
+// The first words of ControlHeader::managers.
+struct ManagersBoard {
+  PoolPolicy policy;
+  DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
+  DeviceTime saved;  // the latest `asked` that a manager has served
+  std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
+  DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
+  Setting default_quota;
+  uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
+  Setting draining;
+
+  static ManagersBoard of(const ControlHeader& header) {
+    return read_as<ManagersBoard>(bytes_of(header.managers));
+  }
+  static Address at(const Layout& layout, size_t offset) {
+    return layout.header.start + offsetof(ControlHeader, managers) + offset;
+  }
+};
+
+// The usual parts of `quota`, by device and in proportion to size, that add up to it.
+// No part grows when the quota falls or a device is added.
+std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites);
+
+// The file on a manager's disk. Parsing throws std::runtime_error.
+std::string format_policy(const Policy& policy);
+Policy parse_policy(std::string_view text);
+
+}  // namespace tenure::control

@@ -1,0 +1,83 @@
+#include "control/pool/policy.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <numeric>
+
+#include "core/base/system.h"
+
+namespace tenure::control {
+namespace {
+
+Policy any_policy() {
+  const auto setting = [] {
+    return Setting(*rc::gen::inRange(0, 4), *rc::gen::inRange(0, 9), *rc::gen::arbitrary<uint32_t>());
+  };
+  Policy policy{{setting(), setting(), setting(), setting()}};
+  for (int left = *rc::gen::inRange(0, 4); left > 0; --left) {
+    policy.heads[*rc::gen::element(Head{0}, Head{1}, Head{1023})] = {setting(), setting(), setting(),
+                                                                     setting()};
+  }
+  return policy;
+}
+
+Policy merged(Policy ours, const Policy& theirs) {
+  ours.merge(theirs);
+  return ours;
+}
+
+RC_GTEST_PROP(Policy, MergesInAnyOrderAnyNumberOfTimes, ()) {
+  const Policy a = any_policy();
+  const Policy b = any_policy();
+  const Policy c = any_policy();
+  RC_ASSERT(merged(merged(a, b), c) == merged(merged(c, a), merged(b, a)));
+}
+
+RC_GTEST_PROP(Policy, SurvivesItsFile, ()) {
+  const Policy policy = any_policy();
+  RC_ASSERT(parse_policy(format_policy(policy)) == policy);
+}
+
+RC_GTEST_PROP(Quota, PartsAddUpAndNeverGrowWithLessQuotaOrMoreDevices, ()) {
+  std::vector<Site> sites(*rc::gen::inRange<size_t>(2, kMaxDevices + 1));
+  for (Site& site : sites) site.blocks = *rc::gen::element<BlockCount>(1, 3, 512, 1000, 1 << 22);
+  const BlockCount quota =
+      *rc::gen::oneOf(rc::gen::inRange<BlockCount>(1, 100), rc::gen::just(kMaxPoolBlocks));
+  const std::vector<BlockCount> parts = split_quota(quota, sites);
+  const std::vector<BlockCount> of_less = split_quota(quota - 1, sites);
+  const std::vector<BlockCount> among_fewer = split_quota(quota, std::span(sites).first(sites.size() - 1));
+  RC_ASSERT(std::reduce(parts.begin(), parts.end()) == quota);
+  for (size_t device = 0; device < sites.size(); ++device) {
+    RC_ASSERT(of_less[device] <= parts[device]);
+    if (device < among_fewer.size()) RC_ASSERT(parts[device] <= among_fewer[device]);
+  }
+}
+
+TEST(Policy, ReadsAndWritesTheSample) {
+  const std::string sample = read_file(TENURE_FORMATS "/policy.json");
+  const Policy policy = parse_policy(sample);
+  EXPECT_EQ(policy.pool.silence(), 5s);
+  EXPECT_EQ(policy.heads.at(Head{3}).banned, Setting(3, 8, 1));
+  EXPECT_EQ(policy.heads.at(Head{3}).limit(), 512);
+  EXPECT_EQ(FenceCause{policy.heads.at(Head{7}).fence.author()}, FenceCause::kKeyRevoked);
+  EXPECT_EQ(format_policy(policy), sample);
+  EXPECT_EQ(parse_policy("\xEF\xBB\xBF" + sample + "\r\n"), policy);
+}
+
+TEST(Policy, RefusesWhatItWouldMisread) {
+  for (
+      const char* text : {
+          "",
+          R"({"version": 2, "pool": {}, "heads": []})",
+          R"({"version": 1, "pool": {}})",
+          R"({"version": 1, "pool": {}, "heads": [{"head": 1024}]})",
+          R"({"version": 1, "pool": {"split": {"counter": 16777216, "author": 0, "value": 0}}, "heads": []})",
+          R"({"version": 1, "pool": {"split": {"counter": 0, "author": 0, "value": -1}}, "heads": []})",
+      }) {
+    EXPECT_THROW(parse_policy(text), std::runtime_error) << text;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::control

@@ -1,0 +1,28 @@
+#include "control/pool/read.h"
+
+namespace tenure::control {
+
+BlockCount Heads::stale() const {
+  BlockCount sum = 0;
+  for (const HeadRecord& record : records) sum += record.stale;
+  return sum;
+}
+
+Task<Heads> read_heads(Channel& channel, const Layout& layout, uint64_t expected) {
+  for (;;) {
+    std::vector<Range> ranges(1, Range{layout.header.start, sizeof(ControlHeader)});
+    if (expected != 0) ranges.push_back({layout.heads.start, expected * sizeof(HeadRecord)});
+    const Reply reply = co_await channel.load(ranges);
+    if (!reply.ok()) co_return Heads{reply.status};
+
+    const auto header = read_as<ControlHeader>(reply.payload);
+    const uint64_t seen = std::min<uint64_t>(header.heads_seen, kMaxHeads);
+    if (seen <= expected) {
+      const ByteView records = ByteView(reply.payload).subspan(sizeof header, seen * sizeof(HeadRecord));
+      co_return Heads{Status::kOk, channel.device().id, reply.now, header, read_all<HeadRecord>(records)};
+    }
+    expected = seen;
+  }
+}
+
+}  // namespace tenure::control

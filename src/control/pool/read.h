@@ -1,0 +1,52 @@
+// Reading a device's control area.
+#pragma once
+
+#include <vector>
+
+#include "core/protocol/layout.h"
+#include "core/runtime/channel.h"
+
+namespace tenure::control {
+
+template <typename Record>
+struct Loaded {
+  Status status = Status::kBroken;
+  std::vector<Record> records;
+
+  bool ok() const { return status == Status::kOk; }
+};
+
+// The first `count` records of a region, however many requests that takes.
+template <typename Record>
+Task<Loaded<Record>> read_region(Channel& channel, Region<Record> region, uint64_t count) {
+  constexpr uint64_t kStep = (1 << 20) / sizeof(Record);
+  Loaded<Record> loaded{Status::kOk, std::vector<Record>(count)};
+  for (uint64_t first = 0; first < count; first += kStep) {
+    const uint64_t bytes = std::min(kStep, count - first) * sizeof(Record);
+    const Reply reply = co_await channel.load(region.at(first), bytes);
+    if (!reply.ok()) co_return Loaded<Record>{reply.status, {}};
+    std::memcpy(static_cast<void*>(&loaded.records[first]), reply.payload.data(), bytes);
+  }
+  co_return loaded;
+}
+
+struct Heads {
+  Status status = Status::kBroken;  // unless kOk, all else is empty
+  DeviceId id{};
+  DeviceTime now{};
+  ControlHeader header{};
+  std::vector<HeadRecord> records;  // by Head, up to header.heads_seen
+
+  bool ok() const { return status == Status::kOk; }
+  bool is_removed() const { return status == Status::kRemoved; }
+  bool is_unreached() const { return !ok() && !is_removed(); }
+  BlockCount stale() const;  // blocks that await a sweep
+
+  // Blank for a head that this device has never seen, or if it was not reached.
+  HeadRecord of(Head head) const { return raw(head) < records.size() ? records[raw(head)] : HeadRecord{}; }
+};
+
+// One request if there are no more than `expected` heads, and otherwise two.
+Task<Heads> read_heads(Channel& channel, const Layout& layout, uint64_t expected = 0);
+
+}  // namespace tenure::control

@@ -1,0 +1,308 @@
+#include "control/pool/replicas.h"
+
+#include <algorithm>
+
+#include "control/pool/within.h"
+
+namespace tenure::control {
+namespace {
+
+constexpr unsigned kMostRounds = 16;
+constexpr Duration kReadLimit = 10s;
+constexpr Duration kReadLimitIfDown = 150ms;  // so that one dead device does not slow each round
+
+// A wiped device takes with it the changes that had reached no other, though a manager's disk may have them.
+// Counters then leap by this much, so that such a change cannot override a later one.
+constexpr uint32_t kCounterLeap = 256;
+
+Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
+
+void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
+  if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
+}
+
+// An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
+std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const Policy& policy) {
+  std::vector<Cas> writes;
+  for (const auto& [head, wanted] : policy.heads) {
+    const Setting held = copy.records[raw(head)].fence;
+    if (order_of(held) >= wanted.fence) continue;
+    const auto incarnation = static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
+    raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
+             {wanted.fence.counter(), wanted.fence.author(), incarnation});
+  }
+  return writes;
+}
+
+std::vector<Fence> fences_due(const Replica& copy) {
+  std::vector<Fence> fences;
+  for (size_t head = 0; head < copy.heads.records.size(); ++head) {
+    const Tenancy<Incarnation> tenancy = copy.heads.records[head].tenancy;
+    if (!tenancy.in_use()) continue;
+    const PolicyRecord& record = copy.records[head];
+    const bool ordered =
+        record.fence != Setting() && record.fence.value() == static_cast<uint32_t>(raw(tenancy.number()));
+    if (!ordered && record.banned.value() == 0) continue;
+    const FenceCause cause = ordered ? FenceCause{record.fence.author()} : FenceCause::kBan;
+    fences.push_back({.incarnation = tenancy.number(), .head = static_cast<Head>(head), .cause = cause});
+  }
+  return fences;
+}
+
+// One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
+class Settlement {
+ public:
+  Settlement(Replicas& replicas, Policy& policy, Head party, unsigned managers)
+      : ports_(replicas.ports()),
+        policy_(policy),
+        party_(party),
+        managers_(managers),
+        sites_(replicas.sites()) {
+    copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
+    known_.resize(sites_.size());
+  }
+
+  Task<std::vector<Replica>> run() {
+    for (unsigned round = 1; round <= kMostRounds; ++round) {
+      co_await on_each(&Settlement::read);
+      review();
+      last_round_ = round == kMostRounds;
+      unsettled_ = false;
+      co_await on_each(&Settlement::write);
+      if (!unsettled_) break;
+    }
+    co_await on_each(&Settlement::enforce);
+    co_return std::move(copies_);
+  }
+
+ private:
+  // A device that has failed once is left out from then on.
+  Task<> on_each(Task<> (Settlement::*step)(size_t)) {
+    std::vector<Task<>> steps;
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      if (copies_[device].ok()) steps.push_back((this->*step)(device));
+    }
+    for (Task<>& task : steps) co_await task;
+  }
+
+  void fail(size_t device, Status why) { copies_[device] = {.heads = {why}}; }
+
+  Task<> read(size_t device) {
+    ManagerPort& port = ports_[device];
+    const Duration limit = port.reader.seems_down(1s) ? kReadLimitIfDown : kReadLimit;
+    Task<std::optional<Replica>> reading =
+        within(port.reader.runtime(), limit, read_replica(port.reader, port.layout));
+    std::optional<Replica> copy = co_await reading;
+    known_[device] = copy && copy->heads.id == copies_[device].heads.id;
+    copies_[device] = std::move(copy).value_or(Replica());
+  }
+
+  void review() {
+    uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
+    survivor_ = false;
+    for (const Replica& copy : copies_) {
+      if (!copy.ok()) continue;
+      policy_.merge(copy.policy());
+      survivor_ |= copy.admitting();
+      if (!copy.admitting()) {
+        blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
+      }
+    }
+    Setting& floor = policy_.pool.counter_floor;
+    if (survivor_ && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
+      floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
+    }
+    if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
+  }
+
+  // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
+  // list of devices changes, so that a lower quota binds even while no round can run.
+  std::vector<Cas> shares_too_high(size_t device) const {
+    const Replica& copy = copies_[device];
+    const Policy there = copy.policy();
+    std::vector<Cas> writes;
+    for (const Head head : policy_.heads_concerned()) {
+      const std::optional<BlockCount> quota = policy_.limit(head);
+      if (!quota) continue;
+      const bool changes = quota != there.limit(head) || policy_.pool.split != there.pool.split;
+      const Share share = copy.records[raw(head)].share;
+      BlockCount most = changes || share.limit() > *quota ? split_quota(*quota, sites_)[device] : *quota;
+      if (!copy.admitting())
+        most = 0;  // new memory starts closed: the head may have used up its quota elsewhere
+      if (share.limit() > most) writes.push_back(change_share(ports_[device].layout, head, share, most));
+    }
+    return writes;
+  }
+
+  Cas admission(size_t device) const {
+    return {ports_[device].layout.header.start + offsetof(ControlHeader, admitting),
+            copies_[device].heads.header.admitting,
+            policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing};
+  }
+
+  std::vector<Cas> settings_missing(size_t device) const {
+    const Layout& layout = ports_[device].layout;
+    const Replica& copy = copies_[device];
+    std::vector<Cas> writes = shares_too_high(device);
+    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, default_quota)), board.default_quota,
+             policy_.default_quota);
+    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, draining)), board.draining,
+             policy_.draining);
+    if (copy.admitting() && admission(device).desired != copy.heads.header.admitting) {
+      writes.push_back(admission(device));
+    }
+    for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
+      raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, policy) + index * sizeof(Setting)),
+               read_as<Setting>(bytes_of(board.policy), index),
+               read_as<Setting>(bytes_of(policy_.pool), index));
+    }
+    for (const auto& [head, wanted] : policy_.heads) {
+      const PolicyRecord& held = copy.records[raw(head)];
+      const Address record = layout.policy.at(raw(head));
+      raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
+      raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
+      raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
+    }
+    return writes;
+  }
+
+  // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
+  std::optional<Cas> step_to_admit(size_t device) const {
+    if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return std::nullopt;
+    const Layout& layout = ports_[device].layout;
+    const Cas admit = admission(device);
+    if (survivor_) return admit;
+    if (party_ == kOperator) return std::nullopt;
+    const ManagersBoard board = ManagersBoard::of(copies_[device].heads.header);
+    if (board.merged.at(raw(party_)) == 0) {
+      return Cas{ManagersBoard::at(layout, offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t)),
+                 0, 1};
+    }
+    const auto merged = std::span(board.merged).first(managers_);
+    return std::ranges::count(merged, 0) == 0 ? std::optional(admit) : std::nullopt;
+  }
+
+  // Fences are tied in a round after the settings, so that a revoked key cannot attach in between.
+  Task<> write(size_t device) {
+    std::vector<Cas> writes = settings_missing(device);
+    if (writes.empty() && known_[device]) {
+      writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
+    }
+    if (writes.empty() && known_[device]) {
+      const std::optional<Cas> step = step_to_admit(device);
+      if (!step) co_return;
+      writes.push_back(*step);
+    }
+    unsettled_ = true;
+    if (last_round_) co_return fail(device, Status::kMismatch);
+    if (writes.empty()) co_return;
+    writes.resize(std::min<size_t>(writes.size(), kMaxBatch));
+    Channel channel = ports_[device].pinned(copies_[device].heads.id, Purpose::kBulk);
+    const Reply reply = co_await channel.cas(writes);
+    if (!reply.ok()) fail(device, reply.status);
+  }
+
+  Task<> enforce(size_t device) {
+    const Status status =
+        co_await ports_[device].fence(copies_[device].heads.id, fences_due(copies_[device]));
+    if (status != Status::kOk) fail(device, status);
+  }
+
+  std::deque<ManagerPort>& ports_;
+  Policy& policy_;
+  const Head party_;
+  const unsigned managers_;
+  const std::vector<Site> sites_;
+  std::vector<Replica> copies_;
+  std::vector<bool> known_;  // the round before read the same memory
+  bool survivor_ = false;    // some device that was read this round admits hosts
+  uint32_t leapt_for_ = 0;
+  bool unsettled_ = false;
+  bool last_round_ = false;
+};
+
+Credential for_memory(Credential credential, DeviceId id) {
+  credential.identity.device = id;
+  return credential;
+}
+
+}  // namespace
+
+Policy Replica::policy() const {
+  const ManagersBoard board = ManagersBoard::of(heads.header);
+  Policy policy{.pool = board.policy, .default_quota = board.default_quota, .draining = board.draining};
+  for (size_t head = 0; head < records.size(); ++head) {
+    const PolicyRecord& record = records[head];
+    const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
+    if (settings != HeadPolicy()) policy.heads.emplace(static_cast<Head>(head), settings);
+  }
+  return policy;
+}
+
+// Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
+Task<Replica> read_replica(Channel& channel, const Layout& layout) {
+  Future<Reply> policy = channel.load(layout.policy.start, kMaxHeads * sizeof(PolicyRecord));
+  Replica copy;
+  copy.heads = co_await read_heads(channel, layout, kMaxHeads);
+  const Reply reply = co_await policy;
+  if (!reply.ok()) copy.heads = Heads{reply.status};
+  if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
+  co_return copy;
+}
+
+Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) {
+  return {layout.policy.at(raw(head)) + offsetof(PolicyRecord, share), seen.bits(),
+          seen.changed_to(limit).bits()};
+}
+
+ManagerPort::ManagerPort(Runtime& runtime, const Site& where, const Credential& credential)
+    : site(where),
+      layout(where.blocks),
+      reader(runtime, where.tcp(), for_memory(credential.for_purpose(Purpose::kBulk), kAnyMemory)),
+      credential_(credential) {
+  if (site.removed) reader.shut(Status::kRemoved, FenceCause::kNone);
+}
+
+Channel ManagerPort::pinned(DeviceId id, Purpose purpose) const {
+  return {reader.runtime(), site.tcp(), for_memory(credential_.for_purpose(purpose), id)};
+}
+
+Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
+  Channel channel = pinned(id, Purpose::kWatch);
+  std::vector<Future<Reply>> replies;
+  replies.reserve(fences.size());
+  for (const Fence& fence : fences) replies.push_back(channel.call(Op::kFence, bytes_of(fence)));
+  Status worst = Status::kOk;
+  for (Future<Reply>& future : replies) {
+    const Reply reply = co_await future;
+    if (!reply.ok()) worst = reply.status;
+  }
+  co_return worst;
+}
+
+Replicas::Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers)
+    : runtime_(runtime),
+      credential_{{.head = party, .role = Role::kManager}, managers_key},
+      managers_(managers) {}
+
+void Replicas::extend(std::span<const Site> sites) {
+  while (ports_.size() < sites.size()) {
+    Credential credential = credential_;
+    credential.identity.device_index = static_cast<DeviceIndex>(ports_.size());
+    ports_.emplace_back(runtime_, sites_.emplace_back(sites[ports_.size()]), credential);
+  }
+  for (size_t device = 0; device < sites.size(); ++device) {
+    if (!sites[device].removed) continue;
+    sites_[device].removed = true;
+    ports_[device].reader.shut(Status::kRemoved, FenceCause::kNone);
+  }
+}
+
+Task<std::vector<Replica>> Replicas::settle(Policy& policy) {
+  Settlement settlement(*this, policy, credential_.identity.head, managers_);
+  std::vector<Replica> copies = co_await settlement.run();
+  co_return copies;
+}
+
+}  // namespace tenure::control

@@ -1,0 +1,72 @@
+// The devices' copies of the policy. Managers and commands bring them into agreement by the same steps,
+// each conditional or idempotent, so any number may do so at once and any may die halfway.
+#pragma once
+
+#include <deque>
+
+#include "control/pool/policy.h"
+#include "control/pool/read.h"
+
+namespace tenure::control {
+
+// One device's copy, as read.
+struct Replica {
+  Heads heads;
+  std::vector<PolicyRecord> records;  // by Head, for all kMaxHeads
+
+  bool ok() const { return heads.ok(); }
+  bool admitting() const { return heads.header.admitting != 0; }
+  bool serves() const { return ok() && admitting(); }
+  Policy policy() const;
+};
+
+Task<Replica> read_replica(Channel& channel, const Layout& layout);
+
+Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
+
+// One device, for a party with the managers' key.
+class ManagerPort {
+ public:
+  ManagerPort(Runtime& runtime, const Site& where, const Credential& credential);
+
+  // A channel that fails with kWrongDevice once the memory `id` is gone. Whatever was decided from a read
+  // goes through one of these, since incarnations and policy start over in new memory.
+  Channel pinned(DeviceId id, Purpose purpose) const;
+  static constexpr DeviceId kAnyMemory{};
+
+  // kOk once all of them are complete.
+  Task<Status> fence(DeviceId id, std::vector<Fence> fences) const;
+
+  const Site site;
+  const Layout layout;
+  Channel reader;  // to whichever memory the device has now
+
+ private:
+  const Credential credential_;
+};
+
+class Replicas {
+ public:
+  // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
+  Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers = 0);
+
+  // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.
+  void extend(std::span<const Site> sites);
+  std::deque<ManagerPort>& ports() { return ports_; }
+  const std::deque<ManagerPort>& ports() const { return ports_; }
+  const std::vector<Site>& sites() const { return sites_; }
+
+  // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
+  // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
+  // that serve. It only lowers shares; share_out() raises them. `policy` must outlive the task.
+  Task<std::vector<Replica>> settle(Policy& policy);
+
+ private:
+  Runtime& runtime_;
+  const Credential credential_;
+  const unsigned managers_;
+  std::deque<ManagerPort> ports_;
+  std::vector<Site> sites_;
+};
+
+}  // namespace tenure::control

@@ -1,0 +1,41 @@
+// What each device's service reports about the device, and about the daemons that send it notices.
+#pragma once
+
+#include <set>
+
+#include "control/pool/service_links.h"
+
+namespace tenure::control {
+
+struct DeviceReport {
+  struct Notice {
+    Role role{};
+    Head index{};
+    Duration age{};
+    std::string problem;
+  };
+
+  std::string version;  // empty: the service did not answer, and all else is empty too
+  Duration uptime{};
+  std::string problem;
+  std::optional<DeviceTime> memory_lost_at;
+  std::vector<Notice> notices;
+  std::set<std::pair<Role, Head>> on_next_key;  // who has connected with a key from the next root
+};
+
+// REQUIRES: `links` have the managers' key.
+Task<DeviceReport> read_report(ServiceLinks& links, DeviceIndex device);
+// The same of every device at once.
+Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links);
+
+// What the devices have heard from one manager or agent.
+struct LastHeard {
+  std::optional<Duration> silence;  // none: no device has listened for long enough to tell
+  std::string problem;              // from a recent notice
+};
+LastHeard last_heard(std::span<const DeviceReport> reports, Role role, Head index);
+
+// A daemon that has not been heard for this long is shown as stalled.
+inline constexpr Duration kStalledAfter = 3s;
+
+}  // namespace tenure::control

@@ -1,0 +1,62 @@
+// One party's connections to the devices' services. See core/protocol/service.h.
+#pragma once
+
+#include <deque>
+
+#include "control/pool/site.h"
+#include "core/protocol/service.h"
+#include "core/runtime/channel.h"
+
+namespace tenure::control {
+
+inline Credential operator_credential(const Key& managers_key) {
+  return {{.head = kOperator, .role = Role::kManager}, managers_key};
+}
+
+// A connection is made by its first call. A device from before version 0.2.0 answers kBadRequest.
+class ServiceLinks {
+ public:
+  ServiceLinks(Runtime& runtime, const Credential& credential, std::span<const Site> sites);
+
+  // Takes on the devices that it does not have yet.
+  void extend(std::span<const Site> sites);
+
+  Future<Reply> call(DeviceIndex device, const ServiceRequest& request, ByteView more = {});
+
+  size_t size() const { return channels_.size(); }
+  Runtime& runtime() const { return runtime_; }
+
+ private:
+  Runtime& runtime_;
+  const Credential credential_;
+  std::deque<Channel> channels_;
+};
+
+// Keeps telling every device how a daemon is, for `tenure status` and `tenure health`. It runs on the
+// daemon's own loop, so the notices stop when the daemon stalls.
+class NoticeSender {
+ public:
+  enum class When : uint8_t { kAlways, kInTrouble };
+
+  // `problem` says what is wrong with the daemon, and is empty if nothing is.
+  NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem);
+
+ private:
+  Task<> run();
+  Task<> send(DeviceIndex device, std::string problem);
+
+  ServiceLinks& links_;
+  const When when_;
+  const std::function<std::string()> problem_;
+  std::vector<Task<>> sending_;  // by device
+  Task<> task_;
+};
+
+// Why a call failed, as a clause for an error message.
+std::string explain_failed_call(const Reply& reply);
+
+inline std::string_view text_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
+
+}  // namespace tenure::control

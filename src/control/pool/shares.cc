@@ -1,0 +1,181 @@
+#include "control/pool/shares.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tenure::control {
+namespace {
+
+using Copies = std::vector<Replica>;
+using Limits = std::vector<BlockCount>;  // by device
+
+Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
+
+// Gives all that is left of the quota to a device with `wanted` blocks free: one that has the room already,
+// if there is one, so that it does not wander.
+void concentrate(BlockCount quota, BlockCount wanted, const Copies& copies, Head head,
+                 std::vector<Stake>& stakes) {
+  const auto merit = [&](size_t device) {
+    const Stake& stake = stakes[device];
+    return std::tuple(stake.free >= wanted, share_on(copies[device], head).limit() >= stake.held + wanted,
+                      stake.free);
+  };
+  size_t best = 0;
+  for (size_t device = 0; device < stakes.size(); ++device) {
+    if (merit(device) > merit(best)) best = device;
+    stakes[device].part = std::min(stakes[device].part, stakes[device].held);
+  }
+  stakes[best].part = quota;
+}
+
+// The shares that the head should have, given those that it keeps meanwhile, if any. Nothing if a device
+// that they depend on is missing.
+std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, const Copies& copies, Head head,
+                           const QuotaWants& wants, std::span<const BlockCount> kept = {}) {
+  const std::optional<BlockCount> quota = policy.limit(head);
+  if (!quota) return Limits(copies.size(), Share::kNoLimit);
+  const auto is_known = [](const Replica& copy) { return copy.serves() || copy.heads.is_removed(); };
+  if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
+  const Limits parts = split_quota(*quota, sites.first(copies.size()));
+  std::vector<Stake> stakes;
+  for (size_t device = 0; device < copies.size(); ++device) {
+    const Heads& heads = copies[device].heads;
+    const HeadRecord record = heads.of(head);
+    stakes.push_back({parts[device], record.owned + record.offered,
+                      heads.header.is_draining() ? 0 : heads.header.free, kept.empty() ? 0 : kept[device]});
+  }
+  if (wants.contains(head)) concentrate(*quota, wants.at(head), copies, head, stakes);
+  return shares_within(*quota, stakes);
+}
+
+class Round {
+ public:
+  Round(const Replicas& replicas, const Policy& policy, Copies copies, QuotaWants wants)
+      : replicas_(replicas), policy_(policy), copies_(std::move(copies)), wants_(std::move(wants)) {}
+
+  Task<bool> run(std::vector<Head> heads) {
+    for (const Head head : heads) {
+      std::optional<Limits> limits = plan(replicas_.sites(), policy_, copies_, head, wants_);
+      if (!limits) continue;
+      for (size_t device = 0; device < copies_.size(); ++device) {
+        if (!copies_[device].serves()) continue;
+        (*limits)[device] = std::min((*limits)[device], share_on(copies_[device], head).limit());
+      }
+      wanted_.emplace(head, std::move(*limits));
+    }
+    if (!wanted_.empty()) co_await on_each(&Round::lower_and_count);
+    for (auto& [head, limits] : wanted_) {
+      limits = plan(replicas_.sites(), policy_, copies_, head, wants_, limits).value();
+    }
+    if (!wanted_.empty()) co_await on_each(&Round::write);
+    co_return wanted_.size() == heads.size();
+  }
+
+ private:
+  using Step = Task<> (Round::*)(size_t, Channel&);
+
+  Task<> on_each(Step step) {
+    std::vector<Task<>> steps;
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      if (copies_[device].serves()) steps.push_back(on_one(step, device));
+    }
+    for (Task<>& task : steps) co_await task;
+  }
+
+  Task<> on_one(Step step, size_t device) {
+    Channel channel = replicas_.ports()[device].pinned(copies_[device].heads.id, Purpose::kBulk);
+    co_await (this->*step)(device, channel);
+  }
+
+  // A head that loses a CAS is in another's round, and leaves this one.
+  Task<> write(size_t device, Channel& channel) {
+    const Layout& layout = replicas_.ports()[device].layout;
+    std::vector<Head> heads;
+    std::vector<Cas> writes;
+    for (const auto& [head, limits] : wanted_) {
+      Share& share = copies_[device].records[raw(head)].share;
+      heads.push_back(head);
+      writes.push_back(change_share(layout, head, share, limits[device]));
+      share = share.changed_to(limits[device]);
+    }
+    const Reply reply = co_await channel.cas(writes);
+    if (!reply.ok()) co_return wanted_.clear();
+    for (const Miss& miss : read_all<Miss>(reply.payload)) wanted_.erase(heads.at(miss.index));
+  }
+
+  Task<> lower_and_count(size_t device, Channel& channel) {
+    const ManagerPort& port = replicas_.ports()[device];
+    Replica& copy = copies_[device];
+    co_await write(device, channel);
+    if (wanted_.empty()) co_return;
+    const Heads before = co_await read_heads(channel, port.layout, copy.heads.records.size());
+    const Heads after = co_await read_heads(channel, port.layout, before.records.size());
+    if (!before.ok() || !after.ok()) co_return wanted_.clear();
+
+    // An offer that is accepted during a load can be missing from both counts, but not from the load before.
+    copy.heads = after;
+    for (size_t head = 0; head < before.records.size(); ++head) {
+      BlockCount& offered = copy.heads.records[head].offered;
+      offered = std::max(offered, before.records[head].offered);
+    }
+  }
+
+  const Replicas& replicas_;
+  const Policy& policy_;
+  Copies copies_;
+  const QuotaWants wants_;
+  std::map<Head, Limits> wanted_;  // by the next write, for the heads that are still in this round
+};
+
+}  // namespace
+
+std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> stakes) {
+  const auto taken = [](const Stake& stake) { return std::max(stake.held, stake.kept); };
+  const BlockCount total =
+      std::transform_reduce(stakes.begin(), stakes.end(), BlockCount{}, std::plus(), taken);
+  Limits shares(stakes.size());
+  if (total > quota) {
+    // Even a block just released must not be granted again, unless one device sees all that the head holds.
+    for (size_t device = 0; device < stakes.size(); ++device) {
+      if (taken(stakes[device]) == total) shares[device] = stakes[device].part;
+    }
+    return shares;
+  }
+
+  std::vector<size_t> order(stakes.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(), [&](size_t device) {
+    const Stake& stake = stakes[device];
+    return std::min(stake.free, stake.part - std::min(stake.part, stake.held));
+  });
+  BlockCount room = quota - total;
+  for (const size_t device : order) {
+    const Stake& stake = stakes[device];
+    shares[device] = std::min(stake.part, taken(stake) + room);
+    room -= shares[device] - std::min(shares[device], taken(stake));
+  }
+  return shares;
+}
+
+std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy, const Copies& copies,
+                             const QuotaWants& wants) {
+  std::vector<Head> due;
+  for (const Head head : policy.heads_concerned()) {
+    const std::optional<Limits> limits = plan(replicas.sites(), policy, copies, head, wants);
+    for (size_t device = 0; limits && device < copies.size(); ++device) {
+      if (!copies[device].serves() || share_on(copies[device], head).limit() == (*limits)[device]) continue;
+      due.push_back(head);
+      break;
+    }
+  }
+  return due;
+}
+
+Task<bool> share_out(const Replicas& replicas, const Policy& policy, const Copies& copies,
+                     std::vector<Head> heads, QuotaWants wants) {
+  Round round(replicas, policy, copies, std::move(wants));
+  const bool ended = co_await round.run(std::move(heads));
+  co_return ended;
+}
+
+}  // namespace tenure::control

@@ -1,0 +1,41 @@
+// Turns a head's quota into the shares that the devices enforce. A device knows only what the head holds
+// there, so what it holds beyond its part of one device must come off its shares of the others.
+//
+// Shares rise only in a round, which anyone with the managers' key may run, and abandon at any point:
+//  1. Lower: CAS the share on every device, to no more than it was. That voids every earlier round's step 3.
+//  2. Count: read the holdings, which from now on cannot grow past the lowered shares.
+//  3. Open: CAS each share from its value of step 1 to what the quota leaves.
+// A round for an outdated quota or list of devices fails step 1 if a newer round came first: it expects the
+// shares that it read along with that policy.
+#pragma once
+
+#include "control/pool/replicas.h"
+
+namespace tenure::control {
+
+// Heads whose claim of so many blocks fits their quota, but no device's share of it. All that is left of such
+// a quota goes to one device.
+using QuotaWants = std::map<Head, BlockCount>;
+
+// One head on one device.
+struct Stake {
+  BlockCount part = 0;  // of the quota: the most that its share may be
+  BlockCount held = 0;
+  BlockCount free = 0;  // on the device
+  BlockCount kept = 0;  // a share that is in force meanwhile, so the head may be filling it
+};
+
+// Shares, none above its part, under which no grant takes the total past `quota`. If room is short, it goes
+// first to the device that could grant the largest claim.
+std::vector<BlockCount> shares_within(BlockCount quota, std::span<const Stake> stakes);
+
+// The heads whose shares are not what the quota and the holdings call for. `copies` are from settle().
+std::vector<Head> shares_due(const Replicas& replicas, const Policy& policy,
+                             const std::vector<Replica>& copies, const QuotaWants& wants = {});
+
+// One round. True: it ended for all `heads`, and if every device serves, their quotas hold from now on.
+// The references must outlive the task.
+Task<bool> share_out(const Replicas& replicas, const Policy& policy, const std::vector<Replica>& copies,
+                     std::vector<Head> heads, QuotaWants wants = {});
+
+}  // namespace tenure::control

@@ -1,0 +1,31 @@
+// Where the pool's devices are.
+#pragma once
+
+#include <vector>
+
+#include "core/config/config.h"
+#include "core/protocol/identity.h"
+
+namespace tenure::control {
+
+struct Site {
+  Endpoint endpoint;  // as workers reach it
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  bool removed = false;
+
+  Endpoint tcp() const { return {endpoint.address}; }  // as daemons and commands do
+};
+
+// By DeviceIndex.
+inline std::vector<Site> sites_of(const cluster::Config& config) {
+  std::vector<Site> sites;
+  sites.reserve(config.devices.size());
+  for (const cluster::DeviceConfig& device : config.devices) {
+    sites.push_back(
+        {{device.address, device.ring_socket}, device.first_block, device.blocks, device.removed});
+  }
+  return sites;
+}
+
+}  // namespace tenure::control

@@ -1,0 +1,103 @@
+// For unit tests: real devices behind a Runtime whose clock jumps, with no sockets and few faults.
+#pragma once
+
+#include <deque>
+
+#include "control/pool/site.h"
+#include "core/runtime/task.h"
+#include "device/memory/testing.h"
+
+namespace tenure::control {
+
+class TestPool : public Runtime {
+ public:
+  static constexpr Duration kRoundTrip = 100us;
+
+  // The device admits hosts from the start.
+  device::Rig& add(BlockCount blocks) {
+    sites.push_back({{std::to_string(rigs.size())}, 0, blocks});
+    down.push_back(false);
+    return rigs.emplace_back(device::DeviceOptions{.blocks = blocks});
+  }
+
+  Instant now() const override { return now_; }
+  uint64_t random() override { return random_ = random_ * 6364136223846793005 + 1442695040888963407; }
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override {
+    return std::make_unique<TestLink>(*this, std::stoul(endpoint.address), credential.identity, observer);
+  }
+
+  template <typename T>
+  T run(Task<T> task) {
+    while (task.running()) {
+      now_ = next_timer().value_or(now_);
+      run_due_timers();
+    }
+    return task.result();
+  }
+  void pass(Duration time) { run(idle(time)); }
+  void reset_links() {
+    while (!links_.empty()) links_.front()->reset();
+  }
+
+  std::deque<device::Rig> rigs;
+  std::vector<Site> sites;
+  std::vector<bool> down;  // its traffic is dropped
+  Duration round_trip = kRoundTrip;
+
+ private:
+  class TestLink : public Link {
+   public:
+    TestLink(TestPool& pool, size_t device, const Identity& identity, Observer& observer)
+        : pool_(pool), device_(device), observer_(observer) {
+      pool_.links_.push_back(this);
+      later([this, identity](device::Rig& rig) {
+        const device::Admission admission = rig.admit(identity);
+        if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
+        session_ = admission.session;
+        observer_.on_open(rig.device->info());
+      });
+    }
+
+    ~TestLink() override { std::erase(pool_.links_, this); }
+
+    void reset() { observer_.on_close(Status::kBroken, FenceCause::kNone); }
+    void send(Op op, ByteView first, ByteView second) override {
+      Bytes payload(first.begin(), first.end());
+      payload.insert(payload.end(), second.begin(), second.end());
+      later([this, op, payload](device::Rig& rig) {
+        const device::Client client{
+            &*rig.device, session_, {}, device::kStart + pool_.now().time_since_epoch()};
+        const device::Reply reply = client.send(op, payload);
+        rig.drain();
+        rig.sink.records.clear();
+        observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
+      });
+    }
+    uint64_t progress() const override { return 0; }
+
+   private:
+    void later(const std::function<void(device::Rig&)>& step) {
+      timers_.push_back(pool_.after(pool_.round_trip, [this, step] {
+        timers_.pop_front();
+        broken_ = broken_ || pool_.down[device_];
+        if (!broken_) step(pool_.rigs[device_]);
+      }));
+    }
+
+    TestPool& pool_;
+    const size_t device_;
+    Observer& observer_;
+    device::Session session_;
+    bool broken_ = false;
+    std::deque<Timer> timers_;
+  };
+
+  Task<> idle(Duration time) { co_await sleep(*this, time); }
+
+  std::vector<TestLink*> links_;
+  Instant now_{};
+  uint64_t random_ = 1;
+};
+
+}  // namespace tenure::control

@@ -1,0 +1,120 @@
+// A cluster's folder: cluster.toml, and the places that follow from it.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/config/size.h"
+#include "core/protocol/identity.h"
+
+namespace tenure::cluster {
+
+using Path = std::filesystem::path;
+
+enum class Transport : uint8_t { kTcp, kShm };
+constexpr std::string_view name_of(Transport transport) {
+  return transport == Transport::kShm ? "shm" : "tcp";
+}
+
+inline constexpr std::array<std::string_view, 4> kLatencies = {"switched", "multi-headed", "harsh", "none"};
+
+struct DeviceConfig {
+  std::string address;  // "host:port", as others reach it
+  std::string listen;   // defaults to `address`
+  std::string http;     // metrics and health; empty for none
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  Path memory;                 // on tmpfs
+  Path log;                    // a folder: the device's disk
+  Path ring_socket;            // empty unless the transport is kShm
+  uint64_t log_bytes = 0;      // 0: to suit the device
+  uint64_t memory_budget = 0;  // 0: no limit but tmpfs's
+  unsigned threads = 0;        // for claims; 0: to suit the machine
+  bool removed = false;        // it is listed only so that later devices keep their index and block numbers
+};
+
+struct ManagerConfig {
+  std::string http;  // metrics, health and the live page; empty for none
+  Path state;        // a folder: the manager's disk
+};
+
+struct HostConfig {
+  Head head{};
+  std::string name;
+  std::string http;     // metrics and health; empty for none
+  Path run;             // a folder that a boot clears
+  Path socket;          // where workers join
+  uint32_t weight = 1;  // of its fair share
+};
+
+struct HeadKey {
+  uint32_t generation = 0;
+  Key key{};
+};
+
+struct Config {
+  Path dir;
+  Path keys;
+  Path runtime;                           // on tmpfs, and this folder's alone
+  Transport transport = Transport::kTcp;  // of workers; daemons and commands always use TCP
+  std::string latency = "switched";
+  bool encrypt_loopback = false;  // traffic that leaves the machine always is
+  std::vector<DeviceConfig> devices;
+  std::vector<ManagerConfig> managers;
+  std::vector<HostConfig> hosts;
+
+  BlockCount blocks() const;                         // one past the last block number
+  BlockCount capacity() const;                       // of the devices that have not been removed
+  const DeviceConfig& device(unsigned index) const;  // throws if there is none, or it has been removed
+  const HostConfig& host(Head head) const;           // throws if there is none
+  const HostConfig& host(std::string_view name_or_head) const;  // likewise
+  std::optional<std::string> name_of(Head head) const;
+
+  // Each throws, naming the file, if this machine lacks that key.
+  Key root_key() const;
+  Key managers_key() const;
+  HeadKey head_key(Head head) const;
+  std::optional<Key> next_root_key() const;  // only while keys are being rotated
+};
+
+inline constexpr std::string_view kConfigFile = "cluster.toml";
+// In a run folder, held for as long as the agent runs.
+inline constexpr std::string_view kAgentLockFile = "lock";
+
+// Errors name the file and the line.
+Config load_config(const Path& dir);
+
+struct LocalSpec {
+  unsigned hosts = 4;
+  BlockCount blocks = BlockCount{1} << 22;
+  unsigned devices = 1;
+  unsigned managers = 2;
+  Transport transport = Transport::kShm;
+  std::string latency = "switched";
+  bool encrypt_loopback = false;
+  bool http = true;  // whether daemons serve metrics
+};
+
+// Throws std::invalid_argument if it is past a limit.
+void check(const LocalSpec& spec);
+
+// Writes the configuration and keys of a cluster on this machine, on free loopback ports.
+Config create_local(const Path& dir, const LocalSpec& spec);
+
+// Removes what a stopped cluster keeps outside its folder: its memory above all.
+// Throws, having removed nothing, if a device or an agent is still running.
+void release_memory(const Config& config);
+
+// Makes `config.runtime`, which holds the default memory, sockets and run folders. Every daemon calls this
+// first. Throws if another user has taken the name.
+void make_runtime_folder(const Config& config);
+
+// Where a worker joins: `socket`; or that of `head` in the cluster's `directory`; or $TENURE_SOCKET; or
+// kDefaultSocket. Reads no key. Throws std::invalid_argument if the arguments name no one socket.
+inline constexpr std::string_view kDefaultSocket = "/run/tenure/agent.sock";
+Path find_agent_socket(const Path& socket, const Path& directory, std::optional<unsigned> head);
+
+}  // namespace tenure::cluster

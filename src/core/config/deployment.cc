@@ -1,0 +1,272 @@
+#include "core/config/deployment.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "core/config/address.h"
+#include "core/config/config_file.h"
+#include "core/config/key_rotation.h"
+#include "core/config/keys.h"
+#include "core/config/runtime_folder.h"
+#include "core/config/toml.h"
+
+namespace tenure::cluster {
+namespace {
+
+constexpr std::string_view kMachines = "machines";
+constexpr uint16_t kDevicePort = 7400;
+constexpr uint16_t kDeviceHttpPort = 7420;   // plus the index
+constexpr uint16_t kManagerHttpPort = 7440;  // likewise
+constexpr uint16_t kAgentHttpPort = 7450;
+
+// No other machine could reach devices on loopback.
+bool on_one_machine(const std::vector<DeviceConfig>& devices) {
+  return std::all_of(devices.begin(), devices.end(),
+                     [](const DeviceConfig& device) { return is_loopback(parse_address(device.address)); });
+}
+
+DeviceConfig device_at(const std::string& typed, BlockCount blocks) {
+  const bool has_port = typed.find(':') != std::string::npos && !typed.ends_with(']');
+  const HostPort address = parse_address(has_port ? typed : fmt::format("{}:{}", typed, kDevicePort));
+  DeviceConfig device{.address = format_address(address), .blocks = blocks};
+  // Debian resolves a machine's own name to loopback, where no other machine could reach it.
+  const bool named = address.host.find_first_not_of("0123456789.") != std::string::npos &&
+                     address.host.find(':') == std::string::npos;
+  if (named && !is_loopback(address)) device.listen = format_address({"::", address.port});
+  return device;
+}
+
+// Where daemons listen: at the same places on every machine, or at free ones if they all share one.
+class Places {
+ public:
+  Places(const std::vector<DeviceConfig>& devices, std::string http_host)
+      : shared_(on_one_machine(devices)), http_host_(std::move(http_host)) {}
+
+  // Like those that `config` has.
+  explicit Places(const Config& config)
+      : Places(config.devices,
+               config.devices[0].http.empty() ? "" : parse_address(config.devices[0].http).host) {}
+
+  std::string http(unsigned port) {
+    if (http_host_.empty()) return "";
+    return format_address(
+        {http_host_, shared_ ? parse_address(ports.pick()).port : static_cast<uint16_t>(port)});
+  }
+
+  HostConfig host(Head head, const std::string& name) {
+    check_host_name(name);
+    return {
+        .head = head, .name = name, .http = http(kAgentHttpPort), .socket = shared_ ? "" : kDefaultSocket};
+  }
+
+  PortPicker ports;
+
+ private:
+  bool shared_;
+  std::string http_host_;
+};
+
+void check_reachable(const std::vector<DeviceConfig>& devices) {
+  for (const DeviceConfig& device : devices) {
+    const std::string machine = machine_of(device);
+    if (machine == "0.0.0.0" || machine == "::" || machine.starts_with('.')) {
+      throw std::invalid_argument(device.address + " is not an address at which hosts can reach a device");
+    }
+    if (on_one_machine({device}) != on_one_machine({devices[0]})) {
+      throw std::invalid_argument(fmt::format("{} and {}: either all devices are on loopback, or none is",
+                                              devices[0].address, device.address));
+    }
+  }
+}
+
+// Lines of cluster.toml count from 1. Puts `with` in the place of those from `first` up to `end`.
+std::string splice(const std::string& text, unsigned first, unsigned end, const std::string& with) {
+  std::istringstream lines(text);
+  std::string result;
+  unsigned number = 1;
+  for (std::string line; std::getline(lines, line); ++number) {
+    if (number == first) result += with;
+    if (number < first || number >= end) result += line + "\n";
+  }
+  return result;
+}
+
+Toml entry_of(const std::string& text, Head head) {
+  const std::vector<Toml> entries = Toml::parse(text, std::string(kConfigFile))["host"].items();
+  return *std::find_if(entries.begin(), entries.end(), [head](const Toml& entry) {
+    return entry["head"].integer(0, kMaxHeads) == raw(head);
+  });
+}
+
+// The draft is not on disk, so its line numbers would mislead.
+Config parse_draft(const Path& dir, const std::string& text) {
+  try {
+    return parse_config(dir, text);
+  } catch (const std::invalid_argument& error) {
+    throw std::invalid_argument(
+        fmt::format("nothing was changed, since it would give this error: {}", error.what()));
+  }
+}
+
+void write_machine_configs(const Config& config, const std::string& text) {
+  if (!exists(config.dir / kMachines)) return;
+  for (const auto& machine : std::filesystem::directory_iterator(config.dir / kMachines)) {
+    if (machine.is_directory()) write_config(machine.path(), text);
+  }
+}
+
+Path keys_of(const Config& config, std::string_view machine) {
+  const Path folder = machine_folder(config, machine);
+  return folder.empty() ? config.keys : folder / "keys";
+}
+
+Fd lock_keys(const Path& dir) {
+  const Config config = load_config(dir);
+  config.root_key();
+  Fd keys = open_file(config.keys, O_RDONLY);
+  checked(flock(keys.get(), LOCK_EX), "cannot lock " + config.keys.string());
+  return keys;
+}
+
+}  // namespace
+
+std::string machine_of(const DeviceConfig& device) { return parse_address(device.address).host; }
+
+Path machine_folder(const Config& config, std::string_view machine) {
+  return exists(config.dir / kMachines) ? config.dir / kMachines / machine : Path();
+}
+
+Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
+  const auto count = [](const auto& list) { return static_cast<unsigned>(list.size()); };
+  check({count(spec.hosts), spec.blocks, count(spec.devices), count(spec.managers)});
+  const std::vector<BlockCount> shares = split_pool(spec.blocks, count(spec.devices));
+  Config draft{.latency = spec.latency};
+  for (size_t i = 0; i < shares.size(); ++i) draft.devices.push_back(device_at(spec.devices[i], shares[i]));
+  check_reachable(draft.devices);
+
+  Places places(draft.devices, spec.http_host);
+  for (size_t i = 0; i < shares.size(); ++i) draft.devices[i].http = places.http(kDeviceHttpPort + i);
+  for (size_t i = 0; i < spec.managers.size(); ++i) {
+    check_host_name(spec.managers[i]);
+    draft.managers.push_back({.http = places.http(kManagerHttpPort + i)});
+  }
+  for (size_t i = 0; i < spec.hosts.size(); ++i) {
+    draft.hosts.push_back(places.host(Head{} + i, spec.hosts[i]));
+  }
+
+  const std::string text = render(draft);
+  Config config = parse_draft(dir, text);
+  const Key root = write_new_keys(config);
+  create_directory(config.dir / kMachines);
+  for (const DeviceConfig& device : config.devices) write_root_key(keys_of(config, machine_of(device)), root);
+  for (const std::string& machine : spec.managers) write_managers_key(keys_of(config, machine), root);
+  for (const HostConfig& host : config.hosts) write_head_key(keys_of(config, host.name), root, host.head, 0);
+  write_machine_configs(config, text);
+  write_config(config.dir, text);
+  return config;
+}
+
+Editor::Editor(const Path& dir)
+    : lock_(lock_keys(dir)),
+      text_(read_file(canonical_folder(dir) / kConfigFile)),
+      config_(parse_config(dir, text_)) {
+  if (!text_.ends_with('\n')) text_ += '\n';
+}
+
+HostConfig Editor::add_host(const std::string& name, std::optional<unsigned> head) {
+  unsigned lowest = 0;
+  for (const HostConfig& host : config_.hosts) lowest += raw(host.head) == lowest ? 1 : 0;
+  if (head.value_or(lowest) >= kMaxHeads) {
+    throw std::invalid_argument(fmt::format("a pool has {} heads, from 0 to {}", kMaxHeads, kMaxHeads - 1));
+  }
+  Places places(config_);
+  const HostConfig host = places.host(static_cast<Head>(head.value_or(lowest)), name);
+  // A head that had a host before has a key waiting, above those that were revoked.
+  const bool reused = exists(head_key_file(config_.keys, host.head));
+  rekey(host, reused ? config_.head_key(host.head).generation : 0, text_ + render(host));
+  return config_.host(host.head);
+}
+
+DeviceIndex Editor::add_device(BlockCount blocks, const std::string& address) {
+  if (address.empty() && !on_one_machine(config_.devices)) {
+    throw std::invalid_argument("say with --address where hosts will reach the device");
+  }
+  const size_t index = config_.devices.size();
+  Places places(config_);
+  DeviceConfig device = device_at(address.empty() ? places.ports.pick() : address, blocks);
+  check_reachable({config_.devices[0], device});
+  device.http = places.http(kDeviceHttpPort + index);
+  const std::string text = text_ + render(device);
+  parse_draft(config_.dir, text);
+  const Path keys = keys_of(config_, machine_of(device));
+  write_root_key(keys, config_.root_key());
+  if (const std::optional<Key> next = config_.next_root_key())
+    write_key(keys / kNextRootFile, {.key = *next});
+  commit(text);
+  return static_cast<DeviceIndex>(index);
+}
+
+std::string Editor::renamed(const HostConfig& host, const std::string& name) const {
+  check_host_name(name);
+  const Toml entry = entry_of(text_, host.head);
+  const unsigned line = entry[entry["name"] ? "name" : "head"].line();
+  std::string text =
+      splice(text_, line, line + (entry["name"] ? 1 : 0), fmt::format("name = {}\n", toml_string(name)));
+  parse_draft(config_.dir, text);
+  return text;
+}
+
+std::string Editor::without(const HostConfig& host) const {
+  const Toml entry = entry_of(text_, host.head);
+  unsigned last = entry.line();
+  for (const std::string& key : entry.keys()) last = std::max(last, entry[key].line());
+  std::string text = splice(text_, entry.line(), last + 1, "");
+  if (parse_draft(config_.dir, text).hosts.size() + 1 != config_.hosts.size()) {
+    entry.fail("this host shares a line with another; give each a [[host]] section of its own");
+  }
+  return text;
+}
+
+std::string Editor::without_device(unsigned index) const {
+  if (config_.device(index).blocks == config_.capacity()) {
+    throw std::invalid_argument("that is the pool's only device; add another first");
+  }
+  const Toml entry = Toml::parse(text_, std::string(kConfigFile))["device"].items()[index];
+  const unsigned line = entry[entry["removed"] ? "removed" : "address"].line();
+  std::string text = splice(text_, line, line + (entry["removed"] ? 1 : 0), "removed = true\n");
+  if (!parse_draft(config_.dir, text).devices[index].removed) {
+    entry.fail("this device shares a line with another; give each a [[device]] section of its own");
+  }
+  return text;
+}
+
+void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text) {
+  const Config next = parse_draft(config_.dir, text);
+  const Key root = KeyRotation(config_).root_of_hosts();
+  write_head_key(config_.keys, root, host.head, generation);
+  if (const Path old = machine_folder(config_, host.name); !old.empty()) {
+    remove(head_key_file(old / "keys", host.head));
+    // The machine may run other daemons too.
+    if (exists(old / "keys") && is_empty(old / "keys")) {
+      for (const Path& part : {old / "keys", old / kConfigFile}) remove(part);
+      if (is_empty(old)) remove(old);
+    }
+  }
+  for (const HostConfig& heir : next.hosts) {
+    if (heir.head == host.head) write_head_key(keys_of(next, heir.name), root, heir.head, generation);
+  }
+  commit(text);
+}
+
+void Editor::commit(const std::string& text) {
+  write_machine_configs(config_, text);
+  write_config(config_.dir, text);
+  text_ = text;
+  config_ = parse_config(config_.dir, text);
+}
+
+}  // namespace tenure::cluster

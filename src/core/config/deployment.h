@@ -1,0 +1,56 @@
+// A cluster on separate machines, and changes to the membership of any cluster. Only files change here.
+//
+// The admin folder has every key. Its machines/NAME is the folder to copy to that machine: the same
+// cluster.toml, and only the keys of the daemons that run there.
+#pragma once
+
+#include "core/base/system.h"
+#include "core/config/config.h"
+
+namespace tenure::cluster {
+
+struct DeploymentSpec {
+  BlockCount blocks = 0;
+  std::vector<std::string> devices;   // "MACHINE" or "MACHINE:PORT"
+  std::vector<std::string> managers;  // machines
+  std::vector<std::string> hosts;     // machines, which name them; heads count from 0
+  std::string latency = "switched";
+  std::string http_host = "127.0.0.1";  // where every daemon serves its metrics
+};
+
+Config create_deployment(const Path& dir, const DeploymentSpec& spec);
+
+std::string machine_of(const DeviceConfig& device);
+
+// Empty if the cluster was made by `tenure up`, and so has the one folder.
+Path machine_folder(const Config& config, std::string_view machine);
+
+// Holds the folder against other editors. A change that would spoil cluster.toml throws, and changes nothing.
+class Editor {
+ public:
+  // Throws unless the folder has the root key.
+  explicit Editor(const Path& dir);
+
+  const Config& config() const { return config_; }
+
+  // With no head, the lowest that is free.
+  HostConfig add_host(const std::string& name, std::optional<unsigned> head);
+  DeviceIndex add_device(BlockCount blocks, const std::string& address);
+
+  // cluster.toml as it would be. Throws if that is not a valid one, so call these before anything is revoked.
+  std::string renamed(const HostConfig& host, const std::string& name) const;
+  std::string without(const HostConfig& host) const;
+  std::string without_device(unsigned index) const;
+
+  void commit(const std::string& text);
+  // Takes on `text`, and gives the head a key of that generation: for the host that `text` has there, or
+  // else for whichever comes next.
+  void rekey(HostConfig host, uint32_t generation, const std::string& text);
+
+ private:
+  Fd lock_;
+  std::string text_;
+  Config config_;
+};
+
+}  // namespace tenure::cluster

@@ -1,0 +1,26 @@
+// Key files. Each is one line, "tenure-key-1 GENERATION HEX", that only its owner may read.
+#pragma once
+
+#include "core/config/config.h"
+
+namespace tenure::cluster {
+
+inline constexpr std::string_view kRootFile = "root.key";
+inline constexpr std::string_view kNextRootFile = "root.next.key";
+inline constexpr std::string_view kManagersFile = "managers.key";
+
+// Throws, saying that it needs `whose`, if the file is missing.
+HeadKey read_key(const Path& file, std::string_view whose);
+
+// Each makes the folder `keys` if need be.
+void write_key(const Path& file, const HeadKey& key);
+void write_root_key(const Path& keys, const Key& root);
+void write_managers_key(const Path& keys, const Key& root);
+void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation);
+
+// Every key of a new cluster; returns the root key. Throws if the folder has, or had, a cluster already.
+Key write_new_keys(const Config& config);
+
+Path head_key_file(const Path& keys, Head head);
+
+}  // namespace tenure::cluster

@@ -1,0 +1,196 @@
+#include "core/config/runtime_folder.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sodium.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "core/base/text.h"
+#include "core/config/address.h"
+#include "core/config/pids.h"
+
+namespace tenure::cluster {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kTmpfs = "/dev/shm";
+constexpr std::string_view kPrefix = "tenure-";
+constexpr std::string_view kPortsFile = "ports";
+constexpr std::string_view kPortsFormat = "tenure-ports-1";
+// Two notes that name each other's folder.
+constexpr std::string_view kRuntimeNote = ".runtime";
+constexpr std::string_view kHomeNote = "home";
+constexpr std::string_view kNoteFormat = "tenure-path-1 ";
+constexpr unsigned kFirstPort = 10'240;  // browsers refuse some lower ones
+constexpr unsigned kPorts = 65'536 - kFirstPort;
+
+bool can_listen(unsigned port) {
+  const Fd probe(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "cannot make a socket"));
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  return bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+// A device locks its memory, and an agent a file in its run folder.
+void refuse_if_locked(const Path& file) {
+  if (!exists(file) || lock_within(2s, open_file(file, O_RDONLY), LOCK_SH, file)) return;
+  const bool by_agent = file.filename() == kAgentLockFile;
+  throw std::runtime_error(
+      fmt::format("a `tenure {}` that was started by itself still serves {}: stop it first",
+                  by_agent ? "agent" : "pool", (by_agent ? file.parent_path() : file).string()));
+}
+
+void refuse_if_running(const Config& config) {
+  for (const DeviceConfig& device : config.devices) refuse_if_locked(device.memory);
+  for (const HostConfig& host : config.hosts) refuse_if_locked(host.run / kAgentLockFile);
+  // cluster.toml may be spoilt, or no longer list what runs.
+  std::error_code missing;
+  for (const Path& entry : fs::directory_iterator(default_runtime_folder(config.dir), missing)) {
+    refuse_if_locked(entry.extension() == ".memory" ? entry : entry / kAgentLockFile);
+  }
+}
+
+Path hashed(const Path& dir) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(dir.c_str()),
+                     dir.native().size(), nullptr, 0);
+  return Path(kTmpfs) / fmt::format("{}{:02x}", kPrefix, fmt::join(hash.begin(), hash.begin() + 8, ""));
+}
+
+// Empty if there is none.
+Path read_note(const Path& file) {
+  std::error_code unreadable;
+  std::string text;
+  if (is_regular_file(file, unreadable)) std::getline(std::ifstream(file), text, '\0');
+  if (!text.starts_with(kNoteFormat) || !text.ends_with('\n')) return {};
+  return text.substr(kNoteFormat.size(), text.size() - kNoteFormat.size() - 1);
+}
+
+void write_note(const Path& file, const Path& path) {
+  if (read_note(file) == path) return;
+  replace_file(file, fmt::format("{}{}\n", kNoteFormat, path.string()));
+  permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);  // for workers
+}
+
+// As when `dir` is a copy of a running cluster's folder, or stands where that folder once did.
+bool is_anothers(const Path& runtime, const Path& dir) {
+  const Path home = read_note(runtime / kHomeNote);
+  std::error_code gone;
+  return !home.empty() && home != dir && !equivalent(home, dir, gone) &&
+         read_note(home / kRuntimeNote) == runtime;
+}
+
+}  // namespace
+
+Path default_runtime_folder(const Path& dir) {
+  Path runtime = read_note(dir / kRuntimeNote);
+  // `down` removes this folder, so a note may name no other kind.
+  const bool sound = runtime.parent_path() == kTmpfs && runtime.filename().string().starts_with(kPrefix);
+  if (!sound || read_note(runtime / kHomeNote).empty() || is_anothers(runtime, dir)) runtime = hashed(dir);
+  while (is_anothers(runtime, dir)) runtime = hashed(runtime);
+  return runtime;
+}
+
+void tie_runtime_folder(const Path& dir, const Path& runtime) {
+  write_note(runtime / kHomeNote, dir);
+  write_note(dir / kRuntimeNote, runtime);
+}
+
+std::set<unsigned> read_ports(const Path& file) {
+  std::set<unsigned> ports;
+  std::ifstream words(file);
+  // The first line is skipped if it is a version: whichever it is, a number is best avoided.
+  for (std::string word; words >> word;) {
+    if (const auto port = parse_number<unsigned>(word)) ports.insert(*port);
+  }
+  return ports;
+}
+
+void make_runtime_folder(const Config& config) {
+  const std::string what = "cannot make " + config.runtime.string();
+  create_directories(config.runtime.parent_path());
+  if (mkdir(config.runtime.c_str(), 0755) != 0 && errno != EEXIST) throw_errno(what);
+  // The name can be foreseen and /dev/shm is open to all, so another user could have laid a trap.
+  struct stat folder {};
+  struct stat cluster {};
+  checked(lstat(config.runtime.c_str(), &folder), what);
+  checked(stat(config.dir.c_str(), &cluster), what);
+  if (folder.st_uid != geteuid() && folder.st_uid != cluster.st_uid && folder.st_uid != 0) {
+    throw std::runtime_error(fmt::format("{} belongs to another user: remove it, or set `runtime` in {}",
+                                         config.runtime.string(), kConfigFile));
+  }
+}
+
+void release_memory(const Config& config) {
+  refuse_if_running(config);
+  for (const DeviceConfig& device : config.devices) {
+    remove(device.memory);
+    if (is_socket(device.ring_socket)) remove(device.ring_socket);
+  }
+  for (const HostConfig& host : config.hosts) {
+    // Every host of a deployment has the same socket's name, so this one may be another folder's agent's.
+    if (!exists(host.run)) continue;
+    // The host's cache service ends when its socket goes.
+    for (const Path& socket : {host.socket, Path(host.socket).replace_extension(".cache.sock")}) {
+      if (is_socket(socket)) remove(socket);
+    }
+  }
+  // Only this one is known to hold nothing of anyone else's.
+  remove_all(default_runtime_folder(config.dir));
+  std::error_code harmless;
+  remove(config.dir / kRuntimeNote, harmless);
+  remove_spare_pids(config.dir);
+}
+
+PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
+  checked(flock(lock_.get(), LOCK_EX), "cannot lock /dev/shm");
+  for (const fs::directory_entry& entry : fs::directory_iterator(kTmpfs)) {
+    const Path file = entry.path() / kPortsFile;
+    std::error_code unreadable;
+    if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable)) {
+      continue;
+    }
+    taken_.merge(read_ports(file));
+  }
+}
+
+std::string PortPicker::pick() {
+  unsigned outgoing_first = 32'768;
+  unsigned outgoing_last = 60'999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> outgoing_first >> outgoing_last;
+  // Some machines give every port to outgoing connections; there, any free one has to do.
+  for (const bool choosy : {true, false}) {
+    for (unsigned attempt = 0; attempt < kPorts; ++attempt) {
+      const unsigned port = kFirstPort + randombytes_uniform(kPorts);
+      if (choosy && port >= outgoing_first && port <= outgoing_last) continue;
+      if (taken_.insert(port).second && can_listen(port)) return fmt::format("127.0.0.1:{}", port);
+    }
+  }
+  throw std::runtime_error("no loopback port is free: stop some clusters with `tenure down`");
+}
+
+void PortPicker::reserve(const Config& config) {
+  std::vector<std::string> addresses;
+  for (const DeviceConfig& device : config.devices) {
+    addresses.insert(addresses.end(), {device.listen, device.http});
+  }
+  for (const ManagerConfig& manager : config.managers) addresses.push_back(manager.http);
+  for (const HostConfig& host : config.hosts) addresses.push_back(host.http);
+  Config at_default{.dir = config.dir, .runtime = default_runtime_folder(config.dir)};
+  make_runtime_folder(at_default);
+  std::ofstream ports(at_default.runtime / kPortsFile);
+  ports << kPortsFormat << '\n';
+  for (const std::string& address : addresses) {
+    if (address.empty()) continue;
+    const unsigned port = parse_address(address).port;
+    taken_.insert(port);
+    ports << port << '\n';
+  }
+}
+
+}  // namespace tenure::cluster

@@ -1,0 +1,70 @@
+#include "core/net/cipher.h"
+
+#include <openssl/evp.h>
+
+#include <system_error>
+
+namespace tenure::net {
+namespace {
+
+using Length = uint32_t;
+using Tag = std::array<std::byte, 16>;
+
+void require(bool succeeded) {
+  if (!succeeded) {
+    throw std::system_error(std::make_error_code(std::errc::not_supported),
+                            "OpenSSL cannot run ChaCha20-Poly1305; check its configuration");
+  }
+}
+
+}  // namespace
+
+Cipher::Direction::Direction(const Key& key, bool seals)
+    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  require(context_ && EVP_CipherInit_ex(context_.get(), EVP_chacha20_poly1305(), nullptr, key.data(), nullptr,
+                                        seals ? 1 : 0) == 1);
+}
+
+bool Cipher::Direction::run(ByteView from, std::byte* to, std::span<std::byte> tag) {
+  EVP_CIPHER_CTX* context = context_.get();
+  const bool seals = EVP_CIPHER_CTX_is_encrypting(context) == 1;
+  const int tag_size = static_cast<int>(tag.size());
+  auto* out = reinterpret_cast<unsigned char*>(to);
+  std::array<unsigned char, 12> nonce{};
+  std::ranges::copy(bytes_of(records_), reinterpret_cast<std::byte*>(nonce.data()));
+  ++records_;
+  int size = 0;
+  return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
+         (seals || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_size, tag.data()) == 1) &&
+         EVP_CipherUpdate(context, out, &size, reinterpret_cast<const unsigned char*>(from.data()),
+                          static_cast<int>(from.size())) == 1 &&
+         EVP_CipherFinal_ex(context, out + size, &size) == 1 &&
+         (!seals || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_size, tag.data()) == 1);
+}
+
+void Cipher::seal(ByteView plain, ByteQueue& sealed) {
+  while (!plain.empty()) {
+    const Length length = std::min(plain.size(), kMaxRecordBytes);
+    sealed.append(bytes_of(length));
+    const std::span record = sealed.prepare(length + sizeof(Tag));
+    require(sending_.run(plain.first(length), record.data(), record.subspan(length)));
+    sealed.commit(record.size());
+    plain = plain.subspan(length);
+  }
+}
+
+bool Cipher::open(ByteQueue& sealed, ByteQueue& plain) {
+  while (sealed.size() >= sizeof(Length)) {
+    const auto length = read_as<Length>(sealed.view());
+    if (length == 0 || length > kMaxRecordBytes) return false;
+    const ByteView record = sealed.view().subspan(sizeof length);
+    if (record.size() < length + sizeof(Tag)) break;
+    Tag tag = read_as<Tag>(record.subspan(length));
+    if (!receiving_.run(record.first(length), plain.prepare(length).data(), tag)) return false;
+    plain.commit(length);
+    sealed.consume(sizeof length + length + sizeof tag);
+  }
+  return true;
+}
+
+}  // namespace tenure::net

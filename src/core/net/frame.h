@@ -1,0 +1,36 @@
+// Finds the first frame in the bytes received so far.
+#pragma once
+
+#include "core/protocol/wire.h"
+
+namespace tenure::net {
+
+template <typename Header>
+struct Frame {
+  bool whole() const { return !malformed && missing == 0; }
+  size_t size() const { return sizeof header + payload.size(); }
+
+  bool malformed = false;  // judged by the header alone, before any of the payload is waited for
+  size_t missing = 0;      // at least this many more bytes are needed
+  Header header{};
+  ByteView payload;
+};
+
+inline bool well_formed(const RequestHeader& header) {
+  return header.size <= kMaxFrameBytes && header.op >= Op::kLoad && header.op <= Op::kRing &&
+         header.zero == decltype(header.zero){};
+}
+
+inline bool well_formed(const ReplyHeader& header) { return header.size <= kMaxFrameBytes; }
+
+template <typename Header>
+Frame<Header> first_frame(ByteView bytes) {
+  if (bytes.size() < sizeof(Header)) return {.missing = sizeof(Header) - bytes.size()};
+  const auto header = read_as<Header>(bytes);
+  if (!well_formed(header)) return {.malformed = true};
+  const ByteView rest = bytes.subspan(sizeof(Header));
+  if (rest.size() < header.size) return {.missing = header.size - rest.size(), .header = header};
+  return {.header = header, .payload = rest.first(header.size)};
+}
+
+}  // namespace tenure::net

@@ -1,0 +1,231 @@
+#include "core/net/handshake.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+#include <sodium.h>
+
+#include "core/base/system.h"
+
+namespace tenure::net {
+namespace {
+
+constexpr Identity kWorker{.device = DeviceId{0x1122334455667788},
+                           .incarnation = Incarnation{3},
+                           .epoch = Epoch{2},
+                           .head = Head{7},
+                           .role = Role::kWorker,
+                           .slot = Slot{1}};
+constexpr HandshakeOutcome kWelcome{.status = Status::kOk, .device = {kWorker.device, 0, 1024}};
+
+Key filled(unsigned char byte) {
+  Key key;
+  key.fill(byte);
+  return key;
+}
+
+// Hands over the bytes one at a time, and returns all that is said in answer.
+Bytes feed(Handshake& side, ByteView bytes) {
+  Bytes answers;
+  for (const std::byte byte : bytes) {
+    if (side.room().empty()) break;
+    side.room()[0] = byte;
+    std::ranges::copy(side.received(1), std::back_inserter(answers));
+  }
+  return answers;
+}
+
+// Two sides, and whoever sits between them.
+struct Talk {
+  Talk(bool client_encrypts, bool device_encrypts)
+      : client({kWorker, key_of(filled(1), kWorker)}, client_encrypts, filled(2)),
+        device(filled(1), device_encrypts, filled(3)) {}
+
+  // Flips the lowest bit of the byte that passes at position `tamper`.
+  void run(size_t tamper = SIZE_MAX) {
+    const auto pass = [&](ByteView message) {
+      Bytes& passed = messages.emplace_back(message.begin(), message.end());
+      if (tamper < passed.size()) passed[tamper] ^= std::byte{1};
+      tamper -= passed.size();
+      return passed;
+    };
+    Bytes last = feed(device, pass(feed(client, pass(feed(device, pass(client.hello()))))));
+    if (device.room().empty() && !device.failed()) {
+      const Verdict verdict = device.conclude(kWelcome);
+      last.assign(bytes_of(verdict).begin(), bytes_of(verdict).end());
+    }
+    feed(client, pass(last));
+  }
+  bool opened() const { return client.room().empty() && client.outcome().status == Status::kOk; }
+
+  ClientHandshake client;
+  DeviceHandshake device;
+  std::vector<Bytes> messages;
+};
+
+ByteQueue sealed_by(Cipher& cipher, ByteView plain) {
+  ByteQueue sealed;
+  cipher.seal(plain, sealed);
+  return sealed;
+}
+
+TEST(Handshake, PartOfAVerdictIsNotBelieved) {
+  ClientHandshake client({kWorker, filled(1)}, false);
+  feed(client, bytes_of(Challenge{.terms = {filled(3)}}));
+  feed(client, bytes_of(kWelcome));
+  EXPECT_EQ(client.outcome().status, Status::kBroken);
+}
+
+TEST(Handshake, EitherSideCanInsistOnEncryption) {
+  for (const bool client : {false, true}) {
+    for (const bool device : {false, true}) {
+      Talk talk(client, device);
+      talk.run();
+      ASSERT_TRUE(talk.opened());
+      EXPECT_EQ(talk.client.outcome().device, kWelcome.device);
+      EXPECT_EQ(*talk.device.identity(), kWorker);
+      EXPECT_EQ(talk.client.cipher().has_value(), client || device);
+      EXPECT_EQ(talk.device.cipher().has_value(), client || device);
+    }
+  }
+}
+
+// The bits that ask for encryption are among these.
+TEST(Handshake, NoByteCanBeChangedOnTheWay) {
+  constexpr size_t kToDevice = sizeof(Hello) + sizeof(Challenge) + sizeof(Key);
+  for (size_t position = 0; position < kToDevice + sizeof(Verdict); ++position) {
+    Talk talk(true, true);
+    talk.run(position);
+    EXPECT_FALSE(talk.opened()) << position;
+    EXPECT_EQ(talk.device.room().empty() && !talk.device.failed(), position >= kToDevice) << position;
+  }
+}
+
+TEST(Handshake, ARecordingProvesNothingToEitherSide) {
+  Talk recorded(false, false);
+  recorded.run();
+  DeviceHandshake device(filled(1), false);
+  feed(device, recorded.messages[0]);
+  feed(device, recorded.messages[2]);
+  EXPECT_TRUE(device.failed());
+
+  ClientHandshake client({kWorker, key_of(filled(1), kWorker)}, false);
+  feed(client, recorded.messages[1]);
+  feed(client, recorded.messages[3]);
+  EXPECT_EQ(client.outcome().status, Status::kBadKey);
+}
+
+TEST(Handshake, AnImpostorCannotSayThatTheMemoryIsGone) {
+  ClientHandshake client({kWorker, random_key()}, false);
+  const Bytes proof = feed(client, bytes_of(Challenge{}));
+  feed(client, bytes_of(Verdict{{.status = Status::kWrongDevice}, read_as<Key>(proof)}));
+  EXPECT_EQ(client.outcome().status, Status::kBadKey);
+}
+
+TEST(Handshake, AClientTellsAnotherVersionFromAnotherService) {
+  ClientHandshake to_newer({}, false);
+  feed(to_newer, bytes_of(Preamble{.version = kProtocolVersion + 1}));
+  EXPECT_EQ(to_newer.outcome().status, Status::kBadVersion);
+  ClientHandshake to_web({}, false);
+  feed(to_web, bytes_of("HTTP/1.1 400"));
+  EXPECT_TRUE(to_web.failed());
+  EXPECT_EQ(to_web.outcome().status, Status::kBroken);
+}
+
+TEST(Handshake, AClientThatHearsItselfDoesNotBlameItsKey) {
+  ClientHandshake client({}, false);
+  feed(client, client.hello());
+  EXPECT_TRUE(client.failed());
+  EXPECT_EQ(client.outcome().status, Status::kBroken);
+}
+
+TEST(Handshake, MatchesTheSample) {
+  Talk talk(true, false);
+  talk.run();
+  Cipher to_device = *talk.client.cipher();
+  Cipher to_client = *talk.device.cipher();
+  ByteQueue request;
+  request.append(bytes_of(RequestHeader{sizeof(Cas), Op::kCas}));
+  request.append(bytes_of(Cas{Address{0x80000000}, 0, 0x10006101e}));
+  const ReplyHeader reply{.now = DeviceTime(1'800'000'000s)};
+  std::string text;
+  const auto line = [&text](std::string_view name, ByteView bytes) {
+    text +=
+        fmt::format("{} {:02x}\n", name,
+                    fmt::join(std::span(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()), ""));
+  };
+  for (size_t i = 0; i < 4; ++i) {
+    line(std::array{"hello", "challenge", "proof", "verdict"}[i], talk.messages[i]);
+  }
+  line("request", request.view());
+  line("sealed-request", sealed_by(to_device, request.view()).view());
+  line("reply", bytes_of(reply));
+  line("sealed-reply", sealed_by(to_client, bytes_of(reply)).view());
+  EXPECT_EQ(text, read_file(TENURE_WIRE_SAMPLE));
+}
+
+class CipherTest : public testing::Test {
+ protected:
+  bool accepts(ByteView bytes) {
+    arrived_.append(bytes);
+    return receiver_.open(arrived_, plain_);
+  }
+
+  Cipher sender_{filled(1), filled(2)};
+  Cipher receiver_{filled(2), filled(1)};
+  ByteQueue arrived_;
+  ByteQueue plain_;
+};
+
+TEST_F(CipherTest, RecordsMayArriveInAnyPieces) {
+  Bytes text(3 * Cipher::kMaxRecordBytes + 1);
+  randombytes_buf(text.data(), text.size());
+  ByteQueue sealed = sealed_by(sender_, text);
+  for (size_t piece = 1; !sealed.empty(); piece += 3) {
+    piece = std::min(piece, sealed.size());
+    ASSERT_TRUE(accepts(sealed.view().first(piece)));
+    sealed.consume(piece);
+  }
+  EXPECT_TRUE(std::ranges::equal(plain_.view(), text));
+}
+
+TEST_F(CipherTest, AnotherLibraryOpensItsRecords) {
+  sealed_by(sender_, bytes_of("first"));
+  const ByteQueue sealed = sealed_by(sender_, bytes_of("second"));
+  const auto record = read_all<unsigned char>(sealed.view().subspan(4));
+  const std::array<unsigned char, 12> nonce{1};
+  std::array<unsigned char, sizeof "second"> plain{};
+  ASSERT_EQ(
+      crypto_aead_chacha20poly1305_ietf_decrypt(plain.data(), nullptr, nullptr, record.data(), record.size(),
+                                                nullptr, 0, nonce.data(), filled(1).data()),
+      0);
+  EXPECT_TRUE(std::ranges::equal(bytes_of(plain), bytes_of("second")));
+}
+
+TEST_F(CipherTest, NoChangedRecordIsOpened) {
+  const Bytes record = read_all<std::byte>(sealed_by(sender_, bytes_of("secret")).view());
+  for (size_t position = 0; position < record.size(); ++position) {
+    receiver_ = Cipher(filled(2), filled(1));
+    arrived_ = {};
+    Bytes changed = record;
+    changed[position] ^= std::byte{1};
+    changed.resize(2 * Cipher::kMaxRecordBytes);  // so that a longer length is not merely waited for
+    EXPECT_FALSE(accepts(changed));
+    EXPECT_TRUE(plain_.empty());
+  }
+}
+
+TEST_F(CipherTest, ARepeatIsRefused) {
+  const ByteQueue sealed = sealed_by(sender_, bytes_of("once"));
+  EXPECT_TRUE(accepts(sealed.view()));
+  EXPECT_FALSE(accepts(sealed.view()));
+}
+
+TEST_F(CipherTest, AGapIsRefused) {
+  sealed_by(sender_, bytes_of("lost"));
+  EXPECT_FALSE(accepts(sealed_by(sender_, bytes_of("next")).view()));
+}
+
+TEST_F(CipherTest, AnEchoIsRefused) { EXPECT_FALSE(accepts(sealed_by(receiver_, bytes_of("mine")).view())); }
+
+}  // namespace
+}  // namespace tenure::net

@@ -1,0 +1,128 @@
+#include "core/net/loop.h"
+
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <random>
+
+#include "core/net/loop_waiter.h"
+
+namespace tenure::net {
+namespace {
+
+class FdWatch : public Loop::Watch {
+ public:
+  FdWatch(Poller& poller, int fd, Runtime::Callback callback)
+      : entry_(poller, fd, EPOLLIN,
+               [shared = std::make_shared<Runtime::Callback>(std::move(callback))](uint32_t /*events*/) {
+                 // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it may destroy its own watch
+                 const auto kept = shared;
+                 (*kept)();
+               }) {}
+
+ private:
+  Poller::Entry entry_;
+};
+
+sigset_t stop_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigaddset(&signals, SIGINT);
+  return signals;
+}
+
+std::mt19937_64 seeded_at_random() {
+  const Key bytes = random_key();
+  std::seed_seq seed(bytes.begin(), bytes.end());
+  return std::mt19937_64(seed);
+}
+
+}  // namespace
+
+struct Loop::Parts {
+  explicit Parts(Loop& loop) : hub{loop} {}
+
+  Hub hub;
+  LoopWaiter waiter{hub};
+  bool hurried = false;
+  std::mt19937_64 random = seeded_at_random();
+};
+
+Loop::Loop() : parts_(std::make_unique<Parts>(*this)) {}
+Loop::~Loop() = default;
+
+Instant Loop::now() const { return steady_now(); }
+uint64_t Loop::random() { return parts_->random(); }
+
+std::unique_ptr<Link> Loop::dial(const Endpoint& endpoint, const Credential& credential,
+                                 Link::Observer& observer) {
+  return std::make_unique<PipeLink>(parts_->hub, endpoint, credential, observer);
+}
+
+std::unique_ptr<Loop::Watch> Loop::watch(int fd, Callback callback) {
+  return std::make_unique<FdWatch>(parts_->hub.poller, fd, std::move(callback));
+}
+
+void Loop::turn(Instant until, Mutex* lock) {
+  Hub& hub = parts_->hub;
+  flush();
+  if (std::exchange(parts_->hurried, false)) {
+    run_due_timers();
+    flush();
+    if (parts_->hurried) until = Instant();
+  }
+  parts_->waiter.wait(std::min(until, next_timer().value_or(until)), lock);
+  hub.poller.dispatch();
+  // By index, since a callback may add to the list.
+  for (size_t i = 0; i < hub.rings.size(); ++i) {  // NOLINT(modernize-loop-convert)
+    PipeLink* link = hub.rings[i];
+    if (link != nullptr && (link->pipe().readable() || link->pipe().stuck())) link->serve();
+  }
+  if (!parts_->hurried) run_due_timers();
+  flush();
+}
+
+void Loop::hurry() { parts_->hurried = true; }
+
+void Loop::flush() {
+  run_timers_due_by(kBeforeWaiting);
+  const LoopWaiter& waiter = parts_->waiter;
+  bool rewait = waiter.waits_past(next_timer().value_or(Instant::max()));
+  for (PipeLink* link : parts_->hub.unsent) {
+    Ring* ring = link->pipe().ring();
+    // A thread that sleeps in turn() still needs the doorbell.
+    if (ring != nullptr && !waiter.waiting()) ring->rouse();
+    link->flush();
+    rewait |= ring != nullptr && (waiter.napping() || (waiter.waiting() && link->pipe().stuck()));
+  }
+  parts_->hub.unsent.clear();
+  if (rewait) wake();
+}
+
+void Loop::wake() { parts_->waiter.wake(); }
+
+bool Loop::replies_are_quick() const { return parts_->waiter.replies_are_quick(); }
+
+bool Loop::awaits_replies() const {
+  return parts_->hub.awaited_on_rings + parts_->hub.awaited_on_sockets > 0;
+}
+
+void Loop::run_until_stopped() {
+  const sigset_t signals = stop_signals();
+  const Fd pending(checked(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot wait for signals"));
+  bool stopped = false;
+  const auto watching = watch(pending.get(), [&] {
+    signalfd_siginfo signal;
+    stopped = read(pending.get(), &signal, sizeof signal) > 0;
+  });
+  while (!stopped) turn(Instant::max());
+}
+
+void block_stop_signals() {
+  const sigset_t signals = stop_signals();
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+}  // namespace tenure::net

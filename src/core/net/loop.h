@@ -1,0 +1,68 @@
+// The real Runtime: epoll, the steady clock, and links over TCP or shared-memory rings.
+#pragma once
+
+#include "core/base/mutex.h"
+#include "core/base/system.h"
+#include "core/runtime/task.h"
+
+namespace tenure::net {
+
+// Links, watches and timers must not outlive their loop. A forked child may destroy them all, but not use
+// them.
+class Loop : public Runtime {
+ public:
+  // Stops watching when destroyed, which may be done from inside any callback.
+  class Watch {
+   public:
+    virtual ~Watch() = default;
+  };
+
+  Loop();
+  ~Loop() override;
+
+  Instant now() const override;
+  uint64_t random() override;
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override;
+
+  // Calls back while `fd` is readable or hung up.
+  std::unique_ptr<Watch> watch(int fd, Callback callback);
+
+  // Sends what links have queued, waits for something to happen or for `until`, runs the callbacks, and sends
+  // what they queued. Threads that share a loop guard it with one mutex and pass it, held. It is
+  // let go for the wait alone. One thread turns at a time. It may return early with nothing done.
+  void turn(Instant until, Mutex* lock = nullptr);
+
+  // Sends what links have queued. If another thread is waiting in turn() and now has cause to wait
+  // differently (an earlier timer, a reply to poll for, output left over), wakes it.
+  void flush();
+
+  // From a callback: a caller has its answer, so this turn ends soon, and leaves its timers to the next.
+  void hurry();
+
+  // Whether a request that a caller waits for is unanswered on an open link.
+  bool awaits_replies() const;
+
+  // Ends the wait of turn(). This call and the next are safe from any thread with no lock.
+  void wake();
+  // Whether replies lately come so soon that polling for one costs less than sleeping.
+  bool replies_are_quick() const;
+
+  // Turns until the task has ended.
+  template <typename T>
+  T run(Task<T> task) {
+    while (task.running()) turn(Instant::max());
+    return task.result();
+  }
+
+  // Turns until SIGTERM or SIGINT. REQUIRES: block_stop_signals() ran before any thread began.
+  void run_until_stopped();
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+void block_stop_signals();
+
+}  // namespace tenure::net

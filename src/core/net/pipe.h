@@ -1,0 +1,71 @@
+// The bytes of one connection after its handshake, at either end: over a socket, encrypted or not, or over
+// a ring whose socket is only its doorbell. No call waits.
+#pragma once
+
+#include <optional>
+
+#include "core/net/cipher.h"
+#include "core/net/ring.h"
+
+namespace tenure::net {
+
+class Pipe {
+ public:
+  Pipe(Fd socket, std::optional<Cipher> cipher, std::optional<Ring> ring);
+  Pipe(const Pipe&) = delete;
+  Pipe& operator=(const Pipe&) = delete;
+  ~Pipe() { close(); }
+
+  ByteQueue& input() { return input_; }
+  ByteQueue& output() { return output_; }
+  const Fd& socket() const { return socket_; }
+  bool encrypted() const { return cipher_.has_value(); }
+  Ring* ring() { return ring_ ? &*ring_ : nullptr; }
+
+  // What to ask epoll for, and what it then said.
+  uint32_t events(bool want_input) const;
+  void notice(uint32_t events);
+
+  bool readable() const { return !ended_ && (noticed_ || (ring_ && ring_->has_data())); }
+  // Reads once, if readable(). The caller knows that it needs `missing` more bytes at least.
+  void receive(size_t missing);
+  // Sends what it can of the first `limit` bytes of output(), and returns how many left it.
+  size_t send(size_t limit);
+  // Sends output() and then `bytes`, of which it copies into output() only what has to wait.
+  void send_through(ByteView bytes);
+
+  bool stuck() const { return stuck_; }    // the last send() has more to do once the peer has read
+  bool ended() const { return ended_; }    // input() will get no more
+  bool broken() const { return broken_; }  // output is thrown away
+  uint64_t progress() const { return progress_; }
+
+  bool is_large() const;
+  void trim();  // gives back large buffers that hold little
+
+  // Breaks the connection, and leaves the socket open.
+  void fail();
+  // The peer sees the end even if a forked child holds the socket; but if the child calls this, it does not.
+  // The buffers live on.
+  void close();
+
+ private:
+  size_t read(std::span<std::byte> room);
+  size_t seal_and_write(ByteView bytes);
+  size_t write(ByteView bytes);
+
+  Fd socket_;
+  const pid_t owner_;
+  std::optional<Cipher> cipher_;
+  std::optional<Ring> ring_;
+  ByteQueue input_;
+  ByteQueue output_;
+  ByteQueue sealed_input_;
+  ByteQueue sealed_output_;
+  uint64_t progress_ = 0;
+  bool noticed_ = false;  // a read would find data or the end
+  bool stuck_ = false;
+  bool ended_ = false;
+  bool broken_ = false;
+};
+
+}  // namespace tenure::net

@@ -1,0 +1,73 @@
+#include "core/net/poller.h"
+
+#include <sched.h>
+#include <sys/eventfd.h>
+#include <unistd.h>
+
+namespace tenure::net {
+
+Poller::Entry::Entry(Poller& poller, int fd, uint32_t events, Callback callback)
+    : poller_(poller), fd_(fd), serial_(++poller.serials_), events_(events), callback_(std::move(callback)) {
+  checked(control(EPOLL_CTL_ADD), "cannot watch a descriptor");
+  if (poller_.entries_.size() <= static_cast<size_t>(fd_)) poller_.entries_.resize(fd_ + 1);
+  poller_.entries_[fd_] = this;
+}
+
+Poller::Entry::~Entry() {
+  if (poller_.entries_[fd_] != this) return;
+  poller_.entries_[fd_] = nullptr;
+  // A forked child shares its parent's epoll set.
+  if (getpid() == poller_.owner_) control(EPOLL_CTL_DEL);
+}
+
+void Poller::Entry::want(uint32_t events) {
+  if (std::exchange(events_, events) != events) checked(control(EPOLL_CTL_MOD), "cannot watch a descriptor");
+}
+
+int Poller::Entry::control(int operation) const {
+  epoll_event event{.events = events_, .data = {.u64 = uint64_t{serial_} << 32 | static_cast<uint32_t>(fd_)}};
+  return epoll_ctl(poller_.epoll_.get(), operation, fd_, &event);
+}
+
+Poller::Poller()
+    : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
+      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
+      owner_(getpid()),
+      events_(16),
+      bell_entry_(*this, bell_.get(), EPOLLIN, [this](uint32_t /*events*/) {
+        eventfd_t count = 0;
+        eventfd_read(bell_.get(), &count);
+        woken_.exchange(false);
+      }) {}
+
+bool Poller::wait(Duration timeout) {
+  for (timeout = std::max(timeout, Duration{});; timeout = {}) {
+    const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+    const int count = epoll_pwait2(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
+                                   timeout == Duration::max() ? nullptr : &limit, nullptr);
+    if (count < 0 && errno != EINTR) throw_errno("cannot wait for events");
+    ready_ = std::max(count, 0);
+    if (ready_ < events_.size()) return ready_ > 0;
+    events_.resize(2 * events_.size());
+  }
+}
+
+void Poller::dispatch() {
+  for (const epoll_event& event : std::span(events_).first(std::exchange(ready_, 0))) {
+    const uint64_t tag = event.data.u64;
+    const Entry* entry = entries_[static_cast<uint32_t>(tag)];
+    if (entry != nullptr && entry->serial_ == tag >> 32) entry->callback_(event.events);
+  }
+}
+
+void Poller::wake() {
+  if (!woken_.exchange(true)) eventfd_write(bell_.get(), 1);
+}
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  checked(sched_getaffinity(0, sizeof cores, &cores), "cannot count the cores");
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace tenure::net

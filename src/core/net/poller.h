@@ -1,0 +1,70 @@
+// epoll, level-triggered, with entries that may be destroyed at any time: inside a callback, or between
+// wait() and dispatch().
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "core/base/system.h"
+#include "core/base/units.h"
+
+namespace tenure::net {
+
+class Poller {
+ public:
+  class Entry {
+   public:
+    using Callback = std::function<void(uint32_t events)>;
+
+    Entry(Poller& poller, int fd, uint32_t events, Callback callback);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    void want(uint32_t events);  // costs nothing if they are the same
+
+   private:
+    friend class Poller;
+    int control(int operation) const;
+
+    Poller& poller_;
+    const int fd_;
+    const uint32_t serial_;  // tells it from earlier entries for the same descriptor number
+    uint32_t events_;
+    const Callback callback_;
+  };
+
+  Poller();
+
+  // Touches nothing that entries do, so it needs no lock that guards them. Duration::max() is for ever.
+  // Returns whether anything is ready.
+  bool wait(Duration timeout);
+  // Runs the callbacks for the last wait, which saw every entry that was ready.
+  void dispatch();
+
+  // Readable while any entry is ready, for a thread that waits on several pollers.
+  int descriptor() const { return epoll_.get(); }
+
+  // Ends the current wait, or else the next. Both are safe from any thread.
+  void wake();
+  bool woken() const { return woken_.load(std::memory_order_relaxed); }
+
+ private:
+  const Fd epoll_;
+  const Fd bell_;
+  const pid_t owner_;
+  std::atomic<bool> woken_ = false;
+  std::vector<Entry*> entries_;  // by descriptor
+  uint32_t serials_ = 0;
+  std::vector<epoll_event> events_;
+  size_t ready_ = 0;
+  Entry bell_entry_;
+};
+
+// The cores that this process may run on.
+unsigned usable_cores();
+
+}  // namespace tenure::net

@@ -1,0 +1,48 @@
+// A device's service: what an operator needs from its machine that is not in its memory.
+//
+// Requests travel on a connection of Purpose::kService. They touch no block and no record, are not
+// logged, and no promise depends on them. The service forgets its notices and questions when it restarts.
+#pragma once
+
+#include <array>
+
+#include "core/protocol/wire.h"
+
+namespace tenure {
+
+// The header's op in every request. The payload is a ServiceRequest, and then what its call takes.
+inline constexpr Op kServiceOp = Op::kLoad;
+
+// Workers may make none of these calls.
+enum class ServiceCall : uint8_t {
+  kReport = 1,  // a manager: nothing -> JSON about the device, with the notices that it has
+  kNotice,      // a manager or an agent: what is wrong with it, or no text -> nothing
+  kReadLog,     // a manager: `offset`, `length` -> LogPiece, then those bytes of the log's file
+  // A manager, or the agent of `head`: `id`, `head`, `offset` -> the answer's length, then its next bytes.
+  // The first call opens the question. It is kNotReady until the head's agent has answered.
+  kAsk,
+  kQuestions,  // an agent: nothing -> the ids of the questions that await its answer
+  kAnswer,     // an agent: `id`, `offset`, the answer's `length`, then its next bytes -> nothing
+};
+
+struct ServiceRequest {
+  uint64_t id = 0;
+  uint64_t offset = 0;
+  uint64_t length = 0;
+  Head head{};
+  ServiceCall call{};
+  std::array<uint8_t, 5> zero{};
+};
+
+struct LogPiece {
+  uint64_t file = 0;  // differs once the log has been replaced
+  uint64_t file_bytes = 0;
+};
+
+static_assert(sizeof(ServiceRequest) == 32);
+
+inline constexpr uint64_t kServicePieceBytes = 256 << 10;  // the most that one call carries
+inline constexpr uint64_t kMaxNoticeBytes = 512;
+inline constexpr Duration kNoticeInterval = 500ms;
+
+}  // namespace tenure

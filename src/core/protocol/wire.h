@@ -1,0 +1,135 @@
+// What passes between a device and an authenticated client: the whole of the device's interface.
+//
+// A frame is a header and then `size` bytes. Requests are pipelined. Each gets one reply, in order.
+#pragma once
+
+#include <algorithm>
+#include <string_view>
+
+#include "core/base/bytes.h"
+#include "core/protocol/records.h"
+#include "core/protocol/word.h"
+
+namespace tenure {
+
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kMaxAccessBytes = 8 << 20;  // of one store, or of all the ranges of one load
+inline constexpr uint32_t kMaxFrameBytes = kMaxAccessBytes + 4096;
+inline constexpr uint32_t kMaxBatch = 4096;  // CASes, or ranges, in one request
+
+enum class Op : uint8_t {
+  kLoad = 1,   // Range[] -> their bytes, end to end. If any range is refused, all are
+  kStore,      // Range, then its bytes -> nothing. If any byte is refused, none lands
+  kCas,        // Cas[] -> Miss[]. Each stands alone, and they run in order. One malformed entry refuses all
+  kAttach,     // Attach -> the new Tenancy<Incarnation>
+  kFence,      // Fence -> nothing, once that incarnation is fenced, whether now or earlier
+  kOpenSlot,   // SlotCommand -> nothing
+  kFenceSlot,  // SlotCommand -> the slot's SlotRecord, once that epoch is fenced, whether now or earlier
+  kRing,       // Head -> nothing. Tells that head's agent to look at its offers and release requests
+  kExpire,     // never a request: the log's name for the CAS that ends an offer which nobody accepted in time
+  kWorkerName,  // never a request: the log's record of a worker's name
+  kWorkerLoss,  // never a request: the log's record of what a worker held when its host was fenced
+};
+
+enum class Status : uint8_t {
+  kOk,
+  kMismatch,    // what the request expected is not what stands
+  kNotOwner,    // a data access to a block that the caller does not hold
+  kFenced,      // the caller's incarnation or slot
+  kDenied,      // against the guard's rules
+  kBadRequest,  // malformed, misaligned or off the end
+  kQuota,
+  kNoMemory,  // the device's backing memory is used up
+  kUnswept,   // Attach or OpenSlot would reuse what still stands in the table
+  kBanned,
+  kNotReady,  // a new device that has no policy yet
+  kReplaced,  // a newer connection took this one's place
+  kBadKey,    // wrong or revoked
+  kBadVersion,
+  kWrongDevice,  // the credential is for memory that is gone
+  kBroken,       // never sent by a device: the connection failed, and the outcome is unknown
+  kRung,         // not a reply but an event, which may be lost. To an agent: kRing. To a manager: a fence
+  kHeadTaken,    // never sent by a device: an agent waits for a rival that has its head
+  kRemoved,      // never sent by a device: cluster.toml says that it has left the pool
+};
+
+std::string_view name_of(Op op);
+std::string_view name_of(Status status);     // "not-owner"
+std::string_view name_of(FenceCause cause);  // "silence"
+std::string_view explain(Status status);     // a clause for an error message, with the next step
+std::string_view explain(FenceCause cause);
+
+struct RequestHeader {
+  uint32_t size;
+  Op op;
+  std::array<uint8_t, 3> zero;
+};
+
+struct ReplyHeader {
+  uint32_t size;
+  Status status;
+  FenceCause cause;  // with kFenced
+  uint16_t zero;
+  DeviceTime now;
+};
+
+struct Range {
+  Address address;
+  uint64_t length;
+  Word expect;  // not 0: the range lies in one data block, and its word must be this one
+};
+
+struct Cas {
+  Address address;
+  uint64_t expect;
+  uint64_t desired;
+};
+
+// A kCas request that begins with this entry is a chain, and misses are numbered from the entry after it.
+// A chain stops at its first miss. Adjacent entries that pass table words between the same two owners fit the
+// receiver's quota together, or the first of them misses. An older device answers kBadRequest.
+inline constexpr Cas kChainMark{};
+
+inline bool is_chain(ByteView request) {
+  return request.size() >= sizeof(Cas) &&
+         std::ranges::equal(request.first(sizeof(Cas)), bytes_of(kChainMark));
+}
+inline ByteView entries_of(ByteView cas_request) {
+  return cas_request.subspan(is_chain(cas_request) ? sizeof(Cas) : 0);
+}
+
+// A CAS that changed nothing. The compare comes before the guard, so the repeat of a winner is kMismatch.
+struct Miss {
+  uint32_t index;
+  Status status;    // kMismatch, kDenied or kQuota
+  bool over_share;  // with kQuota: room is short, and it is the head's fair share that stands in the way
+  std::array<uint8_t, 2> zero;
+  uint64_t seen;
+};
+
+// By an agent, for its own head. A repeat of the nonce returns the tenancy that it began, while that is live.
+struct Attach {
+  Tenancy<Incarnation> expect;
+  uint64_t nonce;
+};
+
+// By a manager, or by an agent for its own head. For kSilence it is kMismatch unless the beat is still `beat`
+// and the head's grace is over.
+struct Fence {
+  Incarnation incarnation;
+  uint64_t beat;
+  Head head;
+  FenceCause cause;
+  std::array<uint8_t, 5> zero;
+};
+
+// By a live agent. OpenSlot begins `epoch`, which follows one that is fenced and swept; a repeat is kOk.
+struct SlotCommand {
+  Epoch epoch;
+  Slot slot;
+  std::array<uint8_t, 7> zero;
+};
+
+static_assert(sizeof(RequestHeader) == 8 && sizeof(ReplyHeader) == 16 && sizeof(Miss) == 16);
+
+}  // namespace tenure

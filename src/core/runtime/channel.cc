@@ -1,0 +1,205 @@
+#include "core/runtime/channel.h"
+
+#include <algorithm>
+
+namespace tenure {
+namespace {
+
+// Quiet is counted in ticks, not on the clock: a process that was itself paused must not blame the device.
+constexpr Duration kTick = 50ms;
+constexpr Duration kLongestBackoff = 100ms;
+// A failure before an idle spell says nothing about the device now.
+constexpr Duration kFailureMemory = 1s;
+
+Channel::Handler resolving(const Future<Reply>& future) {
+  return [set = future.setter()](const ReplyView& reply) {
+    set({reply.status, reply.cause, reply.now, copy_of(reply.payload)});
+  };
+}
+
+}  // namespace
+
+Channel::Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience)
+    : runtime_(runtime), endpoint_(std::move(endpoint)), credential_(credential), patience_(patience) {}
+
+void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
+  begin_request();
+  send_open_cases();
+  waiting_.push_back({std::move(handler)});
+  transmit(op, first, second);
+}
+
+void Channel::send_cases(std::span<const Cas> cases, Handler handler) {
+  if (cases.empty()) return send(Op::kCas, {}, {}, std::move(handler));
+  begin_request();
+  // CASes that fit in one request are not split, so that the device runs them together.
+  if (open_cases_.size() + cases.size() > kMaxBatch) send_open_cases();
+  for (uint32_t first = 0; first < cases.size(); first += kMaxBatch) {
+    const auto some = cases.subspan(first, std::min<size_t>(kMaxBatch, cases.size() - first));
+    if (first > 0) send_open_cases();
+    open_cases_.insert(open_cases_.end(), some.begin(), some.end());
+    waiting_.push_back({nullptr, first, static_cast<uint16_t>(some.size()), true});
+  }
+  waiting_.back().handler = std::move(handler);
+  if (!is_set()) set(runtime_, Runtime::kBeforeWaiting);
+}
+
+void Channel::begin_request() {
+  if (before_next_request_) std::exchange(before_next_request_, nullptr)();
+}
+
+void Channel::send_open_cases() {
+  if (open_cases_.empty()) return;
+  waiting_.back().shares = false;
+  transmit(Op::kCas, bytes_of_all(open_cases_), {});
+  open_cases_.clear();
+}
+
+void Channel::transmit(Op op, ByteView first, ByteView second) {
+  if (on_silence_) overdue_.expect();
+  ++requests_sent_;
+  if (state_ == State::kOpen) {
+    link_->send(op, first, second);
+  } else {
+    append(unsent_.emplace_back(op, copy_of(first)).second, second);
+  }
+  if (state_ == State::kIdle) {
+    state_ = State::kDialling;
+    if (runtime_.now() - failed_at_ > kFailureMemory) failures_ = 0;
+    const Duration backoff = std::min<Duration>(kLongestBackoff, 1ms * ((1 << std::min(failures_, 8U)) - 1));
+    dial_timer_ = runtime_.after(shut_ ? 0s : backoff, [this] { dial(); });
+  }
+  if (!std::exchange(watching_, true)) {
+    at_last_tick_ = progress();
+    watch_timer_ = runtime_.after(kTick, [this] { watch(); });
+  }
+}
+
+Future<Reply> Channel::call(Op op, ByteView first, ByteView second) {
+  Future<Reply> future(runtime_);
+  send(op, first, second, resolving(future));
+  return future;
+}
+
+Future<Reply> Channel::cas(std::span<const Cas> batch) {
+  Future<Reply> future(runtime_);
+  send_cases(batch, resolving(future));
+  return future;
+}
+
+Future<Reply> Channel::load(Address address, uint64_t length) {
+  return call(Op::kLoad, bytes_of(Range{address, length}));
+}
+
+Future<Reply> Channel::store(Address address, ByteView bytes) {
+  return call(Op::kStore, bytes_of(Range{address, bytes.size()}), bytes);
+}
+
+Future<Reply> Channel::cas(Address address, uint64_t expect, uint64_t desired) {
+  return cas(std::array{Cas{address, expect, desired}});
+}
+
+void Channel::shut(Status status, FenceCause cause) {
+  shut_.emplace(status, cause);
+  on_close(status, cause);
+}
+
+void Channel::dial() {
+  if (shut_) return on_close(shut_->first, shut_->second);
+  quiet_ = {};
+  link_ = runtime_.dial(endpoint_, credential_, *this);
+}
+
+void Channel::watch() {
+  const Progress before = std::exchange(at_last_tick_, progress());
+  const Progress& now = at_last_tick_;
+  // New requests fill the socket's buffer whether or not the device lives, so their bytes prove nothing.
+  const bool moved =
+      now.replies != before.replies || (now.link != before.link && now.requests == before.requests);
+  quiet_ = moved || !before.waiting || !link_ ? 0s : quiet_ + kTick;
+  if (quiet_ >= patience_ && !link_->looking_up()) on_close(Status::kBroken, FenceCause::kNone);
+  watching_ = !waiting_.empty() || moved;
+  if (watching_) watch_timer_ = runtime_.after(kTick, [this] { watch(); });
+  if (overdue() && seems_down()) on_silence_();
+}
+
+void Channel::on_open(const DeviceInfo& device) {
+  state_ = State::kOpen;
+  device_ = device;
+  failures_ = 0;
+  quiet_ = {};
+  ++links_opened_;
+  if (on_silence_) overdue_.hear();
+  for (const auto& [op, payload] : std::exchange(unsent_, {})) link_->send(op, payload, {});
+}
+
+void Channel::on_reply(const ReplyView& reply) {
+  if (reply.status == Status::kRung) {
+    at_last_tick_.link = progress().link;  // a ring does not show that requests get through
+    if (on_ring_) on_ring_();
+    return;
+  }
+  if (replies_ == requests_sent_ - abandoned_ || reply.status == Status::kReplaced) {
+    return on_close(Status::kBroken, FenceCause::kNone);
+  }
+  ++replies_;
+  quiet_ = {};
+  device_time_ = reply.now;
+  if (on_silence_) overdue_.hear();
+  if (waiting_.front().cases > 0) return share_out(reply);
+  next_awaited().handler(reply);
+}
+
+Channel::Awaited Channel::next_awaited() {
+  Awaited next = std::move(waiting_.front());
+  waiting_.pop_front();
+  if (waiting_.empty()) overdue_.stop();
+  return next;
+}
+
+// Gives each sender of a request's CASes its own misses, counted from its own first CAS.
+void Channel::share_out(const ReplyView& reply) {
+  const size_t all_misses = reply.payload.size() / sizeof(Miss);
+  size_t next_miss = 0;
+  uint32_t start = 0;
+  for (bool more = true; more;) {
+    const Awaited part = next_awaited();
+    for (; next_miss < all_misses; ++next_miss) {
+      Miss miss = read_as<Miss>(reply.payload, next_miss);
+      if (miss.index - start >= part.cases) break;
+      miss.index += part.first - start;
+      misses_.push_back(miss);
+    }
+    if (reply.status != Status::kOk) {
+      cases_outcome_ = {reply.status, reply.cause};
+      for (uint32_t index = 0; index < part.cases; ++index)
+        misses_.push_back({part.first + index, reply.status});
+    }
+    start += part.cases;
+    more = part.shares;
+    if (!part.handler) continue;
+    const auto [status, cause] = std::exchange(cases_outcome_, {});
+    const std::vector<Miss> misses = std::exchange(misses_, {});
+    part.handler({status, cause, reply.now, bytes_of_all(misses)});
+  }
+}
+
+void Channel::on_close(Status status, FenceCause cause) {
+  link_.reset();
+  dial_timer_ = {};
+  if (std::exchange(state_, State::kIdle) == State::kOpen && on_break_) on_break_();
+  quiet_ = {};
+  if (!waiting_.empty()) ++failures_;
+  failed_at_ = runtime_.now();
+  unsent_.clear();
+  open_cases_.clear();
+  misses_.clear();
+  cases_outcome_ = {};
+  abandoned_ = requests_sent_ - replies_;
+  for (const Awaited& part : std::exchange(waiting_, {})) {
+    if (part.handler) part.handler({status, cause, device_time_});
+  }
+  if (waiting_.empty()) overdue_.stop();
+}
+
+}  // namespace tenure

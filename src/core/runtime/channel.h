@@ -1,0 +1,150 @@
+// A standing connection to one device under one credential. It dials when there is something to send,
+// hangs up on a link that has gone quiet, and dials again for the next request.
+//
+// It never repeats a request. Each gets exactly one answer, in order; kBroken means that the outcome is
+// unknown.
+#pragma once
+
+#include <deque>
+
+#include "core/runtime/overdue.h"
+#include "core/runtime/task.h"
+
+namespace tenure {
+
+struct Reply {
+  Status status = Status::kBroken;
+  FenceCause cause = FenceCause::kNone;
+  DeviceTime now{};
+  Bytes payload;
+
+  bool ok() const { return status == Status::kOk; }
+};
+
+class Channel : private Link::Observer, private Runtime::Alarm {
+ public:
+  using Handler = std::function<void(const ReplyView&)>;
+
+  // `patience`: how long a request may wait with no byte moving before the link is taken for dead.
+  Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience = 1s);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  // `handler` runs later, never inside this call. It may send more, but must not destroy the channel.
+  // Destroying the channel drops the handlers that are still waiting, and their futures never resolve.
+  void send(Op op, ByteView first, ByteView second, Handler handler);
+
+  // The same for any number of CASes. They share a request with the CASes sent just before and after them,
+  // and take several requests if they are many. The handler hears of their own misses alone. If the device
+  // rejects a request, that is the status, and each CAS in it is a miss too.
+  void send_cases(std::span<const Cas> cases, Handler handler);
+  // `callback` runs once, just before the next request is queued, so that what it sends travels ahead of
+  // that.
+  void before_next_request(Runtime::Callback callback) { before_next_request_ = std::move(callback); }
+
+  Future<Reply> call(Op op, ByteView first, ByteView second = {});
+  Future<Reply> load(std::span<const Range> ranges) { return call(Op::kLoad, bytes_of_all(ranges)); }
+  Future<Reply> load(Address address, uint64_t length);
+  Future<Reply> store(Address address, ByteView bytes);
+  Future<Reply> cas(std::span<const Cas> batch);
+  Future<Reply> cas(Address address, uint64_t expect, uint64_t desired);
+
+  // Answers all that is waiting, and all later requests, with `status`. Not from inside a handler.
+  void shut(Status status, FenceCause cause);
+
+  // Later links use this key, which must be for the same tenancy. A link that is open stays open.
+  void rekey(const Credential& credential) { credential_ = credential.for_purpose(identity().purpose); }
+
+  void on_ring(Runtime::Callback callback) { on_ring_ = std::move(callback); }
+  // An open link has closed. No ring is heard until a request opens another.
+  void on_break(Runtime::Callback callback) { on_break_ = std::move(callback); }
+
+  // Runs from a timer when the channel becomes overdue(), and then every 50 ms while it seems_down().
+  void on_silence(Runtime::Callback callback) { on_silence_ = std::move(callback); }
+
+  Runtime& runtime() const { return runtime_; }
+  const Identity& identity() const { return credential_.identity; }
+  const DeviceInfo& device() const { return device_; }  // of the latest link that opened
+  uint64_t links_opened() const { return links_opened_; }
+  uint64_t requests_sent() const { return requests_sent_; }
+  DeviceTime device_time() const { return device_time_; }  // in the latest reply
+  // Whether the link is open, and has passed on all but fewer than `bytes`.
+  bool keeps_up(size_t bytes) const { return state_ == State::kOpen && link_->backlog() < bytes; }
+  // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
+  // link says little: the next may open at once.
+  bool seems_down(Duration limit = OverdueDetector::kMostWait) const {
+    return !waiting_.empty() && (failures_ > 1 || quiet_ >= limit);
+  }
+  // Whether a reply is much later than this device's usually are. It is known only if on_silence is set.
+  bool overdue() const { return overdue_.overdue(); }
+  Instant heard_at() const { return overdue_.heard_at(); }  // of the reply that is being handled, likewise
+
+ private:
+  void on_open(const DeviceInfo& device) override;
+  void on_reply(const ReplyView& reply) override;
+  void on_close(Status status, FenceCause cause) override;
+  void ring() override { send_open_cases(); }
+  // A sender's part of a request.
+  struct Awaited {
+    Handler handler;      // none if the sender's CASes go on in the next request
+    uint32_t first = 0;   // among the sender's CASes
+    uint16_t cases = 0;   // none if the request is not from send_cases
+    bool shares = false;  // the request goes on with the next sender's CASes
+  };
+
+  void begin_request();
+  void transmit(Op op, ByteView first, ByteView second);
+  void send_open_cases();
+  Awaited next_awaited();
+  void share_out(const ReplyView& reply);
+  void dial();
+  void watch();
+  struct Progress {
+    uint64_t requests = 0;
+    uint64_t replies = 0;
+    uint64_t link = 0;
+    bool waiting = false;
+  };
+  Progress progress() const {
+    return {requests_sent_, replies_, link_ ? link_->progress() : 0, !waiting_.empty()};
+  }
+
+  Runtime& runtime_;
+  const Endpoint endpoint_;
+  Credential credential_;
+  const Duration patience_;
+
+  enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
+  std::unique_ptr<Link> link_;
+  std::deque<Awaited, Recycling<Awaited>> waiting_;
+  std::vector<Cas> open_cases_;                    // a request that more CASes may still join
+  std::vector<Miss> misses_;                       // so far, of the sender at the front
+  std::pair<Status, FenceCause> cases_outcome_{};  // likewise
+  Runtime::Callback before_next_request_;
+  Runtime::Callback on_silence_;
+  OverdueDetector overdue_{runtime_, [this] { on_silence_(); }};
+  std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens
+  std::optional<std::pair<Status, FenceCause>> shut_;
+  Runtime::Callback on_ring_;
+  Runtime::Callback on_break_;
+  Runtime::Timer dial_timer_;
+  unsigned failures_ = 0;
+  Instant failed_at_;
+
+  Runtime::Timer watch_timer_;
+  bool watching_ = false;
+  Duration quiet_{};
+  Progress at_last_tick_;
+
+  DeviceInfo device_;
+  DeviceTime device_time_{};
+  uint64_t links_opened_ = 0;
+  uint64_t requests_sent_ = 0;
+  uint64_t replies_ = 0;
+  uint64_t abandoned_ = 0;  // requests whose link closed before their reply
+};
+
+// Whether a reply to CASes says that all of them won.
+inline bool won(const Reply& reply) { return reply.ok() && reply.payload.empty(); }
+
+}  // namespace tenure

@@ -1,0 +1,46 @@
+// Notices that a device is late with a reply, judged by how long its recent replies took.
+//
+// The alarm comes within milliseconds, and so may be false. Use it to choose among devices, never to decide
+// an answer.
+#pragma once
+
+#include "core/runtime/runtime.h"
+
+namespace tenure {
+
+class OverdueDetector final : private Runtime::Alarm {
+ public:
+  static constexpr Duration kLeastWait = 3ms;
+  static constexpr Duration kMostWait = 50ms;
+
+  // `on_overdue` runs from a timer.
+  OverdueDetector(Runtime& runtime, Runtime::Callback on_overdue)
+      : runtime_(runtime), on_overdue_(std::move(on_overdue)) {}
+
+  // A request is waiting for its reply. Further calls change nothing until `stop`.
+  void expect();
+  // The device has sent a reply.
+  void hear();
+  // No request is waiting any more.
+  void stop();
+
+  bool overdue() const { return state_ == State::kOverdue; }
+  Instant heard_at() const { return since_; }  // valid while a reply is being handled
+
+ private:
+  enum class State : uint8_t { kIdle, kWaiting, kLate, kOverdue };
+
+  void ring() override;
+  Instant due() const;
+
+  Runtime& runtime_;
+  const Runtime::Callback on_overdue_;
+  State state_ = State::kIdle;
+  Instant since_;  // when the wait for the next reply began
+  // The longest waits of this period and of the one before.
+  Duration longest_{};
+  Duration longest_before_{};
+  Instant period_ends_;
+};
+
+}  // namespace tenure

@@ -1,0 +1,124 @@
+// The seam between protocol logic and the world. Logic sees time, chance and devices only through a Runtime,
+// so the same code runs over sockets (core/net/loop.h) and in the deterministic simulator.
+//
+// A Runtime is one thread of control. It never calls back from inside a call made to it.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "core/base/recycler.h"
+#include "core/protocol/identity.h"
+#include "core/protocol/wire.h"
+
+namespace tenure {
+
+// A reply whose payload is valid only during the callback that gets it.
+struct ReplyView {
+  Status status = Status::kBroken;
+  FenceCause cause = FenceCause::kNone;
+  DeviceTime now{};
+  ByteView payload;
+};
+
+// One connection to a device. Destroying it closes it, and may be done from inside its observer's calls.
+class Link {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void on_open(const DeviceInfo& device) = 0;
+    virtual void on_reply(const ReplyView& reply) = 0;  // kRung too
+    // The last call: kBroken, or why the device refused the handshake.
+    virtual void on_close(Status status, FenceCause cause) = 0;
+  };
+
+  virtual ~Link() = default;
+  // Copies the request, whose payload is both parts, and sends it before the runtime next waits.
+  // REQUIRES: on_open has been called.
+  virtual void send(Op op, ByteView first, ByteView second) = 0;
+  // Rises whenever bytes move, so that a slow link can be told from a dead one.
+  virtual uint64_t progress() const = 0;
+  // Whether it waits for a name server, whose silence says nothing about the device.
+  virtual bool looking_up() const { return false; }
+  // Bytes of requests that it still keeps a copy of.
+  virtual size_t backlog() const { return 0; }
+};
+
+class Runtime {
+ public:
+  using Callback = std::function<void()>;
+
+  // An alarm for this time rings before the runtime next sends or waits.
+  static constexpr Instant kBeforeWaiting = Instant::min();
+
+  // A place in the runtime's one queue of deadlines, for an object to derive from. It allocates nothing.
+  // Alarms ring in the order of their times, and then of their setting. One that is set must not outlive the
+  // runtime.
+  class Alarm {
+   public:
+    Alarm() = default;
+    Alarm(const Alarm&) = delete;
+    Alarm& operator=(const Alarm&) = delete;
+    virtual ~Alarm() { unset(); }
+
+    void set(Runtime& runtime, Instant when);  // in place of any earlier time
+    void unset() {
+      if (is_set()) runtime_->remove(*this);
+    }
+    bool is_set() const { return runtime_ != nullptr; }
+
+   private:
+    friend class Runtime;
+    // The alarm is no longer set. This may set it again, or destroy it.
+    virtual void ring() = 0;
+
+    Runtime* runtime_ = nullptr;
+    size_t index_ = 0;
+  };
+
+  // Cancels its callback when destroyed or assigned to. It must not outlive the runtime.
+  class [[nodiscard]] Timer {
+    friend class Runtime;
+    std::unique_ptr<Alarm> alarm_;
+  };
+
+  virtual ~Runtime() = default;
+  virtual Instant now() const = 0;
+  virtual uint64_t random() = 0;
+  virtual std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                                     Link::Observer& observer) = 0;
+
+  Timer at(Instant when, Callback callback);
+  Timer after(Duration delay, Callback callback) { return at(now() + delay, std::move(callback)); }
+
+ protected:
+  std::optional<Instant> next_timer() const;
+  void run_due_timers() {
+    if (!queue_.empty()) run_timers_due_by(now());
+  }
+  void run_timers_due_by(Instant due);
+
+ private:
+  class CallbackAlarm;
+  struct Queued {
+    bool before(const Queued& other) const {
+      return when != other.when ? when < other.when : order < other.order;
+    }
+    Instant when;
+    uint64_t order = 0;
+    Alarm* alarm = nullptr;
+  };
+
+  void remove(Alarm& alarm);
+  void place(Queued entry, size_t gap);
+
+  std::vector<Queued> queue_;  // a binary heap
+  uint64_t alarms_set_ = 0;
+};
+
+}  // namespace tenure

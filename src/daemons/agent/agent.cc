@@ -1,0 +1,163 @@
+#include "daemons/agent/agent.h"
+
+#include "daemons/agent/device_agent.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kWorkerPoll = 100ms;
+constexpr Duration kStopPoll = 5ms;
+constexpr Duration kRejoining = 250ms;  // workers that lost their agent connect again every 20 ms
+constexpr Duration kQuickStop = 1s;
+
+uint64_t key_mark_of(const AgentOptions& options) {
+  const Key derived = slot_key(options.key, {.key_generation = options.key_generation});
+  return read_as<uint64_t>(bytes_of(derived)) | 1;
+}
+
+}  // namespace
+
+Agent::Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved)
+    : context_(new AgentContext{runtime, std::move(options), environment, std::move(saved)}) {
+  extend(std::exchange(context_->options.devices, {}), context_->options.hosts);
+  watch_task_ = watch_workers().in_background();
+  grant_task_ = send_grants().in_background();
+}
+
+Agent::~Agent() = default;
+
+const State& Agent::state() const { return context_->state; }
+
+std::vector<Status> Agent::standings() const {
+  std::vector<Status> standings;
+  for (const auto& device : devices_) {
+    const bool heard = device->keeper() != nullptr && device->keeper()->is_heard();
+    standings.push_back(!heard && device->obstacle() == Status::kOk ? Status::kBroken : device->obstacle());
+  }
+  return standings;
+}
+
+void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
+  context_->options.hosts = hosts;
+  while (devices_.size() < devices.size()) {
+    const size_t index = devices_.size();
+    devices_.push_back(
+        std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), devices[index]));
+  }
+  for (size_t index = 0; index < devices.size(); ++index) {
+    if (devices[index].removed) devices_[index]->give_up();
+  }
+  context_->grants_due.notify();
+}
+
+Agent::Admission Agent::join(AgentMember member, Library library) {
+  member.key_mark = key_mark_of(context_->options);
+  const auto known =
+      std::ranges::find(state().members, member.use, [](const auto& entry) { return entry.second.use; });
+  std::optional<Slot> slot;
+  bool lost_its_key = false;
+  if (known == state().members.end()) {
+    check_workers();
+    slot = vacant_slot();
+  } else {
+    slot = known->first;
+    lost_its_key = known->second.key_mark != 0 && known->second.key_mark != member.key_mark;
+  }
+  if (!slot) return Admission::kFull;
+
+  State next = state();
+  next.members[*slot] = member;
+  // That library takes a new key for a fence and forgets its claims, so they must really be fenced.
+  if (lost_its_key && library == Library::kFirstRelease) {
+    for (auto& [device, attachment] : next.attachments) attachment.seats.erase(*slot);
+  }
+  if (!context_->commit(std::move(next))) return Admission::kUnsaved;
+  members_changed();
+  joined_[member.use] = library;
+  sent_.erase(member.use);
+  context_->grants_due.notify();
+  return Admission::kJoined;
+}
+
+// A slot that is still being swept will do if there is no other. Its worker waits for the credentials.
+std::optional<Slot> Agent::vacant_slot() const {
+  std::optional<Slot> fallback;
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    if (state().members.contains(slot)) continue;
+    const auto clean = [slot](const auto& device) {
+      return !device->keeper() || device->keeper()->slots().is_clean(slot);
+    };
+    if (std::ranges::all_of(devices_, clean)) return slot;
+    if (!fallback) fallback = slot;
+  }
+  return fallback;
+}
+
+// A death needs no saving: a restarted agent would find it out again.
+void Agent::check_workers() {
+  const size_t died = std::erase_if(context_->state.members, [this](const auto& entry) {
+    const auto& [slot, member] = entry;
+    if (context_->environment.lives(member.use)) return false;
+    context_->environment.forget(member.use);
+    sent_.erase(member.use);
+    joined_.erase(member.use);
+    return true;
+  });
+  if (died != 0) members_changed();
+}
+
+void Agent::members_changed() {
+  for (const auto& device : devices_) {
+    if (device->keeper() != nullptr) device->keeper()->slots().members_changed();
+  }
+}
+
+Task<> Agent::watch_workers() {
+  for (;;) {
+    check_workers();
+    co_await sleep(context_->runtime, kWorkerPoll);
+  }
+}
+
+Task<> Agent::send_grants() {
+  co_await sleep(context_->runtime, 0s);  // never from inside the constructor
+  for (;;) {
+    co_await context_->grants_due.wait(1h);
+    const bool relieved = stopping_ && can_all_stand_in();
+    for (const auto& [slot, member] : state().members) {
+      Grant grant{context_->options.head, slot, context_->options.hosts, {}, relieved};
+      for (const auto& device : devices_) grant.devices.push_back(device->ticket(slot, member.use));
+      if (std::exchange(sent_[member.use], grant) != grant) context_->environment.grant(member.use, grant);
+    }
+  }
+}
+
+bool Agent::can_all_stand_in() const {
+  const auto is_current = [](const auto& entry) { return entry.second == Library::kCurrent; };
+  return std::ranges::count_if(joined_, is_current) == std::ssize(state().members);
+}
+
+// An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If no worker
+// would tell a device that is away, the agent serves on until it can, for at most the grace itself.
+Task<> Agent::stop() {
+  Runtime& runtime = context_->runtime;
+  const Instant began = runtime.now();
+  check_workers();
+  while (joined_.size() < state().members.size() && runtime.now() < began + kRejoining) {
+    co_await sleep(runtime, kStopPoll);
+  }
+  stopping_ = true;
+  while (!state().members.empty()) {
+    const bool relieved = can_all_stand_in();
+    const auto is_told = [relieved](const auto& device) {
+      if (device->keeper() != nullptr) return device->keeper()->seek_grace(relieved ? kGraceStep : kGrace);
+      return device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
+    };
+    const bool all_told = std::ranges::count_if(devices_, is_told) == std::ssize(devices_);
+    context_->grants_due.notify();
+    co_await sleep(runtime, kStopPoll);
+    if (all_told || runtime.now() >= began + (relieved ? kQuickStop : kGrace)) break;
+  }
+}
+
+}  // namespace tenure::agent

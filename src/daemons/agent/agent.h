@@ -1,0 +1,83 @@
+// A host's agent: it attaches to each device, beats, gives workers their slots and cleans up after them.
+// Destroying it is a crash, which is always safe.
+#pragma once
+
+#include "client/agent_link/stand_in.h"
+#include "control/pool/site.h"
+#include "core/protocol/grant.h"
+#include "core/runtime/task.h"
+#include "daemons/agent/state.h"
+
+namespace tenure::agent {
+
+struct AgentOptions {
+  Head head{};
+  uint32_t key_generation = 0;
+  Key key{};           // the head's
+  uint32_t hosts = 1;  // in the cluster's configuration
+  std::vector<control::Site> devices;
+};
+
+// The world outside an agent, besides the devices. No call may call back into the agent.
+class AgentEnvironment {
+ public:
+  virtual ~AgentEnvironment() = default;
+  // Returns whether the agent's next start will find this state.
+  virtual bool save(const State& state) = 0;
+  // Whether the worker's process exists, even if it is paused. Once false, false for good.
+  virtual bool lives(Use use) = 0;
+  // The worker is no longer a member.
+  virtual void forget(Use /*use*/) {}
+  // It may be dropped if the worker is not connected: join() sends it again.
+  virtual void grant(Use use, const Grant& grant) = 0;
+  // Every worker should look at that device's offers and release requests.
+  virtual void ring(DeviceIndex /*device*/) {}
+  virtual void report(const std::string& /*event*/) {}
+};
+
+class DeviceAgent;
+struct AgentContext;
+
+class Agent {
+ public:
+  // `saved`: the last state saved since this host booted.
+  Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved);
+  ~Agent();
+
+  enum class Admission : uint8_t { kJoined, kFull, kUnsaved };
+  // The first release's library neither stands in for a stopped agent nor keeps its claims under a new key.
+  enum class Library : uint8_t { kFirstRelease, kCurrent };
+  // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
+  Admission join(AgentMember member, Library library = Library::kCurrent);
+
+  // Frees the slots of dead workers. It runs every 100 ms by itself.
+  void check_workers();
+
+  // Takes on the devices that it does not have yet.
+  void extend(std::span<const control::Site> devices, uint32_t hosts);
+
+  // Before an orderly exit: if workers still run, sees to it that the host is not fenced for silence within
+  // kGrace. Either they stand in for the agent, or it asks every device for the whole of that time.
+  Task<> stop();
+
+  const State& state() const;
+  // By device: kOk if it is attached and its beats are answered, and otherwise why not.
+  std::vector<Status> standings() const;
+
+ private:
+  void members_changed();
+  bool can_all_stand_in() const;
+  Task<> watch_workers();
+  Task<> send_grants();
+  std::optional<Slot> vacant_slot() const;
+
+  std::unique_ptr<AgentContext> context_;
+  std::vector<std::unique_ptr<DeviceAgent>> devices_;
+  std::map<Use, Grant> sent_;
+  std::map<Use, Library> joined_;  // with this run of the agent
+  bool stopping_ = false;
+  Task<> watch_task_;
+  Task<> grant_task_;
+};
+
+}  // namespace tenure::agent

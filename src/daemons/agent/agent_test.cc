@@ -1,0 +1,266 @@
+#include "daemons/agent/agent.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "client/agent_link/messages.h"
+#include "control/pool/policy.h"
+#include "control/pool/testing.h"
+#include "daemons/agent/run_folder.h"
+
+namespace tenure::agent {
+namespace {
+
+struct Host : AgentEnvironment {
+  explicit Host(control::TestPool& on) : pool(on) { start(); }
+
+  bool save(const State& state) override {
+    if (!full) saved = state;
+    return !full;
+  }
+  bool lives(Use use) override { return living.contains(use); }
+  void grant(Use use, const Grant& grant) override { grants[use] = decode_grant(encode_grant(grant)); }
+
+  void start() { agent.emplace(pool, AgentOptions{.key = key, .devices = pool.sites}, *this, saved); }
+  Agent::Admission join(uint64_t use) {
+    living.insert(Use{use});
+    const Agent::Admission admission = agent->join({Use{use}, "worker"}, library);
+    pool.pass(20ms);
+    return admission;
+  }
+  const Ticket& ticket(uint64_t use, size_t device = 0) { return grants.at(Use{use}).devices.at(device); }
+  device::Client worker(uint64_t use) {
+    return pool.rigs[0].connect(ticket(use).credential.value().identity);
+  }
+
+  control::TestPool& pool;
+  State saved;
+  Key key{};
+  Agent::Library library = Agent::Library::kCurrent;
+  bool full = false;
+  std::set<Use> living;
+  std::map<Use, Grant> grants;
+  std::optional<Agent> agent;
+};
+
+class AgentTest : public testing::Test {
+ protected:
+  uint64_t incarnation() const { return raw(rig.record(0).tenancy.number()); }
+
+  control::TestPool pool;
+  device::Rig& rig = pool.add(1100);
+  Host host{pool};
+};
+
+TEST_F(AgentTest, ARestartGivesTheSameCredential) {
+  host.join(1);
+  const Ticket before = host.ticket(1);
+  host.grants.clear();
+  host.start();
+  host.join(1);
+  EXPECT_TRUE(before.credential);
+  EXPECT_EQ(host.ticket(1), before);
+}
+
+TEST_F(AgentTest, ACrashAtAnyStepCostsNoIncarnation) {
+  host.join(1);
+  for (int steps = 0; steps < 20; ++steps) {
+    const uint64_t before = incarnation();
+    host.saved.attachments.clear();  // a boot
+    host.start();
+    pool.pass(steps * control::TestPool::kRoundTrip + (steps > 5 ? 1ms : 0ms));
+    host.start();
+    host.join(1);
+    EXPECT_EQ(incarnation(), before + 1);
+    EXPECT_EQ(rig.claim(host.worker(1), steps), Status::kOk);
+    // Narrowed bits come round within this loop, and Attach rightly waits until they have been swept.
+    if (kIncarnationBits < 5) pool.pass(1s);
+  }
+}
+
+TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
+  host.join(1);
+  host.start();
+  pool.pass(5s);
+  const device::Client stopped = rig.connect(
+      {.device = host.worker(1).identity().device, .incarnation = Incarnation{1}, .role = Role::kAgent});
+  const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
+  ASSERT_EQ(stopped.send_store(grace, bytes_of(device::kStart + kGrace)).status(), Status::kOk);
+  pool.pass(1200ms);
+  EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
+}
+
+TEST_F(AgentTest, KeepsTheGraceThatItAskedFor) {
+  host.join(1);
+  pool.run(host.agent->stop());
+  pool.pass(3s);
+  EXPECT_NE(rig.record(0).grace_until, DeviceTime());
+}
+
+TEST_F(AgentTest, WorkersThatStandInGetAShortGraceAndRenewIt) {
+  host.join(1);
+  pool.run(host.agent->stop());
+  host.agent.reset();
+  const auto grace_left = [&] {
+    return rig.record(0).grace_until - device::kStart - pool.now().time_since_epoch();
+  };
+  EXPECT_LE(grace_left(), kGraceStep);
+  StandIn stand_in(pool);
+  stand_in.update(host.grants.at(Use{1}));
+  pool.pass(kGrace - 1s);
+  EXPECT_GT(grace_left(), 0s);
+  pool.pass(1s);
+  EXPECT_LE(grace_left(), 0s);
+}
+
+TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfAWorkerCannotStandIn) {
+  host.join(1);
+  host.library = Agent::Library::kFirstRelease;
+  host.join(2);
+  pool.down[0] = true;
+  const Runtime::Timer back = pool.after(10s, [this] { pool.down[0] = false; });
+  pool.run(host.agent->stop());
+  EXPECT_GE(rig.record(0).grace_until, device::kStart + 10s + kGrace);
+  EXPECT_FALSE(host.grants.at(Use{1}).agent_stops);
+}
+
+TEST_F(AgentTest, ANewKeyFencesOnlyAWorkerThatWouldTakeItForAFence) {
+  for (const uint64_t use : {1, 2}) {
+    host.join(use);
+    ASSERT_EQ(rig.claim(host.worker(use), use * 100, 100), Status::kOk);
+  }
+  host.key = Key{1};
+  host.start();
+  host.join(1);
+  host.library = Agent::Library::kFirstRelease;
+  host.join(2);
+  EXPECT_EQ(host.worker(1).identity().epoch, Epoch{1});
+  EXPECT_EQ(host.worker(2).identity().epoch, Epoch{2});
+  EXPECT_EQ(rig.record(0).owned, 100);
+}
+
+TEST_F(AgentTest, SweepsThoughItRebootsSoonerThanAnyWaitEnds) {
+  host.join(1);
+  ASSERT_EQ(rig.claim(host.worker(1), 0, 10), Status::kOk);
+  for (int boot = 0; boot < 2; ++boot) {
+    host.saved = {};
+    host.start();
+    pool.pass(50ms);
+  }
+  EXPECT_EQ(rig.header().free, 1100);
+}
+
+TEST_F(AgentTest, SweepsForAnotherHostThoughItRestartsSoonerThanAnyWaitEnds) {
+  const device::Client other = rig.worker(1);
+  ASSERT_EQ(rig.claim(other, 0, 10), Status::kOk);
+  rig.fence(other);
+  for (int run = 0; run < 16; ++run) {
+    host.start();
+    pool.pass(210ms);
+  }
+  EXPECT_EQ(rig.record(1).stale, 0);
+}
+
+TEST_F(AgentTest, UsesNothingThatItCouldNotSave) {
+  host.full = true;
+  EXPECT_EQ(host.join(1), Agent::Admission::kUnsaved);
+  EXPECT_EQ(incarnation(), 0);
+}
+
+TEST_F(AgentTest, ReopensSlotsAfterAFence) {
+  host.join(1);
+  rig.fence(host.worker(1));
+  pool.pass(kBeatInterval + 20ms);  // these devices do not ring
+  EXPECT_EQ(host.ticket(1).cause, FenceCause::kOperator);
+  EXPECT_EQ(host.worker(1).identity().incarnation, Incarnation{2});
+}
+
+TEST_F(AgentTest, ASlotPassesOnOnlyFencedAndEmpty) {
+  for (uint64_t use = 1; use <= kMaxSlots; ++use) ASSERT_EQ(host.join(use), Agent::Admission::kJoined);
+  const device::Client dead = host.worker(7);
+  ASSERT_EQ(rig.claim(dead, 0, 1000), Status::kOk);
+  ASSERT_EQ(rig.claim(host.worker(8), 1000), Status::kOk);
+  EXPECT_EQ(host.join(33), Agent::Admission::kFull);
+  host.living.erase(Use{7});
+  EXPECT_EQ(host.join(33), Agent::Admission::kJoined);
+  EXPECT_EQ(host.worker(33).identity().epoch, Epoch{2});
+  EXPECT_EQ(rig.header().free, 1099);
+  EXPECT_EQ(rig.claim(dead, 0), Status::kFenced);
+}
+
+TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
+  for (int steps = 0; steps < 20; ++steps) {
+    const uint64_t before = incarnation();
+    host.saved = {};
+    host.start();
+    pool.pass(steps * control::TestPool::kRoundTrip);
+    const Host rival(pool);
+    pool.pass(1s);
+    EXPECT_LE(incarnation(), before + 2);
+    EXPECT_NE(host.agent->standings(), rival.agent->standings());
+  }
+}
+
+TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
+  host.agent.reset();
+  ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
+  host.start();
+  pool.pass(490ms);
+  EXPECT_EQ(rig.record(0).stale, 10);
+  pool.pass(30ms);
+  EXPECT_EQ(rig.record(0).stale, 0);
+
+  const device::Client other = rig.worker(1);
+  ASSERT_EQ(rig.claim(other, 0, 10), Status::kOk);
+  rig.manager.now += pool.now().time_since_epoch();
+  rig.fence(other);
+  pool.pass(3s);
+  EXPECT_EQ(rig.record(1).stale, 10);
+  pool.pass(1300ms);
+  EXPECT_EQ(rig.record(1).stale, 0);
+}
+
+TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
+  host.agent.reset();
+  ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);
+  host.agent.emplace(pool, AgentOptions{.hosts = kMaxHeads, .devices = pool.sites}, host, host.saved);
+  const Address tended = control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended));
+  for (int word = 0; word < 8; ++word) {
+    const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();
+    ASSERT_EQ(rig.manager.send_store(tended, bytes_of(now)).status(), Status::kOk);
+    pool.pass(500ms);
+  }
+  EXPECT_EQ(rig.record(0).stale, 10);
+  pool.pass(6s);
+  EXPECT_EQ(rig.record(0).stale, 0);
+}
+
+TEST_F(AgentTest, ADeviceThatIsAwayHoldsUpNoOther) {
+  pool.add(512);
+  pool.down[0] = true;
+  host.agent->extend(pool.sites, 1);
+  host.join(1);
+  EXPECT_FALSE(host.ticket(1, 0).credential);
+  EXPECT_EQ(host.ticket(1, 1).credential.value().identity.device_index, DeviceIndex{1});
+}
+
+TEST(RunFolder, ReadsTheSampleOnlyForItsOwnBootAndHead) {
+  const std::string sample = read_file(TENURE_FORMATS "/agent-state.json");
+  const std::string boot = "0b1f6c1e-5d0a-4a57-9d53-2f0f3c6f7a11";
+  const State state = parse_state(sample, Head{3}, boot);
+  EXPECT_EQ(state.members.at(Slot{0}).name, "prefill");
+  EXPECT_EQ(state.attachments.at(DeviceIndex{0}).seats.at(Slot{0}),
+            (SlotUse{Use{11400714819323198485U}, Epoch{2}}));
+  EXPECT_EQ(Json::parse(format_state(state, Head{3}, boot)), Json::parse(sample));
+  EXPECT_EQ(parse_state(sample, Head{4}, boot), State());
+  EXPECT_EQ(parse_state(sample, Head{3}, "another"), State());
+  EXPECT_EQ(parse_state(sample.substr(0, 100), Head{3}, boot), State());
+
+  Json newer = Json::parse(sample);
+  newer["version"] = 2;
+  EXPECT_THROW(parse_state(newer.dump(), Head{3}, boot), std::runtime_error);
+}
+
+}  // namespace
+}  // namespace tenure::agent

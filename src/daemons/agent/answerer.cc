@@ -1,0 +1,40 @@
+#include "daemons/agent/answerer.h"
+
+namespace tenure::agent {
+namespace {
+
+// Offers ring too, and a stream of them must not become a stream of requests.
+constexpr Duration kRestAfterNothing = 100ms;
+
+}  // namespace
+
+void Answerer::look(DeviceIndex device) {
+  Task<>& task = tasks_[device];
+  if (!task.running() && raw(device) < links_.size()) task = answer_all(device).in_background();
+}
+
+Task<> Answerer::answer_all(DeviceIndex device) {
+  const ServiceRequest request{.call = ServiceCall::kQuestions};
+  const Reply ids = co_await links_.call(device, request);
+  if (!ids.ok() || ids.payload.empty()) {
+    co_await sleep(links_.runtime(), kRestAfterNothing);
+    co_return;
+  }
+  Task<Json> asking = holdings_();
+  const Json holdings = co_await asking;
+  const std::string answer = dump(holdings);
+  for (size_t index = 0; index < ids.payload.size() / sizeof(uint64_t); ++index) {
+    co_await send(device, read_as<uint64_t>(ids.payload, index), bytes_of_all(answer));
+  }
+}
+
+Task<> Answerer::send(DeviceIndex device, uint64_t id, ByteView answer) {
+  for (uint64_t offset = 0; offset < answer.size(); offset += kServicePieceBytes) {
+    const ServiceRequest request{id, offset, answer.size(), {}, ServiceCall::kAnswer};
+    const ByteView piece = answer.subspan(offset, std::min(kServicePieceBytes, answer.size() - offset));
+    const Reply reply = co_await links_.call(device, request, piece);
+    if (!reply.ok()) co_return;
+  }
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,29 @@
+// Answers the leak check's questions, which wait for this host at a device. See device/server/questions.h.
+#pragma once
+
+#include <map>
+
+#include "client/agent_link/messages.h"
+#include "control/pool/service_links.h"
+
+namespace tenure::agent {
+
+class Answerer {
+ public:
+  // `holdings` asks the host's workers what they hold.
+  Answerer(control::ServiceLinks& links, std::function<Task<Json>()> holdings)
+      : links_(links), holdings_(std::move(holdings)) {}
+
+  // The device has rung, so it may have questions. A ring that this misses is repeated.
+  void look(DeviceIndex device);
+
+ private:
+  Task<> answer_all(DeviceIndex device);
+  Task<> send(DeviceIndex device, uint64_t id, ByteView answer);
+
+  control::ServiceLinks& links_;
+  const std::function<Task<Json>()> holdings_;
+  std::map<DeviceIndex, Task<>> tasks_;
+};
+
+}  // namespace tenure::agent

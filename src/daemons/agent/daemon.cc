@@ -1,0 +1,239 @@
+#include "daemons/agent/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/pool/config_watch.h"
+#include "core/net/socket.h"
+#include "core/protocol/records.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kAnswerLimit = 2s;
+constexpr Duration kRestoreInterval = 250ms;
+
+// Cuts between characters.
+std::string fit(std::string text, size_t bytes) {
+  if (text.size() <= bytes) return text;
+  while (bytes > 0 && (text[bytes] & 0xC0) == 0x80) --bytes;
+  text.resize(bytes);
+  return text;
+}
+
+// The peer then sees a hang-up, and so does its watch here. A worker connects again and is told everything.
+void hang_up(const Fd& socket) { shutdown(socket.get(), SHUT_RDWR); }
+
+void refuse(const Fd& socket, const std::string& why, bool lasting) {
+  post(socket, "refused", {{"why", why}, {"lasting", lasting}});
+  hang_up(socket);
+}
+
+Fd listen_at(const std::filesystem::path& path) {
+  std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
+  return net::listen_unix(path, 0660);
+}
+
+}  // namespace
+
+Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& config)
+    : loop_(loop),
+      head_(options.head),
+      places_{.dir = config.dir, .runtime = config.runtime},
+      socket_(config.host(head_).socket),
+      folder_(config.host(head_).run, head_),
+      listener_(listen_at(socket_)),
+      services_(
+          loop,
+          {{.key_generation = options.key_generation, .head = head_, .role = Role::kAgent}, options.key},
+          options.devices),
+      agent_(loop, std::move(options), *this, folder_.load()),
+      answerer_(services_, [this] { return ask_workers("holdings"); }),
+      notices_(services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); }) {
+  listen();
+  restore_files();
+}
+
+void Daemon::extend(const cluster::Config& config) {
+  services_.extend(control::sites_of(config));
+  agent_.extend(control::sites_of(config), config.hosts.size());
+}
+
+std::string Daemon::problem() const {
+  if (std::error_code unreadable; !is_socket(socket_, unreadable)) {
+    return fmt::format("no worker can join, because {} was removed; read the agent's output",
+                       socket_.string());
+  }
+  return folder_.problem(agent_.state());
+}
+
+// A logout can empty /dev/shm under a running agent.
+void Daemon::restore_files() {
+  restore_timer_ = loop_.after(kRestoreInterval, [this] { restore_files(); });
+  try {
+    if (!folder_.is_gone() && exists(socket_)) return;
+    cluster::make_runtime_folder(places_);
+    if (folder_.is_gone()) folder_.restore(agent_.state());
+    if (!exists(socket_)) {
+      Fd listener = listen_at(socket_);
+      listening_.reset();
+      listener_ = std::move(listener);
+      listen();
+    }
+    spdlog::warn("its socket or run folder was removed, and has been made again");
+    restore_failed_ = false;
+  } catch (const std::runtime_error& error) {
+    if (!std::exchange(restore_failed_, true)) spdlog::error("{}; trying again", error.what());
+  }
+}
+
+bool Daemon::save(const State& state) {
+  try {
+    folder_.save(state);
+    return true;
+  } catch (const std::system_error& error) {
+    save_error_ = error.what();
+    spdlog::error("{}", save_error_);
+    return false;
+  }
+}
+
+void Daemon::report(const std::string& event) { spdlog::info("{}", event); }
+
+Daemon::Peer* Daemon::peer_of(Use use) {
+  const auto found = std::find_if(peers_.rbegin(), peers_.rend(),
+                                  [use](const Peer& peer) { return peer.joined && peer.use == use; });
+  return found == peers_.rend() ? nullptr : &*found;
+}
+
+void Daemon::grant(Use use, const Grant& grant) {
+  const Peer* peer = peer_of(use);
+  if (peer != nullptr && !post(peer->socket, "grant", encode_grant(grant))) hang_up(peer->socket);
+}
+
+void Daemon::ring(DeviceIndex device) {
+  answerer_.look(device);
+  for (const Peer& peer : peers_) {
+    if (peer.joined) post(peer.socket, "ring", {{"device", device}});
+  }
+}
+
+void Daemon::listen() {
+  listening_ = loop_.watch(listener_.get(), [this] { accept(); });
+}
+
+void Daemon::accept() {
+  try {
+    Fd socket = net::accept_from(listener_);
+    if (!socket) return;
+    const auto peer = peers_.insert(peers_.end(), Peer{std::move(socket)});
+    peer->watch = loop_.watch(peer->socket.get(), [this, peer] { receive(peer); });
+  } catch (const std::system_error& error) {
+    spdlog::error("{}", error.what());
+    listen_again_ = loop_.after(1s, [this] { listen(); });
+    listening_.reset();
+  }
+}
+
+void Daemon::receive(std::list<Peer>::iterator peer) {
+  std::optional<Letter> letter = collect(peer->socket);
+  if (!letter) return;
+  if (letter->type.empty()) {
+    drop_unused_lock(*peer);
+    peers_.erase(peer);
+    return agent_.check_workers();
+  }
+  try {
+    handle(*peer, *letter);
+  } catch (const Json::exception& error) {
+    refuse(peer->socket, fmt::format("the agent cannot understand that message: {}", error.what()), true);
+  } catch (const std::system_error& error) {
+    refuse(peer->socket, fmt::format("the agent {}", error.what()), false);
+  }
+}
+
+void Daemon::handle(Peer& peer, Letter& letter) {
+  Json& fields = letter.fields;
+  if (letter.version > kMessageVersion) {
+    refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
+  } else if (letter.type == "join" && !peer.joined) {
+    join(peer,
+         {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
+          fit(fields.at("version"), sizeof(SlotLabel::version))},
+         fields.value("stands_in", false) ? Agent::Library::kCurrent : Agent::Library::kFirstRelease);
+  } else if (letter.type == "answer") {
+    if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
+      question.mapped()(std::move(fields.at("answer")));
+    }
+  } else if (letter.type == "query" && !peer.query.running()) {
+    peer.query = answer(peer, fields.at("topic")).in_background();
+  }
+}
+
+// A worker becomes a member only once it holds its lock, so from then on a free lock means that it is gone.
+void Daemon::join(Peer& peer, const AgentMember& member, Agent::Library library) {
+  if (!folder_.is_locked(member.use)) {
+    drop_unused_lock(peer);
+    peer.use = Use{loop_.random() | 1};
+    if (!post(peer.socket, "lock", {{"use", peer.use}}, folder_.make_lock(peer.use))) hang_up(peer.socket);
+    return;
+  }
+  if (peer.use != member.use) drop_unused_lock(peer);
+  peer.use = member.use;
+  const Agent::Admission admission = agent_.join(member, library);
+  peer.joined = admission == Agent::Admission::kJoined;
+  if (admission == Agent::Admission::kFull) {
+    refuse(peer.socket,
+           fmt::format("head {} already has {} workers, the most that a host can have; close one first",
+                       raw(head_), kMaxSlots),
+           true);
+  } else if (admission == Agent::Admission::kUnsaved) {
+    refuse(peer.socket, "the agent " + save_error_, false);
+  }
+}
+
+void Daemon::drop_unused_lock(const Peer& peer) {
+  const auto is_peer = [&peer](const auto& entry) { return entry.second.use == peer.use; };
+  if (std::ranges::none_of(agent_.state().members, is_peer)) folder_.remove_lock(peer.use);
+}
+
+Task<Json> Daemon::ask_workers(std::string topic) {
+  const uint64_t id = ++questions_asked_;
+  const Json silence(Json::value_t::discarded);
+  Json workers = Json::array();
+  std::vector<Future<Json>> answers;
+  for (const auto& [slot, member] : agent_.state().members) {
+    workers.push_back({{"slot", slot}, {"name", member.name}, {"version", member.version}});
+    answers.push_back(Future<Json>(loop_).or_after(kAnswerLimit, silence));
+    Peer* peer = peer_of(member.use);
+    if (peer != nullptr && post(peer->socket, "ask", {{"id", id}, {"topic", topic}})) {
+      peer->questions.emplace(id, answers.back().setter());
+    }
+  }
+  for (size_t index = 0; index < answers.size(); ++index) {
+    Json answer = co_await answers[index];
+    if (!answer.is_discarded()) workers[index]["answer"] = std::move(answer);
+  }
+  Json all = {{"head", head_}, {"workers", std::move(workers)}};
+  co_return all;
+}
+
+Task<> Daemon::answer(Peer& peer, std::string topic) {
+  Json answers = co_await ask_workers(std::move(topic));
+  post(peer.socket, "answers", std::move(answers));
+}
+
+void run_daemon(const cluster::Config& config, Head head, const Companion& companion) {
+  net::block_stop_signals();
+  cluster::make_runtime_folder(config);
+  const cluster::HeadKey key = config.head_key(head);
+  const auto hosts = static_cast<uint32_t>(config.hosts.size());
+  net::Loop loop;
+  Daemon daemon(loop, {head, key.generation, key.key, hosts, control::sites_of(config)}, config);
+  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) { daemon.extend(now); });
+  const std::shared_ptr<void> beside = companion(loop, daemon);
+  spdlog::info("the agent of head {}, version {}, is running", raw(head), TENURE_VERSION);
+  loop.run_until_stopped();
+  loop.run(daemon.agent().stop());
+}
+
+}  // namespace tenure::agent

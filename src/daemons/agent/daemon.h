@@ -1,0 +1,84 @@
+// `tenure agent`: an Agent with a real run folder, socket, clock and network.
+#pragma once
+
+#include <list>
+
+#include "client/agent_link/messages.h"
+#include "core/net/loop.h"
+#include "daemons/agent/agent.h"
+#include "daemons/agent/answerer.h"
+#include "daemons/agent/run_folder.h"
+
+namespace tenure::agent {
+
+class Daemon : private AgentEnvironment {
+ public:
+  Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& config);
+
+  Agent& agent() { return agent_; }
+  const Agent& agent() const { return agent_; }
+
+  // Takes on the devices and hosts that it does not have yet.
+  void extend(const cluster::Config& config);
+
+  // Why workers cannot join or are at risk, and the next step. Empty if all is well.
+  std::string problem() const;
+
+  // Asks every worker, and waits up to 2 s for them:
+  // {"head", "workers": [{"slot", "name", "version", "answer"}]}, with no "answer" from one that was silent.
+  Task<Json> ask_workers(std::string topic);
+
+ private:
+  struct Peer {
+    Fd socket;
+    std::unique_ptr<net::Loop::Watch> watch;
+    Use use{};
+    bool joined = false;
+    std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
+    Task<> query;                                             // its own
+  };
+
+  bool save(const State& state) override;
+  bool lives(Use use) override { return folder_.is_locked(use); }
+  void forget(Use use) override { folder_.remove_lock(use); }
+  void grant(Use use, const Grant& grant) override;
+  void ring(DeviceIndex device) override;
+  void report(const std::string& event) override;
+
+  void restore_files();
+  void listen();
+  void accept();
+  void receive(std::list<Peer>::iterator peer);
+  void handle(Peer& peer, Letter& letter);
+  void join(Peer& peer, const AgentMember& member, Agent::Library library);
+  void drop_unused_lock(const Peer& peer);
+  Task<> answer(Peer& peer, std::string topic);
+  Peer* peer_of(Use use);
+
+  net::Loop& loop_;
+  const Head head_;
+  const cluster::Config places_;  // only `dir` and `runtime`
+  const std::filesystem::path socket_;
+  RunFolder folder_;
+  Fd listener_;
+  std::unique_ptr<net::Loop::Watch> listening_;
+  Runtime::Timer listen_again_;
+  std::string save_error_;  // the latest
+  uint64_t questions_asked_ = 0;
+  control::ServiceLinks services_;
+  Agent agent_;
+  std::list<Peer> peers_;
+  Answerer answerer_;
+  control::NoticeSender notices_;
+  Runtime::Timer restore_timer_;
+  bool restore_failed_ = false;
+};
+
+// Starts what runs beside the agent, for as long as the result lives. Workers link this component, and must
+// not come to link an HTTP server through it.
+using Companion = std::function<std::shared_ptr<void>(net::Loop&, const Daemon&)>;
+
+// Returns on SIGTERM or SIGINT.
+void run_daemon(const cluster::Config& config, Head head, const Companion& companion);
+
+}  // namespace tenure::agent

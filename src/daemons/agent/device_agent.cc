@@ -1,0 +1,159 @@
+#include "daemons/agent/device_agent.h"
+
+#include <fmt/core.h>
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kFirstRetry = 1ms;
+constexpr Duration kLongestRetry = 100ms;
+constexpr Duration kPatience = 2s;
+constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
+
+// The two words are not read together, but only this agent's own Attach can have written its nonce.
+bool is_ours(const HeadRecord& record, const Attachment& attachment) {
+  return record.tenancy == Tenancy(attachment.incarnation, Standing::kLive) &&
+         record.nonce == attachment.nonce;
+}
+
+// Its Attach won, or two have won since it looked, which takes a rival that it must not fight.
+bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
+  return record.nonce == attachment.nonce || record.tenancy.number() > attachment.incarnation;
+}
+
+}  // namespace
+
+DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site)
+    : context_(context), index_(index), site_(std::move(site)), layout_(site_.blocks) {
+  context_.state.attachments.try_emplace(index_);
+  task_ = run().in_background();
+}
+
+Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
+  return {{.device = device,
+           .incarnation = incarnation,
+           .key_generation = context_.options.key_generation,
+           .head = context_.options.head,
+           .role = Role::kAgent,
+           .purpose = Purpose::kWatch,
+           .device_index = index_},
+          context_.options.key};
+}
+
+void DeviceAgent::give_up() {
+  task_ = {};
+  keeper_.reset();
+  obstacle_ = Status::kRemoved;
+}
+
+Ticket DeviceAgent::ticket(Slot slot, Use use) const {
+  if (obstacle_ == Status::kRemoved)
+    return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
+  Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
+  if (!keeper_) return ticket;
+  const std::optional<Epoch> epoch = keeper_->slots().epoch_of(slot, use);
+  if (!epoch) {
+    ticket.obstacle = keeper_->slots().obstacle();
+    return ticket;
+  }
+  Identity worker = keeper_->identity();
+  worker.role = Role::kWorker;
+  worker.slot = slot;
+  worker.epoch = *epoch;
+  worker.purpose = {};
+  ticket.credential = {worker, slot_key(context_.options.key, worker)};
+  return ticket;
+}
+
+Task<> DeviceAgent::run() {
+  for (;;) {
+    const uint64_t earlier_nonce = context_.state.attachments.at(index_).nonce;
+    const Look look = co_await attach();
+    const Incarnation incarnation = look.record.tenancy.number();
+    report(fmt::format("attached as incarnation {}", raw(incarnation)));
+    set_obstacle(Status::kOk);
+    keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, credential(look.device, incarnation),
+                                                  look.record, look.record.nonce == earlier_nonce);
+    const Reply last = co_await keeper_->beat();
+    keeper_.reset();
+    cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost : last.cause;
+    // A device with other keys has fenced nobody. The incarnation resumes once both have the same.
+    if (last.status != Status::kBadKey || cause_ != FenceCause::kNone) {
+      report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
+    }
+    context_.grants_due.notify();
+  }
+}
+
+Task<DeviceAgent::Look> DeviceAgent::attach() {
+  Channel channel(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
+    const Look look = co_await try_to_attach(channel);
+    if (look.status == Status::kOk) co_return look;
+    if (look.status == Status::kMismatch) {
+      pause = kFirstRetry;
+    } else {
+      // Only a rival keeps an agent fenced, and claiming again would not help its workers.
+      set_obstacle(look.status == Status::kFenced ? Status::kHeadTaken : look.status);
+    }
+    co_await sleep(context_.runtime, pause);
+  }
+}
+
+// kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
+Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
+  const uint64_t head = raw(context_.options.head);
+  const std::array<Range, 3> ranges{{{layout_.header.start + offsetof(ControlHeader, admitting), 8},
+                                     {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
+                                     {layout_.heads.at(head), sizeof(HeadRecord)}}};
+  const Reply reply = co_await channel.load(ranges);
+  if (!reply.ok()) co_return Look{reply.status};
+  const Look look{Status::kOk, channel.device().id, read_as<HeadRecord>(ByteView(reply.payload).subspan(16))};
+
+  State next = context_.state;
+  Attachment& attachment = next.attachments.at(index_);
+  const bool ours = is_ours(look.record, attachment);
+  if (ours) attachment.device = look.device;
+  attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
+  if (!context_.commit(next)) co_return Look{kUnsaved};
+  if (ours) co_return look;
+
+  if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
+    cause_ = attachment.device != look.device ? FenceCause::kDeviceLost
+                                              : static_cast<FenceCause>(look.record.cause);
+  }
+  // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
+  if (read_as<uint64_t>(reply.payload, 0) == 0) co_return Look{Status::kNotReady};
+  if (read_as<Setting>(reply.payload, 1).value() != 0) co_return Look{Status::kBanned};
+  if (attachment.served && look.record.tenancy.is_live()) co_return Look{Status::kFenced};
+
+  const std::optional<Attach> request = prepare(look);
+  if (!request) co_return Look{kUnsaved};
+  if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);
+  const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
+  co_return Look{answer.ok() ? Status::kMismatch : answer.status};
+}
+
+// An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce.
+std::optional<Attach> DeviceAgent::prepare(const Look& look) {
+  State next = context_.state;
+  Attachment& attachment = next.attachments.at(index_);
+  const Incarnation incarnation = look.record.tenancy.number() + 1;
+  if (attachment.device != look.device || attachment.incarnation != incarnation) {
+    attachment = {look.device, incarnation, context_.runtime.random() | 1, attachment.served};
+  }
+  const Attach request{look.record.tenancy, attachment.nonce};
+  return context_.commit(std::move(next)) ? std::optional(request) : std::nullopt;
+}
+
+void DeviceAgent::set_obstacle(Status obstacle) {
+  if (std::exchange(obstacle_, obstacle) == obstacle) return;
+  context_.grants_due.notify();
+  if (obstacle != Status::kOk) report(fmt::format("cannot attach: {}", explain(obstacle)));
+}
+
+void DeviceAgent::report(const std::string& event) const {
+  context_.environment.report(fmt::format("device {}: {}", raw(index_), event));
+}
+
+}  // namespace tenure::agent

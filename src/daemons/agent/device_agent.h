@@ -1,0 +1,45 @@
+// An agent's standing on one device, which waits for no other device: it attaches, keeps that
+// incarnation until it is fenced, and attaches again.
+#pragma once
+
+#include "daemons/agent/incarnation_keeper.h"
+
+namespace tenure::agent {
+
+class DeviceAgent {
+ public:
+  DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site);
+
+  // The device has left the pool.
+  void give_up();
+
+  Ticket ticket(Slot slot, Use use) const;
+  IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
+  Status obstacle() const { return obstacle_; }
+
+ private:
+  struct Look {
+    Status status = Status::kBroken;
+    DeviceId device{};
+    HeadRecord record{};
+  };
+
+  Task<> run();
+  Task<Look> attach();
+  Task<Look> try_to_attach(Channel& channel);
+  std::optional<Attach> prepare(const Look& look);
+  void set_obstacle(Status obstacle);
+  void report(const std::string& event) const;
+  Credential credential(DeviceId device, Incarnation incarnation) const;
+
+  AgentContext& context_;
+  const DeviceIndex index_;
+  const control::Site site_;
+  const Layout layout_;
+  Status obstacle_ = Status::kOk;
+  FenceCause cause_ = FenceCause::kNone;
+  std::unique_ptr<IncarnationKeeper> keeper_;
+  Task<> task_;
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,94 @@
+#include "daemons/agent/incarnation_keeper.h"
+
+#include "daemons/agent/sweep_up.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kBeatPatience = 200ms;
+constexpr Duration kPatience = 2s;
+constexpr Duration kGraceLook = 1s;
+
+bool ends_incarnation(Status status) {
+  return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
+}
+
+}  // namespace
+
+IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site& site,
+                                     const Credential& credential, const HeadRecord& record, bool resumed)
+    : context_(context),
+      layout_(site.blocks),
+      record_(layout_.heads.at(raw(context.options.head))),
+      beat_(record.beat),
+      owes_grace_(record.grace_until != DeviceTime()),
+      rung_(context.runtime),
+      beats_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kBeatPatience),
+      commands_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kWatch), kPatience),
+      bulk_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
+      slots_(context, layout_, commands_, bulk_),
+      offers_(bulk_, layout_) {
+  beats_.on_ring([this] {
+    rung_.notify();
+    context_.environment.ring(identity().device_index);
+  });
+  duties_.push_back(sweep_up(context, layout_, bulk_, control::needs_sweep(record)).in_background());
+  duties_.push_back(offers_.run(context.options.head).in_background());
+  if (resumed) duties_.push_back(look_for_late_grace().in_background());
+}
+
+Task<Reply> IncarnationKeeper::beat() {
+  for (;;) {
+    const Instant next = context_.runtime.now() + context_.until_tick(kBeatInterval);
+    ++beat_;
+    Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
+    if (reply.ok() && owes_grace_) {
+      reply = co_await store_grace(DeviceTime());
+      if (reply.ok()) owes_grace_ = false;
+    }
+    if (ends_incarnation(reply.status)) co_return reply;
+    if (reply.ok()) heard_ = context_.runtime.now();
+    if (!reply.ok()) beat_patiently();
+    if (last_word_) co_return *last_word_;
+    co_await rung_.wait(std::max<Duration>(0s, next - context_.runtime.now()));
+  }
+}
+
+// A link that is merely slow never gets through a handshake within the beats' patience.
+void IncarnationKeeper::beat_patiently() {
+  ++beat_;  // a value stored twice could, by arriving late, look like no change
+  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
+    if (reply.status == Status::kOk) heard_ = context_.runtime.now();
+    if (ends_incarnation(reply.status)) last_word_ = Reply{reply.status, reply.cause};
+  });
+}
+
+Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
+  return beats_.store(grace_address(), bytes_of(until));
+}
+
+// The last run's request may arrive after this one has begun, and would put off a fence if the host died.
+Task<> IncarnationKeeper::look_for_late_grace() {
+  for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
+    co_await sleep(context_.runtime, context_.until_tick(kGraceLook));
+    const Reply reply = co_await bulk_.load(grace_address(), sizeof(DeviceTime));
+    if (reply.ok() && read_as<DeviceTime>(reply.payload) != DeviceTime() && grace_length_ == 0s)
+      owes_grace_ = true;
+  }
+}
+
+bool IncarnationKeeper::seek_grace(Duration length) {
+  if (std::exchange(grace_length_, length) != length) grace_ = ask_for_grace().in_background();
+  return !grace_.running();
+}
+
+Task<> IncarnationKeeper::ask_for_grace() {
+  owes_grace_ = false;
+  for (;;) {
+    Reply reply = co_await beats_.load(record_, sizeof(uint64_t));  // for the device's time
+    if (reply.ok()) reply = co_await store_grace(reply.now + grace_length_);
+    if (reply.status != Status::kBroken) co_return;
+  }
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,53 @@
+// An agent's work on one device for as long as one incarnation lasts.
+#pragma once
+
+#include "control/offers/offer_cleaner.h"
+#include "daemons/agent/slots.h"
+
+namespace tenure::agent {
+
+class IncarnationKeeper {
+ public:
+  // `record`: the head's, showing the incarnation of `credential` as live. `resumed`: an earlier run of
+  // the agent began it.
+  IncarnationKeeper(AgentContext& context, const control::Site& site, const Credential& credential,
+                    const HeadRecord& record, bool resumed);
+
+  // Beats until the device says that the incarnation is over, and returns that reply.
+  Task<Reply> beat();
+  // Asks for that much grace, unless it has already. Returns whether the device has answered.
+  bool seek_grace(Duration length);
+
+  // Whether the device has answered a beat in the last few seconds.
+  bool is_heard() const { return context_.runtime.now() - heard_ < 3s; }
+
+  const Identity& identity() const { return beats_.identity(); }
+  Slots& slots() { return slots_; }
+
+ private:
+  Range beat_range() const { return {record_ + offsetof(HeadRecord, beat), sizeof beat_}; }
+  Address grace_address() const { return record_ + offsetof(HeadRecord, grace_until); }
+  void beat_patiently();
+  Task<> look_for_late_grace();
+  Task<> ask_for_grace();
+  Future<Reply> store_grace(DeviceTime until);
+
+  AgentContext& context_;
+  const Layout layout_;
+  const Address record_;
+  uint64_t beat_;
+  Instant heard_ = context_.runtime.now();
+  bool owes_grace_;  // the last run of this agent asked for grace, which this one must give up
+  std::optional<Reply> last_word_;
+  Signal rung_;    // a fence rings too, and the next beat finds it
+  Channel beats_;  // nothing else, so that nothing delays them
+  Channel commands_;
+  Channel bulk_;
+  Slots slots_;
+  offers::OfferCleaner offers_;
+  Duration grace_length_{};  // 0 until the agent stops
+  Task<> grace_;
+  std::vector<Task<>> duties_;  // last, so that they end first
+};
+
+}  // namespace tenure::agent

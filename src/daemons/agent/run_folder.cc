@@ -1,0 +1,216 @@
+#include "daemons/agent/run_folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "client/agent_link/messages.h"
+#include "core/config/config.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr int kStateVersion = 1;
+constexpr std::string_view kStateFile = "state.json";
+constexpr std::string_view kLockPrefix = "worker-";
+
+template <typename Unit>
+Unit below(const Json& number, uint64_t limit) {
+  if (number.get<uint64_t>() >= limit) {
+    throw std::runtime_error(fmt::format("{} is out of range", dump(number)));
+  }
+  return number;
+}
+
+State state_of(const Json& file) {
+  State state;
+  for (const Json& worker : file.at("workers")) {
+    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {
+        worker.at("use"), worker.at("name"), worker.at("version"), worker.value("key_mark", uint64_t{})};
+  }
+  for (const Json& device : file.at("devices")) {
+    Attachment& attachment = state.attachments[below<DeviceIndex>(device.at("index"), kMaxDevices)];
+    attachment = {device.at("id"), device.at("incarnation"), device.at("nonce"), device.at("served")};
+    for (const Json& seat : device.at("seats")) {
+      attachment.seats[below<Slot>(seat.at("slot"), kMaxSlots)] = {seat.at("use"), seat.at("epoch")};
+    }
+  }
+  return state;
+}
+
+bool is_unlinked(const Fd& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 && status.st_nlink == 0;
+}
+
+Fd lock_folder(const std::filesystem::path& folder) {
+  std::filesystem::create_directories(folder);
+  Fd lock = open_file(folder / cluster::kAgentLockFile, O_RDWR | O_CREAT);
+  if (!lock_within(1s, lock, LOCK_EX, folder)) {
+    throw std::runtime_error(fmt::format("another agent is running in {}; stop it first", folder.string()));
+  }
+  return lock;
+}
+
+}  // namespace
+
+std::string format_state(const State& state, Head head, std::string_view boot) {
+  Json workers = Json::array();
+  for (const auto& [slot, member] : state.members) {
+    workers.push_back(
+        {{"slot", slot}, {"use", member.use}, {"name", member.name}, {"version", member.version}});
+    if (member.key_mark != 0) workers.back()["key_mark"] = member.key_mark;
+  }
+  Json devices = Json::array();
+  for (const auto& [index, attachment] : state.attachments) {
+    Json seats = Json::array();
+    for (const auto& [slot, seat] : attachment.seats) {
+      seats.push_back({{"slot", slot}, {"use", seat.use}, {"epoch", seat.epoch}});
+    }
+    devices.push_back({{"index", index},
+                       {"id", attachment.device},
+                       {"incarnation", attachment.incarnation},
+                       {"nonce", attachment.nonce},
+                       {"served", attachment.served},
+                       {"seats", std::move(seats)}});
+  }
+  return dump({{"version", kStateVersion},
+               {"boot", boot},
+               {"head", head},
+               {"workers", workers},
+               {"devices", devices}});
+}
+
+State parse_state(std::string_view text, Head head, std::string_view boot) {
+  // Saves are atomic, so only a power loss can leave a torn file, and a boot has followed that.
+  const Json file = Json::parse(text, nullptr, false);
+  try {
+    if (file.is_discarded() || file.at("boot") != boot || file.at("head") != raw(head)) return {};
+    if (file.at("version") != kStateVersion) {
+      throw std::runtime_error(fmt::format("it is of version {}, and this program reads version {}",
+                                           dump(file.at("version")), kStateVersion));
+    }
+    return state_of(file);
+  } catch (const Json::exception& error) {
+    throw std::runtime_error(error.what());
+  }
+}
+
+RunFolder::RunFolder(std::filesystem::path folder, Head head)
+    : folder_(std::move(folder)),
+      head_(head),
+      boot_(boot_id().substr(0, 36)),
+      own_lock_(lock_folder(folder_)) {}
+
+State RunFolder::load() {
+  const std::filesystem::path file = folder_ / kStateFile;
+  State state;
+  try {
+    if (std::filesystem::exists(file)) state = parse_state(read_file(file), head_, boot_);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("cannot resume from {}: {}. Remove it, and the agent goes by its workers' files",
+                    file.string(), error.what()));
+  }
+  std::set<Use> strangers;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(folder_)) {
+    const std::string name = path.filename();
+    if (!name.starts_with(kLockPrefix)) continue;
+    const Use use{std::strtoull(name.c_str() + kLockPrefix.size(), nullptr, 16)};
+    if (path != lock_path(use)) continue;
+    locks_[use].file = open_file(path, O_RDWR);
+    strangers.insert(use);
+    if (is_locked(use)) state.merge(read_part(use));
+  }
+  for (const auto& [slot, member] : state.members) strangers.erase(member.use);
+  for (const Use use : strangers) remove_lock(use);
+  return state;
+}
+
+// The worker can write to the file too, so whatever is not its own part counts for nothing.
+State RunFolder::read_part(Use use) const {
+  try {
+    const State part = parse_state(read_file(lock_path(use)), head_, boot_);
+    const bool own = part.members.size() == 1 && part.members.begin()->second.use == use;
+    return own ? part : State();
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
+// No fsync: the state need only outlive this process, and a wait for the disk would hold up the beats.
+void RunFolder::save(const State& state) {
+  const std::filesystem::path draft = folder_ / "state.new";
+  write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), format_state(state, head_, boot_), draft);
+  std::filesystem::rename(draft, folder_ / kStateFile);
+  for (const auto& [slot, member] : state.members) {
+    const auto lock = locks_.find(member.use);
+    State part = state.part_of(slot);
+    if (lock == locks_.end() || lock->second.part == part) continue;
+    const Fd& file = lock->second.file;
+    checked(ftruncate(file.get(), 0), "cannot empty a worker's file");
+    checked(lseek(file.get(), 0, SEEK_SET), "cannot rewind a worker's file");
+    write_all(file, format_state(part, head_, boot_), lock_path(member.use));
+    lock->second.part = std::move(part);
+  }
+}
+
+bool RunFolder::is_gone() const { return is_unlinked(own_lock_); }
+
+void RunFolder::restore(const State& state) {
+  own_lock_ = lock_folder(folder_);
+  save(state);
+}
+
+std::string RunFolder::problem(const State& state) const {
+  // A join writes the worker's file and a new copy of the state.
+  constexpr uint64_t kNeeded = 4;
+  const std::string folder = folder_.string();
+  if (is_gone())
+    return fmt::format("no worker can join, because {} was removed; read the agent's output", folder);
+  if (struct statvfs room{};
+      fstatvfs(own_lock_.get(), &room) == 0 &&
+      ((room.f_blocks != 0 && room.f_bavail < kNeeded) || (room.f_files != 0 && room.f_favail < kNeeded))) {
+    return fmt::format("no worker can join, because the file system of {} is full; make room there", folder);
+  }
+  const auto exposed = std::ranges::count_if(state.members, [this](const auto& entry) {
+    const auto lock = locks_.find(entry.second.use);
+    return lock != locks_.end() && is_unlinked(lock->second.file);
+  });
+  if (exposed == 0) return "";
+  return fmt::format(
+      "the file of each of {} workers was removed from {}, so a restart of the agent would cost them their "
+      "claims; restart those workers before the agent",
+      exposed, folder);
+}
+
+std::filesystem::path RunFolder::lock_path(Use use) const {
+  return folder_ / fmt::format("{}{:016x}", kLockPrefix, raw(use));
+}
+
+const Fd& RunFolder::make_lock(Use use) {
+  Fd file = open_file(lock_path(use), O_RDWR | O_CREAT | O_EXCL);
+  return locks_[use].file = std::move(file);
+}
+
+// F_OFD_GETLK sees a POSIX lock whoever holds it, in whatever PID namespace.
+bool RunFolder::is_locked(Use use) const {
+  const auto file = locks_.find(use);
+  if (file == locks_.end()) return false;
+  struct flock probe {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET
+  };
+  checked(fcntl(file->second.file.get(), F_OFD_GETLK, &probe), "cannot test a worker's lock");
+  return probe.l_type != F_UNLCK;
+}
+
+void RunFolder::remove_lock(Use use) {
+  if (locks_.erase(use) != 0) unlink(lock_path(use).c_str());
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,53 @@
+// An agent's run folder: its saved state, and a file for each worker to lock. docs/formats/agent.md has both.
+#pragma once
+
+#include "core/base/system.h"
+#include "daemons/agent/state.h"
+
+namespace tenure::agent {
+
+// `boot` tells one boot from another, in case the folder outlives one. Parsing gives an empty state for
+// another boot or head, and throws std::runtime_error for what it cannot read.
+std::string format_state(const State& state, Head head, std::string_view boot);
+State parse_state(std::string_view text, Head head, std::string_view boot);
+
+class RunFolder {
+ public:
+  // Makes it if need be, and locks it. Throws if another agent has it.
+  RunFolder(std::filesystem::path folder, Head head);
+
+  // The saved state, caught up with the files of living workers. Removes the files of all but members.
+  State load();
+  void save(const State& state);  // throws std::system_error
+
+  // Whether the folder has been removed, as a logout can do to /dev/shm.
+  bool is_gone() const;
+  // Makes it again, with `state`. The workers' files cannot be put back, since their locks are on the old
+  // ones.
+  void restore(const State& state);
+  // What keeps workers from joining, or from outliving a restart of the agent. Empty if nothing does.
+  std::string problem(const State& state) const;
+
+  // The file that the worker must lock to show that it lives.
+  const Fd& make_lock(Use use);
+  bool is_locked(Use use) const;
+  void remove_lock(Use use);
+
+ private:
+  struct WorkerFile {
+    Fd file;
+    State part;  // as last written there
+  };
+
+  std::filesystem::path lock_path(Use use) const;
+  State read_part(Use use) const;
+
+  const std::filesystem::path folder_;
+  const Head head_;
+  const std::string boot_;
+  Fd own_lock_;
+  // Kept open, so that neither a shortage of descriptors nor `rm` looks like a death.
+  std::map<Use, WorkerFile> locks_;
+};
+
+}  // namespace tenure::agent

@@ -1,0 +1,117 @@
+#include "daemons/agent/slots.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kRetry = 20ms;
+constexpr Duration kIdle = 5s;  // an OpenSlot that was given up for lost may still arrive
+
+SlotLabel label_of(const AgentMember& member) {
+  SlotLabel label{};
+  member.name.copy(label.name.data(), label.name.size());
+  member.version.copy(label.version.data(), label.version.size());
+  return label;
+}
+
+}  // namespace
+
+Slots::Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk)
+    : context_(context),
+      layout_(layout),
+      commands_(commands),
+      bulk_(bulk),
+      head_(commands.identity().head),
+      device_(commands.identity().device_index),
+      due_(context.runtime),
+      sweep_due_(context.runtime),
+      reconciler_(reconcile_for_ever().in_background()),
+      sweeper_(sweep_for_ever().in_background()) {}
+
+std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {
+  const Tenancy<Epoch> tenancy = records_[raw(slot)].tenancy;
+  const auto& seats = context_.state.attachments.at(device_).seats;
+  const auto seat = seats.find(slot);
+  if (!tenancy.is_live() || seat == seats.end() || seat->second != SlotUse{use, tenancy.number()}) return {};
+  return tenancy.number();
+}
+
+bool Slots::is_clean(Slot slot) const {
+  return !records_[raw(slot)].tenancy.in_use() && records_[raw(slot)].owned == 0 && !sweeping_[raw(slot)];
+}
+
+std::bitset<kMaxSlots> Slots::unswept() const {
+  std::bitset<kMaxSlots> slots;
+  for (size_t slot = 0; slot < kMaxSlots; ++slot) {
+    slots[slot] = !records_[slot].tenancy.in_use() && records_[slot].owned != 0;
+  }
+  return slots;
+}
+
+Task<> Slots::reconcile_for_ever() {
+  for (;;) {
+    const Status status = co_await reconcile();
+    if (std::exchange(obstacle_, status) != status) context_.grants_due.notify();
+    co_await due_.wait(status == Status::kOk ? kIdle : status == Status::kBroken ? kRetry : 5 * kRetry);
+  }
+}
+
+// The slots to open. Whom each epoch is for is saved first, so that a restarted agent can tell.
+std::vector<Slot> Slots::seat_newcomers() {
+  State next = context_.state;
+  std::vector<Slot> opening;
+  for (const auto& [slot, member] : next.members) {
+    if (!is_clean(slot)) continue;
+    next.attachments.at(device_).seats[slot] = {member.use, records_[raw(slot)].tenancy.number() + 1};
+    opening.push_back(slot);
+  }
+  if (!context_.commit(std::move(next))) opening.clear();
+  return opening;
+}
+
+Task<Status> Slots::reconcile() {
+  const Reply read =
+      co_await commands_.load(layout_.slots.at(Layout::slot_index(head_, Slot{})), sizeof records_);
+  if (!read.ok()) co_return read.status;
+  records_ = read_as<decltype(records_)>(read.payload);
+  context_.grants_due.notify();
+  if ((unswept() & ~sweeping_).any()) sweep_due_.notify();
+
+  std::vector<Future<Reply>> sent;
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    const auto member = context_.state.members.find(slot);
+    const bool wanted = member != context_.state.members.end() && epoch_of(slot, member->second.use);
+    if (!records_[raw(slot)].tenancy.in_use() || wanted) continue;
+    sent.push_back(
+        commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{records_[raw(slot)].tenancy.number(), slot})));
+  }
+  for (const Slot slot : seat_newcomers()) {
+    const SlotLabel label = label_of(context_.state.members.at(slot));
+    const SlotCommand open{context_.state.attachments.at(device_).seats.at(slot).epoch, slot};
+    sent.push_back(commands_.store(layout_.labels.at(Layout::slot_index(head_, slot)), bytes_of(label)));
+    sent.push_back(commands_.call(Op::kOpenSlot, bytes_of(open)));
+  }
+  for (Future<Reply>& future : sent) {
+    const Reply reply = co_await future;
+    if (!reply.ok()) co_return reply.status;
+  }
+  if (!sent.empty()) due_.notify();
+  co_return Status::kOk;
+}
+
+Task<> Slots::sweep_for_ever() {
+  for (;;) {
+    co_await sweep_due_.wait(1h);
+    sweeping_ = unswept();
+    if (sweeping_.none()) continue;
+    const control::Swept swept =
+        co_await control::sweep_slots(bulk_, layout_, sweeping_, control::random_start(context_.runtime));
+    if (swept.status != Status::kOk) co_await sleep(context_.runtime, kRetry);
+    for (size_t slot = 0; slot < kMaxSlots; ++slot) {
+      if (sweeping_[slot] && swept.status == Status::kOk) records_[slot].owned = 0;
+    }
+    sweeping_.reset();
+    due_.notify();
+  }
+}
+
+}  // namespace tenure::agent

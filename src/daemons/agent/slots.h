@@ -1,0 +1,45 @@
+// Keeps one incarnation's slots on one device in step with the host's living workers.
+//
+// It remembers nothing but the saved seats: each step reads the slot records and sends what they lack, so a
+// lost reply or a restart needs no handling of its own.
+#pragma once
+
+#include "control/pool/sweep.h"
+#include "daemons/agent/context.h"
+
+namespace tenure::agent {
+
+class Slots {
+ public:
+  Slots(AgentContext& context, const Layout& layout, Channel& commands, Channel& bulk);
+
+  void members_changed() { due_.notify(); }
+  // The epoch that is open for this worker, if one is.
+  std::optional<Epoch> epoch_of(Slot slot, Use use) const;
+  // Whether the slot could be opened at once.
+  bool is_clean(Slot slot) const;
+  Status obstacle() const { return obstacle_; }
+
+ private:
+  Task<> reconcile_for_ever();
+  Task<Status> reconcile();
+  Task<> sweep_for_ever();
+  std::bitset<kMaxSlots> unswept() const;
+  std::vector<Slot> seat_newcomers();
+
+  AgentContext& context_;
+  const Layout& layout_;
+  Channel& commands_;
+  Channel& bulk_;
+  const Head head_;
+  const DeviceIndex device_;
+  std::array<SlotRecord, kMaxSlots> records_{};
+  std::bitset<kMaxSlots> sweeping_;  // not reopened meanwhile: a new worker's words would look the same
+  Status obstacle_ = Status::kOk;
+  Signal due_;
+  Signal sweep_due_;
+  Task<> reconciler_;
+  Task<> sweeper_;
+};
+
+}  // namespace tenure::agent

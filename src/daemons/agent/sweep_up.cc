@@ -1,0 +1,113 @@
+// Every wait here is measured from what the head records say, never from the agent's own start. An agent may
+// live for less than any wait, and so may all that follow it.
+#include "daemons/agent/sweep_up.h"
+
+#include <fmt/core.h>
+
+#include "control/pool/policy.h"
+
+namespace tenure::agent {
+namespace {
+
+constexpr Duration kLook = 250ms;  // two of these pass before a new incarnation clears its predecessor
+constexpr Duration kOverdue = 3s;
+constexpr Duration kTendedLook = 2s;  // nothing that is fenced meanwhile can be overdue by the next
+constexpr int kQuickLooks = 6;  // a new incarnation's, which outlast the word of a manager that has just died
+constexpr uint64_t kMostSweepers = 8;
+
+// Whether at this rate, others will be done within 2 s. If all agents joined in, they would only slow it
+// down.
+bool in_hand(BlockCount earlier, BlockCount now) {
+  return earlier > now && now != 0 && (earlier - now) * (2s / kLook) >= now;
+}
+
+// Whether some head's blocks have waited long enough: the agent's own for `own_wait`, or another's for
+// kOverdue. Each fence overwrites the time of the last, so a head with two that are unswept is overdue.
+bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
+  for (size_t head = 0; head < heads.records.size(); ++head) {
+    const HeadRecord& record = heads.records[head];
+    if (!control::needs_sweep(record)) continue;
+    if (record.swept + 1 < record.tenancy.fenced_through()) return true;
+    if (heads.now - record.fenced_at >= (head == raw(own) ? own_wait : kOverdue)) return true;
+  }
+  return false;
+}
+
+// Draws lots among the agents that may be about to sweep as well: hundreds would fill the device's link, and
+// silence heartbeats. With no manager the dead stay live, so an `earlier` look tells better who is there.
+bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Heads* earlier, Head own) {
+  const bool succeeds = control::needs_sweep(heads.of(own));
+  uint64_t rivals = 0;
+  for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+    const HeadRecord& record = heads.records[raw(head)];
+    const bool lives = earlier != nullptr ? record.beat != earlier->of(head).beat : record.tenancy.is_live();
+    rivals += lives && (!succeeds || control::needs_sweep(record)) ? 1 : 0;
+  }
+  return rivals <= kMostSweepers || runtime.random() % rivals < kMostSweepers;
+}
+
+// Reading every head record is 128 KiB at 1,024 heads. A manager's word for it is 8 bytes.
+Task<bool> is_tended(Channel& bulk, const Layout& layout) {
+  const Reply reply = co_await bulk.load(
+      control::ManagersBoard::at(layout, offsetof(control::ManagersBoard, tended)), sizeof(DeviceTime));
+  co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < 1s;
+}
+
+// Returns whether nothing is left of what `heads` shows.
+Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bulk,
+                 const control::Heads& heads) {
+  const control::Swept swept =
+      co_await control::sweep_heads(bulk, layout, heads, control::random_start(context.runtime));
+  if (swept.freed != 0) {
+    context.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
+                                           raw(bulk.identity().device_index), swept.freed));
+  }
+  co_return heads.ok() && swept.status == Status::kOk;
+}
+
+// Does at once what the agent's earlier runs left overdue, since this one may not live for two looks either.
+Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk) {
+  const bool tended = co_await is_tended(bulk, layout);
+  if (tended) co_return;
+  const control::Heads heads = co_await control::read_heads(bulk, layout);
+  const Head own = context.options.head;
+  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context.runtime, heads, nullptr, own)) {
+    co_await sweep(context, layout, bulk, heads);
+  }
+}
+
+}  // namespace
+
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool succeeds) {
+  Runtime& runtime = context.runtime;
+  const Head own = context.options.head;
+  co_await catch_up(context, layout, bulk);
+  Duration pause = succeeds ? kLook : context.until_tick(context.scan_interval());
+  uint64_t count = 0;
+  int quick_looks = succeeds ? kQuickLooks : 0;
+  for (;;) {
+    co_await sleep(runtime, pause);
+    // In a small cluster, one that has reason to hurry can afford to see for itself.
+    bool tended = false;
+    if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
+    if (tended) {
+      pause = quick_looks > 0 && --quick_looks > 0
+                  ? kLook
+                  : context.until_tick(std::max(kTendedLook, context.scan_interval()));
+      continue;
+    }
+    const control::Heads first = co_await control::read_heads(bulk, layout, count);
+    count = std::max<uint64_t>(count, first.records.size());
+    pause = context.until_tick(context.scan_interval());
+    if (!is_our_turn(first, own, 0s)) continue;
+
+    co_await sleep(runtime, kLook);
+    const control::Heads second = co_await control::read_heads(bulk, layout, count);
+    if (!wins_lot(runtime, second, &first, own)) continue;
+    bool done = false;
+    if (!in_hand(first.stale(), second.stale())) done = co_await sweep(context, layout, bulk, second);
+    if (!done) pause = kLook;
+  }
+}
+
+}  // namespace tenure::agent

@@ -1,0 +1,12 @@
+// An agent's part in freeing the blocks of fenced hosts. It has work only when the managers do not do it.
+#pragma once
+
+#include "control/pool/sweep.h"
+#include "daemons/agent/context.h"
+
+namespace tenure::agent {
+
+// Runs for ever. `succeeds`: the head has earlier incarnations that have not been swept.
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool succeeds);
+
+}  // namespace tenure::agent

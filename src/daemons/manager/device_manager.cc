@@ -1,0 +1,130 @@
+#include "daemons/manager/device_manager.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "control/offers/defragmenter.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr Duration kTendedInterval = 500ms;
+// Agents are called in when no block has been freed for this long, or a fence is this old.
+constexpr Duration kStuckAfter = 2s;
+constexpr Duration kHelpAfter = 5s;
+constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
+
+}  // namespace
+
+DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due,
+                             control::Start sweep_start)
+    : runtime_(port.reader.runtime()),
+      port_(port),
+      environment_(environment),
+      policy_due_(policy_due),
+      sweep_start_(sweep_start),
+      polls_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch)),
+      chores_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kBulk)),
+      offers_(chores_, port.layout),
+      sweep_due_(runtime_),
+      link_broke_(runtime_) {
+  polls_.on_ring([this] { sweep_due_.notify(); });
+  polls_.on_break([this] { link_broke_.notify(); });
+  duties_.push_back(watch().in_background());
+  duties_.push_back(sweep().in_background());
+  duties_.push_back(offers_.run(std::nullopt).in_background());
+  duties_.push_back(offers::defragment(chores_, port.layout).in_background());
+}
+
+Task<> DeviceManager::watch() {
+  uint64_t link = 0;
+  for (;;) {
+    control::Heads poll = co_await control::read_heads(polls_, port_.layout, latest_.records.size());
+    link_broke_.clear();  // or an old break would cut short the interval between two polls that count
+    const bool reconnected = std::exchange(link, polls_.links_opened()) != polls_.links_opened();
+    if (reconnected || !poll.ok()) silence_.start_over();
+    take_in(std::move(poll), reconnected);
+    if (!latest_.ok()) {
+      co_await sleep(runtime_, kRedial);
+      continue;
+    }
+
+    const bool suspected = silence_.suspects_network();
+    const std::vector<Fence> fences = silence_.observe(latest_);
+    if (silence_.suspects_network() && !suspected) {
+      report("most hosts fell silent together; suspecting the network");
+    }
+    for (const Fence& fence : fences) {
+      report(fmt::format("fencing head {}, incarnation {}, for silence", raw(fence.head),
+                         raw(fence.incarnation)));
+    }
+    if (!fences.empty()) {
+      co_await port_.fence(latest_.id, fences);
+      sweep_due_.notify();
+    }
+    // A device that restarts may have cut a sweep short, and cannot ring until the link is back.
+    const bool broke = co_await link_broke_.wait(kPollInterval);
+    if (broke) co_await sleep(runtime_, kRedial);
+  }
+}
+
+void DeviceManager::take_in(control::Heads poll, bool reconnected) {
+  if (poll.status != latest_.status) report(poll.ok() ? "connected" : std::string(explain(poll.status)));
+  const control::ManagersBoard before = control::ManagersBoard::of(latest_.header);
+  const BlockCount stale_before = latest_.stale();
+  latest_ = std::move(poll);
+  if (!latest_.ok()) return;
+  const control::ManagersBoard board = control::ManagersBoard::of(latest_.header);
+  if (reconnected || latest_.header.admitting == 0 || board.asked != before.asked ||
+      board.asked > board.saved) {
+    policy_due_.notify();
+  }
+  const bool work = std::ranges::any_of(latest_.records, control::needs_sweep);
+  if (work) sweep_due_.notify();
+  if (!work || latest_.stale() < stale_before) gained_at_ = latest_.now;
+  if (latest_.now - board.tended >= kTendedInterval && is_coping()) {
+    std::ignore =
+        polls_.store(control::ManagersBoard::at(port_.layout, offsetof(control::ManagersBoard, tended)),
+                     bytes_of(latest_.now));
+  }
+}
+
+bool DeviceManager::is_coping() const {
+  const auto overdue = [this](const HeadRecord& record) {
+    return control::needs_sweep(record) && latest_.now - record.fenced_at >= kHelpAfter;
+  };
+  return latest_.now - gained_at_ < kStuckAfter && std::ranges::none_of(latest_.records, overdue);
+}
+
+// Hosts that fail together are fenced over several polls. A pass looks only for those that it began with, so
+// it starts over when the work has grown by a quarter. Whatever a pass leaves, the next poll finds.
+Task<> DeviceManager::sweep() {
+  Task<> pass;
+  for (;;) {
+    co_await sweep_due_.wait(1h);
+    if (!latest_.ok()) continue;
+    called_meanwhile_ = pass.running() && latest_.stale() <= sought_ + sought_ / 4;
+    if (!called_meanwhile_) pass = sweep_once().in_background();
+  }
+}
+
+Task<> DeviceManager::sweep_once() {
+  const Instant began = runtime_.now();
+  sought_ = latest_.stale();
+  Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
+  const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
+  sought_ = std::max(sought_, heads.stale());
+  const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads, sweep_start_);
+  if (swept.segments_read > 0) {
+    report(fmt::format("swept {} of {} blocks in {:.1f} ms, reading {} segments", swept.freed, heads.stale(),
+                       (runtime_.now() - began) / 1.0ms, swept.segments_read));
+  }
+  if (called_meanwhile_) sweep_due_.notify();
+}
+
+void DeviceManager::report(const std::string& event) {
+  environment_.report(fmt::format("device {}: {}", raw(polls_.identity().device_index), event));
+}
+
+}  // namespace tenure::manager

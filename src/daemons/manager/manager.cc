@@ -1,0 +1,80 @@
+#include "daemons/manager/manager.h"
+
+#include "control/pool/shares.h"
+#include "daemons/manager/device_manager.h"
+
+namespace tenure::manager {
+namespace {
+
+// Commands ask for a settling. This one finishes the work of a command that died before it could, and
+// gives back the room that hosts over their part of a device have made.
+constexpr Duration kSettleInterval = 1s;
+
+}  // namespace
+
+Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnvironment& environment,
+                 control::Policy saved)
+    : runtime_(runtime),
+      environment_(environment),
+      sweep_start_(control::start_of(options.index, options.managers)),
+      policy_(saved),
+      on_disk_(std::move(saved)),
+      replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
+      policy_due_(runtime),
+      fair_shares_(
+          runtime, replicas_, policy_, [this] { return polls(); }, policy_due_) {
+  extend(options.devices);
+  policy_task_ = keep_policy().in_background();
+}
+
+Manager::~Manager() = default;
+
+void Manager::extend(std::span<const control::Site> devices) {
+  replicas_.extend(devices);
+  while (devices_.size() < replicas_.ports().size()) {
+    devices_.push_back(std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_,
+                                                       policy_due_, sweep_start_));
+  }
+  for (size_t device = 0; device < devices.size(); ++device) {
+    if (devices[device].removed) devices_[device].reset();
+  }
+}
+
+std::vector<control::Heads> Manager::polls() const {
+  std::vector<control::Heads> polls;
+  polls.reserve(devices_.size());
+  for (const auto& device : devices_)
+    polls.push_back(device ? device->latest_poll() : control::Heads{Status::kRemoved});
+  return polls;
+}
+
+Task<> Manager::keep_policy() {
+  for (;;) {
+    co_await policy_due_.wait(kSettleInterval);
+    // Only a question that was seen before the policy was read may be answered.
+    const std::vector<control::Heads> questions = polls();
+    const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
+    const control::QuotaWants wants = fair_shares_.quota_wants();
+    Task<bool> sharing = control::share_out(replicas_, policy_, copies,
+                                            control::shares_due(replicas_, policy_, copies, wants), wants);
+    co_await sharing;
+    if (policy_ != on_disk_ && !environment_.save(policy_)) {
+      co_await sleep(runtime_, kSettleInterval);
+      continue;
+    }
+    on_disk_ = policy_;
+    for (size_t device = 0; device < questions.size(); ++device) {
+      const control::ManagersBoard board = control::ManagersBoard::of(questions[device].header);
+      if (board.asked <= board.saved || !copies[device].ok() ||
+          copies[device].heads.id != questions[device].id) {
+        continue;
+      }
+      control::ManagerPort& port = replicas_.ports()[device];
+      co_await port.reader.store(
+          control::ManagersBoard::at(port.layout, offsetof(control::ManagersBoard, saved)),
+          bytes_of(board.asked));
+    }
+  }
+}
+
+}  // namespace tenure::manager

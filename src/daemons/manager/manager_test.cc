@@ -1,0 +1,245 @@
+// Managers and commands together, on real devices.
+#include "daemons/manager/manager.h"
+
+#include <gtest/gtest.h>
+
+#include "control/pool/operator.h"
+#include "control/pool/shares.h"
+#include "control/pool/testing.h"
+#include "daemons/manager/silence.h"
+
+namespace tenure::manager {
+namespace {
+
+constexpr Head kHead{5};
+
+struct FakeDisk : ManagerEnvironment {
+  bool save(const control::Policy& saved) override {
+    if (!full) policy = saved;
+    return !full;
+  }
+  control::Policy policy;
+  bool full = false;
+};
+
+class ManagerTest : public testing::Test {
+ protected:
+  ManagerTest() {
+    pool.add(1024);
+    pool.add(1024);
+  }
+  std::unique_ptr<Manager> start(FakeDisk& its) {
+    return std::make_unique<Manager>(pool, ManagerOptions{.managers = 2, .devices = pool.sites}, its,
+                                     its.policy);
+  }
+  template <typename Change>
+  control::ChangeOutcome command(Change change) {
+    control::Operator op(pool, pool.sites, {});
+    return pool.run(change(op));
+  }
+  control::ChangeOutcome fence() {
+    return command([](control::Operator& op) { return op.fence(kHead); });
+  }
+  control::ChangeOutcome set_quota(BlockCount blocks) {
+    return command([=](control::Operator& op) { return op.set_quota(kHead, blocks); });
+  }
+  PolicyRecord policy_on(size_t device) {
+    return pool.rigs[device].manager.read<PolicyRecord>(pool.rigs[device].layout.policy.at(raw(kHead)));
+  }
+  BlockCount share_on(size_t device) { return policy_on(device).share.limit(); }
+  bool is_live_on(size_t device) { return pool.rigs[device].record(raw(kHead)).tenancy.is_live(); }
+  void wipe(size_t device) {
+    device::Rig& rig = pool.rigs[device];
+    rig.device.reset();
+    unlink(rig.options.memory.c_str());
+    rig.open();
+  }
+  void grow(Manager& manager) {
+    pool.add(1024);
+    wipe(pool.rigs.size() - 1);  // as a real one starts: admitting nobody
+    manager.extend(pool.sites);
+  }
+  // A worker that holds the device's first blocks. Its agent does not beat, so silence is suspended.
+  device::Client hold(size_t device, uint32_t blocks) {
+    command([](control::Operator& op) { return op.suspend_silence(1h); });
+    const device::Client worker = pool.rigs[device].worker(raw(kHead));
+    EXPECT_EQ(pool.rigs[device].claim(worker, 0, blocks), Status::kOk);
+    return worker;
+  }
+
+  control::TestPool pool;
+  FakeDisk disk;
+};
+
+TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) {
+  device::Rig& rig = pool.rigs[1];
+  ASSERT_EQ(rig.claim(rig.worker(raw(kHead)), 0, 100), Status::kOk);
+  pool.down[0] = true;
+  const auto manager = start(disk);
+  pool.pass(3s);
+  EXPECT_TRUE(is_live_on(1));
+  pool.pass(100ms);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+TEST_F(ManagerTest, SweepsWhatItMissedAsSoonAsABrokenLinkIsBack) {
+  device::Rig& rig = pool.rigs[0];
+  const device::Client worker = rig.worker(raw(kHead));
+  ASSERT_EQ(rig.claim(worker, 0, 100), Status::kOk);
+  const auto manager = start(disk);
+  pool.pass(kPollInterval * 3 / 2);
+  pool.reset_links();
+  rig.fence(worker);
+  pool.pass(kPollInterval / 4);
+  EXPECT_EQ(rig.header().free, 1024);
+}
+
+TEST_F(ManagerTest, AChangeIsNotCompleteUntilADiskHasIt) {
+  const auto manager = start(disk);
+  disk.full = true;
+  const control::ChangeOutcome outcome = set_quota(10);
+  EXPECT_TRUE(outcome.recorded && outcome.unreached.empty() && !outcome.complete());
+  disk.full = false;
+  EXPECT_TRUE(set_quota(10).complete());
+  EXPECT_EQ(disk.policy.heads[kHead].limit(), 10);
+}
+
+TEST_F(ManagerTest, AnAddedDeviceGetsItsShareOnlyOnceTheOthersHaveGivenItUp) {
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(90).complete());
+  pool.down[0] = true;
+  grow(*manager);
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(45, 30, 0));
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1), share_on(2)), std::tuple(30, 30, 30));
+
+  pool.sites.pop_back();
+  EXPECT_THROW(set_quota(1000), std::runtime_error);
+  EXPECT_EQ(share_on(0), 30);
+}
+
+TEST_F(ManagerTest, AnExcessOnOneDeviceComesOffTheOthersUntilItIsReleased) {
+  const auto manager = start(disk);
+  const device::Client first = hold(0, 90);
+  const device::Client second = hold(1, 1);
+  ASSERT_TRUE(set_quota(100).complete());
+  EXPECT_EQ(pool.rigs[1].claim(second, 1, 10), Status::kQuota);
+  EXPECT_EQ(pool.rigs[1].record(raw(kHead)).owned, 10);
+  ASSERT_EQ(pool.rigs[0].release(first, 0, 15), Status::kOk);
+  pool.pass(2s);
+  EXPECT_EQ(share_on(1), 25);
+  ASSERT_EQ(pool.rigs[0].release(first, 15, 75), Status::kOk);
+  pool.pass(2s);
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(50, 50));
+}
+
+TEST_F(ManagerTest, AHostOverItsQuotaCannotClaimAgainWhatItReleases) {
+  const auto manager = start(disk);
+  hold(0, 99);
+  const device::Client second = hold(1, 5);
+  ASSERT_TRUE(set_quota(100).complete());
+  ASSERT_EQ(pool.rigs[1].release(second, 0, 2), Status::kOk);
+  EXPECT_EQ(pool.rigs[1].claim(second, 0), Status::kQuota);
+}
+
+TEST_F(ManagerTest, NewMemoryGivesNoRoomThatTheHostHasUsedElsewhere) {
+  const auto manager = start(disk);
+  hold(0, 80);
+  ASSERT_TRUE(set_quota(90).complete());
+  pool.down[0] = true;
+  grow(*manager);
+  pool.pass(5s);
+  EXPECT_EQ(std::tuple(share_on(1), share_on(2)), std::tuple(10, 0));
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(share_on(1) + share_on(2), 10);
+}
+
+TEST_F(ManagerTest, ARoundForAnOlderQuotaOpensNothingWhereverItWasOvertaken) {
+  auto manager = start(disk);
+  hold(0, 90);
+  for (Duration lead{}; lead < 20 * pool.kRoundTrip; lead += pool.kRoundTrip / 2) {
+    ASSERT_TRUE(set_quota(1000).complete());
+    control::Replicas late(pool, {}, Head{1}, 2);
+    late.extend(pool.sites);
+    control::Policy old;
+    const std::vector<control::Replica> copies = pool.run(late.settle(old));
+    control::Operator op(pool, pool.sites, {});
+    Task<control::ChangeOutcome> change = op.set_quota(kHead, 100);
+    pool.pass(lead);
+    pool.run(control::share_out(late, old, copies, {kHead}));
+    ASSERT_TRUE(pool.run(std::move(change)).complete());
+    EXPECT_LE(share_on(1), 10);
+  }
+}
+
+TEST_F(ManagerTest, WithADeviceAwayAQuotaCanBeLoweredOrLiftedButNotRaised) {
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(100).complete());
+  pool.down[1] = true;
+  EXPECT_FALSE(set_quota(200).complete());
+  EXPECT_EQ(share_on(0), 50);
+  EXPECT_FALSE(set_quota(20).complete());
+  EXPECT_EQ(share_on(0), 10);
+  command([](control::Operator& op) { return op.set_quota(kHead, std::nullopt); });
+  EXPECT_EQ(share_on(0), Share::kNoLimit);
+}
+
+TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) {
+  FakeDisk stopped;
+  pool.down[1] = true;
+  {
+    const auto manager = start(stopped);
+    for (const BlockCount blocks : {700, 800, 900}) ASSERT_FALSE(set_quota(blocks).complete());
+  }
+  ASSERT_EQ(stopped.policy.heads[kHead].limit(), 900);
+  wipe(0);
+  pool.down[1] = false;
+  const auto manager = start(disk);
+  ASSERT_TRUE(set_quota(10).complete());
+  const auto returned = start(stopped);
+  pool.pass(5s);
+  EXPECT_EQ(share_on(0) + share_on(1), 10);
+}
+
+TEST_F(ManagerTest, APendingFenceRunsOnceOnEachDevice) {
+  for (device::Rig& rig : pool.rigs) rig.attach(raw(kHead));
+  pool.down[1] = true;
+  EXPECT_FALSE(fence().complete());
+  EXPECT_FALSE(is_live_on(0));
+  pool.rigs[0].attach(raw(kHead));
+  pool.down[1] = false;
+  const auto manager = start(disk);
+  pool.pass(500ms);
+  EXPECT_FALSE(is_live_on(1));
+  pool.rigs[1].attach(raw(kHead));
+  pool.pass(2s);
+  EXPECT_TRUE(is_live_on(0) && is_live_on(1));
+}
+
+TEST_F(ManagerTest, AnEarlierOrderWithTheSameCounterDoesNotPassForThisFence) {
+  for (device::Rig& rig : pool.rigs) rig.attach(raw(kHead));
+  pool.down[0] = true;
+  ASSERT_FALSE(fence().complete());
+  pool.rigs[1].attach(raw(kHead));
+  pool.down = {false, true};
+  const Runtime::Timer heal = pool.after(2s, [this] { pool.down[1] = false; });
+  EXPECT_TRUE(fence().complete());
+  EXPECT_FALSE(is_live_on(0) || is_live_on(1));
+}
+
+TEST_F(ManagerTest, ARevokedKeyIsFencedAndNeverValidAgain) {
+  const auto manager = start(disk);
+  pool.rigs[0].attach(raw(kHead));
+  for (const uint32_t generation : {3, 1}) {
+    EXPECT_TRUE(command([=](control::Operator& op) { return op.revoke_keys(kHead, generation); }).complete());
+  }
+  EXPECT_EQ(pool.rigs[0].record(raw(kHead)).cause, raw(FenceCause::kKeyRevoked));
+  EXPECT_EQ(pool.rigs[1].admit({.key_generation = 2, .head = kHead, .role = Role::kAgent}).status,
+            Status::kBadKey);
+}
+
+}  // namespace
+}  // namespace tenure::manager

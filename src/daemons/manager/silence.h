@@ -1,0 +1,37 @@
+// Which hosts have fallen silent. Silence is counted in polls, never on a clock, so that a stall of the
+// manager or of the device adds one observation however long it lasts.
+#pragma once
+
+#include "control/pool/policy.h"
+#include "control/pool/read.h"
+
+namespace tenure::manager {
+
+inline constexpr Duration kPollInterval = 100ms;
+
+class Silence {
+ public:
+  // Returns the fences that are due. REQUIRES: `poll` was sent a full interval after the last one's reply.
+  std::vector<Fence> observe(const control::Heads& poll);
+
+  // After a reconnect, hosts may have been cut off as well, and get a new timeout. Their silence in all is
+  // still bounded, or a dead host would live for as long as links kept breaking.
+  void start_over();
+
+  bool suspects_network() const { return mass_; }
+
+ private:
+  struct Watched {
+    Tenancy<Incarnation> tenancy;
+    uint64_t beat = 0;
+    int64_t quiet = 0;         // polls since its last beat, or since the count started over
+    int64_t quiet_in_all = 0;  // polls since its last beat
+  };
+
+  DeviceId device_{};
+  std::vector<Watched> heads_;
+  bool interrupted_ = false;  // the next poll may not come a full interval after the last
+  bool mass_ = false;
+};
+
+}  // namespace tenure::manager

@@ -1,0 +1,100 @@
+#include "daemons/manager/silence.h"
+
+#include <gtest/gtest.h>
+
+namespace tenure::manager {
+namespace {
+
+class SilenceTest : public testing::Test {
+ protected:
+  void attach(size_t heads) {
+    poll.records.assign(heads, {.tenancy = {Incarnation{1}, Standing::kLive}});
+    silence.observe(poll);
+  }
+  // Polls while all heads from `first_beating` on beat. Returns how many polls it took to fence any, or 0.
+  int polls_to_fence(size_t first_beating, int most) {
+    for (int polls = 1; polls <= most; ++polls) {
+      poll.now += kPollInterval;
+      for (HeadRecord& record : std::span(poll.records).subspan(first_beating)) ++record.beat;
+      fences = silence.observe(poll);
+      if (!fences.empty()) return polls;
+    }
+    return 0;
+  }
+
+  control::Heads poll{.status = Status::kOk, .now = DeviceTime(1000s)};
+  Silence silence;
+  std::vector<Fence> fences;
+};
+
+TEST_F(SilenceTest, FencesAfterThreeSecondsOfPollsNamingTheBeatThatItSaw) {
+  attach(2);
+  EXPECT_EQ(polls_to_fence(0, 7), 0);
+  EXPECT_EQ(polls_to_fence(1, 100), 30);
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].head, Head{0});
+  EXPECT_EQ(fences[0].beat, 7);
+}
+
+TEST_F(SilenceTest, AStallIsOneObservation) {
+  attach(1);
+  poll.now += 1h;
+  EXPECT_EQ(polls_to_fence(1, 100), 30);
+}
+
+TEST_F(SilenceTest, AReconnectOrANewIncarnationStartsTheCountOver) {
+  attach(1);
+  EXPECT_EQ(polls_to_fence(1, 29), 0);
+  silence.start_over();
+  EXPECT_EQ(polls_to_fence(1, 29), 0);
+  poll.records[0].tenancy = {Incarnation{2}, Standing::kLive};
+  EXPECT_EQ(polls_to_fence(1, 100), 31);
+}
+
+TEST_F(SilenceTest, GraceHoldsUntilItsEnd) {
+  attach(1);
+  poll.records[0].grace_until = poll.now + 60s;
+  EXPECT_EQ(polls_to_fence(1, 1000), 600);
+}
+
+TEST_F(SilenceTest, HalfOfEightOrAllOfSevenIsNoMassSilence) {
+  attach(8);
+  EXPECT_EQ(polls_to_fence(4, 100), 30);
+  silence.start_over();
+  attach(7);
+  EXPECT_EQ(polls_to_fence(7, 100), 30);
+}
+
+TEST_F(SilenceTest, MoreThanHalfOfEightGetThirtySeconds) {
+  attach(8);
+  EXPECT_EQ(polls_to_fence(5, 1000), 300);
+  EXPECT_EQ(fences.size(), 5);
+}
+
+TEST_F(SilenceTest, StragglersAfterAMassSilenceGetAWholeTimeout) {
+  attach(8);
+  EXPECT_EQ(polls_to_fence(8, 100), 0);
+  EXPECT_EQ(polls_to_fence(1, 100), 32);
+}
+
+TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughMostOthersKeepStalling) {
+  attach(12);
+  int polls = 0;
+  for (; fences.empty() && polls < 1000; ++polls) polls_to_fence(polls % 25 < 20 ? 8 : 1, 1);
+  EXPECT_EQ(polls, 300);
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].head, Head{0});
+}
+
+TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughTheLinkKeepsBreaking) {
+  attach(2);
+  for (int link = 0; link < 14; ++link) {
+    silence.start_over();
+    ASSERT_EQ(polls_to_fence(1, 21), 0);
+  }
+  silence.start_over();
+  EXPECT_EQ(polls_to_fence(1, 21), 21);
+}
+
+}  // namespace
+}  // namespace tenure::manager

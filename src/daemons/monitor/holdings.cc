@@ -1,0 +1,82 @@
+#include "daemons/monitor/holdings.h"
+
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+namespace tenure::monitor {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration kAnswerLimit = 5s;  // the agent waits 2 s for its workers
+constexpr Duration kFirstPause = 2ms;
+constexpr Duration kLongestPause = 100ms;
+
+void parse_runs(const std::string& text, std::vector<Run>& runs) {
+  std::istringstream numbers(text);
+  for (Run run; numbers >> run.first >> run.count;) runs.push_back(run);
+}
+
+WorkerHoldings parse_worker(const Json& worker) {
+  WorkerHoldings holdings{.name = worker.at("name")};
+  try {
+    const Json& answer = worker.at("answer");
+    holdings.busy = answer.at("busy") != 0;
+    for (const Json& device : answer.at("devices")) {
+      holdings.incarnations[device.at("device")] = device.at("incarnation");
+      parse_runs(device.at("runs"), holdings.runs);
+    }
+  } catch (const Json::exception&) {
+    return holdings;
+  }
+  std::ranges::sort(holdings.runs);
+  holdings.answered = true;
+  return holdings;
+}
+
+HostHoldings parse_holdings(const std::string& answer) {
+  try {
+    const Json json = Json::parse(answer);
+    HostHoldings host;
+    for (const Json& worker : json.at("workers")) host.workers[worker.at("slot")] = parse_worker(worker);
+    return host;
+  } catch (const Json::exception&) {
+    return {.failure = "its agent's answer makes no sense"};
+  }
+}
+
+}  // namespace
+
+bool WorkerHoldings::holds(PoolBlock block) const {
+  const auto after = std::ranges::upper_bound(runs, block, {}, &Run::first);
+  return after != runs.begin() && block - std::prev(after)->first < std::prev(after)->count;
+}
+
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head) {
+  Runtime& runtime = services.runtime();
+  HostHoldings unanswered{.failure = "it is attached to no device that answers"};
+  for (const DeviceIndex device : devices) {
+    ServiceRequest question{.id = runtime.random(), .head = head, .call = ServiceCall::kAsk};
+    std::string answer;
+    const Instant deadline = runtime.now() + kAnswerLimit;
+    for (Duration pause = kFirstPause;; pause = std::min(2 * pause, kLongestPause)) {
+      question.offset = answer.size();
+      const Reply reply = co_await services.call(device, question);
+      if (reply.ok() && reply.payload.size() > sizeof(uint64_t)) {
+        answer += control::text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
+        if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return parse_holdings(answer);
+      } else if (reply.status != Status::kNotReady) {
+        unanswered.failure = control::explain_failed_call(reply);
+        break;
+      } else if (runtime.now() >= deadline) {
+        unanswered.failure = "its agent did not answer within 5 s";
+        co_return unanswered;
+      } else {
+        co_await sleep(runtime, pause);
+      }
+    }
+  }
+  co_return unanswered;
+}
+
+}  // namespace tenure::monitor

@@ -1,0 +1,34 @@
+// What a host's workers say that they hold.
+#pragma once
+
+#include <map>
+
+#include "control/pool/service_links.h"
+
+namespace tenure::monitor {
+
+struct Run {
+  PoolBlock first = 0;
+  BlockCount count = 0;
+  auto operator<=>(const Run&) const = default;
+};
+
+struct WorkerHoldings {
+  std::string name;
+  bool answered = false;
+  bool busy = false;  // calls were in progress, whose blocks are in the table but in no run
+  std::map<DeviceIndex, Incarnation> incarnations;
+  std::vector<Run> runs;  // in order
+
+  bool holds(PoolBlock block) const;
+};
+
+struct HostHoldings {
+  std::string failure;  // not empty: why the host could not be asked
+  std::map<Slot, WorkerHoldings> workers;
+};
+
+// Asks the host's agent by way of one of `devices`, and waits for an answer that is newer than the call.
+Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head);
+
+}  // namespace tenure::monitor

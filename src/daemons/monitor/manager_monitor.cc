@@ -1,0 +1,133 @@
+// A manager's metrics, probes and live page. All but its history is read over connections of their own.
+#include <fmt/core.h>
+
+#include "control/pool/config_watch.h"
+#include "control/pool/summary.h"
+#include "daemons/manager/manager.h"
+#include "daemons/monitor/mirror.h"
+#include "daemons/monitor/monitor.h"
+#include "daemons/monitor/periodic_check.h"
+#include "daemons/monitor/picture.h"
+#include "page.h"
+
+namespace tenure::monitor {
+namespace {
+
+constexpr Duration kMirrorPeriod = 100ms;  // that of the manager's polls
+constexpr Duration kStatusLimit = 2s;
+constexpr Duration kRest = 200ms;
+
+// Made anew when cluster.toml changes.
+struct View {
+  View(Runtime& runtime, cluster::Config now, const Key& key)
+      : config(std::move(now)),
+        pool(runtime, control::sites_of(config), key),
+        services(runtime, control::operator_credential(key), control::sites_of(config)),
+        surveyor(pool, config) {}
+
+  const cluster::Config config;
+  control::Operator pool;
+  control::ServiceLinks services;
+  PoolMapper surveyor;
+};
+
+class ManagerSite {
+ public:
+  ManagerSite(net::Loop& loop, const cluster::Config& config, const Key& key, const Mirror<History>& history)
+      : history_(history),
+        view_(std::make_shared<View>(loop, config, key)),
+        leak_check_(key),
+        watch_(loop, config.dir, [this, &loop, key](const cluster::Config& now) {
+          view_ = std::make_shared<View>(loop, now, key);
+        }) {}
+
+  Task<Page> scrape() {
+    Picture picture = co_await look();
+    picture.findings = leak_check_.latest(view_->config);
+    co_return to_metrics(picture);
+  }
+
+  Task<Page> page_data() {
+    const Picture picture = co_await look();
+    co_return to_page_data(picture);
+  }
+
+ private:
+  Task<Picture> look() {
+    const std::shared_ptr<View> view = view_;
+    const DeviceTime began = std::chrono::system_clock::now();
+    control::PoolStatus status;
+    Picture picture;
+    picture.status =
+        co_await control::read_summary(view->config, view->pool, view->services, kStatusLimit, &status);
+    std::vector<control::Heads> heads;
+    for (const control::DeviceStatus& device : status.devices) {
+      heads.push_back(device.heads);
+    }
+    picture.now = std::chrono::system_clock::now();
+    clock_offsets_.resize(heads.size());
+    for (size_t device = 0; device < heads.size(); ++device) {
+      if (heads[device].ok()) clock_offsets_[device] = began - heads[device].now;
+    }
+    picture.clock_offsets = clock_offsets_;
+    auto surveying = view->surveyor.latest(std::move(heads));
+    picture.survey = co_await surveying;
+    picture.history = history_.get();
+    co_return picture;
+  }
+
+  const Mirror<History>& history_;
+  std::shared_ptr<View> view_;
+  std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
+  PeriodicLeakCheck leak_check_;
+  control::ConfigWatch watch_;
+};
+
+std::string obstacle(const History& history) {
+  for (size_t index = 0; index < history.devices.size(); ++index) {
+    const History::Device& device = history.devices[index];
+    const Status status =
+        device.status == Status::kOk && !device.admitting ? Status::kNotReady : device.status;
+    if (status != Status::kOk && status != Status::kRemoved)
+      return fmt::format("device {}: {}", index, explain(status));
+  }
+  return history.problem;
+}
+
+Route file(const char* text, const std::string& type) {
+  return instant([text, type] { return Page{text, type + "; charset=utf-8"}; });
+}
+
+class ManagerMonitor {
+ public:
+  ManagerMonitor(net::Loop& loop, const cluster::Config& config, unsigned index,
+                 const manager::Manager& manager, std::function<std::string()> problem)
+      : history_(loop, kMirrorPeriod,
+                 [&manager, problem = std::move(problem)](History& history) {
+                   history.observe(manager.polls());
+                   history.problem = problem();
+                 }),
+        server_(config.managers[index].http, [this, &config, key = config.managers_key()](net::Loop& web) {
+          const auto site = std::make_shared<ManagerSite>(web, config, key, history_);
+          return history_.with_probes({{"/metrics", {[site] { return site->scrape(); }, kRest}},
+                                       {"/page.json", {[site] { return site->page_data(); }, kRest}},
+                                       {"/", file(kPageHtml, "text/html")},
+                                       {"/page.css", file(kPageCss, "text/css")},
+                                       {"/page.js", file(kPageJs, "text/javascript")}},
+                                      obstacle);
+        }) {}
+
+ private:
+  Mirror<History> history_;
+  WebServer server_;
+};
+
+}  // namespace
+
+Monitor monitor_manager(net::Loop& loop, const cluster::Config& config, unsigned index,
+                        const manager::Manager& manager, std::function<std::string()> problem) {
+  if (config.managers[index].http.empty()) return nullptr;
+  return std::make_shared<ManagerMonitor>(loop, config, index, manager, std::move(problem));
+}
+
+}  // namespace tenure::monitor

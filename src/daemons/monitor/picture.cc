@@ -1,0 +1,164 @@
+#include "daemons/monitor/picture.h"
+
+#include "client/agent_link/messages.h"
+#include "control/pool/health.h"
+#include "control/pool/summary.h"
+
+namespace tenure::monitor {
+namespace {
+
+using Json = nlohmann::json;
+
+// The causes that a head's record can have.
+constexpr std::array kCauses = {FenceCause::kSilence, FenceCause::kOperator,   FenceCause::kBan,
+                                FenceCause::kReclaim, FenceCause::kReattached, FenceCause::kKeyRevoked};
+
+// Those that await a sweep are left out of "owned", so the states add up to the whole.
+void add_pool(Metrics& metrics, const Json& status) {
+  const Metric blocks{"pool_blocks", "Blocks by state, on the devices that answer."};
+  const BlockCount owned = status["owned"];
+  const BlockCount stale = std::min(status["awaiting_sweep"].get<BlockCount>(), owned);
+  metrics.gauge(blocks, {{"state", "free"}}, status["free"].get<BlockCount>());
+  metrics.gauge(blocks, {{"state", "owned"}}, owned - stale);
+  metrics.gauge(blocks, {{"state", "offered"}}, status["offered"].get<BlockCount>());
+  metrics.gauge(blocks, {{"state", "awaiting_sweep"}}, stale);
+  metrics.gauge({"silence_suspended_seconds", "How much longer nobody is fenced for silence."}, {},
+                status["suspended_s"].get<double>());
+}
+
+void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
+  const std::string name = host["name"].is_null() ? host["head"].dump() : host["name"].get<std::string>();
+  const Labels labels(1, {"host", name});
+  for (const auto& [state, field] : {std::pair("owned", "blocks"), std::pair("offered", "offered"),
+                                     std::pair("awaiting_sweep", "awaiting_sweep")}) {
+    metrics.gauge({"host_blocks", "Blocks by host and state."}, {{"host", name}, {"state", state}},
+                  host[field].get<BlockCount>());
+  }
+  metrics.gauge({"host_live", "Whether the host is live on every device that answers."}, labels,
+                host["state"] == "live");
+  metrics.gauge({"host_state", "1, with the state that `tenure status` gives the host."},
+                {labels[0], {"state", host["state"]}}, 1);
+  metrics.counter({"offers_expired_total", "Offers to the host that nobody accepted in time."}, labels,
+                  host["offers_expired"]);
+  if (!host["quota"].is_null()) {
+    metrics.gauge({"host_quota_blocks", "The host's quota, if it has one."}, labels,
+                  host["quota"].get<BlockCount>());
+  }
+  if (findings == nullptr) return;
+
+  const auto total = [head = host["head"].get<Head>()](const auto& entries) {
+    BlockCount blocks = 0;
+    for (const auto& entry : entries) blocks += entry.head == head ? entry.blocks : 0;
+    return blocks;
+  };
+  metrics.gauge({"host_leaked_blocks", "Blocks that the last check found leaked."}, labels,
+                total(findings->leaks));
+  metrics.gauge({"host_unchecked_blocks", "Blocks whose holder the last check could not ask."}, labels,
+                total(findings->unasked));
+}
+
+void add_daemons(Metrics& metrics, const Json& status) {
+  for (const Json& device : status["devices"]) {
+    if (device["memory_lost_s_ago"].is_null()) continue;
+    metrics.gauge(
+        {"device_memory_lost_age_seconds", "How long ago the device last lost its memory, by its log."},
+        {{"device", device["index"].dump()}}, device["memory_lost_s_ago"].get<double>());
+  }
+  for (const Json& manager : status["managers"]) {
+    if (manager["silent_s"].is_null()) continue;
+    metrics.gauge({"manager_silent_seconds", "How long ago a device last heard from the manager."},
+                  {{"manager", manager["index"].dump()}}, manager["silent_s"].get<double>());
+  }
+  for (const Json& problem : control::find_problems(status)) {
+    metrics.gauge({"problem", "1 for each thing that `tenure health` lists."},
+                  {{"kind", problem["kind"]}, {"subject", problem["subject"]}}, 1);
+  }
+}
+
+void add_history(Metrics& metrics, const History& history) {
+  for (size_t index = 0; index < history.devices.size(); ++index) {
+    const History::Device& device = history.devices[index];
+    if (device.status == Status::kRemoved) continue;
+    const Labels labels(1, {"device", std::to_string(index)});
+    metrics.gauge({"device_reachable", "Whether the device answers this manager."}, labels,
+                  device.status == Status::kOk);
+    metrics.gauge({"sweep_wait_seconds", "The age of the oldest fence whose blocks are not all free."},
+                  labels, device.longest_wait / 1.0s);
+    metrics.counter(
+        {"device_memory_losses_total", "Times that this manager has seen the device lose its memory."},
+        labels, device.memory_losses);
+    for (const FenceCause cause : kCauses) {
+      const auto count = device.fences.find(cause);
+      metrics.counter({"fences_total", "Fences of hosts that this manager has seen, whoever made them."},
+                      {labels[0], {"cause", std::string(name_of(cause))}},
+                      count == device.fences.end() ? 0 : count->second);
+    }
+  }
+  metrics.histogram({"fence_to_free_seconds", "From a fence that took blocks until all were free."}, {},
+                    history.fence_to_free);
+}
+
+double seconds(DeviceTime time) { return time.time_since_epoch() / 1.0s; }
+
+Json map_of(const PoolMap& survey) {
+  Json cells = Json::array();
+  for (const PoolMap::Cell& cell : survey.cells) {
+    cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
+  }
+  return {{"at", seconds(survey.began)},
+          {"cell_blocks", survey.cell_blocks},
+          {"cells", std::move(cells)},
+          {"largest_free", survey.largest_free},
+          {"free_by_size", survey.free_by_size}};
+}
+
+}  // namespace
+
+Page to_metrics(const Picture& picture) {
+  Metrics metrics("manager");
+  add_pool(metrics, picture.status);
+  for (const Json& host : picture.status["hosts"]) add_host(metrics, host, picture.findings.get());
+  add_daemons(metrics, picture.status);
+  add_history(metrics, picture.history);
+  if (picture.survey) {
+    metrics.gauge({"largest_free_extent_blocks", "The longest run of free blocks on any device."}, {},
+                  picture.survey->largest_free);
+  }
+  return metrics.page();
+}
+
+Page to_page_data(const Picture& picture) {
+  const auto wall = [&picture](DeviceIndex device, DeviceTime time) {
+    return seconds(raw(device) < picture.clock_offsets.size() ? time + picture.clock_offsets[raw(device)]
+                                                              : time);
+  };
+  Json fences = Json::array();
+  for (const History::FenceEvent& fence : picture.history.fences) {
+    fences.push_back({{"at", wall(fence.device, fence.at)},
+                      {"device", fence.device},
+                      {"head", fence.head},
+                      {"cause", name_of(fence.cause)},
+                      {"lost", fence.lost},
+                      {"freed_at", fence.freed_at ? Json(wall(fence.device, *fence.freed_at)) : Json()}});
+  }
+  Json rejections = Json::array();
+  for (const History::RejectionEvent& event : picture.history.rejections) {
+    rejections.push_back(
+        {{"at", wall(event.device, event.at)}, {"device", event.device}, {"count", event.count}});
+  }
+  Json losses = Json::array();
+  for (const History::LossEvent& loss : picture.history.losses) {
+    losses.push_back({{"at", wall(loss.device, loss.at)}, {"device", loss.device}, {"lost", loss.lost}});
+  }
+  const Json data = {{"version", TENURE_VERSION},
+                     {"now", seconds(picture.now)},
+                     {"status", picture.status},
+                     {"map", picture.survey ? map_of(*picture.survey) : Json()},
+                     {"problems", control::find_problems(picture.status)},
+                     {"losses", std::move(losses)},
+                     {"fences", std::move(fences)},
+                     {"rejections", std::move(rejections)}};
+  return {agent::dump(data), "application/json"};
+}
+
+}  // namespace tenure::monitor

@@ -1,0 +1,24 @@
+// The pool as a manager sees it at one moment, and its two renderings.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "daemons/monitor/check.h"
+#include "daemons/monitor/history.h"
+#include "daemons/monitor/survey.h"
+
+namespace tenure::monitor {
+
+struct Picture {
+  nlohmann::json status;  // control::summarize()
+  History history;
+  std::shared_ptr<const PoolMap> survey;     // may be null
+  std::shared_ptr<const Findings> findings;  // likewise
+  DeviceTime now;                            // on the wall clock
+  std::vector<Duration> clock_offsets;       // by device: what turns its time into the wall clock's
+};
+
+Page to_metrics(const Picture& picture);
+Page to_page_data(const Picture& picture);  // what page/page.js draws
+
+}  // namespace tenure::monitor

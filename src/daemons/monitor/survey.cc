@@ -1,0 +1,88 @@
+#include "daemons/monitor/survey.h"
+
+#include <bit>
+
+#include "daemons/monitor/scan.h"
+
+namespace tenure::monitor {
+namespace {
+
+constexpr Duration kShortestRest = 900ms;
+constexpr int kRestPerWork = 9;
+constexpr Duration kWaitLimit = 3s;
+constexpr Duration kWaitStep = 10ms;
+
+}  // namespace
+
+PoolMap::PoolMap(BlockCount pool_blocks)
+    : cell_blocks(std::bit_ceil((pool_blocks + kMaxCells - 1) / kMaxCells)),
+      cells((pool_blocks + cell_blocks - 1) / cell_blocks),
+      free_by_size(std::bit_width(pool_blocks)) {}
+
+void PoolMap::add(PoolBlock first, BlockCount count, std::span<const Word> words,
+                  const control::Heads& heads) {
+  for (BlockCount at = 0; at < count;) {
+    const BlockCount cell_end = std::min(count, at + cell_blocks - (first + at) % cell_blocks);
+    if (words.empty()) add_run(first + at, cell_end - at, Owner(), false);
+    while (!words.empty() && at < cell_end) {
+      const Owner owner = words[at].owner();
+      const BlockCount start = at;
+      while (at < cell_end && words[at].owner() == owner) ++at;
+      add_run(first + start, at - start, owner, owner != Owner() && is_stale(owner, heads));
+    }
+    at = cell_end;
+  }
+}
+
+void PoolMap::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale) {
+  const size_t index = first / cell_blocks;
+  Cell& cell = cells[index];
+  cell.read += count;
+  if (owner == Owner()) {
+    extent_ += count;
+    return;
+  }
+  end_extent();
+  if (std::exchange(cell_, index) != index) std::ranges::fill(parts_, 0);
+  cell.used += count;
+  cell.stale += stale ? count : 0;
+  const uint32_t part = parts_[raw(owner.head())] += count;
+  if (part > cell.owners_part) std::tie(cell.owner, cell.owners_part) = std::pair(owner.head(), part);
+}
+
+void PoolMap::end_device() { end_extent(); }
+
+void PoolMap::end_extent() {
+  if (extent_ == 0) return;
+  largest_free = std::max(largest_free, extent_);
+  free_by_size[std::bit_width(extent_) - 1] += extent_;
+  extent_ = 0;
+}
+
+Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::vector<control::Heads> heads) {
+  Runtime& runtime = pool_.runtime();
+  if (!task_.running() && runtime.now() >= next_) task_ = survey(std::move(heads));
+  const Instant deadline = runtime.now() + kWaitLimit;
+  while (task_.running() && runtime.now() < deadline) co_await sleep(runtime, kWaitStep);
+  co_return latest_;
+}
+
+// A device that does not answer leaves its cells unread.
+Task<> PoolMapper::survey(std::vector<control::Heads> heads) {
+  Runtime& runtime = pool_.runtime();
+  const Instant began = runtime.now();
+  const auto survey = std::make_shared<PoolMap>(config_.blocks());
+  survey->began = std::chrono::system_clock::now();
+  for (size_t device = 0; device < heads.size(); ++device) {
+    if (!heads[device].ok()) continue;
+    const Visit visit = [&](PoolBlock first, BlockCount count, std::span<const Word> words) {
+      survey->add(first, count, words, heads[device]);
+    };
+    co_await scan_table(pool_.port(DeviceIndex{} + device), visit);
+    survey->end_device();
+  }
+  latest_ = survey;
+  next_ = runtime.now() + std::max(kShortestRest, kRestPerWork * (runtime.now() - began));
+}
+
+}  // namespace tenure::monitor

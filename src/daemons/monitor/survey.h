@@ -1,0 +1,59 @@
+// One reading of the whole table: a map of the pool by owner, and its free extents.
+#pragma once
+
+#include "control/pool/operator.h"
+
+namespace tenure::monitor {
+
+struct PoolMap {
+  static constexpr size_t kMaxCells = 8192;
+
+  // Consecutive blocks of the pool.
+  struct Cell {
+    uint32_t read = 0;
+    uint32_t used = 0;
+    uint32_t stale = 0;  // of those used: awaiting a sweep
+    Head owner{};        // of the most
+    uint32_t owners_part = 0;
+  };
+
+  explicit PoolMap(BlockCount pool_blocks);
+
+  // Takes a device's pieces in order, as scan_table gives them, and then end_device().
+  void add(PoolBlock first, BlockCount count, std::span<const Word> words, const control::Heads& heads);
+  void end_device();
+
+  DeviceTime began;
+  BlockCount cell_blocks = 1;
+  std::vector<Cell> cells;
+  BlockCount largest_free = 0;
+  std::vector<BlockCount> free_by_size;  // [n]: the free blocks in extents of at least 2^n and under 2^(n+1)
+
+ private:
+  void add_run(PoolBlock first, BlockCount count, Owner owner, bool stale);
+  void end_extent();
+
+  BlockCount extent_ = 0;
+  size_t cell_ = 0;
+  std::vector<uint32_t> parts_ = std::vector<uint32_t>(kMaxHeads);  // of the current cell, by head
+};
+
+// Surveys the pool when asked, but for no more than a tenth of the time, and at most once a second.
+class PoolMapper {
+ public:
+  PoolMapper(control::Operator& pool, const cluster::Config& config) : pool_(pool), config_(config) {}
+
+  // Waits up to 3 s for a survey that is under way. Null until one has ended.
+  Task<std::shared_ptr<const PoolMap>> latest(std::vector<control::Heads> heads);
+
+ private:
+  Task<> survey(std::vector<control::Heads> heads);
+
+  control::Operator& pool_;
+  const cluster::Config& config_;
+  std::shared_ptr<const PoolMap> latest_;
+  Instant next_;
+  Task<> task_;
+};
+
+}  // namespace tenure::monitor

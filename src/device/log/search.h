@@ -1,0 +1,88 @@
+// Finds records in the logs of a pool's devices, in order of time.
+#pragma once
+
+#include <list>
+
+#include "core/protocol/layout.h"
+#include "device/log/reader.h"
+#include "device/log/workers.h"
+
+namespace tenure::log {
+
+struct Query {
+  Ring ring = Ring::kTraffic;  // which kind of record
+  std::optional<Head> head;
+  std::optional<PoolBlock> block;
+  DeviceTime since{};
+};
+
+// Where a record was made.
+struct Source {
+  DeviceIndex index{};
+  PoolBlock first_block = 0;
+  Layout layout;
+  WorkerDirectory workers;
+  std::vector<std::string> hosts;  // their names, by head; empty where there is none
+};
+
+// The host that a record is about: the subject of an attach or a fence, or else a caller that is no manager.
+struct Party {
+  Head head{};
+  Incarnation incarnation{};
+};
+std::optional<Party> party_of(const Record& record);
+
+// The blocks whose data a record touches, or whose words it tries to change.
+struct Blocks {
+  PoolBlock first = 0;
+  BlockCount count = 0;
+};
+Blocks blocks_of(const Record& record, const Source& source);
+
+class Search {
+ public:
+  // A record, or a break.
+  struct Hit {
+    const Source* source = nullptr;
+    const Record* record = nullptr;
+    Break gap = Break::kNone;
+    DeviceTime gap_at;        // where the log says
+    bool begins_log = false;  // nothing came before this break
+  };
+
+  // How much of what the query asks for a log can give.
+  struct Coverage {
+    bool caught_up = false;               // it had, or soon got, all that came before this moment
+    std::optional<DeviceTime> kept_from;  // earlier records that the query wants have been overwritten
+  };
+
+  explicit Search(const Query& query, std::vector<std::string> hosts = {})
+      : query_(query), hosts_(std::move(hosts)) {}
+
+  // Throws if the log cannot be read.
+  Coverage add(DeviceIndex index, const Place& place);
+
+  // Valid until the next call.
+  std::optional<Hit> next();
+
+ private:
+  struct Stream {
+    Stream(const Source& source, const Place& place, Ring ring, DeviceTime since)
+        : reader(place, ring, since), source(source) {}
+
+    Reader reader;
+    const Source& source;
+    DeviceTime until = DeviceTime::max();
+    Batch batch;
+  };
+
+  bool wants(const Record& record, const Source& source) const;
+  bool advance(Stream& stream) const;
+
+  Query query_;
+  std::vector<std::string> hosts_;
+  std::list<Source> sources_;
+  std::list<Stream> streams_;
+};
+
+}  // namespace tenure::log

@@ -1,0 +1,133 @@
+#include "device/log/text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/strip.h>
+#include <absl/time/time.h>
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <optional>
+
+namespace tenure::log {
+namespace {
+
+struct Unit {
+  Duration length;
+  std::string_view names;
+};
+constexpr auto kUnits = std::to_array<Unit>({{1ms, " ms "},
+                                             {1s, " s sec secs second seconds "},
+                                             {1min, " m min mins minute minutes "},
+                                             {1h, " h hr hrs hour hours "},
+                                             {24h, " d day days "},
+                                             {168h, " w week weeks "}});
+
+std::optional<absl::Duration> parse_age(const std::string& text) {
+  std::string rest(absl::StripSuffix(absl::StripPrefix(text, "-"), "ago"));
+  std::erase(rest, ' ');
+  absl::Duration age;
+  do {
+    const size_t letters = rest.find_first_not_of("0123456789.");
+    const size_t next = rest.find_first_of("0123456789.", letters);
+    double count = 0;
+    if (letters == std::string::npos || !absl::SimpleAtod(rest.substr(0, letters), &count)) {
+      return std::nullopt;
+    }
+    const std::string name = fmt::format(" {} ", rest.substr(letters, next - letters));
+    const auto* unit =
+        std::ranges::find_if(kUnits, [&](const Unit& u) { return u.names.find(name) != std::string::npos; });
+    if (unit == kUnits.end()) return std::nullopt;
+    age += count * absl::FromChrono(unit->length);
+    rest.erase(0, next);
+  } while (!rest.empty());
+  return age;
+}
+
+std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
+  const absl::TimeZone local = absl::LocalTimeZone();
+  if (text == "now") return now;
+  if (text == "today" || text == "yesterday") {
+    return absl::FromCivil(absl::ToCivilDay(now, local) - (text == "today" ? 0 : 1), local);
+  }
+  const bool time_of_day = text.find(':') <= 2;
+  if (time_of_day) text = absl::FormatTime("%F ", now, local) + text;
+  text = absl::StrReplaceAll(text, {{"utc", "z"}, {"t", " "}});
+  for (const std::string format : {"%F %H:%M:%E*S", "%F %H:%M", "%F", "@%s"}) {
+    for (const char* zone : {"", " %Ez"}) {
+      absl::Time time;
+      if (!absl::ParseTime(format + zone, text, local, &time, nullptr)) continue;
+      return time_of_day && time > now ? time - absl::Hours(24) : time;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string format_time(DeviceTime time) {
+  // The calendar is slow, and successive records share their second.
+  thread_local std::optional<std::chrono::sys_seconds> second;
+  thread_local std::string calendar;
+  time = std::max(time, DeviceTime{});
+  if (const auto wanted = std::chrono::floor<std::chrono::seconds>(time); second != wanted) {
+    second = wanted;
+    calendar = absl::FormatTime("%FT%T", absl::FromChrono(time), absl::UTCTimeZone());
+  }
+  return fmt::format(FMT_COMPILE("{}.{:09}Z"), calendar, (time - *second).count());
+}
+
+std::string format_owner(Owner owner) {
+  switch (owner.state()) {
+    case BlockState::kOffered:
+      return fmt::format(FMT_COMPILE("offered to head {} inc {}"), raw(owner.head()),
+                         owner.incarnation_bits());
+    case BlockState::kOwned:
+      return fmt::format(FMT_COMPILE("head {} inc {} slot {}"), raw(owner.head()), owner.incarnation_bits(),
+                         raw(owner.slot()));
+    default:
+      return owner == Owner() ? "free" : fmt::format("invalid word {:#x}", owner.bits());
+  }
+}
+
+std::string format_caller(const Record& record) {
+  switch (record.role) {
+    case Role::kManager:
+      return record.head == kOperator ? "operator" : fmt::format("manager {}", raw(record.head));
+    case Role::kAgent:
+      return fmt::format(FMT_COMPILE("head {} inc {} agent"), raw(record.head), raw(record.incarnation));
+    case Role::kWorker:
+      return fmt::format(FMT_COMPILE("head {} inc {} slot {}"), raw(record.head), raw(record.incarnation),
+                         raw(record.slot));
+  }
+  return "the device";
+}
+
+std::string_view name_of(Role role) {
+  constexpr auto kNames = std::to_array<std::string_view>({"device", "manager", "agent", "worker"});
+  return kNames[raw(role) < kNames.size() ? raw(role) : 0];
+}
+
+DeviceTime parse_time(std::string_view text, DeviceTime now) {
+  constexpr size_t kLongest = 64;
+  constexpr Duration kMostClockError = 15min;  // a time may be copied from another machine's output
+  const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
+  if (typed.size() <= kLongest) {
+    const auto age = parse_age(typed);
+    const auto time = age ? absl::FromChrono(now) - *age : parse_moment(typed, absl::FromChrono(now));
+    if (time && *time > absl::FromChrono(now + kMostClockError)) {
+      throw std::invalid_argument(fmt::format("\"{}\" is in the future; {}", text,
+                                              typed.starts_with('@')
+                                                  ? "@ takes seconds since 1970, not milliseconds"
+                                                  : "check the date and the zone"));
+    }
+    if (time) return absl::ToChronoTime(std::max(*time, absl::UnixEpoch()));
+  }
+  throw std::invalid_argument(fmt::format(
+      "\"{:.64}\" is not a time; give an age such as 90s, 10m, 2h or 1d, or a moment such as 03:15 or "
+      "2027-01-05T03:15:00Z",
+      text));
+}
+
+}  // namespace tenure::log

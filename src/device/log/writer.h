@@ -1,0 +1,30 @@
+// Keeps a device's log on disk, in space that is preallocated and reused.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+
+#include "device/log/clock.h"
+#include "device/log/record.h"
+
+namespace tenure::log {
+
+// Carries on the log in `folder`, or starts one. `bytes` of 0 picks a size to suit the device.
+std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
+                                  uint64_t bytes, DeviceClock clock = DeviceClock::behind_wall());
+
+// Where the device that last wrote a log left off.
+struct LastWriter {
+  DeviceTime through{};
+  bool this_boot = false;
+  DeviceClock clock;  // carries on from that device's, in this boot's terms
+};
+// None if `folder` has no readable log of a device in that place in the pool.
+std::optional<LastWriter> last_writer(const std::filesystem::path& folder, PoolBlock first_block,
+                                      BlockCount blocks);
+
+// The folders of the earlier logs that a writer in `folder` could not carry on.
+std::vector<std::string> logs_set_aside(const std::filesystem::path& folder);
+
+}  // namespace tenure::log

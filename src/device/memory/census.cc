@@ -1,0 +1,121 @@
+#include "device/memory/census.h"
+
+#include "core/protocol/fairness.h"
+
+namespace tenure::device {
+
+void Census::count_live(Owner owner, int64_t words) {
+  HeadRecord& head = memory_.head(owner.head());
+  if (owner.state() == BlockState::kOffered) {
+    add(head.offered, words);
+  } else {
+    add(head.owned, words);
+    add(memory_.slot(owner.head(), owner.slot()).owned, words);
+  }
+}
+
+void Census::recount(DeviceTime now) {
+  const uint64_t heads = memory_.header().heads_seen;
+  for (Head head{}; raw(head) < heads; head = head + 1) {
+    HeadRecord& record = memory_.head(head);
+    record.owned = record.offered = record.stale = 0;
+    for (uint8_t slot = 0; slot < kMaxSlots; ++slot) memory_.slot(head, Slot{slot}).owned = 0;
+  }
+
+  const Layout& layout = memory_.layout();
+  for (Segment segment{}; raw(segment) < layout.segments(); segment = segment + 1) {
+    const std::span words(&memory_.word(first_block_of(segment)), layout.blocks_in(segment));
+    Occupancy occupancy = 0;
+    for (auto run = words.begin(); run != words.end();) {
+      const Owner owner = run->owner();
+      const auto end = std::find_if(run, words.end(), [&](Word word) { return word.owner() != owner; });
+      const int64_t length = end - std::exchange(run, end);
+      if (owner == Owner()) continue;
+      occupancy += length;
+      HeadRecord& record = memory_.head(owner.head());
+      if (standing_of(owner, record.tenancy) == Standing::kFenced) {
+        record.stale += length;
+      } else {
+        count_live(owner, length);
+      }
+    }
+    memory_.at(layout.occupancy, raw(segment)) = occupancy;
+    lanes_[0].taken += occupancy;
+  }
+
+  for (Head head{}; raw(head) < heads; head = head + 1) {
+    HeadRecord& record = memory_.head(head);
+    if (record.stale == 0 && record.cleared_at < record.fenced_at) record.cleared_at = now;
+  }
+}
+
+// It takes no lock, since claims that race only blur the share by their own size.
+bool Census::is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const {
+  if (transfer.from != Owner()) return false;
+  if (is_draining()) return true;
+  if (transfer.to.state() != BlockState::kOwned) return false;
+  const BlockCount kept = DatedCount(get(memory_.header().kept)).blocks_at(now);
+  if (kept == 0) return false;
+  const Head head = transfer.to.head();
+  const BlockCount ceiling = get(memory_.at<uint64_t>(ceiling_at(memory_.layout(), head))) - 1;
+  return get(memory_.head(head).owned) + words > ceiling && free() < kept + words;
+}
+
+uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole) {
+  if (transfer.to == Owner()) return words;
+  const Head head = transfer.to.head();
+  const BlockCount limit = get(memory_.policy(head).share).limit();
+  const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;
+  if (limit == Share::kNoLimit || stays_on_head) {
+    count_live(transfer.to, words);
+    return words;
+  }
+
+  const std::lock_guard lock(quota_locks_[raw(head)]);
+  const HeadRecord& record = memory_.head(head);
+  // Words may be moving either way between the two counts. Reading one on both sides never misses them.
+  const BlockCount offered = get(record.offered);
+  const BlockCount owned = get(record.owned);
+  const BlockCount held = owned + std::max(offered, get(record.offered));
+  const auto allowed = static_cast<uint32_t>(std::min<BlockCount>(words, limit - std::min(limit, held)));
+  if (whole && allowed < words) return 0;
+  count_live(transfer.to, allowed);
+  return allowed;
+}
+
+void Census::complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words) {
+  const int64_t count = words;
+  const int64_t taken = (transfer.from == Owner() ? count : 0) - (transfer.to == Owner() ? count : 0);
+  Occupancy& occupancy = memory_.at(memory_.layout().occupancy, raw(segment));
+  put(occupancy, occupancy + taken);
+  int64_t& lane_taken = lanes_[raw(call.lane)].taken;
+  put(lane_taken, lane_taken + taken);
+
+  if (transfer.from == Owner()) return;
+  HeadRecord& head = memory_.head(transfer.from.head());
+  if (transfer.from_incarnation != Standing::kFenced) {
+    count_live(transfer.from, -count);
+  } else if (add(head.stale, -count) == 0) {
+    put(head.cleared_at, std::max(call.now, get(head.fenced_at)));
+  }
+}
+
+BlockCount Census::retire(Head head, DeviceTime now) {
+  HeadRecord& record = memory_.head(head);
+  const BlockCount lost = get(record.owned) + get(record.offered);
+  if (add(record.stale, static_cast<int64_t>(lost)) == 0) put(record.cleared_at, now);
+  put(record.owned, 0);
+  put(record.offered, 0);
+  for (uint8_t slot = 0; slot < kMaxSlots; ++slot) put(memory_.slot(head, Slot{slot}).owned, 0);
+  return lost;
+}
+
+// The lanes are read one after another, so under load the sum can be off by what moved meanwhile.
+BlockCount Census::free() const {
+  const auto blocks = static_cast<int64_t>(memory_.layout().blocks);
+  int64_t taken = 0;
+  for (const LaneCount& lane : lanes_) taken += get(lane.taken);
+  return blocks - std::clamp<int64_t>(taken, 0, blocks);
+}
+
+}  // namespace tenure::device

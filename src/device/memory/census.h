@@ -1,0 +1,51 @@
+// The counts that follow from the table: for each segment, head and slot, and of free blocks.
+//
+// Words are counted for their new owner before they change, and for their old owner until after.
+// So a count of 0 proves that no word names that party, which is what lets a slot or low bits be reused.
+#pragma once
+
+#include "device/memory/memory.h"
+
+namespace tenure::device {
+
+class Census {
+ public:
+  explicit Census(Memory& memory) : memory_(memory) {}
+
+  // Counts everything afresh from the table. REQUIRES: nothing else runs.
+  void recount(DeviceTime now);
+
+  // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
+  // its own. Every share of a draining device is 0.
+  bool is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const;
+  bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
+
+  // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
+  // If they are wanted `whole`, that is all or none.
+  uint32_t reserve(const OwnerChange& transfer, uint32_t words, bool whole = false);
+  // For words that were reserved and then did not pass.
+  void cancel(const OwnerChange& transfer, uint32_t words) {
+    if (transfer.to != Owner()) count_live(transfer.to, -int64_t{words});
+  }
+  // After a transfer. REQUIRES: the segment's lock.
+  void complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words);
+
+  // Counts the words of a head's drained incarnation as stale, and returns how many they are.
+  BlockCount retire(Head head, DeviceTime now);
+
+  BlockCount free() const;
+
+ private:
+  struct alignas(2 * kLineBytes) LaneCount {
+    int64_t taken = 0;  // from the free blocks, less those given back
+  };
+  struct alignas(kLineBytes) HeadLock : SpinLock {};
+
+  void count_live(Owner owner, int64_t words);
+
+  Memory& memory_;
+  std::array<LaneCount, kMaxLanes> lanes_;
+  SparseArray<HeadLock> quota_locks_{kMaxHeads};
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,163 @@
+#include "device/memory/control_area.h"
+
+namespace tenure::device {
+namespace {
+
+constexpr size_t kWordBytes = sizeof(uint64_t);
+
+// Copies the bytes that `out`, which starts at `address`, has in common with a word.
+void overlay(std::span<std::byte> out, Address address, Address word_address, uint64_t word) {
+  const uint64_t start = raw(std::max(address, word_address));
+  const uint64_t end = raw(std::min(address + out.size(), word_address + kWordBytes));
+  if (start >= end) return;
+  std::memcpy(&out[start - raw(address)], &bytes_of(word)[start - raw(word_address)], end - start);
+}
+
+Address word_below(Address address) { return Address{raw(address) / kWordBytes * kWordBytes}; }
+
+// memcpy, but never tearing a word that another lane is writing.
+void copy_words(const Memory& memory, Address address, std::span<std::byte> out) {
+  for (const Address edge : {word_below(address), word_below(address + (out.size() - 1))}) {
+    const bool whole = edge >= address && edge + kWordBytes <= address + out.size();
+    if (!whole) overlay(out, address, edge, get(memory.at<uint64_t>(edge)));
+  }
+  const Address first = word_below(address + (kWordBytes - 1));
+  const uint64_t* from = &memory.at<uint64_t>(first);
+#pragma GCC unroll 8
+  for (size_t offset = raw(first) - raw(address); offset + kWordBytes <= out.size(); offset += kWordBytes) {
+    const uint64_t word = get(*from++);
+    std::memcpy(&out[offset], &word, kWordBytes);
+  }
+}
+
+}  // namespace
+
+SpinLock& ControlArea::lock_of(Address address) const {
+  const Region<OfferState>& offers = memory_.layout().offers;
+  if (offers.contains(address)) return offer_locks_[offers.index_of(address)];
+  // One lock covers a head's whole policy, which may lie across two lines.
+  const Region<PolicyRecord>& policy = memory_.layout().policy;
+  if (policy.contains(address)) address = policy.at(policy.index_of(address));
+  return line_locks_[raw(address) / kLineBytes % kLineLocks];
+}
+
+Status ControlArea::log(const Call& call, Op op, Status result, const Range& range) {
+  staging_.note(call, call.record(op, result, raw(range.address), range.length));
+  return result;
+}
+
+uint64_t ControlArea::word_at(Address address) const {
+  uint64_t word = 0;
+  copy_out(address, std::as_writable_bytes(std::span(&word, 1)));
+  return word;
+}
+
+Status ControlArea::load(const Call& call, const Range& range, std::span<std::byte> out) {
+  if (log(call, Op::kLoad, call.standing, range) != Status::kOk) return call.standing;
+  if (memory_.layout().offer_bodies.contains(range.address)) {
+    load_bodies(range.address, out);
+  } else {
+    copy_out(range.address, out);
+  }
+  return Status::kOk;
+}
+
+void ControlArea::copy_out(Address address, std::span<std::byte> out) const {
+  for (size_t done = 0; done < out.size();) {
+    const Address start = address + done;
+    const Memory::Stretch stretch = memory_.stretch_at(start);
+    const std::span part = out.subspan(done, std::min(out.size() - done, raw(stretch.end) - raw(start)));
+    if (stretch.backed) {
+      copy_words(memory_, start, part);
+    } else {
+      std::memset(part.data(), 0, part.size());
+    }
+    done += part.size();
+  }
+
+  // These two are kept by lane, since every request would otherwise write one cache line.
+  const Address header = memory_.layout().header.start;
+  if (address >= header + offsetof(ControlHeader, admitting)) return;
+  overlay(out, address, header + offsetof(ControlHeader, free), census_.free());
+  overlay(out, address, header + offsetof(ControlHeader, rejections), staging_.rejections());
+}
+
+Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) {
+  if (memory_.layout().offer_bodies.contains(range.address)) return store_body(call, range, bytes);
+  Status status = call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length));
+  if (status == Status::kOk && !memory_.back(range.address, range.length)) status = Status::kNoMemory;
+  if (log(call, Op::kStore, status, range) != Status::kOk) return status;
+  copy_in(range.address, bytes);
+  if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
+    put(memory_.head(call.caller.head).heard_at, call.now);
+  }
+  return status;
+}
+
+void ControlArea::copy_in(Address address, ByteView bytes) {
+  const Address end = address + bytes.size();
+  for (Address at = word_below(address); at < end; at = at + kWordBytes) {
+    const uint64_t start = raw(std::max(at, address));
+    const std::lock_guard lock(lock_of(at));
+    uint64_t word = get(memory_.at<uint64_t>(at));
+    std::memcpy(reinterpret_cast<std::byte*>(&word) + (start - raw(at)), &bytes[start - raw(address)],
+                raw(std::min(end, at + kWordBytes)) - start);
+    put(memory_.at<uint64_t>(at), word);
+  }
+}
+
+// Each body is read under its offer's lock, since clearing the offer gives its memory to another.
+void ControlArea::load_bodies(Address address, std::span<std::byte> out) const {
+  const Layout& layout = memory_.layout();
+  while (!out.empty()) {
+    const uint64_t offer = layout.offer_bodies.index_of(address);
+    const uint64_t length = std::min(out.size(), raw(layout.offer_bodies.at(offer + 1)) - raw(address));
+    const std::lock_guard lock(lock_of(layout.offers.at(offer)));
+    bodies_.read(address, out.first(length));
+    address = address + length;
+    out = out.subspan(length);
+  }
+}
+
+Status ControlArea::store_body(const Call& call, const Range& range, ByteView bytes) {
+  const Layout& layout = memory_.layout();
+  const uint64_t offer = layout.offer_bodies.index_of(range.address);
+  const Address state = layout.offers.at(offer);
+  const std::lock_guard lock(lock_of(state));
+  const OfferState seen(word_at(state));
+  Status status = call.verdict(seen.bits() == range.expect.bits(), Status::kMismatch);
+  if (status == Status::kOk) {
+    status = call.verdict(range.address + range.length <= layout.offer_bodies.at(offer + 1) &&
+                          may_write_body(call.caller, seen));
+  }
+  if (status == Status::kOk && !bodies_.make_room(range.address, range.length)) status = Status::kNoMemory;
+  if (log(call, Op::kStore, status, range) == Status::kOk) bodies_.write(range.address, bytes);
+  return status;
+}
+
+Status ControlArea::judge(const Call& call, const Cas& cas, uint64_t seen) {
+  if (call.standing != Status::kOk || seen != cas.expect) return call.verdict(false, Status::kMismatch);
+  const Layout& layout = memory_.layout();
+  Incarnation fenced_through{};
+  if (layout.heads.contains(cas.address)) {
+    fenced_through =
+        get(memory_.at(layout.heads, layout.heads.index_of(cas.address)).tenancy).fenced_through();
+  }
+  if (!may_swap(call.caller, layout, cas.address, seen, cas.desired, fenced_through)) return Status::kDenied;
+  return memory_.back(cas.address, kWordBytes) ? Status::kOk : Status::kNoMemory;
+}
+
+void ControlArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses) {
+  const std::lock_guard lock(lock_of(cas.address));
+  const uint64_t seen = word_at(cas.address);
+  const Status status = log(call, Op::kCas, judge(call, cas, seen), {cas.address, 1});
+  if (status != Status::kOk) return misses.append(Miss{.index = index, .status = status, .seen = seen});
+  put(memory_.at<uint64_t>(cas.address), cas.desired, std::memory_order_seq_cst);  // a drain may follow
+
+  const Layout& layout = memory_.layout();
+  if (layout.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kUnused) {
+    bodies_.blank(layout.offer_bodies.at(layout.offers.index_of(cas.address)));
+  }
+}
+
+}  // namespace tenure::device

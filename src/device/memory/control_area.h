@@ -1,0 +1,44 @@
+// Loads, stores and CASes above the data blocks: the control area, the offers' bodies, and loads of the
+// table.
+#pragma once
+
+#include "device/memory/census.h"
+#include "device/memory/data.h"
+#include "device/memory/staging.h"
+
+namespace tenure::device {
+
+class ControlArea {
+ public:
+  ControlArea(Memory& memory, Staging& staging, const Census& census, Data& bodies)
+      : memory_(memory), staging_(staging), census_(census), bodies_(bodies) {}
+
+  Status load(const Call& call, const Range& range, std::span<std::byte> out);
+  Status store(const Call& call, const Range& range, ByteView bytes);
+  void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
+
+  // Held by whoever writes the word at `address` for a caller.
+  SpinLock& lock_of(Address address) const;
+
+ private:
+  struct alignas(kLineBytes) LineLock : SpinLock {};
+  static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
+
+  void copy_out(Address address, std::span<std::byte> out) const;
+  void copy_in(Address address, ByteView bytes);
+  void load_bodies(Address address, std::span<std::byte> out) const;
+  Status store_body(const Call& call, const Range& range, ByteView bytes);
+  Status judge(const Call& call, const Cas& cas, uint64_t seen);
+  uint64_t word_at(Address address) const;
+  Status log(const Call& call, Op op, Status result, const Range& range);
+
+  Memory& memory_;
+  Staging& staging_;
+  const Census& census_;
+  Data& bodies_;
+  SparseArray<LineLock> line_locks_{kLineLocks};
+  // Apart from the others, because an access to an offer's body holds one for long.
+  SparseArray<SpinLock> offer_locks_{size_t{kMaxHeads} * kOffersPerHead};
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,203 @@
+#include "device/memory/data.h"
+
+namespace tenure::device {
+namespace {
+
+using Kind = Piece::Kind;
+
+constexpr size_t kRootsPerCollection = 32;
+
+constexpr uint64_t round_down(uint64_t bytes, uint64_t unit) { return bytes - bytes % unit; }
+
+// Only one thread uses a block at a time, but a kill must find its stores in the order that they were made.
+void publish(Piece& place, Piece piece) {
+  put(place, piece);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+}  // namespace
+
+Data::Area Data::blocks_of(const Memory& memory) {
+  return {Address{}, kBlockBytes, memory.roots().first(memory.layout().blocks), memory.plan().block_arena};
+}
+
+Data::Area Data::bodies_of(const Memory& memory) {
+  return {memory.layout().offer_bodies.start, kOfferBodyBytes, memory.roots().subspan(memory.layout().blocks),
+          memory.plan().body_arena};
+}
+
+Data::Data(const Memory& memory, const Area& area, Arena::Limits limits, uint64_t chunk_from)
+    : area_(area),
+      unit_bits_(std::countr_zero(area.unit_bytes)),
+      chunk_from_(chunk_from),
+      arena_(memory, area.arena, limits) {
+  for (const Piece root : memory.written_part_of(area.roots)) {
+    if (root) arena_.keep(root);
+    if (root.kind() != Kind::kIndex) continue;
+    for (const Piece entry : entries_of(root)) {
+      if (entry) arena_.keep(entry);
+    }
+  }
+  arena_.open();
+}
+
+std::span<Piece> Data::entries_of(Piece index) const {
+  return {reinterpret_cast<Piece*>(arena_.bytes_of(index)), kBlockPages};
+}
+
+// The word of the piece that covers a byte, if any does.
+Piece* Data::find(Address address) const {
+  Piece& root = root_at(address);
+  const uint64_t offset = offset_of(address);
+  if (root.kind() != Kind::kIndex)
+    return root && offset >= root.start() && offset < root.end() ? &root : nullptr;
+  const std::span entries = entries_of(root);
+  Piece& chunk = entries[round_down(offset, kChunkBytes) / kPageBytes];
+  Piece& covering = chunk.kind() == Kind::kChunk ? chunk : entries[offset / kPageBytes];
+  return covering ? &covering : nullptr;
+}
+
+// Calls visit(piece, bytes before, offset in the piece, length) for the part of a range in each piece, and
+// with no piece for each page that has none.
+template <typename Visit>
+void Data::for_each_part(Address address, uint64_t length, Visit visit) const {
+  for (uint64_t done = 0; done < length;) {
+    Piece* piece = find(address + done);
+    const uint64_t size = piece != nullptr ? Piece::bytes_of(piece->kind()) : kPageBytes;
+    const uint64_t offset = offset_of(address + done) & (size - 1);
+    const uint64_t part = std::min(length - done, size - offset);
+    visit(piece, done, offset, part);
+    done += part;
+  }
+}
+
+void Data::read(Address address, std::span<std::byte> out) const {
+  for_each_part(address, out.size(), [&](const Piece* piece, uint64_t done, uint64_t offset, uint64_t part) {
+    const uint64_t valid = piece != nullptr ? std::clamp(piece->valid(), offset, offset + part) - offset : 0;
+    if (valid != 0) std::memcpy(&out[done], arena_.bytes_of(*piece) + offset, valid);
+    std::memset(out.data() + done + valid, 0, part - valid);
+  });
+}
+
+void Data::write(Address address, ByteView bytes) {
+  for_each_part(address, bytes.size(), [&](Piece* piece, uint64_t done, uint64_t offset, uint64_t part) {
+    std::byte* memory = arena_.bytes_of(*piece);
+    std::memcpy(memory + offset, &bytes[done], part);
+    const uint64_t valid = piece->valid();
+    const uint64_t end = offset + part;
+    if (end <= valid) return;
+    const uint64_t longer = round_down(end + kLineBytes - 1, kLineBytes);
+    if (offset > valid) std::memset(memory + valid, 0, offset - valid);
+    std::memset(memory + end, 0, longer - end);
+    publish(*piece, piece->valid_up_to(longer));
+  });
+}
+
+bool Data::make_room(Address address, uint64_t length) {
+  for (uint64_t done = 0; done < length;) {
+    if (const Piece* piece = find(address + done)) {
+      done += piece->end() - offset_of(address + done);
+    } else if (!add_piece(address + done, length - done)) {
+      drop_unwritten(address, length);
+      return false;
+    }
+  }
+  return true;
+}
+
+// Covers the first byte of a range. Where no chunk can be had, single pages may still be free.
+bool Data::add_piece(Address address, uint64_t length) {
+  const uint64_t offset = offset_of(address);
+  const bool wants_chunk =
+      std::min(length, kChunkBytes - offset % kChunkBytes) >= chunk_from_ && !has_pages_near(address);
+  Piece piece = wants_chunk ? take(Kind::kChunk, round_down(offset, kChunkBytes)) : Piece();
+  if (!piece) piece = take(Kind::kPage, round_down(offset, kPageBytes));
+  if (!piece) return false;
+  Piece* place = place_for(Address{raw(address) - (offset - piece.start())});
+  if (place == nullptr) {
+    arena_.give_back(piece);
+    return false;
+  }
+  publish(*place, piece);
+  return true;
+}
+
+// Whether a chunk for this address would overlap a page.
+bool Data::has_pages_near(Address address) const {
+  const Piece root = root_at(address);
+  const uint64_t start = round_down(offset_of(address), kChunkBytes);
+  if (root.kind() != Kind::kIndex) return root && round_down(root.start(), kChunkBytes) == start;
+  const std::span near = entries_of(root).subspan(start / kPageBytes, kChunkPages);
+  return std::any_of(near.begin(), near.end(), [](Piece entry) { return static_cast<bool>(entry); });
+}
+
+// The empty word for a piece that starts at `address`. A block's second piece needs an index, which can fail.
+Piece* Data::place_for(Address address) {
+  Piece& root = root_at(address);
+  if (!root) return &root;
+  if (root.kind() != Kind::kIndex) {
+    const Piece index = take(Kind::kIndex, 0);
+    if (!index) return nullptr;
+    std::ranges::fill(entries_of(index), Piece());
+    entries_of(index)[root.start() / kPageBytes] = root;
+    publish(root, index);
+  }
+  return &entries_of(root)[offset_of(address) / kPageBytes];
+}
+
+// Memory that only waits to be collected is no reason to ask the system, or to refuse a store.
+Piece Data::take(Kind kind, uint64_t start) {
+  if (kind == Kind::kChunk) collect();  // what was released last may still be in a cache
+  for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind)) {
+    const Piece piece = arena_.take(kind, start);
+    if (piece || !hopeful) return piece;
+  }
+}
+
+void Data::drop_unwritten(Address address, uint64_t length) {
+  for_each_part(address, length, [&](Piece* piece, uint64_t done, uint64_t, uint64_t) {
+    if (piece == nullptr || piece->valid() != 0) return;
+    retire(*piece);
+    Piece& root = root_at(address + done);
+    const auto is_empty = [](Piece entry) { return !entry; };
+    if (root.kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty)) retire(root);
+  });
+}
+
+bool Data::adopt(Address address, ArenaPage chunk) {
+  Piece* place = place_for(address);
+  if (place == nullptr) return false;
+  const Piece piece = Piece(Kind::kChunk, chunk, offset_of(address)).valid_up_to(kChunkBytes);
+  arena_.keep(piece);
+  publish(*place, piece);
+  return true;
+}
+
+void Data::retire(Piece& root) {
+  const Piece retired = root;
+  publish(root, Piece());
+  const SpinGuard guard(retired_lock_);
+  retired_.push_back(retired);
+}
+
+// Returns whether it found anything.
+bool Data::collect() {
+  const MutexLock collecting(collecting_);
+  std::array<Piece, kRootsPerCollection> roots;
+  size_t count = 0;
+  {
+    const SpinGuard guard(retired_lock_);
+    for (; count < roots.size() && !retired_.empty(); retired_.pop_back()) roots[count++] = retired_.back();
+  }
+  for (const Piece root : std::span(roots).first(count)) {
+    if (root.kind() == Kind::kIndex) {
+      for (const Piece entry : entries_of(root)) {
+        if (entry) arena_.give_back(entry);
+      }
+    }
+    arena_.give_back(root);
+  }
+  return count > 0;
+}
+
+}  // namespace tenure::device

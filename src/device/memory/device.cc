@@ -1,0 +1,221 @@
+#include "device/memory/device.h"
+
+#include "device/memory/latency.h"
+#include "device/memory/mailbox.h"
+#include "device/memory/request.h"
+#include "device/memory/table.h"
+#include "device/memory/upgrade.h"
+
+namespace tenure::device {
+namespace {
+
+const Memory& upgraded(const Memory& memory) {
+  finish_upgrade(memory);
+  return memory;
+}
+
+}  // namespace
+
+struct Device::Parts {
+  explicit Parts(DeviceOptions options)
+      : latency(options.latency, checked_layout(options)),
+        memory(options),
+        staging(memory, lanes),
+        census(memory),
+        summaries(memory, staging),
+        data(upgraded(memory), Data::blocks_of(memory), {options.memory_budget, options.memory_ready},
+             options.chunk_from),
+        bodies(memory, Data::bodies_of(memory)),
+        table(memory, staging, census, summaries, data),
+        control(memory, staging, census, bodies),
+        gate(memory, lanes),
+        mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
+                std::move(options.clock)) {}
+
+  void recover(DeviceTime now);
+  void publish_backing() const;
+  GateVerdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
+  Status load(const Call& call, ByteView ranges, Answer& answer);
+  Status store(const Call& call, ByteView payload);
+  Status swap(const Call& call, ByteView batch, Answer& answer);
+  void note_expiry(const Call& call, const Cas& cas);
+  void await_older_requests(ByteView batch) const;
+  GateVerdict refuse_malformed(const Call& call, Op op);
+  bool is_summary(const Range& range) const { return range.address >= memory.layout().room.start; }
+  bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
+
+  Lanes lanes;
+  Latency latency;  // before the memory, so that a mistyped profile makes no file
+  Memory memory;
+  Staging staging;
+  Census census;
+  Summaries summaries;
+  Data data;
+  Data bodies;
+  Table table;
+  ControlArea control;
+  Gate gate;
+  Mailbox mailbox;
+};
+
+void Device::Parts::recover(DeviceTime now) {
+  staging.recover([this](const log::Record& record) {
+    if (record.result != Status::kOk) return true;
+    if (record.op == Op::kExpire) return true;  // it follows its CAS
+    if (log::is_event(record)) return mailbox.is_committed(record);
+    // Any other record that is not settled at once comes before an effect that has not begun.
+    if (!log::is_table_cas(record, memory.layout())) return false;
+    table.redo(record);
+    return true;
+  });
+  census.recount(now);
+  summaries.rebuild();
+  mailbox.finish_fences(now);
+}
+
+void Device::Parts::publish_backing() const {
+  const Backing now = data.backing();
+  Backing& shown = memory.at(memory.layout().backing, 0);
+  put(shown.used, now.used);
+  put(shown.resident, now.resident);
+  put(shown.budget, now.budget);
+}
+
+GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, ByteView payload,
+                                  Answer& answer) {
+  const Lanes::Section section(
+      lanes, call.lane, op == Op::kCas ? Lanes::Concern::kEveryone : Lanes::concern_of(call.caller.head));
+  const GateVerdict verdict = gate.check(session, op);
+  call.standing = verdict.status;
+  if (op == Op::kCas) return {swap(call, payload, answer), verdict.cause};
+  return {op == Op::kLoad ? load(call, payload, answer) : store(call, payload), verdict.cause};
+}
+
+Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
+  Status status = call.standing;
+  for (size_t i = 0; i < ranges.size() / sizeof(Range); ++i) {
+    const auto range = read_as<Range>(ranges, i);
+    const std::span out = answer.extend(range.length);
+    const Status result = is_data(range) ? table.load(call, range, out)
+                          : is_summary(range)
+                              ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
+                              : control.load(call, range, out);
+    if (status == Status::kOk) status = result;
+  }
+  return status;
+}
+
+Status Device::Parts::store(const Call& call, ByteView payload) {
+  const auto range = read_as<Range>(payload);
+  const ByteView bytes = payload.subspan(sizeof range);
+  return is_data(range) ? table.store(call, range, bytes) : control.store(call, range, bytes);
+}
+
+Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
+  // A release meets several cache misses for each block. This way they overlap.
+  constexpr uint32_t kPrefetched = 8;
+  const Region<Word>& words = memory.layout().table;
+  const auto count = static_cast<uint32_t>(batch.size() / sizeof(Cas));
+  for (uint32_t index = 0, fetched = 0; index < count;) {
+    for (fetched = std::max(fetched, index); fetched < std::min(index + kPrefetched, count); ++fetched) {
+      const Address word = read_as<Cas>(batch, fetched).address;
+      if (!words.contains(word)) continue;
+      table.prefetch(static_cast<Block>(words.index_of(word)));
+      latency.prefetch(word);
+    }
+    const auto cas = read_as<Cas>(batch, index);
+    const size_t missed = answer.size();
+    if (words.contains(cas.address)) {
+      index = call.chained ? table.swap_chained(call, batch, index, answer)
+                           : table.swap(call, batch, index, answer);
+    } else if (memory.layout().marks.contains(cas.address)) {
+      index = summaries.swap_marks(call, batch, index, answer);
+    } else {
+      control.swap(call, cas, index++, answer);
+      if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);
+    }
+    if (call.chained && answer.size() > 0) break;
+  }
+  return call.standing;
+}
+
+void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
+  const Head head = Head{} + memory.layout().offers.index_of(cas.address) / kOffersPerHead;
+  HeadRecord& receiver = memory.head(head);
+  const Incarnation incarnation = get(receiver.tenancy).number();
+  log::Record record =
+      call.record(Op::kExpire, Status::kOk, raw(incarnation), blocks_expired(OfferState(cas.desired)));
+  record.after = Owner::offeree(head, incarnation);
+  staging.note(call, record);
+  add(receiver.offers_expired, 1);
+}
+
+// Once a change of policy is answered, the counts include all that an old share let in, and no load that
+// began before it can go on to see a later change.
+void Device::Parts::await_older_requests(ByteView batch) const {
+  for (size_t index = 0; index < batch.size() / sizeof(Cas); ++index) {
+    if (memory.layout().policy.contains(read_as<Cas>(batch, index).address)) {
+      return lanes.drain(Lanes::Concern::kEveryone);
+    }
+  }
+}
+
+GateVerdict Device::Parts::refuse_malformed(const Call& call, Op op) {
+  const Lanes::Section section(lanes, call.lane, Lanes::concern_of(call.caller.head));
+  staging.note(call, call.record(op <= Op::kRing ? op : Op{}, Status::kBadRequest));
+  return {Status::kBadRequest};
+}
+
+Device::Device(DeviceOptions options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
+  if (!parts_->memory.is_new()) parts_->recover(now);
+  parts_->publish_backing();
+}
+
+Device::~Device() = default;
+
+const DeviceInfo& Device::info() const { return parts_->memory.superblock().info; }
+
+Admission Device::admit(Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) {
+  return parts_->gate.admit(identity);
+}
+
+DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
+                           DeviceTime now) {
+  Parts& parts = *parts_;
+  const bool chained = op == Op::kCas && is_chain(payload);
+  if (chained) payload = entries_of(payload);
+  const std::optional<Needs> needs = needs_of(parts.memory.layout(), op, payload);
+  const auto [records, reply_bytes] = needs.value_or(Needs{});
+  const std::span frame = reply.prepare(sizeof(ReplyHeader) + reply_bytes);
+  parts.staging.await_room(lane, records);
+
+  Call call{lane, Caller::of(session.identity), now, Status::kOk, chained};
+  Answer answer(frame.subspan(sizeof(ReplyHeader)));
+  GateVerdict verdict;
+  if (!needs) {
+    verdict = parts.refuse_malformed(call, op);
+  } else if (op <= Op::kCas) {
+    verdict = parts.access(call, session, op, payload, answer);
+    if (op == Op::kCas && call.caller.is_manager()) parts.await_older_requests(payload);
+  } else {
+    verdict = parts.mailbox.run(call, session, op, payload, answer);
+  }
+
+  const auto size = static_cast<uint32_t>(verdict.status == Status::kOk ? answer.size() : 0);
+  const ReplyHeader header{size, verdict.status, verdict.cause, 0, now};
+  std::memcpy(frame.data(), &header, sizeof header);
+  const DeviceTime done = needs ? parts.latency.charge(call, op, payload, size) : now;
+  reply.commit(sizeof header + size);
+  return done;
+}
+
+size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
+
+bool Device::tend_memory(DeviceTime now) {
+  const bool more_data = parts_->data.tend(now);
+  const bool more_bodies = parts_->bodies.tend(now);
+  parts_->publish_backing();
+  return more_data || more_bodies;
+}
+
+}  // namespace tenure::device

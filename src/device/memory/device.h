@@ -1,0 +1,96 @@
+// The stand-in for the hardware: memory, its guard and its log. It knows nothing of sockets or threads,
+// and has no clock of its own: callers pass the time in.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "device/log/record.h"
+
+namespace tenure::device {
+
+// A thread's place in the device. Calls on different lanes may run at once; those on one lane may not.
+enum class Lane : uint8_t {};
+inline constexpr unsigned kMaxLanes = 32;
+
+struct DeviceOptions {
+  std::filesystem::path memory;  // a file on tmpfs, which outlives the process
+  PoolBlock first_block = 0;
+  BlockCount blocks = 0;
+  std::string latency = "switched";  // or "multi-headed", "harsh", "none"
+  uint64_t memory_budget = 0;        // bytes of data that may be resident; 0: as much as tmpfs gives
+  uint64_t memory_ready = 0;         // bytes to get from the system ahead of the stores that will need them
+  uint64_t chunk_from = 256 << 10;   // the least store that takes a chunk; tests lower it
+  unsigned lanes = 1;
+  DeviceId id_if_new{};  // random, from the caller
+  // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
+  DeviceTime logged_through{};
+  DeviceTime clock_origin{};  // the memory keeps it for the next server
+  // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
+  std::function<void(std::optional<Head>)> ring;
+  // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.
+  std::function<DeviceTime()> clock;
+};
+
+// What the last server of this boot left in the memory about its clock. Zeros if there was none.
+struct KeptClock {
+  DeviceTime origin{};
+  DeviceTime reached{};
+};
+KeptClock kept_clock(const std::filesystem::path& memory);
+
+// An admitted connection.
+struct Session {
+  Identity identity;
+  uint64_t serial = 0;  // tells it from those that it replaced
+};
+
+struct Admission {
+  Status status = Status::kOk;
+  FenceCause cause = FenceCause::kNone;
+  Session session;
+};
+
+// Where a reply goes, so that a load is read straight into the connection's buffer.
+class ReplyBuffer {
+ public:
+  virtual ~ReplyBuffer() = default;
+  // Room for a frame of up to `size` bytes, valid until the next call. Nothing is sent until commit.
+  virtual std::span<std::byte> prepare(size_t size) = 0;
+  virtual void commit(size_t size) = 0;
+};
+
+class Device {
+ public:
+  // Opens or makes the memory, and finishes whatever a killed server left half done. Throws if it cannot.
+  Device(DeviceOptions options, DeviceTime now);
+  ~Device();
+
+  const DeviceInfo& info() const;
+
+  // For a party that has proved its key. Returns once the sessions that it replaces are drained.
+  // A fenced party is admitted, so that its late requests are rejected one by one, and logged.
+  Admission admit(Lane lane, const Identity& identity, DeviceTime now);
+
+  // Runs one wholly received request, and commits one reply frame. `payload` must not change meanwhile.
+  // Returns when the modelled hardware would have answered: hold the reply until then.
+  // Waits if the lane's records have not been drained, which a single-threaded caller must prevent.
+  DeviceTime execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
+                     DeviceTime now);
+
+  // Moves records from memory to `sink`, and returns how many. One thread calls this, every few milliseconds.
+  size_t drain_log(log::Sink& sink, DeviceTime now);
+
+  // Takes one step in making released memory ready, getting more or giving idle memory back. Returns whether
+  // there are more. One thread calls this, every few milliseconds.
+  bool tend_memory(DeviceTime now);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,42 @@
+// Who is let in, and whether a session still stands when its request arrives.
+#pragma once
+
+#include "device/memory/lanes.h"
+#include "device/memory/memory.h"
+
+namespace tenure::device {
+
+struct GateVerdict {
+  Status status = Status::kOk;
+  FenceCause cause = FenceCause::kNone;
+};
+
+class Gate {
+ public:
+  Gate(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) {}
+
+  Admission admit(const Identity& identity);
+
+  // kOk stays true to the end of the caller's section, as far as any fence or newer session can tell.
+  GateVerdict check(const Session& session, Op op) const;
+
+  bool is_revoked(const Identity& identity) const {
+    return identity.key_generation < get(memory_.policy(identity.head).key_floor).value();
+  }
+  // kFenced unless the identity's incarnation, and a worker's slot, are live.
+  GateVerdict check_tenancy(const Identity& identity) const;
+
+ private:
+  static constexpr size_t kPurposes = raw(Purpose::kService) + 1;
+  uint64_t& newest_serial(const Identity& worker) const {
+    return serials_[Layout::slot_index(worker.head, worker.slot) * kPurposes + raw(worker.purpose)];
+  }
+
+  Memory& memory_;
+  Lanes& lanes_;
+  SparseArray<uint64_t> serials_{size_t{kMaxHeads} * kMaxSlots * kPurposes};
+  alignas(kLineBytes) std::mutex admitting_;
+  uint64_t sessions_ = 0;
+};
+
+}  // namespace tenure::device

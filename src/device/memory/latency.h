@@ -1,0 +1,43 @@
+// How long real hardware would have taken. Nothing here waits: the server holds each reply until its time.
+#pragma once
+
+#include <string_view>
+
+#include "device/memory/call.h"
+#include "device/memory/sync.h"
+
+namespace tenure::device {
+
+struct Profile {
+  std::string_view name;
+  Duration load;
+  Duration store;
+  Duration cas;
+  double nanoseconds_per_byte;
+  Duration mailbox;
+  Duration manager_command;
+};
+
+class Latency {
+ public:
+  // Throws std::invalid_argument if there is no profile of that name.
+  Latency(std::string_view profile, const Layout& layout);
+
+  // When a well-formed request is done. `reply_bytes` is the size of its answer.
+  DeviceTime charge(const Call& call, Op op, ByteView payload, size_t reply_bytes);
+
+  void prefetch(Address word) const;
+
+ private:
+  Duration transfer(size_t bytes) const;
+  DeviceTime& line_of(Address word) const;
+  DeviceTime take_lines(ByteView batch, DeviceTime now);
+
+  Profile profile_;
+  Address first_line_;
+  Address table_end_;  // the marks' lines are counted from here
+  Address marks_;
+  SparseArray<DeviceTime> busy_until_;  // for each 64-byte line of metadata
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,263 @@
+#include "device/memory/memory.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+namespace tenure::device {
+namespace {
+
+constexpr uint64_t round_up(uint64_t bytes, uint64_t unit) { return (bytes + unit - 1) / unit * unit; }
+
+// An upgrade needs room beside the old contents, and indexes need some too. What is never used costs nothing.
+constexpr uint64_t arena_bytes_for(uint64_t data) {
+  return round_up(2 * data + data / 64, FilePlan::kWindowBytes);
+}
+
+uint64_t allocated_bytes(const Fd& file) {
+  struct stat status {};
+  checked(fstat(file.get(), &status), "cannot examine memory");
+  return status.st_blocks * 512;
+}
+
+// A dying server keeps its lock while the kernel unmaps its data, which takes up to 0.2 s for each GiB.
+Fd lock_file(const std::filesystem::path& path) {
+  Fd file = open_file(path, O_RDWR | O_CREAT);
+  if (!lock_within(2s + static_cast<int64_t>(allocated_bytes(file) >> 30) * 500ms, file, LOCK_EX, path)) {
+    throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
+  }
+  return file;
+}
+
+Birth birth_of(const Fd& file) {
+  struct statx status {};
+  checked(statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "cannot examine memory");
+  Birth birth{.filesystem = makedev(status.stx_dev_major, status.stx_dev_minor),
+              .inode = status.stx_ino,
+              .nanoseconds = status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec};
+  boot_id().copy(birth.boot_id.data(), birth.boot_id.size());
+  return birth;
+}
+
+// Allocates a page past the file's end, and returns whether it was missing. Nothing copies that page, and
+// truncation drops it, so it gives away a backup that was written back into the very file it came from.
+bool seal(const Fd& file, uint64_t end) {
+  const uint64_t before = allocated_bytes(file);
+  checked(TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, end, kPageBytes)),
+          "cannot allocate memory");
+  return allocated_bytes(file) != before;
+}
+
+bool is_known(const Format& format) { return format == Format{} || format == Format{.version = 1}; }
+
+// Whether the file holds a device that may carry on. Throws if it holds something that must not be wiped.
+bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& plan) {
+  Superblock found;
+  const ssize_t size = checked(pread(file.get(), &found, sizeof found, 0), "cannot read memory");
+  if (size == 0) return false;
+  // hugetlbfs has no write(2), so a new file gets its size before it gets its magic.
+  const bool only_sized = found.format.magic == decltype(Format::magic){} &&
+                          lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(plan.roots.end());
+  if (only_sized) return false;
+  if (size != sizeof found || !is_known(found.format)) {
+    throw std::runtime_error(
+        fmt::format("{} is not device memory in layout 1 or {}; run the version that made it, or remove it "
+                    "to start empty",
+                    options.memory.string(), kMemoryVersion));
+  }
+  if (found.info.id == DeviceId{}) return false;
+  if (found.info.blocks != options.blocks || found.info.first_block != options.first_block) {
+    throw std::runtime_error(
+        fmt::format("{} holds {} blocks from block {}, not {} from {}; restore those settings, or remove it "
+                    "to start empty",
+                    options.memory.string(), found.info.blocks, found.info.first_block, options.blocks,
+                    options.first_block));
+  }
+  const uint64_t end =
+      found.format.version == 1 ? plan.block_arena.offset + options.blocks * kBlockBytes : plan.roots.end();
+  return found.birth == birth_of(file) && found.floor >= options.logged_through && !seal(file, end);
+}
+
+}  // namespace
+
+KeptClock kept_clock(const std::filesystem::path& memory) {
+  const Fd file(open(memory.c_str(), O_RDONLY | O_CLOEXEC));
+  Superblock found;
+  if (!file || pread(file.get(), &found, sizeof found, 0) != sizeof found || !is_known(found.format) ||
+      found.birth != birth_of(file)) {
+    return {};
+  }
+  return {found.clock_origin, found.floor};
+}
+
+Layout checked_layout(const DeviceOptions& options) {
+  if (options.blocks == 0 || options.blocks > kMaxPoolBlocks) {
+    throw std::invalid_argument(
+        fmt::format("a device has 1 to {} blocks, not {}", kMaxPoolBlocks, options.blocks));
+  }
+  if (options.lanes == 0 || options.lanes > kMaxLanes) {
+    throw std::invalid_argument(fmt::format("a device has 1 to {} lanes, not {}", kMaxLanes, options.lanes));
+  }
+  if (options.id_if_new == DeviceId{}) throw std::invalid_argument("a device's id cannot be 0");
+  return Layout(options.blocks);
+}
+
+FilePlan::FilePlan(const Layout& layout)
+    : ring_records(std::clamp<uint64_t>(std::bit_floor(layout.blocks / 4), 2 * kMaxBatch, 1 << 16)),
+      ring_bytes(kPageBytes + ring_records * sizeof(log::Record)),
+      old_contents(notes + kMaxHeads * sizeof(HeadNotes)),
+      control(round_up(old_contents + layout.blocks, kPageBytes)),
+      rings(control + (raw(layout.offer_bodies.start) - raw(layout.header.start))),
+      old_bodies{round_up(rings + kMaxLanes * ring_bytes, kHugePageBytes),
+                 layout.offer_bodies.count * kOfferBodyBytes},
+      block_arena{old_bodies.end(), arena_bytes_for(layout.blocks * kBlockBytes)},
+      body_arena{block_arena.end(), arena_bytes_for(old_bodies.bytes)},
+      roots{body_arena.end(),
+            round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)} {}
+
+Memory::Memory(const DeviceOptions& options)
+    : layout_(checked_layout(options)),
+      plan_(layout_),
+      path_(options.memory),
+      file_(lock_file(options.memory)),
+      is_new_(!can_resume(file_, options, plan_)) {
+  if (is_new_) {
+    checked(ftruncate(file_.get(), 0), "cannot wipe memory");
+    extend();
+  }
+  map_ = map({0, plan_.old_bodies.offset});
+  if (is_new_) {
+    superblock() = {.info = {{}, options.first_block, options.blocks},
+                    .birth = birth_of(file_),
+                    .floor = options.logged_through};
+  }
+  prepare(options);
+  if (superblock().format.version == 1) {
+    // Until the version changes, a server of layout 1 can still use the file.
+    extend();
+    put(superblock().upgrade_next, 1);
+    put(superblock().format.version, kMemoryVersion);
+  }
+  roots_ = map(plan_.roots);
+  superblock().clock_origin = options.clock_origin;
+  if (is_new_) put(superblock().info.id, options.id_if_new);
+}
+
+void Memory::need(bool allocated) const {
+  if (allocated) return;
+  throw std::runtime_error(
+      fmt::format("no room for the metadata in {}; free some memory on its file system", path_.string()));
+}
+
+// Gives the file its size, its seal, and memory for the superblock and the roots.
+void Memory::extend() {
+  checked(ftruncate(file_.get(), static_cast<off_t>(plan_.roots.end())), "cannot size memory");
+  need(allocate_file(0, plan_.old_contents) && allocate_file(plan_.roots.offset, roots().size_bytes()));
+  seal(file_, plan_.roots.end());
+}
+
+void Memory::prepare(const DeviceOptions& options) {
+  const uint64_t lanes = std::max<uint64_t>(superblock().lanes_backed, options.lanes);
+  const uint64_t hot = control_offset(layout_.homes.start);
+  const uint64_t hot_end = plan_.rings + lanes * plan_.ring_bytes;
+  need(allocate_file(plan_.control, control_offset(layout_.slots.start) - plan_.control) &&
+       allocate_file(hot, hot_end - hot));
+  superblock().lanes_backed = lanes;
+  // From 1 TiB up that is every head. A small device backs the rest when they turn up, and so opens quickly.
+  need(back(static_cast<Head>(std::min(layout_.segments(), kMaxHeads) - 1)));
+  // Only saves claims their first page faults, so failure is harmless.
+  if (layout_.segments() >= kMaxHeads) madvise(map_.as<std::byte>(hot), hot_end - hot, MADV_POPULATE_WRITE);
+}
+
+std::array<Memory::HeadArray, 4> Memory::head_arrays() const {
+  const auto of = [](const auto& region) {
+    return HeadArray{region.start, (raw(region.end()) - raw(region.start)) / kMaxHeads};
+  };
+  return {of(layout_.slots), of(layout_.labels), of(layout_.requests), of(layout_.offers)};
+}
+
+Memory::Stretch Memory::stretch_at(Address address) const {
+  const uint64_t backed = get(superblock().heads_backed);
+  for (const HeadArray& array : head_arrays()) {
+    if (address < array.at(backed)) return {array.at(backed), true};
+    if (address < array.at(kMaxHeads)) return {array.at(kMaxHeads), false};
+  }
+  return {layout_.offer_bodies.start, true};
+}
+
+bool Memory::back(Head head) {
+  uint64_t& backed = superblock().heads_backed;
+  if (raw(head) < get(backed)) return true;
+  const std::lock_guard lock(backing_);
+  if (raw(head) < backed) return true;
+  for (const HeadArray& array : head_arrays()) {
+    if (!allocate_file(control_offset(array.at(backed)), (raw(head) + 1 - backed) * array.stride)) {
+      return false;
+    }
+  }
+  put(backed, raw(head) + 1);
+  return true;
+}
+
+// REQUIRES: the range lies in one region.
+bool Memory::back(Address address, uint64_t length) {
+  const Address last = address + (length - 1);
+  for (const HeadArray& array : head_arrays()) {
+    if (last >= array.start && last < array.at(kMaxHeads)) {
+      return back(static_cast<Head>((raw(last) - raw(array.start)) / array.stride));
+    }
+  }
+  return true;
+}
+
+bool Memory::allocate_file(uint64_t offset, uint64_t length) const {
+  if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, length)) == 0) return true;
+  if (errno != ENOSPC && errno != ENOMEM && errno != EDQUOT) throw_errno("cannot allocate memory");
+  return false;
+}
+
+std::span<Piece> Memory::written_part_of(std::span<Piece> roots) const {
+  const Piece* end =
+      this->roots().data() + (is_new_ ? 0 : layout_.blocks + superblock().heads_backed * kOffersPerHead);
+  return roots.first(std::clamp<ptrdiff_t>(end - roots.data(), 0, std::ssize(roots)));
+}
+
+void Memory::discard(FileRange range) const {
+  constexpr int kPunch = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE;
+  checked(TEMP_FAILURE_RETRY(fallocate(file_.get(), kPunch, range.offset, range.bytes)),
+          "cannot discard memory");
+}
+
+uint64_t Memory::room(uint64_t held) const {
+  struct statvfs status {};
+  checked(fstatvfs(file_.get(), &status), "cannot examine memory");
+  const uint64_t whole = layout_.blocks * kBlockBytes;
+  // A file system that was mounted without a size reports none.
+  return status.f_blocks == 0 ? whole : std::min(whole, held + status.f_bavail * status.f_frsize);
+}
+
+std::vector<FileRange> Memory::resident_parts_of(FileRange range) const {
+  std::vector<FileRange> parts;
+  for (uint64_t end = range.offset; end < range.end();) {
+    const off_t start = lseek(file_.get(), static_cast<off_t>(end), SEEK_DATA);
+    if (start < 0 && errno == ENXIO) break;
+    if (static_cast<uint64_t>(checked(start, "cannot examine memory")) >= range.end()) break;
+    end = std::min<uint64_t>(range.end(),
+                             checked(lseek(file_.get(), start, SEEK_HOLE), "cannot examine memory"));
+    parts.push_back({static_cast<uint64_t>(start), end - start});
+  }
+  return parts;
+}
+
+void Memory::read(uint64_t offset, std::span<std::byte> out) const {
+  const ssize_t got = TEMP_FAILURE_RETRY(pread(file_.get(), out.data(), out.size(), offset));
+  if (checked(got, "cannot read memory") != std::ssize(out))
+    throw std::runtime_error("the memory was truncated");
+}
+
+}  // namespace tenure::device

@@ -1,0 +1,176 @@
+// The file on tmpfs or hugetlbfs that is the device: everything that must outlive the server. See
+// docs/formats/memory.md.
+//
+// Touching a hole through a mapping kills the process when the file system is full. So everything is
+// allocated before it is touched.
+#pragma once
+
+#include <mutex>
+
+#include "device/memory/call.h"
+#include "device/memory/piece.h"
+
+namespace tenure::device {
+
+inline constexpr uint32_t kMemoryVersion = 2;
+inline constexpr uint64_t kHugePageBytes = 2 << 20;
+
+// What ties memory to one file and one boot. A copy has another.
+struct Birth {
+  std::array<char, 40> boot_id{};
+  uint64_t filesystem = 0;
+  uint64_t inode = 0;
+  int64_t nanoseconds = 0;
+  bool operator==(const Birth&) const = default;
+};
+
+struct Format {
+  std::array<char, 8> magic{'T', 'E', 'N', 'U', 'R', 'E', 'M', '\n'};
+  uint32_t version = kMemoryVersion;
+  uint16_t incarnation_bits = kIncarnationBits;
+  uint16_t generation_bits = kGenerationBits;
+  bool operator==(const Format&) const = default;
+};
+
+struct Superblock {
+  Format format;
+  DeviceInfo info;  // its id is 0 until the memory is whole
+  Birth birth;
+  uint64_t heads_backed = 0;  // the heads below this have memory behind their slots, labels and inboxes
+  uint64_t lanes_backed = 0;  // likewise, lanes and their rings
+  DeviceTime saved{};         // the sink has taken every record up to this stamp
+  DeviceTime floor{};         // every later record has a higher stamp
+  DeviceTime clock_origin{};
+  uint64_t upgrade_next = 0;  // not 0: layout 1 still has the contents from root `upgrade_next` - 1 on
+};
+
+// What only the device knows of a head.
+struct HeadNotes {
+  Incarnation clear_through{};  // no word names this incarnation or an earlier one
+  Caller fencer;                // of the fence that is under way,
+  Lane lane{};                  // whose ring has room for its record
+};
+
+// Counts of a lane's records since the memory was made. The records follow on the next page.
+struct StagingRing {
+  uint64_t written;
+  uint64_t settled;  // whose effect is complete: `written`, or one less
+  DeviceTime last_stamp;
+  uint64_t rejections;
+  alignas(kLineBytes) uint64_t drained;
+};
+
+static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40);
+
+// Throws std::invalid_argument if the options are out of range.
+Layout checked_layout(const DeviceOptions& options);
+
+struct FileRange {
+  uint64_t offset = 0;
+  uint64_t bytes = 0;
+  uint64_t end() const { return offset + bytes; }
+};
+
+// Where each part lies in the file. All that layout 1 had is where it was, so that an upgrade moves little.
+struct FilePlan {
+  static constexpr uint64_t kWindowBytes = 256 << 20;  // an arena is a whole number of these
+
+  explicit FilePlan(const Layout& layout);
+
+  uint64_t ring_records;  // a power of two
+  uint64_t ring_bytes;
+  uint64_t notes = kPageBytes;
+  uint64_t old_contents;
+  uint64_t control;  // the address space, from the control header to the end of the table
+  uint64_t rings;
+  FileRange old_bodies;  // the first mapping ends before these
+  FileRange block_arena;
+  FileRange body_arena;
+  FileRange roots;  // the file ends here
+};
+
+class Memory {
+ public:
+  // Locks the file for life. Throws, and leaves it untouched, if it is another layout's or another size's.
+  explicit Memory(const DeviceOptions& options);
+
+  const Layout& layout() const { return layout_; }
+  const FilePlan& plan() const { return plan_; }
+  bool is_new() const { return is_new_; }
+
+  Superblock& superblock() const { return *map_.as<Superblock>(); }
+  HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
+  StagingRing& ring(Lane lane) const { return *map_.as<StagingRing>(ring_offset(lane)); }
+  log::Record& record(Lane lane, uint64_t number) const {
+    return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
+  }
+
+  // REQUIRES: backed metadata.
+  template <typename T>
+  T& at(Address address) const {
+    return *map_.as<T>(control_offset(address));
+  }
+  template <typename Record>
+  Record& at(const Region<Record>& region, uint64_t index) const {
+    return at<Record>(region.at(index));
+  }
+  ControlHeader& header() const { return at(layout_.header, 0); }
+  HeadRecord& head(Head head) const { return at(layout_.heads, raw(head)); }
+  PolicyRecord& policy(Head head) const { return at(layout_.policy, raw(head)); }
+  SlotRecord& slot(Head head, Slot slot) const { return at(layout_.slots, Layout::slot_index(head, slot)); }
+  Word& word(Block block) const { return at(layout_.table, raw(block)); }
+
+  // A stretch of metadata that is all backed, or all zeros that must not be touched.
+  struct Stretch {
+    Address end;
+    bool backed;
+  };
+  Stretch stretch_at(Address address) const;
+  // These return false if there is no memory.
+  [[nodiscard]] bool back(Head head);
+  [[nodiscard]] bool back(Address address, uint64_t length);
+
+  // A word for each data block, and then for each offer's body.
+  std::span<Piece> roots() const { return {roots_.as<Piece>(), layout_.blocks + layout_.offer_bodies.count}; }
+  // Without the roots at the end that cannot have been set, since touching those would take time.
+  std::span<Piece> written_part_of(std::span<Piece> roots) const;
+
+  Mapping map(FileRange range) const { return {file_, range.bytes, range.offset}; }
+  void discard(FileRange range) const;
+  // The most that an arena which holds so many bytes could hold, with what the file system has left.
+  uint64_t room(uint64_t held) const;
+
+  // For an upgrade from layout 1.
+  uint8_t old_contents(Block block) const { return map_.as<uint8_t>(plan_.old_contents)[raw(block)]; }
+  std::vector<FileRange> resident_parts_of(FileRange range) const;
+  void read(uint64_t offset, std::span<std::byte> out) const;
+
+ private:
+  // Slots, labels, release requests and offers: an array with an element for each head.
+  struct HeadArray {
+    Address start;
+    uint64_t stride;
+    Address at(uint64_t head) const { return start + head * stride; }
+  };
+
+  uint64_t ring_offset(Lane lane) const { return plan_.rings + raw(lane) * plan_.ring_bytes; }
+  uint64_t control_offset(Address address) const {
+    return plan_.control + (raw(address) - raw(layout_.header.start));
+  }
+  std::array<HeadArray, 4> head_arrays() const;
+  bool allocate_file(uint64_t offset, uint64_t length) const;
+  void need(bool allocated) const;
+  void extend();
+  void prepare(const DeviceOptions& options);
+
+  Layout layout_;
+  FilePlan plan_;
+  std::filesystem::path path_;
+  Fd file_;
+  bool is_new_ = false;
+  Mapping map_;
+  Mapping roots_;
+  std::mutex backing_;
+};
+
+}  // namespace tenure::device

@@ -1,0 +1,144 @@
+#include "device/memory/request.h"
+
+namespace tenure::device {
+namespace {
+
+// A Tenancy keeps two bits for the standing.
+constexpr uint64_t kMaxTenancyNumber = UINT64_MAX >> 2;
+
+template <size_t kSize>
+bool is_zero(const std::array<uint8_t, kSize>& padding) {
+  return padding == std::array<uint8_t, kSize>{};
+}
+
+bool is_whole_records(const Layout& layout, const Range& range) {
+  bool whole = false;
+  layout.with_region_at(range.address, [&](std::string_view, const auto& region) {
+    const uint64_t size = raw(region.at(1)) - raw(region.start);
+    whole = region.at(region.index_of(range.address)) == range.address && range.length % size == 0 &&
+            range.length > 0 && range.length <= raw(region.end()) - raw(range.address);
+  });
+  return whole;
+}
+
+// A range lies wholly in the data, in the control area and table, or in the offers' bodies.
+bool is_well_formed(const Layout& layout, const Range& range) {
+  if (range.length == 0 || range.length > kMaxAccessBytes || range.address >= layout.offer_bodies.end()) {
+    return false;
+  }
+  const Address end = range.address + range.length;
+  if (range.address < layout.header.start) {
+    return end <= (range.expect == Word() ? layout.header.start : address_of(block_at(range.address) + 1));
+  }
+  if (range.address >= layout.offer_bodies.start) return end <= layout.offer_bodies.end();
+  return range.expect == Word() && end <= layout.table.end();
+}
+
+template <typename Entry>
+std::optional<uint32_t> batch_size(ByteView payload) {
+  if (payload.size() % sizeof(Entry) != 0 || payload.size() > kMaxBatch * sizeof(Entry)) return std::nullopt;
+  return payload.size() / sizeof(Entry);
+}
+
+std::optional<Needs> needs_of_load(const Layout& layout, ByteView payload) {
+  const auto ranges = batch_size<Range>(payload);
+  if (!ranges) return std::nullopt;
+  size_t bytes = 0;
+  for (uint32_t i = 0; i < *ranges; ++i) {
+    const auto range = read_as<Range>(payload, i);
+    const bool is_summary = range.address >= layout.room.start;
+    if (!(is_summary ? is_whole_records(layout, range) : is_well_formed(layout, range))) return std::nullopt;
+    if (range.address >= layout.header.start && range.expect != Word()) return std::nullopt;
+    bytes += range.length;
+  }
+  if (bytes > kMaxAccessBytes) return std::nullopt;
+  return Needs{*ranges, bytes};
+}
+
+std::optional<Needs> needs_of_store(const Layout& layout, ByteView payload) {
+  if (payload.size() < sizeof(Range)) return std::nullopt;
+  const auto range = read_as<Range>(payload);
+  if (!is_well_formed(layout, range) || range.length != payload.size() - sizeof(Range)) return std::nullopt;
+  return Needs{};
+}
+
+std::optional<Needs> needs_of_cas(const Layout& layout, ByteView payload) {
+  const auto entries = batch_size<Cas>(payload);
+  if (!entries) return std::nullopt;
+  uint32_t expiries = 0;  // each is logged as an event too
+  for (uint32_t i = 0; i < *entries; ++i) {
+    const auto cas = read_as<Cas>(payload, i);
+    const Address address = cas.address;
+    expiries += is_expiry(layout, cas) ? 1 : 0;
+    if (raw(address) % sizeof(Word) != 0 || address < layout.header.start ||
+        (address >= layout.table.end() && !layout.marks.contains(address))) {
+      return std::nullopt;
+    }
+  }
+  return Needs{*entries + expiries, *entries * sizeof(Miss)};
+}
+
+bool is_well_formed(const Attach&) { return true; }
+bool is_well_formed(Head head) { return raw(head) < kMaxHeads; }
+
+bool is_well_formed(const Fence& fence) {
+  return is_well_formed(fence.head) && fence.cause != FenceCause::kNone &&
+         fence.cause <= FenceCause::kDeviceLost && is_zero(fence.zero);
+}
+
+bool is_well_formed(const SlotCommand& command) {
+  return command.epoch != Epoch{} && raw(command.epoch) <= kMaxTenancyNumber &&
+         raw(command.slot) < kMaxSlots && is_zero(command.zero);
+}
+
+template <typename Command>
+std::optional<Needs> needs_of_command(ByteView payload) {
+  if (payload.size() != sizeof(Command) || !is_well_formed(read_as<Command>(payload))) return std::nullopt;
+  // An attach may log a fence too, and a fence the name and the loss of each worker.
+  constexpr uint32_t kForOneWorker = sizeof(SlotLabel::name) / sizeof(uint64_t) + 1;
+  return Needs{2 + kMaxSlots * kForOneWorker, sizeof(SlotRecord)};
+}
+
+}  // namespace
+
+std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload) {
+  switch (op) {
+    case Op::kLoad:
+      return needs_of_load(layout, payload);
+    case Op::kStore:
+      return needs_of_store(layout, payload);
+    case Op::kCas:
+      return needs_of_cas(layout, payload);
+    case Op::kAttach:
+      return needs_of_command<Attach>(payload);
+    case Op::kFence:
+      return needs_of_command<Fence>(payload);
+    case Op::kOpenSlot:
+    case Op::kFenceSlot:
+      return needs_of_command<SlotCommand>(payload);
+    case Op::kRing:
+      return needs_of_command<Head>(payload);
+    case Op::kExpire:
+    case Op::kWorkerName:
+    case Op::kWorkerLoss:
+      break;
+  }
+  return std::nullopt;
+}
+
+bool is_well_formed(const Identity& identity) {
+  if (!is_in_range(identity) || raw(identity.incarnation) > kMaxTenancyNumber) return false;
+  const bool has_no_slot = identity.slot == Slot{} && identity.epoch == Epoch{};
+  switch (identity.role) {
+    case Role::kManager:
+      return has_no_slot && identity.incarnation == Incarnation{};
+    case Role::kAgent:
+      return has_no_slot;
+    case Role::kWorker:
+      return identity.incarnation != Incarnation{} &&
+             is_well_formed(SlotCommand{identity.epoch, identity.slot});
+  }
+  return false;
+}
+
+}  // namespace tenure::device

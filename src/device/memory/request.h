@@ -1,0 +1,28 @@
+// Whether what a client sent makes sense at all, whoever sent it. Nothing behind this checks it again.
+#pragma once
+
+#include <optional>
+
+#include "core/protocol/expiry.h"
+#include "core/protocol/identity.h"
+#include "core/protocol/layout.h"
+#include "core/protocol/wire.h"
+
+namespace tenure::device {
+
+// The most that a request can produce.
+struct Needs {
+  uint32_t records = 1;
+  size_t reply_bytes = 0;
+};
+
+// None if the request is malformed.
+std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload);
+
+inline bool is_expiry(const Layout& layout, const Cas& cas) {
+  return layout.offers.contains(cas.address) && blocks_expired(OfferState(cas.desired)) > 0;
+}
+
+bool is_well_formed(const Identity& identity);
+
+}  // namespace tenure::device

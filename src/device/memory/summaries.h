@@ -1,0 +1,80 @@
+// The summaries of free blocks that hosts load, and the workers' marks: see core/protocol/summaries.h.
+//
+// They live in the server's own memory. A load takes no lock, so it may mix moments, which costs a retry at
+// worst.
+#pragma once
+
+#include "core/base/prefetch.h"
+#include "device/memory/staging.h"
+
+namespace tenure::device {
+
+class Summaries {
+ public:
+  Summaries(Memory& memory, Staging& staging);
+
+  // Builds them afresh from the table. REQUIRES: nothing else runs.
+  void rebuild();
+  // Adjacent blocks of one segment were claimed or freed. REQUIRES: the segment's lock.
+  void record_change(const Call& call, Block first, uint32_t blocks, bool freed);
+  // Their claim was refused, so its marks would only hide them from a host that may have them.
+  void drop_marks(Lane lane, Block first, uint32_t blocks);
+  void prefetch(Block block) const {
+    prefetch_to_write(&groups_[raw(block) / Mark::kBlocks]);
+    prefetch_to_write(&in_segment_[raw(segment_of(block))]);
+    __builtin_prefetch(&known_gaps_[raw(segment_of(block))]);
+  }
+
+  // REQUIRES: whole records of one region.
+  Status load(const Call& call, const Range& range, BlockCount free, std::span<std::byte> out);
+  // Runs the CAS of a mark at `first` and those of adjacent marks after it, and returns the index of the
+  // next.
+  uint32_t swap_marks(const Call& call, ByteView batch, uint32_t first, Answer& misses);
+
+ private:
+  static constexpr uint32_t kSegmentGroups = kSegmentBlocks / Mark::kBlocks;
+  static constexpr uint32_t kZoneSegments = 64;
+
+  struct alignas(16) Group {
+    uint64_t mark;
+    uint32_t used;  // a bit for each block
+  };
+  // How many blocks each view does not show, as two signed counts that one addition changes together. A rank
+  // is found by these counts.
+  using Hidden = uint64_t;
+  // The latest change on a lane, and the latest by any other party.
+  struct alignas(2 * kLineBytes) LaneChanges {
+    uint64_t party;
+    DeviceTime latest;
+    DeviceTime by_another;
+    uint32_t next_to_tidy;  // a segment
+  };
+
+  void note_work(const Call& call);
+  void set_used(Lane lane, Block first, uint32_t blocks, bool used);
+  bool change_mark(Lane lane, uint32_t group, uint64_t& expect, uint64_t desired);
+  void changed(Lane lane, uint32_t segment, int used, int marked);
+  void drop_some_lapsed(const Call& call);
+  uint32_t zones() const { return (layout_.segments() - 1) / kZoneSegments + 1; }
+  Hidden& share_of_zone(Lane lane, uint32_t zone) const;
+  uint32_t shown_in_zone(uint32_t zone, View view) const;
+  BlockCount shown(View view) const;
+  uint32_t visible(uint32_t group, View view, const Call& call);
+  Duration quiet_for(const Call& call) const;
+  std::pair<uint32_t, uint32_t> locate(View view, BlockCount rank, const Call& call);
+  void list(View view, uint64_t index, const Call& call, Answer& out, size_t entries);
+  Gaps gaps_in(uint32_t segment, View view, const Call& call);
+
+  Memory& memory_;
+  const Layout& layout_;
+  Staging& staging_;
+  SparseArray<Group> groups_;
+  SparseArray<Hidden> in_segment_;
+  // Every CAS changes one of few zones, so each lane has its own share of their counts, which loads add up.
+  SparseArray<Hidden> in_zone_;
+  std::atomic<uint64_t> lanes_with_shares_ = 1;      // a bit for each
+  SparseArray<std::array<uint64_t, 2>> known_gaps_;  // by segment and view; 0 after any change there
+  std::array<LaneChanges, kMaxLanes> changes_{};
+};
+
+}  // namespace tenure::device

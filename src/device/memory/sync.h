@@ -1,0 +1,88 @@
+// What lanes use to share memory: atomic access to plain fields, and locks for a few nanoseconds' work.
+#pragma once
+
+#include <absl/base/thread_annotations.h>
+
+#include <atomic>
+#include <thread>
+
+#include "core/base/system.h"
+#include "core/base/units.h"
+
+namespace tenure::device {
+
+inline constexpr size_t kLineBytes = 64;
+inline constexpr size_t kPageBytes = 4096;
+
+// Sequentially consistent, which Lanes relies on.
+template <typename T>
+T get(const T& field) {
+  return std::atomic_ref(const_cast<T&>(field)).load();
+}
+
+template <typename T>
+void put(T& field, std::type_identity_t<T> value, std::memory_order order = std::memory_order_release) {
+  std::atomic_ref(field).store(value, order);
+}
+
+// Returns the sum. A negative amount wraps, as it should.
+inline uint64_t add(uint64_t& field, int64_t amount) { return std::atomic_ref(field) += amount; }
+
+template <typename T>
+void raise_to(T& field, std::type_identity_t<T> value) {
+  T seen = get(field);
+  while (seen < value && !std::atomic_ref(field).compare_exchange_weak(seen, value)) {
+  }
+}
+
+// Spins, then yields, then sleeps: the wait may be for a few instructions, a long store or a stalled disk.
+template <typename Condition>
+void wait_until(Condition done) {
+  for (uint64_t tries = 0; !done(); ++tries) {
+    if (tries > 512) {
+      std::this_thread::sleep_for(20us);
+    } else if (tries > 256) {
+      std::this_thread::yield();
+    } else {
+      relax_cpu();
+    }
+  }
+}
+
+class ABSL_LOCKABLE SpinLock {
+ public:
+  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
+    if (take()) return;
+    wait_until([this] { return !get(held_) && take(); });
+  }
+  void unlock() ABSL_UNLOCK_FUNCTION() { put(held_, false); }
+
+ private:
+  bool take() { return !std::atomic_ref(held_).exchange(true, std::memory_order_acquire); }
+  bool held_ = false;
+};
+
+// A std::lock_guard that clang's thread-safety analysis understands.
+class ABSL_SCOPED_LOCKABLE SpinGuard {
+ public:
+  explicit SpinGuard(SpinLock& lock) ABSL_EXCLUSIVE_LOCK_FUNCTION(lock) : lock_(lock) { lock.lock(); }
+  SpinGuard(const SpinGuard&) = delete;
+  ~SpinGuard() ABSL_UNLOCK_FUNCTION() { lock_.unlock(); }
+
+ private:
+  SpinLock& lock_;
+};
+
+// An array that starts as zero bytes and costs nothing until touched, for state that grows with the pool.
+template <typename T>
+requires std::is_trivially_copyable_v<T>
+class SparseArray {
+ public:
+  explicit SparseArray(size_t count) : zeros_(count * sizeof(T)) {}
+  T& operator[](size_t index) const { return zeros_.as<T>()[index]; }
+
+ private:
+  Mapping zeros_;
+};
+
+}  // namespace tenure::device

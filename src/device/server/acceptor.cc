@@ -1,0 +1,186 @@
+#include "device/server/acceptor.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "core/net/socket.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr unsigned kAcceptsPerRound = 64;
+constexpr Duration kAcceptPause = 100ms;
+constexpr Duration kRestoreInterval = 500ms;
+constexpr Duration kTidyInterval = 100ms;
+
+size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 << 10 : 32 << 10; }
+
+}  // namespace
+
+Acceptor::Caller::Caller(Fd accepted, const ServerOptions& options, bool wants_ring)
+    : socket(std::move(accepted)),
+      wants_ring(wants_ring),
+      handshake(options.root_key, !wants_ring && (options.encrypt_loopback || !net::is_local(socket))),
+      deadline(net::steady_now() + options.handshake_limit) {
+  if (options.next_root_key) handshake.allow_next_root(*options.next_root_key);
+}
+
+Acceptor::Acceptor(const ServerOptions& options, Backend& backend, device::Lane lane, const net::Cuts* cuts,
+                   Count& failures, Admitted admitted)
+    : options_(options),
+      backend_(backend),
+      lane_(lane),
+      cuts_(cuts),
+      failures_(failures),
+      admitted_(std::move(admitted)) {
+  tcp_.socket = net::listen_tcp(options.listen);
+  if (!options.ring_socket.empty()) listen_for_rings();
+  thread_ = std::thread([this] { run(); });
+}
+
+Acceptor::~Acceptor() {
+  stopping_ = true;
+  poller_.wake();
+  thread_.join();
+  std::error_code ignored;
+  if (rings_.socket) std::filesystem::remove(options_.ring_socket, ignored);
+}
+
+uint16_t Acceptor::port() const { return net::port_of(tcp_.socket); }
+
+// The socket is open to every user, as the port is: the key is what lets a worker in.
+void Acceptor::listen_for_rings() {
+  Fd socket = net::listen_unix(options_.ring_socket, 0666, SOCK_STREAM);
+  rings_.entry.reset();
+  rings_.socket = std::move(socket);
+}
+
+// A logout can empty /dev/shm. For as long as this fails, the device says that it is not ready.
+void Acceptor::restore_ring_socket(Instant now) {
+  if (!rings_.socket || now < next_restore_) return;
+  next_restore_ = now + kRestoreInterval;
+  try {
+    if (exists(options_.ring_socket)) return;
+    listen_for_rings();
+    spdlog::warn("{} was removed; listening there again", options_.ring_socket.string());
+  } catch (const std::system_error&) {
+  }
+}
+
+void Acceptor::run() {
+  pthread_setname_np(pthread_self(), "handshakes");
+  while (!stopping_) {
+    poller_.wait(tidy());
+    poller_.dispatch();
+  }
+}
+
+// Does what no socket will prompt, and returns how soon to do so again.
+Duration Acceptor::tidy() {
+  const Instant now = net::steady_now();
+  restore_ring_socket(now);
+  for (Listener* listener : {&tcp_, &rings_}) {
+    if (!listener->socket || listener->entry || now < resume_at_) continue;
+    listener->entry.emplace(poller_, listener->socket.get(), EPOLLIN,
+                            [this, listener](uint32_t /*events*/) { accept(*listener); });
+  }
+  for (auto next = callers_.begin(); next != callers_.end();) {
+    const auto caller = next++;
+    if (!caller->entry) {
+      caller->deadline = now + options_.handshake_limit;
+      advance(caller);
+    } else if (now >= caller->deadline) {
+      ++failures_;
+      callers_.erase(caller);
+    }
+  }
+  if (callers_.empty()) return now < resume_at_ ? kAcceptPause : kRestoreInterval;
+  return cuts_ != nullptr ? kCutInterval : kTidyInterval;
+}
+
+void Acceptor::accept(Listener& listener) {
+  try {
+    for (unsigned i = 0; i < kAcceptsPerRound; ++i) {
+      Fd socket = net::accept_from(listener.socket);
+      if (!socket) return;
+      if (callers_.size() == kMaxCallers) {
+        ++failures_;
+        callers_.pop_front();
+      }
+      advance(callers_.emplace(callers_.end(), std::move(socket), options_, &listener == &rings_));
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("{}; raise the limit on open files if this lasts", error.what());
+    resume_at_ = net::steady_now() + kAcceptPause;
+    listener.entry.reset();
+  }
+}
+
+void Acceptor::advance(Place caller) {
+  try {
+    if (!shake_hands(caller)) return;
+    caller->entry.reset();
+    if (caller->handshake.failed() || !caller->handshake.room().empty()) {
+      ++failures_;
+    } else {
+      conclude(*caller);
+    }
+  } catch (const std::system_error& error) {
+    spdlog::warn("dropped a new connection: {}", error.what());
+  }
+  callers_.erase(caller);
+}
+
+// Returns whether there is nothing more to wait for. Each message fits a new socket's buffer.
+bool Acceptor::shake_hands(Place caller) {
+  net::DeviceHandshake& handshake = caller->handshake;
+  while (true) {
+    const Identity* who = handshake.identity();
+    if (cuts_ != nullptr && who != nullptr && is_in_range(*who) && cuts_->holds(*who)) {
+      caller->entry.reset();
+      return false;
+    }
+    if (!caller->unsent.empty()) net::send_some(caller->socket, std::exchange(caller->unsent, {}), {});
+    const std::span room = handshake.room();
+    if (room.empty()) return true;
+    const ssize_t got = recv(caller->socket.get(), room.data(), room.size(), 0);
+    if (got < 0 && net::would_block()) break;
+    if (got <= 0) return true;
+    caller->unsent = handshake.received(got);
+  }
+  if (!caller->entry) {
+    caller->entry.emplace(poller_, caller->socket.get(), EPOLLIN,
+                          [this, caller](uint32_t /*events*/) { advance(caller); });
+  }
+  return false;
+}
+
+device::Admission Acceptor::admit(const Identity& who) {
+  if (!is_in_range(who)) return {.status = Status::kBadRequest};
+  if (who.device_index != options_.index) return {.status = Status::kDenied};
+  return backend_.admit(lane_, who, device_now());
+}
+
+void Acceptor::conclude(Caller& caller) {
+  const Identity& who = *caller.handshake.identity();
+  const device::Admission admission = admit(who);
+  const net::HandshakeOutcome outcome{
+      .status = admission.status, .cause = admission.cause, .device = backend_.info()};
+  Arrival arrival{.session = admission.session, .verdict = caller.handshake.conclude(outcome)};
+  if (admission.status != Status::kOk) {
+    ++failures_;
+    net::send_some(caller.socket, bytes_of(arrival.verdict), {});
+    return;
+  }
+  if (caller.handshake.used_next_root() && options_.on_next_key) options_.on_next_key(who);
+  std::optional<net::Ring> ring;
+  if (caller.wants_ring) {
+    arrival.ring_memory = net::Ring::make_memory(ring_capacity(who.purpose));
+    ring.emplace(arrival.ring_memory, net::Ring::Side::kDevice);
+  }
+  arrival.pipe =
+      std::make_unique<net::Pipe>(std::move(caller.socket), caller.handshake.cipher(), std::move(ring));
+  admitted_(std::move(arrival));
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,34 @@
+// What a server puts on the network: a device, or anything else that answers requests.
+#pragma once
+
+#include "device/memory/device.h"
+
+namespace tenure::server {
+
+// Each call means what it means on device::Device.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+  virtual DeviceInfo info() const = 0;
+  virtual device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now) = 0;
+  virtual DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
+                             device::ReplyBuffer& reply, DeviceTime now) = 0;
+};
+
+// Admits whoever has a key, and answers every request at once with an empty kOk: the transport's floor.
+class Echo : public Backend {
+ public:
+  DeviceInfo info() const override { return {.id = DeviceId{1}}; }
+  device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) override {
+    return {.session = {identity}};
+  }
+  DeviceTime execute(device::Lane /*lane*/, const device::Session& /*session*/, Op /*op*/,
+                     ByteView /*payload*/, device::ReplyBuffer& reply, DeviceTime now) override {
+    const ReplyHeader header{.now = now};
+    std::memcpy(reply.prepare(sizeof header).data(), &header, sizeof header);
+    reply.commit(sizeof header);
+    return now;
+  }
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,28 @@
+#include "device/server/configure.h"
+
+#include <algorithm>
+
+#include "core/config/deployment.h"
+
+namespace tenure::server {
+
+PoolOptions options_for(const cluster::Config& config, unsigned index) {
+  const cluster::DeviceConfig& device = config.device(index);
+  const unsigned neighbours = std::ranges::count(config.devices, machine_of(device), cluster::machine_of);
+  return {.server = {.listen = device.listen,
+                     .ring_socket = device.ring_socket,
+                     .root_key = config.root_key(),
+                     .next_root_key = config.next_root_key(),
+                     .index = static_cast<DeviceIndex>(index),
+                     .encrypt_loopback = config.encrypt_loopback,
+                     .lanes = LaneCounts::to_suit(device.threads, neighbours)},
+          .device = {.memory = device.memory,
+                     .first_block = device.first_block,
+                     .blocks = device.blocks,
+                     .latency = config.latency,
+                     .memory_budget = device.memory_budget},
+          .log = device.log,
+          .log_bytes = device.log_bytes};
+}
+
+}  // namespace tenure::server

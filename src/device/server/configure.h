@@ -1,0 +1,12 @@
+// What cluster.toml says of one device, as the options of its server.
+#pragma once
+
+#include "core/config/config.h"
+#include "device/server/pool.h"
+
+namespace tenure::server {
+
+// Throws std::invalid_argument if there is no such device.
+PoolOptions options_for(const cluster::Config& config, unsigned index);
+
+}  // namespace tenure::server

@@ -1,0 +1,165 @@
+#include "device/server/connection.h"
+
+#include "device/server/server.h"
+
+namespace tenure::server {
+namespace {
+
+// One connection's share of a round: it begins no more requests after this long, and it receives and sends
+// this much at most. The clock is read only once requests and replies of some size have passed.
+constexpr Duration kSlice = 60us;
+constexpr size_t kSliceBytes = 130 << 10;  // half of a transfer's piece, and its header
+constexpr size_t kBytesPerClockRead = 512;
+constexpr size_t kLargeRequest = 16 << 10;
+
+// A socket's reply that is due this soon is waited for, since coming back to it would take longer.
+constexpr Duration kWorthWaiting = 2us;
+
+// Past either of these, its requests wait.
+constexpr size_t kBacklogBytes = 64 << 10;
+constexpr size_t kBacklogHolds = 256;
+
+// Replies that fall due this close together leave at the later time, if that saves a write to a socket.
+constexpr Duration kSocketGrain = 16us;
+
+// A request or reply of up to this size needs no loan. The largest batch of CASes is one.
+constexpr size_t kSmallBytes = 100 << 10;
+static_assert(sizeof(RequestHeader) + kMaxBatch * sizeof(Cas) <= kSmallBytes);
+// What a loan includes for the backlog and for encrypted records.
+constexpr size_t kLoanSlack = 512 << 10;
+// A connection that moves less than this from one review to the next is stuck.
+constexpr uint64_t kLeastProgress = 64 << 10;
+
+// The size of a request or of its reply, whichever is larger, as far as that can be told yet.
+size_t largest_part(const net::Frame<RequestHeader>& frame) {
+  if (frame.header.op != Op::kLoad || frame.header.size > kSmallBytes) return frame.header.size;
+  uint64_t reply = 0;
+  for (size_t i = 0; i < frame.payload.size() / sizeof(Range); ++i) {
+    reply += std::min<uint64_t>(read_as<Range>(frame.payload, i).length, kMaxAccessBytes);
+  }
+  return std::min<uint64_t>(reply, kMaxAccessBytes);
+}
+
+}  // namespace
+
+// Encryption about doubles the time that a byte takes.
+size_t Connection::slice_bytes() const { return pipe_->encrypted() ? kSliceBytes / 2 : kSliceBytes; }
+
+bool Connection::backed_up() const {
+  return pipe_->output().size() >= kBacklogBytes || holds_.size() >= kBacklogHolds;
+}
+
+// REQUIRES: it is not backed up, so that the buffers hold nothing large unless this request is funded.
+bool Connection::fund(const net::Frame<RequestHeader>& frame) {
+  if (funding_ == Funding::kNotAsked) {
+    const size_t bytes = largest_part(frame);
+    if (bytes <= kSmallBytes) return true;
+    if (bytes > loan_covers_ || loan_.wanted()) borrow(bytes);
+    funding_ = Funding::kAsked;
+  }
+  if (loan_.waiting()) return false;
+  funding_ = Funding::kFunded;
+  return true;
+}
+
+void Connection::borrow(size_t frame_bytes) {
+  pipe_->trim();
+  loan_covers_ = frame_bytes;
+  loan_.replace(frame_bytes == 0 ? 0 : 2 * frame_bytes + kLoanSlack);
+}
+
+bool Connection::review_memory(bool has_work) {
+  const uint64_t moved = pipe_->progress() - std::exchange(progress_reviewed_, pipe_->progress());
+  const bool in_use = funding_ != Funding::kNotAsked || pipe_->output().size() > kSmallBytes;
+  if (!in_use && (moved == 0 || loan_.wanted())) borrow(0);
+  const Instant now = Instant::clock::now();
+  if (!in_use || !loan_.held() || has_work || moved >= kLeastProgress) stuck_since_ = now;
+  if (!loan_.forfeit(now - stuck_since_)) return true;
+  pipe_->fail();
+  return false;
+}
+
+void Connection::receive() {
+  if (!wants_input() || !fund(net::first_frame<RequestHeader>(pipe_->input().view()))) return;
+  if (!pipe_->readable()) return;
+  const size_t missing = net::first_frame<RequestHeader>(pipe_->input().view()).missing;
+  pipe_->input().prepare(missing);  // so that a large frame is not moved as its parts come
+  pipe_->receive(std::min(missing, slice_bytes()));
+  request_waits_ = net::first_frame<RequestHeader>(pipe_->input().view()).missing == 0;
+}
+
+void Connection::execute(Backend& backend, device::Lane lane, Tally& tally) {
+  if (!request_waits_) return;
+  net::ByteQueue& input = pipe_->input();
+  const net::ByteQueue& output = pipe_->output();
+  const DeviceTime now = device_now();
+  size_t untimed_bytes = 0;
+  for (bool first = true;; first = false) {
+    const auto frame = net::first_frame<RequestHeader>(input.view());
+    request_waits_ = frame.whole();
+    if (frame.malformed) {
+      ++tally.malformed_frames;
+      refused_ = true;
+      say(Status::kBadRequest, now);
+    }
+    // A large request waits for a round of its own, so that the replies before it need not wait for it.
+    const bool had_share = !first && (frame.size() > kLargeRequest ||
+                                      (untimed_bytes >= kBytesPerClockRead && device_now() >= now + kSlice));
+    untimed_bytes %= kBytesPerClockRead;
+    if (!request_waits_ || had_share || backed_up() || !fund(frame)) return;
+
+    // Funding may have moved the input.
+    const ByteView payload = input.view().subspan(sizeof frame.header, frame.header.size);
+    const size_t before = output.size();
+    const DeviceTime due = backend.execute(lane, session_, frame.header.op, payload, *this, now);
+    funding_ = Funding::kNotAsked;
+    hold(due, output.size() - before);
+    untimed_bytes += frame.size() + output.size() - before;
+    input.consume(frame.size());
+    ++tally.requests[raw(frame.header.op)];
+  }
+}
+
+void Connection::say(Status status, DeviceTime now) {
+  pipe_->output().append(bytes_of(ReplyHeader{.status = status, .now = now}));
+  hold(now, sizeof(ReplyHeader));
+}
+
+void Connection::hold(DeviceTime due, size_t bytes) {
+  if (holds_.empty() || due > holds_.back().latest) {
+    holds_.push_back({due, pipe_->ring() != nullptr ? due : due + kSocketGrain, 0});
+  }
+  holds_.back().due = std::max(holds_.back().due, due);
+  holds_.back().bytes += bytes;
+}
+
+void Connection::transmit() {
+  if (!holds_.empty()) {
+    DeviceTime now = device_now();
+    if (pipe_->ring() == nullptr && holds_.front().due < now + kWorthWaiting) {
+      while (now < holds_.front().due) now = device_now();
+    }
+    auto hold = holds_.begin();
+    for (; hold != holds_.end() && hold->due <= now; ++hold) released_ += hold->bytes;
+    holds_.erase(holds_.begin(), hold);
+  }
+  if (released_ > 0 || pipe_->stuck()) released_ -= pipe_->send(std::min(released_, slice_bytes()));
+}
+
+void Connection::ring(DeviceTime now) {
+  if (!refused_ && !backed_up()) say(Status::kRung, now);
+}
+
+DeviceTime Connection::next_work() const {
+  if (request_waits_ && !blocked()) return DeviceTime::min();
+  // A round may have ended before this connection's turn.
+  if ((wants_input() && pipe_->readable()) || (released_ > 0 && !pipe_->stuck())) return DeviceTime::min();
+  return holds_.empty() ? DeviceTime::max() : holds_.front().due;
+}
+
+bool Connection::finished() const {
+  if (pipe_->broken()) return !wants_input() || !pipe_->readable();
+  return (refused_ || pipe_->ended()) && !request_waits_ && pipe_->output().empty() && !pipe_->stuck();
+}
+
+}  // namespace tenure::server

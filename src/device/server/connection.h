@@ -1,0 +1,102 @@
+// The device's end of an admitted connection: requests out of a pipe, and replies into it when they are due.
+#pragma once
+
+#include "core/net/frame.h"
+#include "core/net/pipe.h"
+#include "core/net/poller.h"
+#include "device/server/backend.h"
+#include "device/server/buffer_budget.h"
+
+namespace tenure::server {
+
+// Written by one thread, and read by any.
+class Count {
+ public:
+  void operator++() { value_.store(get() + 1, std::memory_order_relaxed); }
+  uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_ = 0;
+};
+
+struct Tally {
+  std::array<Count, raw(Op::kRing) + 1> requests;
+  Count malformed_frames;
+  Count stalled;  // connections closed for sitting on memory that others waited for
+};
+
+// However its peer behaves, it holds one request, one reply and a bounded backlog of each. A large request
+// or reply needs a loan from the budget. Small ones never do, so beats, fences and claims never wait for
+// memory.
+class Connection : private device::ReplyBuffer {
+ public:
+  // `loan_granted` is called from any thread, and should lead to a look at has_new_loan().
+  Connection(std::unique_ptr<net::Pipe> pipe, const device::Session& session, BufferBudget& buffers,
+             std::function<void()> loan_granted)
+      : loan_(buffers, Account::of(session.identity), std::move(loan_granted)),
+        pipe_(std::move(pipe)),
+        session_(session) {}
+
+  const Identity& identity() const { return session_.identity; }
+  net::Pipe& pipe() const { return *pipe_; }
+
+  // Reads once, unless a whole request waits already or the peer is behind with its replies.
+  void receive();
+  // Runs whole requests for a bounded time.
+  void execute(Backend& backend, device::Lane lane, Tally& tally);
+  // Sends the replies that are due.
+  void transmit();
+  // Queues kRung, unless the peer is behind.
+  void ring(DeviceTime now);
+
+  // Call at intervals. Gives back the memory that it does not use. If it is stuck in a large request or reply
+  // while others wait for that memory, it breaks the connection and returns false.
+  // A connection that `has_work` for the lane is not stuck: it waits for its turn.
+  bool review_memory(bool has_work);
+  bool has_new_loan() const { return funding_ == Funding::kAsked && !loan_.waiting(); }
+
+  bool wants_input() const { return !refused_ && !request_waits_ && !blocked(); }
+  bool ring_has_work() const {
+    const net::Ring& ring = *pipe_->ring();
+    // The first is cheap, and nearly always false.
+    return ring.has_news(true) && ring.has_news(wants_input());
+  }
+  // When it next has work with nothing more from its peer: min() is at once, and max() never.
+  DeviceTime next_work() const;
+  bool finished() const;
+
+ private:
+  // The replies in the next `bytes` of output may leave at `due`.
+  struct Hold {
+    DeviceTime due;
+    DeviceTime latest;  // what `due` may rise to, as more replies join
+    size_t bytes;
+  };
+
+  // Whether the request at the front of the input has the memory for itself and its reply.
+  enum class Funding : uint8_t { kNotAsked, kAsked, kFunded };
+
+  bool fund(const net::Frame<RequestHeader>& frame);
+  void borrow(size_t frame_bytes);
+  std::span<std::byte> prepare(size_t size) override { return pipe_->output().prepare(size); }
+  void commit(size_t size) override { pipe_->output().commit(size); }
+  void say(Status status, DeviceTime now);
+  void hold(DeviceTime due, size_t bytes);
+  size_t slice_bytes() const;
+  bool backed_up() const;
+  bool blocked() const { return backed_up() || loan_.waiting(); }
+
+  BufferBudget::Loan loan_;
+  size_t loan_covers_ = 0;  // a request and a reply of up to this many bytes each
+  Funding funding_ = Funding::kNotAsked;
+  uint64_t progress_reviewed_ = 0;
+  Instant stuck_since_ = Instant::clock::now();  // the last review that did not find it stuck
+  const std::unique_ptr<net::Pipe> pipe_;
+  const device::Session session_;
+  std::vector<Hold> holds_;
+  size_t released_ = 0;         // bytes of output that lie before every hold
+  bool request_waits_ = false;  // whole or malformed, at the front of the input
+  bool refused_ = false;        // after a malformed frame
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,276 @@
+#include "device/server/lane.h"
+
+#include "core/net/socket.h"
+#include "device/server/server.h"
+
+namespace tenure::server {
+namespace {
+
+// Each time that a worker's bytes move, they earn the thread some time awake. As a rule that is about what a
+// request costs when the thread has to be woken for it. It is more for a client that makes call after call,
+// and so would wait for every wake-up in turn, and for a ring, which is only worth having while it is polled.
+constexpr Duration kUsualEarning = 25us;
+constexpr Duration kEagerEarning = 200us;
+constexpr Duration kEagerGap = 300us;
+constexpr int kGapsAveraged = 16;
+
+// Once its sockets have been quiet for a while, a lane looks at them only at intervals.
+constexpr Duration kSocketsQuiet = 2ms;
+constexpr Duration kSocketInterval = 20us;
+
+// A round ends after this long, so that newcomers get their place in the queue. Looking for them takes longer
+// with every connection that has work, so each of those lengthens the round.
+constexpr Duration kRound = 10us;
+constexpr Duration kRoundPerClient = 3us;
+
+constexpr Duration kTidyInterval = 500ms;
+
+}  // namespace
+
+Lane::Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts)
+    : index_(index), purpose_(purpose), buffers_(buffers), cuts_(cuts) {}
+
+void Lane::stop() {
+  active_.clear();
+  polled_.clear();
+  clients_.clear();
+  const MutexLock lock(mutex_);
+  mail_ = {};
+  connections_ = 0;
+}
+
+void Lane::adopt(Arrival arrival) {
+  ++connections_;
+  const MutexLock lock(mutex_);
+  mail_.arrivals.push_back(std::move(arrival));
+  has_mail_ = true;
+  poller_.wake();
+}
+
+void Lane::ring(std::optional<Head> head) {
+  const MutexLock lock(mutex_);
+  if (head) mail_.agents_rung.set(raw(*head));
+  mail_.managers_rung |= !head;
+  has_mail_ = true;
+  poller_.wake();
+}
+
+void Lane::loan_granted() {
+  const MutexLock lock(mutex_);
+  mail_.loans_granted = true;
+  has_mail_ = true;
+  poller_.wake();
+}
+
+Lane::Turn Lane::serve() {
+  const Instant began = net::steady_now();
+  poll(began);
+  if (began >= next_tidy_) {
+    tidy();
+    next_tidy_ = net::steady_now() + kTidyInterval;
+  }
+  if (!news_ && began < next_work_) return {.next_work = next_work_};
+  purpose_ == Purpose::kWatch ? serve_beats_first() : serve_round(net::steady_now());
+  const Instant now = net::steady_now();
+  const Duration earned = settle_round(now);
+  return {now - began, earned, next_work_};
+}
+
+Instant Lane::doze() {
+  for (Client* client : polled_) stop_polling(*client);
+  polled_.clear();
+  return news_ ? Instant() : std::min(next_work_, next_tidy_);
+}
+
+void Lane::rouse(bool readable) { sockets_seen_ = readable ? Instant() : net::steady_now(); }
+
+void Lane::poll(Instant now) {
+  for (Client* client : polled_) {
+    if (client->entry && client->connection.ring_has_work()) activate(*client);
+  }
+  if (now < sockets_busy_until_ || now >= sockets_seen_ + kSocketInterval) {
+    sockets_seen_ = now;
+    look();
+  }
+}
+
+void Lane::look() {
+  poller_.wait(0s);
+  poller_.dispatch();
+  if (has_mail_) open_mail();
+}
+
+// The caller takes it out of polled_.
+void Lane::stop_polling(Client& client) {
+  client.polled = false;
+  if (client.entry && !client.connection.pipe().ring()->doze(client.connection.wants_input())) {
+    activate(client);
+  }
+}
+
+// Quiet clients give back their large buffers, and their rings stop making each round longer.
+void Lane::tidy() {
+  for (Client& client : clients_) {
+    if (!client.connection.review_memory(client.active)) {
+      ++tally_.stalled;
+      activate(client);
+    }
+    if (!std::exchange(client.moved, false) && client.polled) stop_polling(client);
+  }
+  std::erase_if(polled_, [](const Client* client) { return !client->polled; });
+}
+
+void Lane::open_mail() {
+  Mail mail;
+  {
+    const MutexLock lock(mutex_);
+    std::swap(mail, mail_);
+    has_mail_ = false;
+  }
+
+  for (Arrival& arrival : mail.arrivals) {
+    net::send_some(arrival.pipe->socket(), bytes_of(arrival.verdict), arrival.ring_memory);
+    Client& client = clients_.emplace_front(arrival, *this);
+    client.place = clients_.begin();
+    watch(client);
+    activate(client);
+  }
+
+  if (mail.managers_rung || mail.agents_rung.any()) ring_clients(mail);
+  if (!mail.loans_granted) return;
+  for (Client& client : clients_) {
+    if (client.connection.has_new_loan()) activate(client);
+  }
+}
+
+void Lane::ring_clients(const Mail& mail) {
+  for (Client& client : clients_) {
+    const Identity& who = client.connection.identity();
+    if (who.role == Role::kManager ? mail.managers_rung
+                                   : who.role == Role::kAgent && mail.agents_rung[raw(who.head)]) {
+      client.connection.ring(device_now());
+      activate(client);
+    }
+  }
+}
+
+void Lane::watch(Client& client) {
+  net::Pipe& pipe = client.connection.pipe();
+  client.entry.emplace(poller_, pipe.socket().get(), EPOLLIN, [this, &client](uint32_t events) {
+    client.connection.pipe().notice(events);
+    activate(client);
+  });
+  pipe.notice(EPOLLIN);  // what came before this counts as having arrived
+}
+
+void Lane::activate(Client& client) {
+  news_ = true;
+  if (!std::exchange(client.active, true)) active_.push_back(&client);
+}
+
+bool Lane::is_cut(Client& client) {
+  if (cuts_ == nullptr) return false;
+  const bool cut = cuts_->holds(client.connection.identity());
+  if (cut) client.entry.reset();
+  if (!cut && !client.entry) watch(client);
+  return cut;
+}
+
+// Of one account's clients, the one that has waited longest goes first: those that were served go to the
+// back.
+void Lane::serve_round(Instant now) {
+  const Instant end = now + kRound + kRoundPerClient * active_.size();
+  const auto rank = [this](const Client* client) { return queue_.rank(client->share); };
+  auto unserved = active_.begin();
+  while (unserved != active_.end() && now < end) {
+    const auto next = std::ranges::min_element(unserved, active_.end(), {}, rank);
+    std::rotate(unserved, next, next + 1);
+    Client& client = **unserved++;
+    if (is_cut(client)) continue;
+    client.connection.receive();
+    execute(client);
+    const Instant began = std::exchange(now, net::steady_now());
+    queue_.charge(client.share, now - began);
+  }
+  std::rotate(active_.begin(), unserved, active_.end());
+}
+
+// A manager must not see a counter stand still while a beat that came before its poll is waiting here.
+// So: read the polls, then look at every socket again, run the beats, and only then run those polls.
+void Lane::serve_beats_first() {
+  const auto is_manager = [](const Client* client) {
+    return client->connection.identity().role == Role::kManager;
+  };
+  bool polled = false;
+  for (Client* client : active_) {
+    if (!is_manager(client) || is_cut(*client)) continue;
+    client->connection.receive();
+    polled = true;
+  }
+  if (polled) look();
+  for (Client* client : active_) {
+    if (is_manager(client) || is_cut(*client)) continue;
+    client->connection.receive();
+    execute(*client);
+  }
+  for (Client* client : active_) {
+    if (is_manager(client) && !is_cut(*client)) execute(*client);
+  }
+}
+
+void Lane::execute(Client& client) {
+  client.connection.execute(*backend_, index_, tally_);
+  client.connection.transmit();
+}
+
+// Drops from the active list those that can do without it. Returns how much polling the round has earned.
+Duration Lane::settle_round(Instant now) {
+  Duration earned{};
+  DeviceTime next = DeviceTime::max();
+  std::erase_if(active_, [&](Client* client) {
+    if (client->entry && client->connection.finished()) {
+      std::erase(polled_, client);
+      clients_.erase(client->place);
+      --connections_;
+      return true;
+    }
+    earned += note_traffic(*client, now);
+    const DeviceTime due = client->entry ? settle(*client) : device_now() + kCutInterval;
+    next = std::min(next, due);
+    client->active = due != DeviceTime::max();
+    return !client->active;
+  });
+  news_ = false;
+  next_work_ = Instant::max();
+  if (next != DeviceTime::max()) {
+    const DeviceTime device_time = device_now();
+    next_work_ = now + (std::max(next, device_time) - device_time);
+  }
+  return earned;
+}
+
+Duration Lane::note_traffic(Client& client, Instant now) {
+  net::Pipe& pipe = client.connection.pipe();
+  if (std::exchange(client.progress_seen, pipe.progress()) == pipe.progress()) return 0s;
+  client.moved = true;
+  // Daemons are in no such hurry, and their steady trickle would keep an idle device awake.
+  if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return 0s;
+  if (pipe.ring() != nullptr) return kEagerEarning;
+  sockets_busy_until_ = now + kSocketsQuiet;
+  const Duration gap = std::min(now - std::exchange(client.last_moved, now), kGapsAveraged * kEagerGap);
+  client.usual_gap += (gap - client.usual_gap) / kGapsAveraged;
+  return client.usual_gap < kEagerGap ? kEagerEarning : kUsualEarning;
+}
+
+// Sees to it that news from the client will be noticed, and returns when it has work without any.
+DeviceTime Lane::settle(Client& client) {
+  const Connection& connection = client.connection;
+  client.entry->want(connection.pipe().events(connection.wants_input()));
+  if (net::Ring* ring = connection.pipe().ring(); ring != nullptr && !std::exchange(client.polled, true)) {
+    ring->rouse();
+    polled_.push_back(&client);
+  }
+  return connection.next_work();
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,131 @@
+// A set of connections that one thread at a time serves, in rounds.
+#pragma once
+
+#include <bitset>
+#include <list>
+
+#include "core/base/mutex.h"
+#include "core/net/cuts.h"
+#include "core/net/handshake.h"
+#include "core/net/spinner.h"
+#include "device/server/connection.h"
+#include "device/server/fair_queue.h"
+#include "device/server/roster.h"
+
+namespace tenure::server {
+
+// How often a connection or a handshake that is cut off looks at its switch.
+inline constexpr Duration kCutInterval = 2ms;
+
+// A connection that has been admitted, and is yet to be told so. Its lane does that, so that nothing a client
+// sends can lie where no lane would see it.
+struct Arrival {
+  std::unique_ptr<net::Pipe> pipe;
+  device::Session session;
+  net::Verdict verdict;
+  Fd ring_memory;
+  std::unique_ptr<Roster::Entry> place;
+};
+
+class Lane {
+ public:
+  struct Turn {
+    Duration worked{};
+    Duration earned{};                   // how much polling its traffic is worth
+    Instant next_work = Instant::max();  // when it has work with nothing more from its clients
+  };
+
+  // `cuts` may be null.
+  Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts);
+  ~Lane() { stop(); }
+
+  void start(Backend& backend) { backend_ = &backend; }
+  // Closes every connection.
+  void stop();
+
+  // Looks for news without waiting, and serves one short round if there is work.
+  Turn serve();
+  // Makes descriptor() readable for any news, and returns when the lane needs serving without any.
+  Instant doze();
+  // Call after a doze, with whether descriptor() was found readable.
+  void rouse(bool readable);
+  int descriptor() const { return poller_.descriptor(); }
+
+  // These are safe from any thread.
+  void adopt(Arrival arrival);
+  void ring(std::optional<Head> head);
+  Purpose purpose() const { return purpose_; }
+  size_t connections() const { return connections_; }
+  const Tally& tally() const { return tally_; }
+
+ private:
+  struct Client {
+    Client(Arrival& arrival, Lane& lane)
+        : share(lane.queue_.share_of(Account::of(arrival.session.identity))),
+          connection(std::move(arrival.pipe), arrival.session, lane.buffers_,
+                     [&lane] { lane.loan_granted(); }),
+          on_roster(std::move(arrival.place)) {}
+
+    FairQueue::Share& share;
+    Connection connection;
+    const std::unique_ptr<Roster::Entry> on_roster;
+    std::list<Client>::iterator place;
+    std::optional<net::Poller::Entry> entry;  // none while it is cut off
+    bool active = false;                      // in active_
+    bool polled = false;                      // in polled_
+    uint64_t progress_seen = 0;
+    Instant last_moved{};
+    Duration usual_gap{};  // between the times that its bytes move
+    bool moved = false;    // since the last tidy()
+  };
+
+  // From other threads.
+  struct Mail {
+    std::vector<Arrival> arrivals;
+    std::bitset<kMaxHeads> agents_rung;
+    bool managers_rung = false;
+    bool loans_granted = false;
+  };
+
+  void loan_granted();
+  void poll(Instant now);
+  void look();
+  void stop_polling(Client& client);
+  void tidy();
+  void open_mail();
+  void ring_clients(const Mail& mail);
+  void watch(Client& client);
+  void activate(Client& client);
+  bool is_cut(Client& client);
+  void serve_round(Instant now);
+  void serve_beats_first();
+  void execute(Client& client);
+  Duration settle_round(Instant now);
+  Duration note_traffic(Client& client, Instant now);
+  DeviceTime settle(Client& client);
+
+  const device::Lane index_;
+  const Purpose purpose_;
+  BufferBudget& buffers_;
+  const net::Cuts* const cuts_;
+  Backend* backend_ = nullptr;
+
+  net::Poller poller_;
+  std::list<Client> clients_;
+  std::vector<Client*> active_;  // those that epoll alone would not bring back in time
+  std::vector<Client*> polled_;  // rings that it looks at, in place of being rung
+  bool news_ = false;            // a client has been activated since the last round
+  FairQueue queue_;
+  Instant next_work_ = Instant::max();
+  Instant sockets_busy_until_{};
+  Instant sockets_seen_{};
+  Instant next_tidy_{};
+  Tally tally_;
+
+  Mutex mutex_;
+  Mail mail_ ABSL_GUARDED_BY(mutex_);
+  std::atomic<bool> has_mail_ = false;
+  std::atomic<size_t> connections_ = 0;
+};
+
+}  // namespace tenure::server

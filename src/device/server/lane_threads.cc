@@ -1,0 +1,154 @@
+#include "device/server/lane_threads.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <cmath>
+
+namespace tenure::server {
+namespace {
+
+// The figures behind these are in journal/saturation.md.
+// A thread is added when each is busy for more than the first share of its time, and one is put to sleep when
+// the rest would be busy for less than the second.
+constexpr double kBusiest = 0.6;
+constexpr double kIdlest = 0.48;
+constexpr Duration kLoadMemory = 2ms;
+constexpr Duration kReviewInterval = 200us;
+
+// The most polling that a lone thread can save up.
+constexpr Duration kPollSaved = 2ms;
+// A sleep overshoots by about this much, so a shorter wait is spent awake.
+constexpr Duration kShortestSleep = 50us;
+
+}  // namespace
+
+unsigned LoadMeter::threads_for(Duration worked, Duration elapsed, unsigned most) {
+  const double weight = std::min(1.0, in_seconds(elapsed) / in_seconds(kLoadMemory));
+  cores_ = std::lerp(cores_, in_seconds(worked) / in_seconds(elapsed), weight);
+  const auto threads_at = [&](double share) {
+    return static_cast<unsigned>(std::clamp<double>(std::ceil(cores_ / share), 1, most));
+  };
+  threads_ = std::clamp(threads_, threads_at(kBusiest), threads_at(kIdlest));
+  return threads_;
+}
+
+LaneThreads::Thread::Thread()
+    : bell(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")) {}
+
+LaneThreads::LaneThreads(const std::vector<Lane*>& lanes, const char* name,
+                         std::function<unsigned()> free_cores)
+    : lanes_(lanes.begin(), lanes.end()),
+      free_cores_(std::move(free_cores)),
+      reviewed_(net::steady_now()),
+      threads_(lanes.size()) {
+  for (unsigned index = 0; index < threads_.size(); ++index) {
+    threads_[index].thread = std::jthread([this, index, name](const std::stop_token& stop) {
+      const std::stop_callback ring(stop, [&] { eventfd_write(threads_[index].bell.get(), 1); });
+      pthread_setname_np(pthread_self(), name);
+      prctl(PR_SET_TIMERSLACK, 1);  // the default lets a held reply leave 50 µs late
+      run(index, stop);
+    });
+  }
+}
+
+// A thread may ring any other's bell, so all must have ended before one is closed.
+LaneThreads::~LaneThreads() {
+  for (Thread& each : threads_) each.thread.request_stop();
+  for (Thread& each : threads_) each.thread.join();
+}
+
+// Threads that share a load poll, which costs in proportion to it. A lone thread polls for as long as its
+// traffic has earned.
+void LaneThreads::run(unsigned index, const std::stop_token& stop) {
+  std::atomic<Duration>& worked = threads_[index].worked;
+  net::Spinner spinner;
+  Instant poll_until;
+  while (!stop.stop_requested()) {
+    const unsigned awake = awake_;
+    const Lane::Turn turn = index < awake ? serve(index, awake) : Lane::Turn{};
+    const Instant now = net::steady_now();
+    if (turn.worked > 0s) {
+      worked.store(worked.load(std::memory_order_relaxed) + turn.worked, std::memory_order_relaxed);
+      poll_until = std::min(std::max(poll_until, now - turn.worked) + turn.earned, now + kPollSaved);
+      spinner.reset(now);
+    }
+    if (now >= reviewed_.load(std::memory_order_relaxed) + kReviewInterval) review(now);
+    if (turn.next_work <= now) continue;
+
+    const bool polls = (awake > 1 || now < poll_until) && spinner.allowed(now);
+    if (index < awake && (polls || turn.next_work < now + kShortestSleep)) {
+      spinner.pause(now);
+    } else {
+      sleep(index, awake);
+      spinner.reset(net::steady_now());
+    }
+  }
+}
+
+Lane::Turn LaneThreads::serve(unsigned index, unsigned awake) {
+  Lane::Turn all;
+  const auto serve_if_free = [&](SharedLane& shared) {
+    if (!shared.mutex.try_lock()) return;
+    const MutexLock lock(shared.mutex, std::adopt_lock);
+    if (shared.sleepers > 0) return;
+    const Lane::Turn turn = shared.lane->serve();
+    all = {all.worked + turn.worked, all.earned + turn.earned, std::min(all.next_work, turn.next_work)};
+  };
+  for (size_t own = index; own < lanes_.size(); own += awake) serve_if_free(lanes_[own]);
+  for (size_t step = 1; step < lanes_.size() && all.worked == 0s; ++step) {
+    const size_t other = (index + step) % lanes_.size();
+    if (other % awake != index) serve_if_free(lanes_[other]);
+  }
+  return all;
+}
+
+// A thread that is not needed has no lanes, so only its bell wakes it.
+void LaneThreads::sleep(unsigned index, unsigned awake) {
+  const size_t first = index < awake ? index : lanes_.size();
+  const Fd& bell = threads_[index].bell;
+  std::array<pollfd, device::kMaxLanes + 1> watched{{{.fd = bell.get(), .events = POLLIN}}};
+  size_t count = 1;
+  Instant until = Instant::max();
+  for (size_t own = first; own < lanes_.size(); own += awake) {
+    SharedLane& shared = lanes_[own];
+    const MutexLock lock(shared.mutex);
+    ++shared.sleepers;
+    until = std::min(until, shared.lane->doze());
+    watched[count++] = {.fd = shared.lane->descriptor(), .events = POLLIN};
+  }
+
+  const Instant now = net::steady_now();
+  const Duration wait = std::max(until, now) - now;
+  const timespec limit{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+  ppoll(watched.data(), count, until == Instant::max() ? nullptr : &limit, nullptr);
+  if (eventfd_t rings = 0; watched[0].revents != 0) eventfd_read(bell.get(), &rings);
+
+  count = 1;
+  for (size_t own = first; own < lanes_.size(); own += awake) {
+    SharedLane& shared = lanes_[own];
+    const MutexLock lock(shared.mutex);
+    --shared.sleepers;
+    shared.lane->rouse(watched[count++].revents != 0);
+  }
+}
+
+void LaneThreads::review(Instant now) {
+  if (!reviewing_.try_lock()) return;
+  const MutexLock lock(reviewing_, std::adopt_lock);
+  const Duration elapsed = now - reviewed_.load();
+  if (elapsed < kReviewInterval) return;
+  reviewed_ = now;
+  Duration worked{};
+  for (const Thread& each : threads_) worked += each.worked.load(std::memory_order_relaxed);
+  const unsigned most = std::clamp<size_t>(free_cores_(), 1, threads_.size());
+  const unsigned wanted = meter_.threads_for(worked - std::exchange(worked_, worked), elapsed, most);
+  if (wanted == awake_) return;
+  // The lanes are dealt out anew, so whoever sleeps on some must look again.
+  const unsigned concerned = std::max(wanted, awake_.exchange(wanted));
+  for (unsigned index = 0; index < concerned; ++index) eventfd_write(threads_[index].bell.get(), 1);
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,132 @@
+#include "device/server/pool.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <condition_variable>
+
+#include "device/log/writer.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr Duration kTendInterval = 10ms;
+constexpr uint64_t kMostReadyBytes = 64 << 20;
+constexpr Duration kRetryInterval = 100ms;
+
+Duration rest_after_saving(size_t records) {
+  if (records >= 4096) return 0s;
+  return records >= 256 ? 2ms : 10ms;
+}
+
+// Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
+void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step,
+            std::atomic<bool>& failing) {
+  pthread_setname_np(pthread_self(), job);
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopped;
+  for (bool last = false; !last;) {
+    last = stop.stop_requested();
+    Duration rest = kRetryInterval;
+    try {
+      rest = step();
+      if (failing.exchange(false)) spdlog::info("{}: working again", job);
+    } catch (const std::exception& error) {
+      if (!failing.exchange(true)) spdlog::error("{}: {}; trying again", job, error.what());
+    }
+    stopped.wait_for(lock, stop, rest, [] { return false; });
+  }
+}
+
+}  // namespace
+
+Pool::Pool(const PoolOptions& options)
+    : last_writer_(log::last_writer(options.log, options.device.first_block, options.device.blocks)),
+      clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
+      server_(complete(options.server)),
+      device_(complete(options), device_now()),
+      log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
+      memory_path_(options.device.memory),
+      ring_path_(options.server.ring_socket),
+      memory_file_(open_file(memory_path_, O_PATH)),
+      service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
+                [this] { return problem(); }},
+               device_now()),
+      saver_([this](const std::stop_token& stop) { save_log(stop); }),
+      tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
+  server_.start(*this);
+}
+
+// The log's thread outlasts the lanes, which may be waiting for it.
+Pool::~Pool() { server_.stop(); }
+
+DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
+                         device::ReplyBuffer& reply, DeviceTime now) {
+  const Identity& caller = session.identity;
+  if (caller.purpose != Purpose::kService) [[likely]] {
+    return device_.execute(lane, session, op, payload, reply, now);
+  }
+  // An agent's key may have been revoked since it connected.
+  const Status standing = caller.role == Role::kWorker ? Status::kDenied : admit(lane, caller, now).status;
+  service_.execute(caller, standing, op, payload, reply, now);
+  return now;
+}
+
+std::string Pool::problem() const {
+  if (log_is_failing_)
+    return "it cannot write its log, so requests will wait; read its output, and mend its disk";
+  if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
+    return fmt::format(
+        "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
+        "spared",
+        memory_path_.string());
+  }
+  if (std::error_code unreadable; !ring_path_.empty() && !is_socket(ring_path_, unreadable)) {
+    return fmt::format(
+        "workers cannot connect, because {} is gone and cannot be made; make room for it, or remove what is "
+        "in its place",
+        ring_path_.string());
+  }
+  return "";
+}
+
+ServerOptions Pool::complete(ServerOptions server) {
+  server.on_next_key = [this](const Identity& who) { service_.note_next_key(who); };
+  return server;
+}
+
+device::DeviceOptions Pool::complete(const PoolOptions& options) {
+  device::DeviceOptions device = options.device;
+  device.lanes = options.server.lanes.total();
+  device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
+  device.ring = [this](std::optional<Head> head) { server_.ring(head); };
+  device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
+  device.clock = device_now;
+  device.clock_origin = clock_.origin;
+  if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;
+  return device;
+}
+
+void Pool::save_log(const std::stop_token& stop) {
+  repeat(
+      "log", stop,
+      [&] {
+        size_t saved = 0;
+        do {
+          saved = device_.drain_log(*log_, device_now());
+        } while (saved > 0 && stop.stop_requested());
+        return rest_after_saving(saved);
+      },
+      log_is_failing_);
+}
+
+void Pool::tend_memory(const std::stop_token& stop) {
+  std::atomic<bool> failing = false;
+  repeat(
+      "memory", stop, [&] { return device_.tend_memory(device_now()) ? 0s : kTendInterval; }, failing);
+}
+
+}  // namespace tenure::server

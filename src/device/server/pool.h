@@ -1,0 +1,57 @@
+// A running device: its memory, the threads that save its log and tend its memory, and its server.
+#pragma once
+
+#include <thread>
+
+#include "core/base/system.h"
+#include "device/server/clock.h"
+#include "device/server/server.h"
+#include "device/server/service.h"
+
+namespace tenure::server {
+
+struct PoolOptions {
+  ServerOptions server;
+  device::DeviceOptions device;  // all but `lanes`, `id_if_new`, `ring` and those about time
+  std::filesystem::path log;
+  uint64_t log_bytes = 0;
+};
+
+class Pool : private Backend {
+ public:
+  // Serves from now on, or throws.
+  explicit Pool(const PoolOptions& options);
+  // Stops serving, and then saves the rest of the log.
+  ~Pool() override;
+
+  DeviceInfo info() const override { return device_.info(); }
+  const Server& server() const { return server_; }
+
+ private:
+  device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now) override {
+    return device_.admit(lane, identity, now);
+  }
+  DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
+                     device::ReplyBuffer& reply, DeviceTime now) override;
+
+  std::string problem() const;
+  ServerOptions complete(ServerOptions server);
+  device::DeviceOptions complete(const PoolOptions& options);
+  void save_log(const std::stop_token& stop);
+  void tend_memory(const std::stop_token& stop);
+
+  const std::optional<log::LastWriter> last_writer_;
+  const log::DeviceClock clock_;
+  Server server_;
+  device::Device device_;
+  const std::unique_ptr<log::Sink> log_;
+  const std::filesystem::path memory_path_;
+  const std::filesystem::path ring_path_;
+  const Fd memory_file_;  // only to see whether it still has a name
+  std::atomic<bool> log_is_failing_ = false;
+  Service service_;
+  std::jthread saver_;
+  std::jthread tender_;
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,106 @@
+#include "device/server/pool.h"
+
+#include "core/protocol/layout.h"
+#include "device/log/reader.h"
+#include "device/server/testing.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr Layout kLayout(1024);
+constexpr Head kHead{3};
+
+// A real device, on which a manager, an agent and a worker that owns block 0 are connected.
+class PoolTest : public testing::TestWithParam<Via> {
+ protected:
+  void SetUp() override {
+    std::filesystem::create_directory(options_.log);
+    options_.server.listen = pool_.emplace(options_).server().endpoint().address;
+    connect(manager_, {.role = Role::kManager, .purpose = Purpose::kWatch});
+    ASSERT_TRUE(
+        won(call(*manager_, Op::kCas, Cas{kLayout.header.start + offsetof(ControlHeader, admitting), 0, 1})));
+
+    worker_id_ = {.head = kHead, .role = Role::kAgent};
+    ASSERT_TRUE(call(connect(agent_, worker_id_), Op::kAttach, Attach{.nonce = 1}).ok());
+    worker_id_.device = pool_->info().id;
+    worker_id_.incarnation = Incarnation{1};
+    ASSERT_TRUE(call(connect(agent_, worker_id_), Op::kOpenSlot, SlotCommand{Epoch{1}}).ok());
+    worker_id_.role = Role::kWorker;
+    worker_id_.epoch = Epoch{1};
+    const Word owned = Word().passed_to(Owner::holder(kHead, Incarnation{1}, Slot{}));
+    ASSERT_TRUE(won(call(connect(worker_, worker_id_), Op::kCas, Cas{kLayout.table.at(0), 0, owned.bits()})));
+  }
+
+  Credential credential(const Identity& who) const { return {who, key_of(options_.server.root_key, who)}; }
+  Channel& connect(std::optional<Channel>& channel, const Identity& who) {
+    return channel.emplace(loop_, pool_->server().endpoint(), credential(who), kPatience);
+  }
+  Reply call(Channel& channel, Op op, const auto& payload, ByteView more = {}) {
+    return await(loop_, ask(channel, op, bytes_of(payload), more));
+  }
+  Status fence() {
+    return call(*manager_, Op::kFence, Fence{Incarnation{1}, 0, kHead, FenceCause::kOperator}).status;
+  }
+
+  TempFolder scratch_{"/dev/shm"};
+  PoolOptions options_{.server = options_for(GetParam(), scratch_),
+                       .device = {.memory = scratch_ / "memory", .blocks = kLayout.blocks},
+                       .log = scratch_ / "log"};
+  std::optional<Pool> pool_;
+  net::Loop loop_;
+  Identity worker_id_;
+  std::optional<Channel> manager_;
+  std::optional<Channel> agent_;
+  std::optional<Channel> worker_;
+};
+INSTANTIATE_TEST_SUITE_P(, PoolTest, testing::ValuesIn(kVias), testing::PrintToStringParamName());
+
+TEST_P(PoolTest, AHalfSentStoreDoesNotHoldUpItsFenceAndIsThenRejected) {
+  RawClient paused(pool_->server().endpoint(), credential(worker_id_));
+  const Bytes half(4096, std::byte{1});
+  paused.send(bytes_of(RequestHeader{sizeof(Range) + 8192, Op::kStore}));
+  paused.send(bytes_of(Range{Address{0}, 8192}));
+  paused.send(half);
+  ASSERT_EQ(fence(), Status::kOk);
+  paused.send(half);
+  const Reply reply = paused.next_reply().value();
+  EXPECT_EQ(reply.status, Status::kFenced);
+  EXPECT_EQ(reply.cause, FenceCause::kOperator);
+}
+
+TEST_P(PoolTest, AFenceRingsTheManagers) {
+  bool rung = false;
+  manager_->on_ring([&rung] { rung = true; });
+  ASSERT_EQ(fence(), Status::kOk);
+  EXPECT_TRUE(eventually(loop_, [&rung] { return rung; }));
+}
+
+TEST_P(PoolTest, TheDefaultLatencyIsAdded) {
+  const Instant began = loop_.now();
+  ASSERT_TRUE(call(*manager_, Op::kRing, kHead).ok());
+  EXPECT_GE(loop_.now() - began, 10ms);  // a manager's command
+}
+
+TEST_P(PoolTest, StoppingSavesTheLogAndKeepsTheMemory) {
+  const uint64_t stamp = 0x5eed;
+  ASSERT_TRUE(call(*worker_, Op::kStore, Range{Address{64}, sizeof stamp}, bytes_of(stamp)).ok());
+  pool_.reset();
+  log::Record last;
+  for (log::Reader reader(options_.log); const auto batch = reader.next();) {
+    if (!batch->records.empty()) last = batch->records.back();
+  }
+  EXPECT_EQ(std::tuple(last.op, last.head, last.address), std::tuple(Op::kStore, kHead, 64));
+
+  pool_.emplace(options_);
+  const Reply reply = call(connect(worker_, worker_id_), Op::kLoad, Range{Address{64}, sizeof stamp});
+  ASSERT_TRUE(reply.ok());
+  EXPECT_EQ(read_as<uint64_t>(reply.payload), stamp);
+}
+
+TEST_P(PoolTest, ASecondServerIsRefusedAndDisturbsNothing) {
+  EXPECT_ANY_THROW(Pool{options_});
+  EXPECT_TRUE(call(connect(worker_, worker_id_), Op::kLoad, Range{Address{0}, 8}).ok());
+}
+
+}  // namespace
+}  // namespace tenure::server

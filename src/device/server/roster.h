@@ -1,0 +1,52 @@
+// Keeps the admitted connections within their limits.
+//
+// A new connection is never the one refused, because a rebooted host leaves dead ones behind that look alive
+// for a minute. The account that is over its limit, or else the one with the most, loses a connection.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "core/base/mutex.h"
+#include "core/base/system.h"
+#include "device/server/limits.h"
+
+namespace tenure::server {
+
+// Safe from any thread.
+class Roster {
+ public:
+  // A connection's place. Destroy it before its socket is closed.
+  class Entry {
+   public:
+    Entry(Roster& roster, const Identity& who, const Fd& socket);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+   private:
+    friend class Roster;
+    Roster& roster_;
+    const Identity who_;
+    const int socket_;
+  };
+
+  Roster(size_t most_each, size_t most) : most_each_(most_each), most_(most) {}
+
+  uint64_t evictions() const;
+
+ private:
+  using Entries = std::vector<const Entry*>;  // oldest first
+
+  void evict_from(Entries& entries) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+
+  const size_t most_each_;
+  const size_t most_;
+  mutable Mutex mutex_;
+  std::map<Account, Entries> accounts_ ABSL_GUARDED_BY(mutex_);
+  size_t count_ ABSL_GUARDED_BY(mutex_) = 0;
+  uint64_t evictions_ ABSL_GUARDED_BY(mutex_) = 0;
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,125 @@
+#include "device/server/server.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <deque>
+
+#include "core/config/address.h"
+#include "device/server/acceptor.h"
+#include "device/server/lane_threads.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr device::Lane kAcceptorLane{0};
+constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service"});  // by Purpose
+
+// Leaves descriptors for handshakes and files, so that a manager can always connect.
+size_t most_connections(const Limits& limits) {
+  constexpr size_t kSpare = kMaxCallers + 512;
+  const size_t descriptors = sysconf(_SC_OPEN_MAX);
+  return std::min(limits.connections, descriptors - std::min(kSpare, descriptors / 4));
+}
+
+}  // namespace
+
+LaneCounts LaneCounts::to_suit(unsigned claims, unsigned devices) {
+  const unsigned cores = net::usable_cores() / devices;
+  // Rounded up, since a thread that is not needed sleeps, and a lone one makes small claims wait for large.
+  if (claims == 0) claims = std::clamp((net::usable_cores() * 3 / 4 + devices - 1) / devices, 1U, 8U);
+  LaneCounts counts{.claims = claims, .bulk = 1, .cores = cores};
+  if (const unsigned most = device::kMaxLanes - 3 - counts.bulk; counts.claims > most) {
+    throw std::invalid_argument(fmt::format("threads = {} is too many; use {} at most", claims, most));
+  }
+  counts.bulk = std::clamp(cores, 1U, std::min(16U, 1 + device::kMaxLanes - counts.total()));
+  return counts;
+}
+
+struct Server::Parts {
+  explicit Parts(ServerOptions given);
+  void assign(Arrival arrival);
+
+  const ServerOptions options;
+  const std::unique_ptr<const net::Cuts> cuts;
+  Roster roster;
+  BufferBudget buffers;
+  std::deque<Lane> lanes;  // the watch lane first
+  std::deque<LaneThreads> threads;
+  Count failed_handshakes;
+  std::optional<Acceptor> acceptor;
+};
+
+Server::Parts::Parts(ServerOptions given)
+    : options(std::move(given)),
+      cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)),
+      roster(options.limits.connections_each, most_connections(options.limits)),
+      buffers(options.limits) {
+  const auto add = [&](Purpose purpose, unsigned count) {
+    while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, buffers, cuts.get());
+  };
+  add(Purpose::kWatch, 1);
+  add(Purpose::kClaims, options.lanes.claims);
+  add(Purpose::kBulk, options.lanes.bulk);
+  add(Purpose::kService, 1);
+}
+
+void Server::Parts::assign(Arrival arrival) {
+  arrival.place = std::make_unique<Roster::Entry>(roster, arrival.session.identity, arrival.pipe->socket());
+  const auto rank = [&](const Lane& lane) {
+    return std::pair(lane.purpose() != arrival.session.identity.purpose, lane.connections());
+  };
+  std::ranges::min_element(lanes, {}, rank)->adopt(std::move(arrival));
+}
+
+Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
+Server::~Server() { stop(); }
+
+void Server::start(Backend& backend) {
+  parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),
+                           parts_->failed_handshakes, std::bind_front(&Parts::assign, parts_.get()));
+  std::map<Purpose, std::vector<Lane*>> by_purpose;
+  for (Lane& lane : parts_->lanes) {
+    lane.start(backend);
+    by_purpose[lane.purpose()].push_back(&lane);
+  }
+  const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores) -> const LaneThreads& {
+    return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
+                                        std::move(free_cores));
+  };
+  const LaneCounts& counts = parts_->options.lanes;
+  const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
+  // Transfers get the cores that claims leave, since a claims thread that lost its core would hold up a lane.
+  serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
+  for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
+}
+
+void Server::stop() {
+  parts_->acceptor.reset();
+  while (!parts_->threads.empty()) parts_->threads.pop_back();  // the bulk threads look at the claims threads
+  for (Lane& lane : parts_->lanes) lane.stop();
+}
+
+Endpoint Server::endpoint() const {
+  const std::string host = cluster::parse_listen_address(parts_->options.listen).host;
+  return {cluster::format_address({host, parts_->acceptor->port()}), parts_->options.ring_socket};
+}
+
+void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
+
+ServerCounters Server::counters() const {
+  ServerCounters counters{.failed_handshakes = parts_->failed_handshakes.get(),
+                          .evictions = parts_->roster.evictions(),
+                          .buffer_bytes = parts_->buffers.lent()};
+  for (const Lane& lane : parts_->lanes) {
+    for (size_t op = 0; op < counters.requests.size(); ++op) {
+      counters.requests[op] += lane.tally().requests[op].get();
+    }
+    counters.connections[raw(lane.purpose())] += lane.connections();
+    counters.evictions += lane.tally().stalled.get();
+    counters.malformed_frames += lane.tally().malformed_frames.get();
+  }
+  return counters;
+}
+
+}  // namespace tenure::server

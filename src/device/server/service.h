@@ -1,0 +1,55 @@
+// Serves core/protocol/service.h. It runs on a lane of its own, so it may wait for the disk.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "core/base/mutex.h"
+#include "device/memory/device.h"
+#include "device/server/questions.h"
+
+namespace tenure::server {
+
+class Service {
+ public:
+  struct ServerOptions {
+    std::filesystem::path log;  // the folder
+    DeviceId memory{};
+    std::function<void(Head)> ring;
+    std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
+  };
+
+  Service(ServerOptions options, DeviceTime now);
+
+  // Commits one reply frame. `standing` is kOk unless the caller's key has been revoked.
+  void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
+               DeviceTime now);
+
+  // Safe from any thread. That party has connected with a key from the next root.
+  void note_next_key(const Identity& who);
+
+ private:
+  struct Notice {
+    DeviceTime at;
+    std::string problem;
+  };
+
+  Status serve(const Identity& caller, ByteView payload, DeviceTime now, Bytes& out);
+  std::string report(DeviceTime now);
+  std::optional<DeviceTime> memory_lost_at();
+  void read_log(const ServiceRequest& request, Bytes& out) const;
+
+  const ServerOptions options_;
+  const DeviceTime started_at_;
+  Questions questions_;
+  std::map<std::pair<Role, Head>, Notice> notices_;
+  bool loss_is_known_ = false;
+  std::optional<DeviceTime> lost_at_;
+
+  Mutex mutex_;
+  std::set<std::pair<Role, Head>> on_next_key_ ABSL_GUARDED_BY(mutex_);
+};
+
+}  // namespace tenure::server

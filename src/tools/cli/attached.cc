@@ -1,0 +1,44 @@
+#include "tools/cli/attached.h"
+
+#include <fmt/core.h>
+
+#include "tools/cli/change.h"
+
+namespace tenure::cli {
+namespace {
+
+// Empty if nothing is.
+std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
+  for (size_t device = 0; device < status.devices.size(); ++device) {
+    const control::Heads& heads = status.devices[device].heads;
+    if (heads.is_removed()) continue;
+    if (!heads.ok()) return fmt::format("device {} does not answer", device);
+    if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
+    for (const cluster::HostConfig& host : config.hosts) {
+      const auto policy = status.policy.heads.find(host.head);
+      if (policy != status.policy.heads.end() && policy->second.banned.value() != 0) continue;
+      if (heads.of(host.head).tenancy.is_live()) continue;
+      return fmt::format("{} is not attached to device {}", describe(host), device);
+    }
+  }
+  return "";
+}
+
+}  // namespace
+
+Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
+  control::Operator pool(runtime, config);
+  const Instant deadline = runtime.now() + patience;
+  for (;;) {
+    const control::PoolStatus status = co_await pool.status();
+    const std::string missing = what_is_missing(config, status);
+    if (missing.empty()) co_return;
+    if (runtime.now() >= deadline) {
+      throw std::runtime_error(fmt::format("after {} s, {}; see the daemons' output in {}", patience / 1s,
+                                           missing, (config.dir / "logs").string()));
+    }
+    co_await sleep(runtime, 20ms);
+  }
+}
+
+}  // namespace tenure::cli

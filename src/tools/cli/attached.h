@@ -1,0 +1,13 @@
+// Waiting for hosts to join a pool.
+#pragma once
+
+#include "core/config/config.h"
+#include "core/runtime/task.h"
+
+namespace tenure::cli {
+
+// Ends once each of `config.hosts` is live on every device, or is banned. After `patience`, throws, and says
+// what is missing.
+Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience);
+
+}  // namespace tenure::cli

@@ -1,0 +1,94 @@
+#include "tools/cli/change.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+
+#include "core/base/text.h"
+
+namespace tenure::cli {
+
+Console::Console(const Common& common)
+    : config(cluster::load_config(common.dir)),
+      pool(loop, config),
+      services(loop, control::operator_credential(config.managers_key()), control::sites_of(config)) {}
+
+control::PoolStatus Console::status(Duration timeout) {
+  control::PoolStatus status = loop.run(pool.status(timeout));
+  require_a_device(status);
+  return status;
+}
+
+void Console::require_a_device(const control::PoolStatus& status) const {
+  if (status.total > 0) return;
+  const Status why = status.unreached[0].why;
+  throw std::runtime_error(fmt::format(
+      "cannot reach any device; at {}, {}", config.devices[raw(status.unreached[0].device)].address,
+      why == Status::kBroken
+          ? "nothing answers. Start the cluster with `tenure up`, or the device with `tenure pool`"
+          : explain(why)));
+}
+
+void ChangeOptions::add_host(CLI::App& app) {
+  app.add_option("host", host, "A host's name or head")->required()->type_name("HOST");
+}
+
+void ChangeOptions::add_timeout(CLI::App& app) {
+  add_time(app, "--timeout", timeout, "How long to keep trying (default: 5s)");
+}
+
+Duration parse_duration(std::string_view text) {
+  static const std::map<std::string_view, Duration> kUnits = {
+      {"ms", 1ms}, {"", 1s}, {"s", 1s}, {"sec", 1s}, {"m", 1min}, {"min", 1min}, {"h", 1h}};
+  const std::string typed = lower_case(trimmed(text));
+  double count = 0;
+  const auto [end, error] = std::from_chars(typed.data(), typed.data() + typed.size(), count);
+  const auto unit = kUnits.find(trimmed(end));
+  if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {
+    throw std::invalid_argument(
+        fmt::format("\"{}\" is not a time; write it like 500ms, 3s, 10m or 1h", text));
+  }
+  if (count * unit->second > 24h) {
+    throw std::invalid_argument(fmt::format("\"{}\" is more than 24 hours", text));
+  }
+  return std::chrono::round<Duration>(count * unit->second);
+}
+
+std::string describe(const cluster::HostConfig& host) {
+  return fmt::format("{} (head {})", host.name, raw(host.head));
+}
+
+std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome) {
+  if (outcome.saved || !outcome.recorded) return outcome.shortfall();
+  Console console({.dir = dir});
+  const std::vector<control::DeviceReport> reports =
+      console.loop.run(control::read_reports(console.services));
+  std::string causes;
+  for (size_t index = 0; index < console.config.managers.size(); ++index) {
+    const std::string problem = control::last_heard(reports, Role::kManager, Head{} + index).problem;
+    if (!problem.empty()) causes += fmt::format(" Manager {} is running, but {}.", index, printable(problem));
+  }
+  if (causes.empty()) return outcome.shortfall();
+  outcome.saved = true;
+  return std::string(
+      trimmed(fmt::format("{} No manager has saved it, so it would not outlive the devices' memory.{}",
+                          outcome.shortfall(), causes)));
+}
+
+int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
+             nlohmann::json facts) {
+  if (common.json) {
+    facts["complete"] = outcome.complete();
+    facts["recorded"] = outcome.recorded;
+    facts["unreachable"] = nlohmann::json::array();
+    for (const control::Unreached& device : outcome.unreached) facts["unreachable"].push_back(device.device);
+    fmt::print("{}", to_line(facts));
+  } else if (outcome.complete()) {
+    fmt::print("{}\n", done);
+  }
+  if (!outcome.complete())
+    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
+  return 0;
+}
+
+}  // namespace tenure::cli

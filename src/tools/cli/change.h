@@ -1,0 +1,56 @@
+// What the commands that change the pool's policy have in common.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "control/pool/summary.h"
+#include "core/net/loop.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+
+using control::or_null;
+
+// A command's connection to the pool, with the managers' key.
+struct Console {
+  explicit Console(const Common& common);
+
+  // Throws if no device answers.
+  control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
+
+  // Throws if `status` reached no device.
+  void require_a_device(const control::PoolStatus& status) const;
+
+  const cluster::Config config;
+  net::Loop loop;
+  control::Operator pool;
+  control::ServiceLinks services;
+};
+
+struct ChangeOptions {
+  std::string host;
+  Duration timeout = control::Operator::kTimeout;
+
+  void add_host(CLI::App& app);
+  void add_timeout(CLI::App& app);
+};
+
+// "3s", "500 ms", "10m", "1.5h", or seconds. Throws std::invalid_argument.
+Duration parse_duration(std::string_view text);
+
+template <typename Time>
+CLI::Option* add_time(CLI::App& app, const std::string& name, Time& time, const std::string& help) {
+  return add_parsed(app, name, time, parse_duration, help)->type_name("TIME");
+}
+
+// "gpu-7 (head 3)"
+std::string describe(const cluster::HostConfig& host);
+
+// Why a change is not complete. If no manager saved it, this asks the devices what the managers say.
+std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome outcome);
+
+// Prints `done` if the change is complete, and otherwise what is missing. Returns the exit code.
+int conclude(const Common& common, const control::ChangeOutcome& outcome, const std::string& done,
+             nlohmann::json facts);
+
+}  // namespace tenure::cli

@@ -1,0 +1,211 @@
+// `tenure device drain|undrain|remove`: retiring a device while the pool runs.
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "control/offers/request.h"
+#include "core/config/deployment.h"
+#include "core/config/pids.h"
+#include "tools/cli/change.h"
+#include "tools/cli/command.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr Duration kUsualWait = 60s;
+constexpr Duration kLookAgain = 50ms;
+constexpr Duration kStopPatience = 15s;
+// Longer than the supervisor, the agents and the managers take to notice a new cluster.toml.
+constexpr Duration kConfigDelay = 750ms;
+
+struct DeviceFlags {
+  std::optional<unsigned> index;
+  Duration wait = kUsualWait;
+  bool force = false;
+};
+
+// One device of the running pool.
+class DeviceConsole {
+ public:
+  DeviceConsole(const Common& common, const DeviceFlags& flags)
+      : console_(common),
+        index_(static_cast<DeviceIndex>(flags.index.value_or(0))),
+        blocks_(console_.config.device(flags.index.value_or(0)).blocks) {}
+
+  unsigned index() const { return raw(index_); }
+  control::ChangeOutcome set_draining(bool draining) {
+    return console_.loop.run(console_.pool.set_draining(index_, draining));
+  }
+  control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
+
+  void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
+    control::ManagerPort& port = console_.pool.port(index_);
+    for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+      if (heads.of(head).owned == 0) continue;
+      offers::Request request{.incarnation = heads.of(head).tenancy.number(),
+                              .count = static_cast<uint32_t>(blocks_),
+                              .wish = offers::Wish::kRange};
+      const Status status =
+          console_.loop.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
+      if (status == Status::kOk) continue;
+      fmt::print(stderr, "tenure: cannot ask head {} for its blocks: {}\n", raw(head),
+                 status == Status::kQuota ? "it has too many release requests standing" : explain(status));
+    }
+  }
+
+  // Takes back what ask_for_blocks() asked. Returns whether the device answered.
+  bool stop_asking() {
+    auto& port = console_.pool.port(index_);
+    const control::Heads heads = look();
+    for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+      const auto requests = console_.loop.run(offers::read_requests(port.reader, port.layout, head));
+      if (!requests) return false;
+      for (const offers::Request& request : *requests) {
+        if (request.wish != offers::Wish::kRange || request.count != blocks_) continue;
+        console_.loop.run(offers::retract_request(port.reader, port.layout, head, request.until));
+      }
+    }
+    return heads.ok();
+  }
+
+  // Only on this device, so the hosts keep their other claims.
+  void fence_holders(const control::Heads& heads) {
+    std::vector<Fence> fences;
+    for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+      const HeadRecord record = heads.of(head);
+      if (record.owned + record.offered == 0) continue;
+      fences.push_back({.incarnation = record.tenancy.number(), .head = head, .cause = FenceCause::kReclaim});
+    }
+    const Status status = console_.loop.run(console_.pool.port(index_).fence(heads.id, fences));
+    if (status != Status::kOk)
+      throw std::runtime_error(fmt::format("cannot fence the holders: {}", explain(status)));
+  }
+
+  bool is_among(const std::vector<control::Unreached>& devices) const {
+    return std::ranges::count(devices, index_, &control::Unreached::device) > 0;
+  }
+
+ private:
+  Console console_;
+  const DeviceIndex index_;
+  const BlockCount blocks_;
+};
+
+BlockCount held_in(const control::Heads& heads) {
+  BlockCount blocks = 0;
+  for (const HeadRecord& record : heads.records) blocks += record.owned + record.offered;
+  return blocks;
+}
+
+int drain(const Common& common, const DeviceFlags& flags) {
+  DeviceConsole device(common, flags);
+  const control::ChangeOutcome outcome = device.set_draining(true);
+  if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
+  if (device.is_among(outcome.unreached)) {
+    throw std::runtime_error(
+        fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
+                    "comes back. If it is "
+                    "gone for good, run `tenure device remove {0}`",
+                    device.index()));
+  }
+  const Instant deadline = Instant::clock::now() + flags.wait;
+  control::Heads heads = device.look();
+  device.stop_asking();  // a head has room for only a few requests
+  device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));
+  const auto is_empty = [&heads] { return heads.ok() && held_in(heads) == 0; };
+  while (!is_empty() && Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(kLookAgain);
+    heads = device.look();
+  }
+  if (!heads.ok())
+    throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
+  const std::string state = is_empty() ? "is empty."
+                                       : fmt::format(
+                                             "{} blocks are still held on it. Wait longer, or take them with "
+                                             "`tenure device remove {} --force`.",
+                                             held_in(heads), device.index());
+  report(common, {{"index", device.index()}, {"blocks", held_in(heads)}, {"drained", is_empty()}},
+         fmt::format("Device {} grants no more claims, and {}", device.index(), state));
+  return is_empty() ? 0 : 1;
+}
+
+int undrain(const Common& common, const DeviceFlags& flags) {
+  DeviceConsole device(common, flags);
+  if (!device.stop_asking()) {
+    throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(Status::kBroken)));
+  }
+  return conclude(common, device.set_draining(false),
+                  fmt::format("Device {} grants claims again.", device.index()), {{"index", device.index()}});
+}
+
+void refuse_if_held(const control::Heads& heads, unsigned index) {
+  if (held_in(heads) == 0) return;
+  throw std::runtime_error(fmt::format(
+      "{1} blocks are held on device {0}: run `tenure device drain {0}` first, or take them with --force",
+      index, held_in(heads)));
+}
+
+void await_supervisor(const cluster::Path& dir, unsigned index) {
+  std::this_thread::sleep_for(kConfigDelay);
+  const Instant deadline = Instant::clock::now() + kStopPatience;
+  while (cluster::read_pids(dir).device(index) && Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(kLookAgain);
+  }
+}
+
+int remove_device(const Common& common, const DeviceFlags& flags) {
+  cluster::Editor editor(common.dir);
+  DeviceConsole device(common, flags);
+  const std::string text = editor.without_device(device.index());
+  if (!flags.force) refuse_if_held(device.look(), device.index());
+
+  // A device that seems dead may come back before every host has the new file, and must then grant nothing.
+  const control::ChangeOutcome outcome = device.set_draining(true);
+  if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
+  const control::Heads heads = device.look();
+  if (!flags.force) refuse_if_held(heads, device.index());
+  if (held_in(heads) > 0) device.fence_holders(heads);
+  editor.commit(text);
+
+  const cluster::Config& config = editor.config();
+  if (cluster::read_pids(config.dir).supervisor()) await_supervisor(config.dir, device.index());
+  std::string said = fmt::format("Removed device {}; the pool now has {}.", device.index(),
+                                 cluster::format_blocks(config.capacity()));
+  if (!heads.ok()) said += " It did not answer, so whatever was held on it is lost.";
+  if (!cluster::machine_folder(config, "").empty()) {
+    said +=
+        fmt::format(" Copy cluster.toml to every machine; none needs a restart. Then disable tenure-pool@{}.",
+                    device.index());
+  }
+  report(common,
+         {{"index", device.index()},
+          {"blocks_lost", heads.ok() ? nlohmann::json(held_in(heads)) : nlohmann::json()}},
+         said);
+  return 0;
+}
+
+auto device_command(int (*run)(const Common&, const DeviceFlags&),
+                    void (*options)(CLI::App&, DeviceFlags&) = nullptr) {
+  return [run, options](CLI::App& app) -> Action {
+    const auto flags = std::make_shared<DeviceFlags>();
+    add_count(app, "N", flags->index, "The device's index, counted from 0")->required();
+    if (options != nullptr) options(app, *flags);
+    return [run, flags](const Common& common) { return run(common, *flags); };
+  };
+}
+
+const Command kDrain("device drain", "Stop new claims on a device, and ask for its blocks",
+                     device_command(drain, [](CLI::App& app, DeviceFlags& flags) {
+                       add_time(app, "--wait", flags.wait,
+                                "How long to wait until it is empty (default: 60s)");
+                     }));
+
+const Command kUndrain("device undrain", "Let a drained device grant claims again", device_command(undrain));
+
+const Command kRemove("device remove", "Take a device out of the pool",
+                      device_command(remove_device, [](CLI::App& app, DeviceFlags& flags) {
+                        app.add_flag("--force", flags.force, "Even if blocks are still held on it");
+                      }));
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,75 @@
+// `tenure log` and `tenure events`: the devices' access logs, a record a line.
+#include <fmt/core.h>
+
+#include "core/base/text.h"
+#include "tools/cli/log_search.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+namespace {
+
+struct LogOptions {
+  bool rejected = false;
+  bool all = false;
+  std::optional<std::string> host;
+  std::optional<unsigned> block;
+  std::optional<unsigned> device;
+  DeviceTime since{};
+};
+
+std::shared_ptr<LogOptions> add_filters(CLI::App& app) {
+  auto options = std::make_shared<LogOptions>();
+  add_since(app, options->since);
+  app.add_option("--head", options->host, "Only this host, by head or by name")->type_name("HOST");
+  add_device(app, options->device);
+  return options;
+}
+
+// A host that has been removed from cluster.toml is still in the log, under its head.
+Head head_of(const cluster::Config& config, const std::string& host) {
+  const std::optional<unsigned> head = parse_number<unsigned>(trimmed(host));
+  return head && *head < kMaxHeads ? static_cast<Head>(*head) : config.host(host).head;
+}
+
+int print(const Common& common, const LogOptions& options, log::Ring ring, bool (*keep)(const log::Record&)) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  log::Query query{.ring = ring, .block = options.block, .since = options.since};
+  if (options.host) query.head = head_of(config, *options.host);
+  std::vector<DeviceIndex> devices = devices_of(config, options.device);
+  if (options.block) {
+    const DeviceIndex home = device_with(config, *options.block);
+    if (std::ranges::count(devices, home) == 0) {
+      throw std::invalid_argument(fmt::format("block {} is on device {}, not on device {}", *options.block,
+                                              raw(home), *options.device));
+    }
+    devices = {home};
+  }
+  return print_records(common, config, devices, query, keep);
+}
+
+// A slot is fenced whenever its worker leaves, which is news only if it still held blocks.
+bool is_notable(const log::Record& event) {
+  return event.op == Op::kFence || event.op == Op::kExpire ||
+         (event.op == Op::kFenceSlot && event.length != 0);
+}
+
+const Command kLog("log", "Print the access log", [](CLI::App& app) {
+  const auto options = add_filters(app);
+  app.add_flag("--rejected", options->rejected, "Only what a device refused");
+  add_count(app, "--block", options->block, "Only accesses to this block's data, and changes of its owner");
+  return [options](const Common& common) {
+    return print(common, *options, options->rejected ? log::Ring::kRejections : log::Ring::kTraffic, nullptr);
+  };
+});
+
+const Command kEvents(
+    "events", "List fences and losses of a device's memory, with what each cost", [](CLI::App& app) {
+      const auto options = add_filters(app);
+      app.add_flag("--all", options->all, "Also hosts attaching, and workers joining and leaving");
+      return [options](const Common& common) {
+        return print(common, *options, log::Ring::kEvents, options->all ? nullptr : is_notable);
+      };
+    });
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,138 @@
+#include "tools/cli/log_search.h"
+
+#include <unistd.h>
+
+#include <csignal>
+
+#include "core/base/system.h"
+#include "device/log/line.h"
+#include "device/log/text.h"
+#include "device/log/writer.h"
+#include "tools/cli/log_place.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+namespace {
+
+// False once nobody is reading, as after `| head`.
+bool flush(fmt::memory_buffer& lines) {
+  const bool written = fwrite(lines.data(), 1, lines.size(), stdout) == lines.size() && fflush(stdout) == 0;
+  if (!written && errno != EPIPE) throw_errno("cannot write the output");
+  lines.clear();
+  return written;
+}
+
+void note(DeviceIndex device, std::string_view what) {
+  fmt::print(stderr, "tenure: device {}: {}\n", raw(device), what);
+}
+
+std::vector<std::string> names_by_head(const cluster::Config& config) {
+  std::vector<std::string> names(kMaxHeads);
+  for (const cluster::HostConfig& host : config.hosts) names[raw(host.head)] = host.name;
+  return names;
+}
+
+}  // namespace
+
+void add_since(CLI::App& app, DeviceTime& since) {
+  const auto read = [&since](const std::string& typed) {
+    try {
+      since = log::parse_time(typed, std::chrono::system_clock::now());
+    } catch (const std::invalid_argument& error) {
+      throw CLI::ValidationError("--since", error.what());
+    }
+  };
+  app.add_option_function<std::string>("--since", read,
+                                       "Only from then on: 10m, 2h, 03:15, 2027-01-05T03:15:00Z")
+      ->type_name("WHEN");
+}
+
+void add_device(CLI::App& app, std::optional<unsigned>& device) {
+  add_count(app, "--device", device, "Only this device (default: all)");
+}
+
+std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional<unsigned> device) {
+  if (device && *device >= config.devices.size()) {
+    throw std::invalid_argument(
+        fmt::format("there is no device {}; this pool's are 0 to {}", *device, config.devices.size() - 1));
+  }
+  std::vector<DeviceIndex> devices;
+  for (unsigned index = 0; index < config.devices.size(); ++index) {
+    // A removed device's log can still be read on its machine, by naming it.
+    if (device ? *device == index : !config.devices[index].removed)
+      devices.push_back(static_cast<DeviceIndex>(index));
+  }
+  return devices;
+}
+
+DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
+  for (DeviceIndex index{}; raw(index) < config.devices.size(); index = index + 1) {
+    const cluster::DeviceConfig& device = config.devices[raw(index)];
+    if (block - device.first_block < device.blocks) return index;
+  }
+  throw std::invalid_argument(
+      fmt::format("there is no block {}; this pool's are 0 to {}", block, config.blocks() - 1));
+}
+
+Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices,
+                     const log::Query& query, const std::function<bool(const log::Search::Hit&)>& visit) {
+  Searched searched;
+  log::Search search(query, names_by_head(config));
+  for (const DeviceIndex device : devices) {
+    for (const std::string& folder : log::logs_set_aside(config.devices[raw(device)].log)) {
+      note(device, "not searched: the earlier log in " + folder);
+    }
+    try {
+      const log::Search::Coverage coverage = search.add(device, find_log(config, device));
+      if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
+      if (coverage.kept_from) {
+        note(device,
+             fmt::format(
+                 "its log has wrapped, so records from before {} are missing; a larger `log_size` keeps more",
+                 log::format_time(*coverage.kept_from)));
+        searched.kept_from = std::max(searched.kept_from, coverage.kept_from);
+        searched.whole &= query.since == DeviceTime();
+      }
+    } catch (const std::runtime_error& error) {
+      note(device, error.what());
+      searched.whole = false;
+    }
+  }
+  while (const auto hit = search.next()) {
+    if (hit->gap == log::Break::kDiskLost) note(hit->source->index, "its disk lost some records");
+    if (hit->gap == log::Break::kOverrun) {
+      note(hit->source->index, "some records were trimmed before they were read");
+    }
+    if (hit->gap == log::Break::kDamage) {
+      note(hit->source->index, "a damaged part of its log was skipped");
+      searched.whole = false;
+    }
+    if (!visit(*hit)) break;
+  }
+  return searched;
+}
+
+int print_records(const Common& common, const cluster::Config& config, std::span<const DeviceIndex> devices,
+                  const log::Query& query, bool (*keep)(const log::Record&)) {
+  signal(SIGPIPE, SIG_IGN);
+  const auto append = common.json ? log::append_json : log::append_text;
+  const size_t enough = isatty(STDOUT_FILENO) != 0 ? 0 : 1 << 16;
+  fmt::memory_buffer lines;
+  const Searched searched = search_logs(config, devices, query, [&](const log::Search::Hit& hit) {
+    if (hit.record != nullptr && (keep == nullptr || keep(*hit.record))) {
+      append(lines, *hit.record, *hit.source);
+    }
+    if (hit.gap == log::Break::kNewMemory && !hit.begins_log) {
+      if (query.ring == log::Ring::kEvents) {
+        log::append_memory_loss(lines, hit.gap_at, hit.source->index, common.json);
+      } else {
+        note(hit.source->index, "it came back with empty memory at " + log::format_time(hit.gap_at));
+      }
+    }
+    return lines.size() <= enough || flush(lines);
+  });
+  flush(lines);
+  return searched.whole ? 0 : 1;
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,28 @@
+// `tenure manager`: runs one manager.
+#include "daemons/manager/daemon.h"
+#include "daemons/monitor/monitor.h"
+#include "tools/cli/command.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+namespace {
+
+const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action {
+  auto index = std::make_shared<std::optional<unsigned>>();
+  add_count(app, "--index", *index,
+            "Which of the configured managers, counted from 0 (default: the only one)");
+  return [index](const Common& common) {
+    const cluster::Config config = cluster::load_config(common.dir);
+    if (!*index && config.managers.size() > 1) {
+      throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
+    }
+    const unsigned chosen = index->value_or(0);
+    manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager, auto problem) {
+      return monitor::monitor_manager(loop, config, chosen, manager, problem);
+    });
+    return 0;
+  };
+});
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,248 @@
+// `tenure host add|replace|drain|remove` and `tenure device add`: changes to a pool while it runs.
+#include <fmt/core.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "control/pool/operator.h"
+#include "core/config/deployment.h"
+#include "core/config/pids.h"
+#include "core/net/loop.h"
+#include "tools/cli/attached.h"
+#include "tools/cli/change.h"
+#include "tools/cli/command.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+namespace {
+
+using cluster::Config;
+using cluster::HostConfig;
+
+constexpr Duration kAttachPatience = 60s;
+
+struct MembershipFlags {
+  std::string host, name, size, address;
+  std::optional<unsigned> head;
+  std::optional<Duration> wait;
+  bool force = false;
+};
+
+// One head, as the running pool sees it.
+class HostOnPool {
+ public:
+  HostOnPool(const Config& config, Head head) : dir_(config.dir), head_(head), pool_(loop_, config) {
+    look();
+  }
+
+  void look() { status_ = loop_.run(pool_.status()); }
+  bool all_reached() const { return status_.unreached.empty(); }
+  control::HeadPolicy policy() { return status_.policy.heads[head_]; }
+
+  BlockCount held() const {
+    BlockCount blocks = 0;
+    for (const control::DeviceStatus& device : status_.devices) {
+      const HeadRecord record = device.heads.of(head_);
+      if (record.tenancy.is_live()) blocks += record.owned + record.offered;
+    }
+    return blocks;
+  }
+
+  // Each throws if no device took the change. One that only some took is noted in shortfall().
+  uint32_t revoke(uint32_t generation) {
+    const uint32_t next = std::max(generation, policy().key_floor.value()) + 1;
+    change(pool_.revoke_keys(head_, next));
+    return next;
+  }
+  void lift_quota() { change(pool_.set_quota(head_, std::nullopt)); }
+  void set_drained(bool drained) { change(pool_.set_drained(head_, drained)); }
+  void unban() { change(pool_.unban(head_)); }
+
+  // The command's exit code.
+  int conclude() const {
+    if (!shortfall_.empty()) throw std::runtime_error(shortfall_);
+    return 0;
+  }
+  bool complete() const { return shortfall_.empty(); }
+
+ private:
+  void change(Task<control::ChangeOutcome> task) {
+    const control::ChangeOutcome outcome = loop_.run(std::move(task));
+    if (!outcome.complete()) shortfall_ = explain_shortfall(dir_, outcome);
+    if (!outcome.recorded) conclude();
+  }
+
+  cluster::Path dir_;
+  Head head_;
+  net::Loop loop_;
+  control::Operator pool_;
+  control::PoolStatus status_;
+  std::string shortfall_;
+};
+
+// Under `tenure up` the supervisor starts what is new, and this waits for `hosts` to attach.
+// Otherwise it returns what the operator has to do.
+std::string bring_up(Config config, const std::vector<HostConfig>& hosts, const std::string& machine,
+                     const std::string& unit) {
+  if (cluster::read_pids(config.dir).supervisor()) {
+    config.hosts = hosts;
+    net::Loop loop;
+    loop.run(until_attached(loop, config, kAttachPatience));
+    return "It is running.";
+  }
+  const cluster::Path folder = cluster::machine_folder(config, machine);
+  if (folder.empty()) return "The next `tenure up` starts it.";
+  return fmt::format("Copy {} to /var/lib/tenure on {}, and start {} there.", folder.string(), machine, unit);
+}
+
+std::string bring_up(const Config& config, const HostConfig& host) {
+  return bring_up(config, {host}, host.name, fmt::format("tenure-agent@{}", raw(host.head)));
+}
+
+nlohmann::json describe(const Config& config, const HostConfig& host) {
+  return {
+      {"head", raw(host.head)}, {"name", host.name}, {"folder", cluster::machine_folder(config, host.name)}};
+}
+
+int add_host(const Common& common, const MembershipFlags& flags) {
+  cluster::Editor editor(common.dir);
+  const HostConfig host = editor.add_host(flags.name, flags.head);
+  report(common, describe(editor.config(), host),
+         fmt::format("Added {} as head {}. {}", host.name, raw(host.head), bring_up(editor.config(), host)));
+  return 0;
+}
+
+int replace_host(const Common& common, const MembershipFlags& flags) {
+  cluster::Editor editor(common.dir);
+  const Config& config = editor.config();
+  const HostConfig old = config.host(flags.host);
+  const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
+
+  HostOnPool member(config, old.head);
+  editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
+  const bool drained = member.policy().drained();
+  if (drained) member.set_drained(false);
+  // The supervisor starts it again, with the new key.
+  if (const auto agent = cluster::read_pids(config.dir).agent(old.head)) kill(*agent, SIGKILL);
+
+  const HostConfig& host = config.host(old.head);
+  const std::string next = member.complete() ? bring_up(config, host) : "";
+  report(common, describe(config, host),
+         fmt::format("Revoked the old key of head {}{}. {} has a new one. {}", raw(host.head),
+                     drained ? ", and ended its drain" : "", host.name, next));
+  return member.conclude();
+}
+
+int drain_host(const Common& common, const MembershipFlags& flags) {
+  const Config config = cluster::load_config(common.dir);
+  const HostConfig& host = config.host(flags.host);
+  HostOnPool member(config, host.head);
+  member.set_drained(true);
+  const Instant deadline = Instant::clock::now() + flags.wait.value_or(60s);
+  for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
+    std::this_thread::sleep_for(100ms);
+  }
+  const bool drained = member.held() == 0 && member.all_reached() && member.complete();
+  report(common,
+         {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},
+         fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
+                     drained ? "It is drained."
+                             : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
+  member.conclude();
+  return drained ? 0 : 1;
+}
+
+int remove_host(const Common& common, const MembershipFlags& flags) {
+  cluster::Editor editor(common.dir);
+  const HostConfig host = editor.config().host(flags.host);
+  const std::string text = editor.without(host);
+
+  HostOnPool member(editor.config(), host.head);
+  if (!flags.force && (member.held() > 0 || !member.all_reached())) {
+    throw std::runtime_error(fmt::format(
+        "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
+        member.held() > 0 ? fmt::format("holds {} blocks", member.held())
+                          : "may hold blocks on a device that does not answer",
+        host.name));
+  }
+  editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
+  // The next host on this head starts afresh.
+  if (member.policy().quota.value() != 0) member.lift_quota();
+  if (member.policy().banned.value() != 0) member.unban();
+  report(common, {{"head", raw(host.head)}, {"name", host.name}},
+         fmt::format("Removed {}, and revoked its key. Head {} is free.", host.name, raw(host.head)));
+  return member.conclude();
+}
+
+int add_device(const Common& common, const MembershipFlags& flags) {
+  const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
+  cluster::Editor editor(common.dir);
+  const Config& config = editor.config();
+  const unsigned index = raw(editor.add_device(blocks, flags.address));
+  const cluster::DeviceConfig& device = config.devices[index];
+  const std::string machine = cluster::machine_of(device);
+  const cluster::Path folder = cluster::machine_folder(config, machine);
+  const std::string next = bring_up(config, config.hosts, machine, fmt::format("tenure-pool@{}", index));
+  report(common,
+         {{"index", index},
+          {"address", device.address},
+          {"first_block", device.first_block},
+          {"blocks", blocks},
+          {"folder", folder}},
+         fmt::format(
+             "Added device {} at {}; the pool now has {}. {}{}", index, device.address,
+             cluster::format_blocks(config.capacity()), next,
+             folder.empty() ? "" : " Then copy cluster.toml to every other machine; none needs a restart."));
+  return 0;
+}
+
+using Options = void (*)(CLI::App&, MembershipFlags&);
+
+auto command(int (*run)(const Common&, const MembershipFlags&), Options options) {
+  return [run, options](CLI::App& app) -> Action {
+    const auto flags = std::make_shared<MembershipFlags>();
+    options(app, *flags);
+    return [run, flags](const Common& common) { return run(common, *flags); };
+  };
+}
+
+void which_host(CLI::App& app, MembershipFlags& flags) {
+  app.add_option("HOST", flags.host, "Its name or head")->required();
+}
+
+const Command kAdd("host add", "Give a new host a head and a key",
+                   command(add_host, [](CLI::App& app, MembershipFlags& flags) {
+                     app.add_option("NAME", flags.name, "Its name")->required();
+                     add_count(app, "--head", flags.head, "Its head (default: the lowest that is free)");
+                   }));
+
+const Command kReplace("host replace",
+                       "Give a head to a new machine: the old one is fenced, and its key revoked",
+                       command(replace_host, [](CLI::App& app, MembershipFlags& flags) {
+                         which_host(app, flags);
+                         app.add_option("--name", flags.name,
+                                        "The new machine's name (default: the old one's)");
+                       }));
+
+const Command kDrain("host drain", "Refuse a host's new claims, and wait until it holds nothing",
+                     command(drain_host, [](CLI::App& app, MembershipFlags& flags) {
+                       which_host(app, flags);
+                       add_time(app, "--wait", flags.wait, "How long to wait (default: 60s)");
+                     }));
+
+const Command kRemove("host remove", "Take a host off the pool, and revoke its key",
+                      command(remove_host, [](CLI::App& app, MembershipFlags& flags) {
+                        which_host(app, flags);
+                        app.add_flag("--force", flags.force, "Even if it still holds blocks");
+                      }));
+
+const Command kAddDevice(
+    "device add", "Grow the pool by a device", command(add_device, [](CLI::App& app, MembershipFlags& flags) {
+      app.add_option("--size", flags.size, "The new device's size")->required()->type_name("SIZE");
+      app.add_option("--address", flags.address, "Where hosts reach it (on one machine: a free port)")
+          ->type_name("MACHINE[:PORT]");
+    }));
+
+}  // namespace
+}  // namespace tenure::cli

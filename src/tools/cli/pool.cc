@@ -1,0 +1,73 @@
+// `tenure pool`: runs one device.
+#include "device/server/pool.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include "core/config/config.h"
+#include "core/net/loop.h"
+#include "daemons/monitor/monitor.h"
+#include "device/server/configure.h"
+#include "tools/cli/command.h"
+#include "tools/cli/options.h"
+
+namespace tenure::cli {
+namespace {
+
+struct PoolArguments {
+  std::optional<unsigned> index;
+  std::string cuts;
+};
+
+void prepare_process() {
+  net::block_stop_signals();
+  // Else glibc raises this as it goes, and keeps the large buffers that idle connections give back.
+  mallopt(M_MMAP_THRESHOLD, 128 << 10);
+}
+
+// The server makes its socket again if it is removed, but needs the folder to be there.
+Task<> keep_socket_folder(Runtime& runtime, const cluster::Config& config, cluster::Path socket) {
+  while (!socket.empty()) {
+    co_await sleep(runtime, 250ms);
+    try {
+      if (exists(socket.parent_path())) continue;
+      cluster::make_runtime_folder(config);
+      create_directories(socket.parent_path());
+    } catch (const std::runtime_error&) {  // the device reports the missing socket
+    }
+  }
+}
+
+int run(const Common& common, const PoolArguments& arguments) {
+  prepare_process();
+  const unsigned index = arguments.index.value_or(0);
+  const cluster::Config config = cluster::load_config(common.dir);
+  server::PoolOptions options = server::options_for(config, index);
+  options.server.cuts = arguments.cuts;
+  cluster::make_runtime_folder(config);
+  for (const cluster::Path& folder :
+       {options.log, options.device.memory.parent_path(), options.server.ring_socket.parent_path()}) {
+    if (!folder.empty()) std::filesystem::create_directories(folder);
+  }
+
+  const server::Pool pool(options);
+  const monitor::Monitor monitor = monitor::monitor_device(config, index, pool.server());
+  spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", index, raw(pool.info().id),
+               cluster::format_blocks(pool.info().blocks), pool.server().endpoint().address,
+               options.server.lanes.claims);
+  net::Loop loop;
+  const Task<> keeping = keep_socket_folder(loop, config, options.server.ring_socket).in_background();
+  loop.run_until_stopped();
+  spdlog::info("device {} stops; its memory stays", index);
+  return 0;
+}
+
+const Command kPool("pool", "Run one device of the pool", [](CLI::App& app) -> Action {
+  auto arguments = std::make_shared<PoolArguments>();
+  add_count(app, "--index", arguments->index, "Which of the configured devices, counted from 0 (default: 0)");
+  app.add_option("--cuts", arguments->cuts, "For fault tests: a file of switches that cut parties off");
+  return [arguments](const Common& common) { return run(common, *arguments); };
+});
+
+}  // namespace
+}  // namespace tenure::cli

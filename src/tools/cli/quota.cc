@@ -1,0 +1,99 @@
+// `tenure quota`: shows or sets the most that a host may hold, and shows the hosts' fair shares.
+#include <fmt/core.h>
+
+#include "core/base/text.h"
+#include "tools/cli/change.h"
+
+namespace tenure::cli {
+namespace {
+
+struct QuotaOptions : ChangeOptions {
+  std::optional<std::string> size;
+  std::optional<std::string> default_size;
+};
+
+std::optional<BlockCount> parse_quota(const std::string& text) {
+  if (lower_case(trimmed(text)) == "none") return std::nullopt;
+  const uint64_t bytes = cluster::parse_size(text);
+  return bytes == 0 ? 0 : cluster::whole_blocks(bytes);
+}
+
+std::string limit_in_words(std::optional<BlockCount> blocks) {
+  return blocks ? fmt::format("may hold {} ({} blocks)", cluster::format_blocks(*blocks), *blocks)
+                : "has no quota";
+}
+
+std::string default_in_words(std::optional<BlockCount> blocks) {
+  return blocks ? fmt::format("A host with no quota of its own {}.", limit_in_words(blocks))
+                : "There is no default quota.";
+}
+
+int set_default(const Common& common, const std::string& size, Duration timeout) {
+  Console console(common);
+  const std::optional<BlockCount> blocks = parse_quota(size);
+  const control::ChangeOutcome outcome = console.loop.run(console.pool.set_default_quota(blocks, timeout));
+  return conclude(common, outcome, default_in_words(blocks), {{"default_quota", or_null(blocks)}});
+}
+
+int list_all(const Common& common, Duration timeout) {
+  Console console(common);
+  const control::PoolStatus status = console.status(timeout);
+  const std::optional<BlockCount> fallback =
+      control::HeadPolicy{.quota = status.policy.default_quota}.limit();
+  const auto size = [](const nlohmann::json& blocks) {
+    return blocks.is_null() ? "-" : cluster::format_blocks(blocks);
+  };
+  constexpr std::string_view kRow = "{:<20} {:>10} {:>10} {:>6} {:>10}{}\n";
+  std::string text = fmt::format(kRow, "HOST", "HOLDS", "QUOTA", "WEIGHT", "SHARE", "");
+  nlohmann::json hosts = nlohmann::json::array();
+  const nlohmann::json summary = control::summarize(console.config, status);
+  for (const nlohmann::json& host : summary["hosts"]) {
+    nlohmann::json& facts = hosts.emplace_back();
+    for (const char* field : {"head", "name", "blocks", "quota", "weight", "share", "wants_more"})
+      facts[field] = host[field];
+    text += fmt::format(kRow, host["name"].is_null() ? host["head"].dump() : host["name"].get<std::string>(),
+                        size(host["blocks"]), size(host["quota"]), host["weight"].get<unsigned>(),
+                        size(host["share"]), host["wants_more"] == true ? "  wants more" : "");
+  }
+  return conclude(common, {.recorded = true, .saved = true}, text + default_in_words(fallback),
+                  {{"hosts", hosts}, {"default_quota", or_null(fallback)}});
+}
+
+int quota(const Common& common, const QuotaOptions& options) {
+  if (options.default_size) return set_default(common, *options.default_size, options.timeout);
+  if (options.host.empty() && !options.size) return list_all(common, options.timeout);
+  Console console(common);
+  const cluster::HostConfig& host = console.config.host(options.host);
+  std::optional<BlockCount> blocks;
+  control::ChangeOutcome outcome{.recorded = true, .saved = true};
+  if (options.size) {
+    blocks = parse_quota(*options.size);
+    outcome = console.loop.run(console.pool.set_quota(host.head, blocks, options.timeout));
+  }
+  // With none of its own, the host has the default.
+  if (!blocks && outcome.complete()) blocks = console.status(options.timeout).policy.limit(host.head);
+  return conclude(common, outcome, fmt::format("{} {}.", describe(host), limit_in_words(blocks)),
+                  {{"head", host.head}, {"name", host.name}, {"quota", or_null(blocks)}});
+}
+
+const Command kQuota("quota", "Show or set the most that a host may hold", [](CLI::App& app) -> Action {
+  auto options = std::make_shared<QuotaOptions>();
+  CLI::Option* host =
+      app.add_option("host", options->host,
+                     "A host's name or head. Without one, all hosts and their fair shares are shown")
+          ->type_name("HOST");
+  app.add_option_function<std::string>(
+         "size", [options](const std::string& size) { options->size = size; },
+         "Such as 512GiB, or none. A lower quota refuses new claims and takes nothing away")
+      ->type_name("SIZE");
+  app.add_option_function<std::string>(
+         "--default", [options](const std::string& size) { options->default_size = size; },
+         "Set the quota of every host that has none of its own")
+      ->type_name("SIZE")
+      ->excludes(host);
+  options->add_timeout(app);
+  return [options](const Common& common) { return quota(common, *options); };
+});
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,200 @@
+// `tenure up`: a whole cluster on this machine.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/config/config_file.h"
+#include "core/net/loop.h"
+#include "tools/cli/attached.h"
+#include "tools/cli/command.h"
+#include "tools/cli/options.h"
+#include "tools/supervisor/supervisor.h"
+
+namespace tenure::cli {
+namespace {
+
+using cluster::Config;
+using cluster::Path;
+
+constexpr Duration kTendEvery = 20ms;
+
+struct UpFlags {
+  std::optional<unsigned> hosts, devices, managers;
+  std::optional<std::string> size, transport, latency;
+  bool detach = false;
+  bool configure_only = false;
+
+  cluster::LocalSpec spec() const {
+    cluster::LocalSpec spec;
+    spec.hosts = hosts.value_or(spec.hosts);
+    spec.devices = devices.value_or(spec.devices);
+    spec.managers = managers.value_or(spec.managers);
+    spec.latency = latency.value_or(spec.latency);
+    if (size) spec.blocks = cluster::whole_blocks(cluster::parse_size(*size));
+    if (transport == "tcp") spec.transport = cluster::Transport::kTcp;
+    cluster::check(spec);
+    return spec;
+  }
+};
+
+void check_agreement(const UpFlags& flags, const Config& config) {
+  const cluster::LocalSpec spec = flags.spec();
+  const auto agree = [&config](std::string_view flag, const auto& typed, bool same, const auto& has) {
+    if (!typed || same) return;
+    throw std::invalid_argument(
+        fmt::format("--{} {} conflicts with {}, which has {}: leave the flag out, edit that file, or use "
+                    "another --dir",
+                    flag, *typed, (config.dir / cluster::kConfigFile).string(), has));
+  };
+  agree("hosts", flags.hosts, spec.hosts == config.hosts.size(), config.hosts.size());
+  agree("devices", flags.devices, spec.devices == config.devices.size(), config.devices.size());
+  agree("managers", flags.managers, spec.managers == config.managers.size(), config.managers.size());
+  agree("size", flags.size, spec.blocks == config.blocks(), cluster::format_blocks(config.blocks()));
+  agree("transport", flags.transport, spec.transport == config.transport, cluster::name_of(config.transport));
+  agree("latency", flags.latency, spec.latency == config.latency, config.latency);
+}
+
+// The lock settles a race between two; the pid finds one whose folder was removed and made again.
+Fd lock_folder(const Path& dir) {
+  create_directories(dir);
+  Fd folder = open_file(dir, O_RDONLY | O_DIRECTORY);
+  if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0 || cluster::read_pids(dir).supervisor()) {
+    throw std::runtime_error(
+        fmt::format("the cluster in {0} is already up; `tenure down --dir {0}` stops it", dir.string()));
+  }
+  return folder;
+}
+
+Config open_cluster(const Path& dir, const UpFlags& flags) {
+  if (exists(dir / cluster::kConfigFile)) {
+    Config config = cluster::load_config(dir);
+    check_agreement(flags, config);
+    return config;
+  }
+  // Whatever an earlier cluster of this name left is not this one's.
+  supervisor::stop_all(dir);
+  cluster::release_memory({.dir = dir});
+  return cluster::create_local(dir, flags.spec());
+}
+
+void announce(const Common& common, const Config& config, std::string_view state, std::string_view next) {
+  const std::string& http = config.managers[0].http;
+  const std::string page = http.empty() ? "" : fmt::format("http://{}/", http);
+  report(common,
+         {{"dir", config.dir},
+          {"runtime", config.runtime},
+          {"total", config.blocks()},
+          {"hosts", config.hosts.size()},
+          {"devices", config.devices.size()},
+          {"managers", config.managers.size()},
+          {"page", page}},
+         fmt::format("{} in {}: {}, hosts {}, devices {}, managers {}\n{}{}", state, config.dir.string(),
+                     cluster::format_blocks(config.capacity()), config.hosts.size(), config.devices.size(),
+                     config.managers.size(), page.empty() ? "" : "Live page: " + page + "\n", next));
+}
+
+// Runs the cluster until a signal ends it, and returns what it had grown to. Calls `ready` once every host is
+// attached.
+Config supervise(const Config& config, const std::function<void()>& ready) {
+  const BlockedSignals stops{SIGTERM, SIGINT, SIGHUP};
+  supervisor::Supervisor daemons(config);
+  {
+    net::Loop loop;
+    Task<> attached = until_attached(loop, config, 60s + config.hosts.size() * 200ms);
+    while (attached.running()) {
+      if (stops.wait(0s)) return daemons.config();
+      daemons.tend(loop.now());
+      loop.turn(loop.now() + kTendEvery);
+    }
+    attached.result();
+  }
+  daemons.started();
+  ready();
+  while (!stops.wait(kTendEvery)) daemons.tend(Instant::clock::now());
+  return daemons.config();
+}
+
+void run_cluster(const Config& config, const std::function<void()>& ready) {
+  const bool had_memory = std::any_of(config.devices.begin(), config.devices.end(),
+                                      [](const auto& device) { return exists(device.memory); });
+  Config last;
+  try {
+    last = supervise(config, ready);
+  } catch (const std::exception&) {
+    if (!had_memory) cluster::release_memory(config);  // otherwise it may hold claims
+    throw;
+  }
+  cluster::release_memory(last);
+}
+
+// Forks. The child tells the parent over a pipe why it failed, or with a newline alone that it is ready.
+int run_detached(const Common& common, const Config& config) {
+  const Path output = supervisor::output_file(config.dir, {cluster::Kind::kSupervisor});
+  create_directory(output.parent_path());
+  const Fd log = open_file(output, O_WRONLY | O_CREAT | O_APPEND);
+  PipeEnds news = make_pipe();
+
+  if (checked(fork(), "cannot fork") == 0) {
+    setsid();
+    dup2(open_file("/dev/null", O_RDONLY).get(), STDIN_FILENO);
+    dup2(log.get(), STDOUT_FILENO);
+    dup2(log.get(), STDERR_FILENO);
+    const auto say = [&news](const char* text) {
+      dprintf(std::exchange(news.writing, {}).get(), "%s", text);
+    };
+    try {
+      run_cluster(config, [&say] { say("\n"); });
+    } catch (const std::exception& error) {
+      say(error.what());
+      throw;
+    }
+    return 0;
+  }
+  news.writing = {};
+  std::array<char, PIPE_BUF> heard{};
+  const std::string answer(heard.data(),
+                           checked(read(news.reading.get(), heard.data(), heard.size()), "cannot read"));
+  if (answer.empty()) throw std::runtime_error("stopped before it was up; see " + output.string());
+  if (answer != "\n") throw std::runtime_error(answer);
+  announce(common, config, "Up", "`tenure down` stops it.");
+  return 0;
+}
+
+int up(const Common& common, const UpFlags& flags) {
+  flags.spec();  // refuses bad flags before anything is made
+  const Path dir = cluster::canonical_folder(common.dir);
+  const Fd lock = lock_folder(dir);
+  const Config config = open_cluster(dir, flags);
+  if (flags.detach) return run_detached(common, config);
+  if (flags.configure_only) {
+    announce(common, config, "Configured", "`tenure up` starts it.");
+  } else {
+    run_cluster(config, [&] { announce(common, config, "Up", "Ctrl-C stops it."); });
+  }
+  return 0;
+}
+
+Action declare(CLI::App& app) {
+  const auto flags = std::make_shared<UpFlags>();
+  add_count(app, "--hosts", flags->hosts, "Hosts, with heads from 0 (default: 4)");
+  app.add_option("--size", flags->size, "The whole pool; only what is written takes memory (default: 8TiB)")
+      ->type_name("SIZE");
+  add_count(app, "--devices", flags->devices, "Devices that share the pool (default: 1)");
+  add_count(app, "--managers", flags->managers, "Managers (default: 2)");
+  add_choice(app, "--transport", flags->transport, {"shm", "tcp"}, "How workers reach devices");
+  add_choice(app, "--latency", flags->latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
+             "The hardware to model");
+  app.add_flag("--detach", flags->detach, "Return once every host is attached, and run on in the background");
+  app.add_flag("--configure-only", flags->configure_only,
+               "Write cluster.toml and the keys, and start nothing")
+      ->excludes("--detach");
+  return [flags](const Common& common) { return up(common, *flags); };
+}
+
+const Command kUp("up", "Start a whole cluster on this machine, and restart any daemon that dies", declare);
+
+}  // namespace
+}  // namespace tenure::cli

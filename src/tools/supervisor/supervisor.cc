@@ -1,0 +1,216 @@
+#include "tools/supervisor/supervisor.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "core/config/runtime_folder.h"
+
+namespace tenure::supervisor {
+
+using cluster::DaemonId;
+using cluster::Kind;
+using cluster::Path;
+
+namespace {
+
+// A daemon that lived this long restarts at once; one that keeps dying young waits ever longer.
+constexpr Duration kSteady = 1s;
+constexpr Duration kFirstBackoff = 20ms;
+constexpr Duration kLongestBackoff = 2s;
+constexpr Duration kDaemonPatience = 5s;
+constexpr Duration kSupervisorPatience = 20s;
+constexpr Duration kLookInterval = 500ms;
+constexpr int kSignalled = 128;
+
+struct Spelling {
+  std::string_view name, command, option;
+};
+constexpr std::array<Spelling, 4> kSpellings = {{{"supervisor"},
+                                                 {"device", "pool", "--index"},
+                                                 {"manager", "manager", "--index"},
+                                                 {"agent", "agent", "--head"}}};
+
+std::set<DaemonId> daemons_of(const cluster::Config& config) {
+  std::set<DaemonId> daemons;
+  for (unsigned i = 0; i < config.devices.size(); ++i) {
+    if (!config.devices[i].removed) daemons.insert({Kind::kDevice, i});
+  }
+  for (unsigned i = 0; i < config.managers.size(); ++i) daemons.insert({Kind::kManager, i});
+  for (const cluster::HostConfig& host : config.hosts) daemons.insert({Kind::kAgent, raw(host.head)});
+  return daemons;
+}
+
+std::string last_line(const Path& file) {
+  std::ifstream lines(file);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) last = line;
+  return last;
+}
+
+void signal_and_wait(std::vector<cluster::Process>& processes, int number, Duration patience) {
+  for (const cluster::Process& process : processes) {
+    kill(process.pid, SIGCONT);  // first: one that lands in LeakSanitizer's last check hangs it
+    kill(process.pid, number);
+  }
+  const Instant deadline = Instant::clock::now() + patience;
+  while (!processes.empty() && Instant::clock::now() < deadline) {
+    std::this_thread::sleep_for(5ms);
+    std::erase_if(processes, [](const cluster::Process& process) { return !process.alive(); });
+  }
+}
+
+size_t stop_kind(const Path& dir, Kind kind, Duration patience) {
+  std::vector<cluster::Process> running;
+  for (const auto& [daemon, process] : cluster::read_pids(dir).processes) {
+    if (daemon.kind == kind && process.pid != getpid() && process.alive()) running.push_back(process);
+  }
+  const size_t count = running.size();
+  signal_and_wait(running, SIGTERM, patience);
+  signal_and_wait(running, SIGKILL, patience);
+  if (!running.empty()) throw std::runtime_error(fmt::format("cannot stop process {}", running[0].pid));
+  return count;
+}
+
+}  // namespace
+
+std::string name_of(DaemonId daemon) {
+  return fmt::format("{} {}", kSpellings.at(raw(daemon.kind)).name, daemon.index);
+}
+
+Path output_file(const Path& dir, DaemonId daemon) {
+  if (daemon.kind == Kind::kSupervisor) return dir / "logs" / "up.log";
+  return dir / "logs" / fmt::format("{}-{}.log", kSpellings.at(raw(daemon.kind)).name, daemon.index);
+}
+
+size_t stop_all(const Path& dir) {
+  size_t stopped = stop_kind(dir, Kind::kSupervisor, kSupervisorPatience);
+  // Managers first, so that they fence nobody; devices last, so that agents can take their leave.
+  for (const Kind kind : {Kind::kManager, Kind::kAgent, Kind::kDevice}) {
+    stopped += stop_kind(dir, kind, kDaemonPatience);
+  }
+  return stopped;
+}
+
+Supervisor::Supervisor(cluster::Config config)
+    : config_(std::move(config)),
+      folder_(open_file(config_.dir, O_PATH)),
+      default_runtime_(cluster::default_runtime_folder(config_.dir)) {
+  if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
+    spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
+  }
+  pids_.processes[{Kind::kSupervisor}] = cluster::Process::of(getpid());
+  adopt_config();
+}
+
+Supervisor::~Supervisor() {
+  try {
+    stop_all(config_.dir);
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
+void Supervisor::adopt_config() {
+  cluster::PortPicker().reserve(config_);
+  cluster::tie_runtime_folder(config_.dir, default_runtime_);
+  const std::set<DaemonId> wanted = daemons_of(config_);
+  for (const DaemonId daemon : wanted) supervised_.try_emplace(daemon);
+  for (auto& [daemon, entry] : supervised_) {
+    if (wanted.contains(daemon)) continue;
+    spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
+    if (entry.child) entry.child->stop(kDaemonPatience);
+    pids_.processes.erase(daemon);
+    if (daemon.kind == Kind::kDevice && daemon.index < config_.devices.size())
+      remove(config_.devices[daemon.index].memory);
+  }
+  std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
+  cluster::publish_pids(config_.dir, pids_);
+}
+
+void Supervisor::follow_config() {
+  std::error_code gone;
+  Path dir = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", folder_.get()), gone);
+  if (gone || !exists(dir, gone)) dir = config_.dir;
+  const std::pair version(dir, last_write_time(dir / cluster::kConfigFile, gone));
+  if (gone || std::exchange(config_seen_, version) == version) return;
+  try {
+    // First, or whatever stands at the old path by now could make this folder seem a copy.
+    if (dir != config_.dir) cluster::tie_runtime_folder(dir, default_runtime_);
+    const cluster::Config before = std::exchange(config_, cluster::load_config(dir));
+    adopt_config();
+    // Workers could not follow sockets that have moved with the folder.
+    if (config_.dir == before.dir || config_.runtime != before.runtime) return;
+    // They would go on writing under the old path. A restart costs no claim.
+    spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
+    stop_all(config_.dir);
+  } catch (const std::exception& error) {
+    spdlog::error("carrying on with the daemons as they are: {}", error.what());
+  }
+}
+
+void Supervisor::restore_runtime_folder(Instant now) {
+  if (now < next_look_) return;
+  next_look_ = now + kLookInterval;
+  try {
+    if (cluster::are_pids_published(config_.dir) || !exists(config_.dir)) return;
+    spdlog::warn("{} was removed; making it again", default_runtime_.string());
+    cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
+    cluster::tie_runtime_folder(config_.dir, default_runtime_);
+    adopt_config();
+  } catch (const std::exception& error) {
+    spdlog::error("{}", error.what());
+  }
+}
+
+void Supervisor::tend(Instant now) {
+  follow_config();
+  restore_runtime_folder(now);
+  for (auto& [daemon, entry] : supervised_) {
+    if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
+      ended(daemon, entry, *status, now);
+    if (!entry.child && now >= entry.start) launch(daemon, entry, now);
+  }
+}
+
+void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
+  const Spelling& spelling = kSpellings.at(raw(daemon.kind));
+  entry.start = now;
+  try {
+    const Path output = output_file(config_.dir, daemon);
+    create_directory(output.parent_path());
+    entry.child = cluster::Child({cluster::own_executable(), std::string(spelling.command), "--dir",
+                                  config_.dir, std::string(spelling.option), std::to_string(daemon.index)},
+                                 {.output = output, .own_session = true, .die_with_parent = false});
+    pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
+    cluster::publish_pids(config_.dir, pids_);
+  } catch (const std::system_error& error) {
+    if (!started_) throw;
+    spdlog::error("{}: {}", name_of(daemon), error.what());
+    if (!entry.child) postpone(entry, now);
+  }
+}
+
+void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant now) {
+  entry.child.reset();
+  if (!started_ && status != 0 && status < kSignalled) {
+    const Path output = output_file(config_.dir, daemon);
+    throw std::runtime_error(
+        fmt::format("{} could not start; {} ends:\n{}", name_of(daemon), output.string(), last_line(output)));
+  }
+  spdlog::warn("{} ended with status {}; restarting it", name_of(daemon), status);
+  postpone(entry, now);
+}
+
+void Supervisor::postpone(Supervised& entry, Instant now) {
+  entry.backoff =
+      now - entry.start >= kSteady ? 0s : std::clamp(2 * entry.backoff, kFirstBackoff, kLongestBackoff);
+  entry.start = now + entry.backoff;
+}
+
+}  // namespace tenure::supervisor

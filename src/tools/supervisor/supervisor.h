@@ -1,0 +1,55 @@
+// What `tenure up` leaves running: it starts a cluster's daemons on this machine, restarts those that die,
+// and follows changes to cluster.toml. The daemons outlive it if it is killed.
+#pragma once
+
+#include "core/base/system.h"
+#include "core/config/pids.h"
+#include "core/config/process.h"
+
+namespace tenure::supervisor {
+
+class Supervisor {
+ public:
+  // Takes the place of any daemons that a killed supervisor left. Their memory, and so every claim, stays.
+  explicit Supervisor(cluster::Config config);
+  // Stops the daemons.
+  ~Supervisor();
+
+  // Does what is due. Call it often. Until started(), throws if a daemon gives up, with the daemon's reason.
+  void tend(Instant now);
+  void started() { started_ = true; }
+
+  const cluster::Config& config() const { return config_; }
+
+ private:
+  struct Supervised {
+    std::optional<cluster::Child> child;
+    Instant start{};  // of the child, or if there is none of the next
+    Duration backoff{};
+  };
+
+  void adopt_config();
+  void follow_config();
+  void restore_runtime_folder(Instant now);
+  void launch(cluster::DaemonId daemon, Supervised& entry, Instant now);
+  void ended(cluster::DaemonId daemon, Supervised& entry, int status, Instant now);
+  static void postpone(Supervised& entry, Instant now);
+
+  cluster::Config config_;
+  Fd folder_;  // tells where the folder is, once it has been moved
+  const cluster::Path default_runtime_;
+  std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
+  std::map<cluster::DaemonId, Supervised> supervised_;
+  cluster::Pids pids_;
+  Instant next_look_;
+  bool started_ = false;
+};
+
+// "device 0", "manager 1", "agent 7".
+std::string name_of(cluster::DaemonId daemon);
+cluster::Path output_file(const cluster::Path& dir, cluster::DaemonId daemon);
+
+// Stops what `up` started for that folder, this process aside. Returns how many were running.
+size_t stop_all(const cluster::Path& dir);
+
+}  // namespace tenure::supervisor
