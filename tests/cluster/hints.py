@@ -8,7 +8,7 @@ def pages(size):
 
 
 def homes_offset(blocks):
-    """Of Layout::homes in a device's memory file: see docs/formats/memory.md and src/core/protocol/layout.h."""
+    """Of Layout::homes in a device's memory file: see docs/formats/memory.md."""
     before = [136, 1024 * 40, blocks]
     before += [1024, *(1024 * size for size in (128, 40, 32 * 16, 32 * 128, 8192, 256 * 8))]
     return sum(map(pages, before))
