@@ -147,7 +147,12 @@ class AsyncClaim:
 
     def give(self, head, tag, timeout):
         self.canceller.kept.append(self.claim)
-        return self.canceller.run("give", self.claim.give(head, tag, timeout))
+        try:
+            return self.canceller.run("give", self.claim.give(head, tag, timeout))
+        except tenure.Error as error:
+            if "stays with the giver" in str(error):  # its holder goes on, and may drop it
+                self.canceller.kept.pop()
+            raise
 
 
 def offered(extent):
