@@ -58,6 +58,11 @@ Four devices on ten cores each got one thread, because the share was rounded dow
 claim p99 was 27 to 75 ms with one thread, and 1.4 to 2.0 ms with two, for 1.5 more cores. So the share is now rounded up, in the device and in the
 benchmark. Release 0.1.0 had 37 to 62 ms with one thread, and was not run with two.
 
-## Left open
+## A load that starts at once
 
-The first second of `refill.toml` still has a claim p99 of 4.0 to 4.7 ms (quiet), and its cause is not known.
+The first second of `refill.toml` had a claim p99 of 4.0 to 4.7 ms (quiet). We suspected the data path, but it was the same with nothing written, and all of it
+lay in the first quarter of a second. The measure of load forgets over 2 ms and cannot exceed the threads that are awake, so going from one thread to seven
+took many milliseconds. Now threads that have been flat out for 400 µs get help at once.
+
+On the busy machine in a calm minute, the first quarter second's p99 fell from 3.9 to 5.2 ms to 2.3 to 2.7 ms in three runs each, and 0.1.0 had 0.4 to 0.6 ms.
+The device uses 0.1 cores more at 20,000/s. Waking every thread at the first sign of load left 1.8 to 3.1 ms, so the rest has another cause, which is not known.

@@ -26,8 +26,13 @@ constexpr Duration kShortestSleep = 50us;
 }  // namespace
 
 unsigned LoadMeter::threads_for(Duration worked, Duration elapsed, unsigned most) {
-  const double weight = std::min(1.0, in_seconds(elapsed) / in_seconds(kLoadMemory));
-  cores_ = std::lerp(cores_, in_seconds(worked) / in_seconds(elapsed), weight);
+  const double latest = in_seconds(worked) / in_seconds(elapsed);
+  cores_ = std::lerp(cores_, latest, std::min(1.0, in_seconds(elapsed) / in_seconds(kLoadMemory)));
+  // Threads that stay this busy may have any amount of work waiting, so the past no longer counts.
+  constexpr double kFlatOut = 0.85;
+  constexpr Duration kFlatOutFor = 400us;
+  flat_out_ = latest > kFlatOut * threads_ ? flat_out_ + elapsed : 0s;
+  if (flat_out_ >= kFlatOutFor) cores_ = std::max(cores_, latest);
   const auto threads_at = [&](double share) {
     return static_cast<unsigned>(std::clamp<double>(std::ceil(cores_ / share), 1, most));
   };

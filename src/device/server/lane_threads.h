@@ -21,6 +21,7 @@ class LoadMeter {
  private:
   unsigned threads_ = 1;
   double cores_ = 0;
+  Duration flat_out_{};
 };
 
 class LaneThreads {

@@ -24,7 +24,7 @@ TEST(LoadMeter, AsksForThreadsInProportionToTheLoad) {
 TEST(LoadMeter, ThreadsThatAreAlwaysBusyGetHelpWithinMilliseconds) {
   LoadMeter meter;
   unsigned threads = 1;
-  for (int i = 0; i < 100; ++i) threads = meter.threads_for(threads * 200us, 200us, 8);
+  for (int i = 0; i < 10; ++i) threads = meter.threads_for(threads * 200us, 200us, 8);
   EXPECT_EQ(threads, 8);
 }
 
