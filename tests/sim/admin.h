@@ -19,7 +19,7 @@ class Admin {
   void revoke_keys(Head head, uint32_t below);
   // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
   void deal_in_extents(bool by_force);
-  // What a offer_cleaner does after seconds, at once: withdraws the head's offers that are being written or
+  // What an OfferCleaner does after seconds, at once: withdraws the head's offers that are being written or
   // taken.
   void cut_offers_short(DeviceIndex device, Head head);
   // One block, with the tag as its id.

@@ -55,7 +55,8 @@ void AgentLink::Parts::join() {
   post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}});
 }
 
-// The agent does not know the last use, if there was one, so its lock must not keep anything alive.
+// The agent does not know this worker's last use, if there was one. The old lock must go, or it would make
+// that use look alive.
 void AgentLink::Parts::take_lock(Letter& letter) {
   // The kernel drops a descriptor that this process has no room for.
   if (!letter.passed)

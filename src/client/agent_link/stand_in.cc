@@ -25,8 +25,8 @@ void StandIn::update(const Grant& grant) {
   for (const auto& [device, ticket] : tickets_) beats_.push_back(beat(ticket).in_background());
 }
 
-// The beat is random, because several workers store it. The grace is dated by the device's last reply, so it
-// may be over already after a stall; the beat is what counts then.
+// The beat is a random number, because several workers store it. The grace is counted from the device's last
+// reply, so after a stall it may be over already. The beat then keeps the host from being fenced.
 Task<> StandIn::beat(Ticket ticket) {
   const Credential credential = ticket.credential.value();  // NOLINT(bugprone-unchecked-optional-access)
   Channel channel(runtime_, ticket.endpoint, credential.for_purpose(Purpose::kWatch));

@@ -40,8 +40,8 @@ void EvictionOrder::collect() {
 }
 
 std::optional<EntryRef> EvictionOrder::take_oldest() {
-  // Readers that never rest could make every candidate young again for ever, so their uses count only so
-  // long.
+  // Readers that never rest could refresh every candidate for eviction again and again, so only so many
+  // candidates are passed over.
   for (size_t passed_over = 0; !heap_.empty() || horizon_ != kNever;) {
     if (heap_.empty()) {
       collect();

@@ -99,7 +99,8 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
 }
 
 std::optional<Location> Index::find(const HashedKey& name, Duration patience) const {
-  // A walk during a replacement can pass the new entry too early and the old one too late. The next differs.
+  // During a replacement, a walk can pass the new entry before it is complete and reach the old one after it
+  // is erased. A second walk then finds the new one.
   for (SeenEntries last; header().offers == 0;) {
     const SeenEntries found = walk(name);
     const auto* const first = std::ranges::find(found, true, &SeenEntry::visible);

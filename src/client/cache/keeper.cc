@@ -53,7 +53,7 @@ class WatchedFile {
     struct stat named {};
     return fstat(file_.get(), &own) == 0 && stat(path_.c_str(), &named) == 0 && own.st_ino == named.st_ino;
   }
-  // A successor's stays, in a run folder that was made anew.
+  // A file that a later keeper has put at this path, in a run folder that was made anew, is left alone.
   void remove() const {
     if (stands()) unlink(path_.c_str());
   }

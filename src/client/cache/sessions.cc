@@ -9,7 +9,7 @@
 namespace tenure::cache {
 namespace {
 
-// Waking the keeper can take 50 microseconds, which a set that is less than this after the last would notice.
+// Waking the keeper can take 50 microseconds, which matters when sets come less than this far apart.
 constexpr Duration kPollFor = 1ms;
 
 }  // namespace

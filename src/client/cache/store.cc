@@ -12,7 +12,8 @@ constexpr Duration kReaderPatience = 1s;
 constexpr uint32_t kPatrolChunks = 64;
 constexpr int kChunksAtOnce = 4;
 
-// Without a floor, mixed sizes would grind the free space, and then every value, into crumbs.
+// Without a smallest piece, values of mixed sizes would split the free space, and then every value, into tiny
+// pieces.
 uint64_t shortest_piece(uint64_t size) { return std::clamp<uint64_t>(size / 8, 64, 128 << 10); }
 
 BlockCount blocks_for(uint64_t bytes) { return (bytes + kBlockBytes - 1) / kBlockBytes; }
@@ -141,8 +142,8 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
   if (size > answering_blocks() * kBlockBytes) return false;
   if (missing > value_bytes_ + free_.free_bytes()) return free_discarded(0s);
-  // Much is free, but only in crumbs between small values. Evicting those in order of use would take most of
-  // them before a long run came free.
+  // Much is free, but only in small gaps between small values. Evicting those in order of use would take most
+  // of them before a long run came free.
   if (free_.free_bytes() > size + block_count_ * kBlockBytes / 8) {
     const BlockCount count = std::max(blocks_for(missing), block_count_ / 256);
     const uint64_t before = values_;

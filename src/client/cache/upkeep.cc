@@ -113,7 +113,8 @@ void Upkeep::avoid_silent_devices(Duration patience) {
   for (const Era era : silent_for(patience)) store_.set_silent(era, true);
 }
 
-// Lengths of time and not moments, so that a keeper that is paused in mid-probe makes no device seem silent.
+// These are lengths of time and not moments, so that pausing the keeper during a probe does not make a device
+// seem silent.
 void Upkeep::publish_silences() {
   uint32_t count = 0;
   for (const Era era : silent_for(0s)) {

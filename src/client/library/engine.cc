@@ -28,7 +28,7 @@ Engine::Engine(const ConnectOptions& options)
     : forks_at_birth_(forks), interrupted_(options.interrupted), core_(shared_loop_.loop, options.cache) {}
 
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
-  // A forked child leaks it: tearing down the shared epoll set would deafen the parent.
+  // A forked child leaks it, because closing the epoll set that they share would stop the parent's events.
   std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
     if (!self->inert()) delete self;
   });

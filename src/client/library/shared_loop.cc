@@ -19,8 +19,8 @@ constexpr Duration kLull = 5ms;
 constexpr Duration kLullWithCallbacks = 1ms;
 // The thread that turned last has the loop's memory in its cache, so it gets this long to come back.
 constexpr Duration kGrace = 2us;
-// Each sleeper costs the turning thread a system call, which makes the others' spins run out too. So a spin
-// must outlast the waking of many.
+// Waking each sleeping caller costs the turning thread a system call, and meanwhile the others' spins run out
+// too. So a spin must last longer than it takes to wake many.
 constexpr Duration kLongestSpin = 500us;
 // While calls are posted several at a time, the background thread turns the loop for all of them. It stays
 // for this long after the last such batch, and polls this long for the next call.
@@ -168,7 +168,8 @@ void SharedLoop::begin_posted() {
       }
     }
   }
-  // Only now, so that a claim which a thread dropped before its call is released before that call begins.
+  // The calls begin only now, so that a claim which a thread dropped before its call is released before that
+  // call begins.
   dropped_.release();
   if (calls.empty()) return;
   const Instant now = loop.now();
@@ -197,7 +198,7 @@ void SharedLoop::mark_finished_done() {
     std::erase(followers_, flag);
     flag->set_done();
   }
-  // A change of nothing, which unlike a load cannot overtake those stores.
+  // This read-modify-write changes nothing. Unlike a plain load, it cannot be ordered before those stores.
   if (sleepers_.fetch_add(0) > 0) std::ranges::for_each(finished_, CallerFlag::wake);
   finished_.clear();
 }

@@ -65,7 +65,8 @@ bool Candidates::lasts(BlockCount blocks, Instant until) const {
 bool Candidates::take(BlockCount blocks, Instant now, Entries& out) {
   drop_lapsing(now);
   if (!lasts(blocks, now)) return false;
-  // A run comes from the shortest batch that holds it. For a shorter one the difference wraps.
+  // A run comes from the shortest batch that holds it. For a batch that is too short, the unsigned difference
+  // wraps and so is never the least.
   const auto spare = [blocks](const Batch& batch) { return batch.entries.size() - blocks; };
   auto batch = runs_ ? std::ranges::min_element(batches_, {}, spare) : batches_.begin();
   const auto first = std::ssize(out);
@@ -74,7 +75,8 @@ bool Candidates::take(BlockCount blocks, Instant now, Entries& out) {
     const TableEntry entry = batch->entries.back();
     batch->entries.pop_back();
     --size_;
-    // It may have become mine since it was seen: by a hand-over, or because two looks saw it.
+    // This worker may have got the block since it was seen free: by a hand-over, or because two searches
+    // found it.
     if (session_.is_mine(entry.block)) {
       for (; std::ssize(out) > first; out.pop_back()) session_.set_mine(out.back().block, false);
       drop_if([this](const TableEntry& each) { return session_.is_mine(each.block); });

@@ -3,8 +3,9 @@
 namespace tenure::worker {
 namespace {
 
-// With less than this share free, a worker moves to a device with half as much room again. Room is compared
-// by ratio, since a lead of one point is nothing at half full and everything at 99%.
+// With less than this share of its device free, a worker moves to one that has 1.5 times the room. Room is
+// compared by ratio, since one point more matters little in a half-full device but doubles the room in one
+// that is 99% full.
 constexpr double kCrampedShare = 0.1;
 // Long enough for a worker in a full pool to have looked at 16 devices in turn.
 constexpr Duration kRecent = 100ms;

@@ -106,7 +106,8 @@ void DeviceSession::TableChange::settle(const ReplyView& reply) {
   for (Miss miss : read_all<Miss>(outcome_matters ? reply.payload : ByteView())) {
     const Word expected = entries_[miss.index].word;
     if (miss.status == reply.status) miss.seen = expected.bits();  // the device did not look
-    // Two managers that offer one block to one head write the same word.
+    // Two managers that offer one block to one head write the same word, so a first sending that sees its own
+    // word has lost to a rival.
     const bool won_earlier = resent_ && Word(miss.seen) == expected.passed_to(next_);
     if (!won_earlier) misses.push_back(miss);
   }

@@ -7,7 +7,7 @@
 namespace tenure::worker {
 namespace {
 
-// A ring usually comes first. This is for when it is lost.
+// The agent usually announces a new offer first. This poll covers an announcement that was lost.
 constexpr Duration kAcceptPoll = 250ms;
 // Nothing announces that a device has fallen silent or that an inbox has room, so whoever waits looks again.
 constexpr Duration kLookAgain = 25ms;
@@ -126,7 +126,8 @@ void ExtentCalls::put_back(const Handle& handle) {
   if (ledger_.remove(*handle)) offer_again(handle);
 }
 
-// Words that have been owned no longer match their old record, so the worker gives them to its own host.
+// The accept has changed the words, so they no longer match the old record. The worker therefore makes a new
+// offer, to its own host.
 Job ExtentCalls::offer_again(Handle handle) {
   DeviceSession& session = handle->tenancy->session;
   const offers::Offer old = handle->extras->origin->offer;

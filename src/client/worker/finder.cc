@@ -5,10 +5,11 @@
 namespace tenure::worker {
 namespace {
 
-// All who look within one round trip see the same best places for a run, so each takes one of this many.
+// Workers that search within one round trip all see the same best places for a run, so each picks among this
+// many.
 constexpr uint64_t kPlaces = 16;
-// Under overload many more look within one round trip, and each lost race adds to the load. So each one
-// multiplies the places, until none has been lost for a while.
+// Under overload many more workers search within one round trip, and each lost race adds to the load. So each
+// lost race multiplies the number of places, until none has been lost for a while.
 constexpr uint64_t kMostPlaces = 1024;
 constexpr Duration kRaceMemory = 100ms;
 
@@ -62,7 +63,8 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
       stretches_in(gaps, from, std::ranges::min(lengths, {}, &RunLength::least).least);
   const uint64_t places = std::min(kPlaces * (is_racing() ? spread_ : 1) * lengths.size(), kMostPlaces);
   for (auto [least, most] : lengths) {
-    // Whole segments keep to the segments' ends if they can, or each would spoil two.
+    // A run of whole segments starts on a segment's boundary if it can. Otherwise it would break up one more
+    // empty segment.
     const uint32_t unit = least % kSegmentBlocks == 0 ? kSegmentBlocks : 1;
     while (most >= least) {
       auto run = cut_run(stretches, least, most - most % least, unit, random_to(places - 1));

@@ -22,7 +22,7 @@ Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   quick_trip_ = std::min(quick_trip_ + quick_trip_ / 16, latest_trip_);
   // Work that was answered before the claim began is a whole round trip old by the time of the look.
   rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? quick_trip_ / 2 : 0s);
-  // With one line for all, everyone who looked within a round trip would cross it together.
+  // If all workers had the same threshold, all that looked within one round trip would cross it together.
   last_blocks_ = most_last_blocks() - runtime.random() % (most_last_blocks() / 2 + 1);
   co_return reply;
 }

@@ -52,7 +52,8 @@ class FreeSpace {
   bool lacks(const Need& need) const {
     return looked_at_ >= need.since && free() + gained() < spent() + need.blocks;
   }
-  // Work from before the claim will not do: it may be the very release that made room for it.
+  // Work from before the claim does not show a rival, since it may be the very release that made room for the
+  // claim.
   bool has_rival(const Need& need) const { return rival_seen_ >= need.since; }
 
  private:

@@ -3,8 +3,8 @@
 namespace tenure::worker {
 namespace {
 
-// A worker reads ahead for this long's claims, so that looks are a small share of its requests, and for this
-// many more, since claims come in bursts.
+// A worker finds blocks ahead for the claims that it makes in this time, so that searches are a small share
+// of its requests. It finds them for this many more claims too, since claims come in bursts.
 constexpr Duration kAheadTime = 32ms;
 constexpr BlockCount kAheadClaims = 4;
 // Marks for claims that are waiting, or are about to follow an eviction, need to stand only this long.
@@ -27,7 +27,8 @@ bool Placement::take(const Need& need, Entries& out) {
   return true;
 }
 
-// So little of what is spare that many workers can read ahead at once without taking it all.
+// The limit is a small part of the spare blocks, so that many workers can mark ahead at once without taking
+// them all.
 BlockCount Placement::most_ahead() const { return std::min(space_.spare() / 16, kLargestSmall); }
 
 void Placement::look_ahead(Instant now) {
@@ -41,7 +42,7 @@ void Placement::look_ahead(Instant now) {
     }
   }
   if ((taken_ == 0 && small_.waiters.empty()) || small_.ahead.most > 0 || most == 0) return;
-  // The more that workers have marked between them, the less of its wish each one takes.
+  // The more blocks all workers have marked, the smaller the part of what it wants that each one marks.
   const auto share_of = [&](BlockCount wish) {
     return std::min(std::max(wish * space_.spare() / (space_.free() * 3 / 4 + 1), small_.largest), most);
   };

@@ -15,7 +15,7 @@ Origin* origin_under(const offers::Tag& tag, const Holding& holding) {
   return origin != nullptr && origin->offer.terms.tag.view() == tag.view() ? origin : nullptr;
 }
 
-// Whether the request is for other workers only, or a later one has said anew how short of room the pool is.
+// Whether the request is only for other workers, or is about a shortage and has been replaced by a later one.
 bool is_moot(const Request& request, std::span<const Request> all, Slot slot) {
   const auto passes_over = [slot](const Request& one) {
     return one.wish == Wish::kAmount && one.keep[raw(slot)] == UINT32_MAX;

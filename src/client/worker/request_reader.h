@@ -12,7 +12,8 @@ namespace tenure::worker {
 
 class RequestReader {
  public:
-  // A ring usually comes first. This is for when it is lost, and for claims that are newer than a request.
+  // The agent usually announces a request first. This poll covers an announcement that was lost, and claims
+  // that are newer than a request.
   static constexpr Duration kPoll = 1s;
 
   // Sees each standing request at every poll, before the listener's part of it is worked out.

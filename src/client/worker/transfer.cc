@@ -59,7 +59,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
             entry.word};
   }
 
-  // A store that the link cannot pass on is copied into fresh memory, while every other call waits.
+  // If the link cannot send a store at once, it copies the bytes into fresh memory, and every other call
+  // waits meanwhile.
   bool has_room() const {
     return unanswered_ == 0 ||
            (unanswered_ < kPiecesAtOnce && (!writes() || session().bulk().keeps_up(kPieceBytes)));
@@ -91,7 +92,8 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
 
   void settle(uint64_t position, const ReplyView& reply) {
     if (session().should_retry(reply.status, reply.cause)) {
-      // No handle keeps a raw store's block, so sending it again could undo a later holder's write.
+      // Nothing stops a raw store's block from being released and claimed again, so resending the store could
+      // overwrite a later holder's data.
       if (writes() && !handle_) {
         call_.answer(unavailable("the connection broke; the store may or may not have landed"));
       }

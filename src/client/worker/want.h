@@ -25,7 +25,7 @@ class WantSignal {
   // For a claim that no device's part of the quota would take. If it fits the quota as a whole, this waits up
   // to a second for a manager to move the parts. True: some device would now grant it, so try them again.
   // A worker that is refused all the time, as one that evicts is, does not wait for the sake of a small
-  // claim. REQUIRES: `ports` has every device's, and they outlive the task.
+  // claim. REQUIRES: `ports` has one for every device, and they outlive the task.
   Task<bool> await_quota(std::vector<DeviceSession*> ports, BlockCount blocks);
 
  private:

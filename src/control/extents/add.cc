@@ -44,7 +44,8 @@ bool lies_on(const control::Site& site, const BlockRange& range) {
 }  // namespace
 
 Task<Extent> ExtentOperator::add(Head head, AddOrder order) {
-  // With an id that we made up there can be no earlier add, so a silent device need not hold this one up.
+  // If this call made up the id, there can be no earlier add with it, so the call need not wait for a silent
+  // device.
   const bool strict = !order.id.empty();
   if (!strict) order.id = fmt::format("{:016x}", runtime_.random());
   check(order);
@@ -101,7 +102,7 @@ std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const con
   return devices;
 }
 
-// Nothing: it lost a race, and may be tried again.
+// Returns nothing if it lost a race, and may be tried again.
 Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict) {
   const control::PoolStatus status = co_await pool_.status();
   std::optional<Error> error;

@@ -48,7 +48,8 @@ Task<> OfferCleaner::tend(Head head) {
                          inbox->is_for_live_head(offer) && inbox->now >= offer.terms.deadline;
     if (spent) co_await withdraw(channel_, layout_, offer, expired);
   }
-  // The count and the records are not one snapshot, so a scan waits for a second sighting.
+  // The count and the records are read at different moments, so the table is scanned only if they disagree
+  // twice.
   if (inbox->head.offered <= listed) {
     may_have_orphans_.erase(head);
   } else if (!may_have_orphans_.insert(head).second) {
@@ -93,8 +94,8 @@ Task<bool> OfferCleaner::may_be_live_slot(Owner party) {
       read_as<Tenancy<Epoch>>(reply.payload, 1).is_live();
 }
 
-// The table is read before the records. A word's record is written before the word, so one that no record
-// lists afterwards has lost it.
+// The table is read before the records. An offer's record is always written before its words, so an offered
+// word that no record lists afterwards is an orphan.
 Task<> OfferCleaner::free_orphans(Head head, Incarnation incarnation) {
   std::map<Block, Word> orphans;
   const control::StretchVisitor collect = [&](const control::TableStretch& words) {

@@ -157,7 +157,8 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
   auto edit = [=, order = FenceOrder(runtime_, head, FenceCause::kKeyRevoked)](Policy& policy,
                                                                                const Copies& copies) mutable {
     Setting& floor = policy.heads[head].key_floor;
-    // The floor goes first, or the old key could attach again after the incarnation that the order is for.
+    // The old key is revoked before the fence. Otherwise it could attach again after the incarnation that the
+    // fence is for.
     const Setting before = std::exchange(floor, std::max(floor, Setting(0, 0, generation)));
     if (floor == before) order(policy, copies);
   };
@@ -245,7 +246,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
   }
 }
 
-// Managers have no address: they learn of the question, and answer it, through a device.
+// Managers have no address, so they learn of the question through a device, and answer it there.
 Task<bool> Operator::ask_for_disk(const Copies& copies) {
   const auto copy = std::ranges::find_if(copies, &Replica::serves);
   const ManagerPort& port = replicas_.ports()[copy - copies.begin()];

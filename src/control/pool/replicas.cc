@@ -11,8 +11,8 @@ constexpr unsigned kMostRounds = 16;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kReadLimitIfDown = 150ms;  // so that one dead device does not slow each round
 
-// A wiped device takes with it the changes that had reached no other, though a manager's disk may have them.
-// Counters then leap by this much, so that such a change cannot override a later one.
+// A wiped device loses the changes that had reached no other device, though a manager's disk may still have
+// them. Counters then rise by this much, so that such a change cannot override a later one.
 constexpr uint32_t kCounterLeap = 256;
 
 Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
@@ -183,7 +183,8 @@ class Settlement {
     return std::ranges::count(merged, 0) == 0 ? std::optional(admit) : std::nullopt;
   }
 
-  // Fences are tied in a round after the settings, so that a revoked key cannot attach in between.
+  // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
+  // cannot attach in between.
   Task<> write(size_t device) {
     std::vector<Cas> writes = settings_missing(device);
     if (writes.empty() && known_[device]) {

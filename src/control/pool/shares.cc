@@ -11,8 +11,8 @@ using Limits = std::vector<BlockCount>;  // by device
 
 Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
 
-// Gives all that is left of the quota to a device with `wanted` blocks free: one that has the room already,
-// if there is one, so that it does not wander.
+// Gives all that is left of the quota to a device with `wanted` blocks free. It prefers one whose share
+// already has that room, so that the quota does not keep moving.
 void concentrate(BlockCount quota, BlockCount wanted, const Copies& copies, Head head,
                  std::vector<Stake>& stakes) {
   const auto merit = [&](size_t device) {
@@ -87,7 +87,7 @@ class Round {
     co_await (this->*step)(device, channel);
   }
 
-  // A head that loses a CAS is in another's round, and leaves this one.
+  // If a CAS of a head's share misses, someone else has begun a round for that head, so this round drops it.
   Task<> write(size_t device, Channel& channel) {
     const Layout& layout = replicas_.ports()[device].layout;
     std::vector<Head> heads;

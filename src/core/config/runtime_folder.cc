@@ -115,7 +115,8 @@ void make_runtime_folder(const Config& config) {
   const std::string what = "cannot make " + config.runtime.string();
   create_directories(config.runtime.parent_path());
   if (mkdir(config.runtime.c_str(), 0755) != 0 && errno != EEXIST) throw_errno(what);
-  // The name can be foreseen and /dev/shm is open to all, so another user could have laid a trap.
+  // The name is predictable and every user can write to /dev/shm, so another user could have made this path
+  // first.
   struct stat folder {};
   struct stat cluster {};
   checked(lstat(config.runtime.c_str(), &folder), what);

@@ -18,7 +18,7 @@ constexpr uint64_t kMaxFileBytes = 4 << 20;
 
 const toml::node& as_node(const void* node) { return *static_cast<const toml::node*>(node); }
 
-// Edits that turn one word into the other, case aside.
+// How many edits turn one word into the other, ignoring case.
 size_t distance(std::string_view a, std::string_view b) {
   std::vector<size_t> row(b.size() + 1);
   std::iota(row.begin(), row.end(), 0);
@@ -32,7 +32,7 @@ size_t distance(std::string_view a, std::string_view b) {
   return row.back();
 }
 
-// toml++ says what its parser saw; this adds the likely slip.
+// toml++ says what its parser saw. This adds what the user's mistake probably was.
 std::string_view advice(std::string_view text, unsigned line_number) {
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) return " (save the file as UTF-8)";
   std::istringstream lines{std::string(text)};

@@ -8,8 +8,9 @@ constexpr Duration kSpin = 100us;
 // A device that is far away or overloaded never answers within a spin, so then only a few waits try one.
 constexpr unsigned kMissesAllowed = 4;
 constexpr unsigned kRetryEvery = 8;
-// After a spin, a ring's client naps, each time for as long as it has waited, before it asks for the
-// doorbell. Ringing slows a lane so much that, after one stall, all its clients would stay asleep and behind.
+// After a spin, a ring's client takes short sleeps, each as long as it has waited so far, before it asks the
+// device to wake it. Waking clients slows a lane so much that, after one stall, all of them would stay asleep
+// and behind.
 constexpr Duration kShortestNap = 50us;
 constexpr Duration kNapsFor = 4ms;
 // While rings keep a loop busy, its sockets are looked at this often.

@@ -1,4 +1,4 @@
-// A offer_cleaner that ends an overdue offer says so in the party of the `unused` state, which names nobody.
+// An OfferCleaner that ends an overdue offer says so in the party of the `unused` state, which names nobody.
 // The device then logs an event and counts it. An older device takes it for any other withdrawal.
 #pragma once
 

@@ -67,7 +67,8 @@ Agent::Admission Agent::join(AgentMember member, Library library) {
 
   State next = state();
   next.members[*slot] = member;
-  // That library takes a new key for a fence and forgets its claims, so they must really be fenced.
+  // The 0.1.0 library mistakes a new key for a fence and forgets its claims, so its slot must really be
+  // fenced.
   if (lost_its_key && library == Library::kFirstRelease) {
     for (auto& [device, attachment] : next.attachments) attachment.seats.erase(*slot);
   }
@@ -137,8 +138,9 @@ bool Agent::can_all_stand_in() const {
   return std::ranges::count_if(joined_, is_current) == std::ssize(state().members);
 }
 
-// An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If no worker
-// would tell a device that is away, the agent serves on until it can, for at most the grace itself.
+// An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If a device
+// is away and no worker can ask it for grace later, the agent keeps running until it reaches that device, for
+// at most the length of the grace.
 Task<> Agent::stop() {
   Runtime& runtime = context_->runtime;
   const Instant began = runtime.now();

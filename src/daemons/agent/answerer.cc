@@ -3,7 +3,8 @@
 namespace tenure::agent {
 namespace {
 
-// Offers ring too, and a stream of them must not become a stream of requests.
+// The device also rings for each offer, and a stream of offers must not cause a stream of requests for
+// questions.
 constexpr Duration kRestAfterNothing = 100ms;
 
 }  // namespace

@@ -15,7 +15,7 @@ struct AgentContext {
   Signal grants_due{runtime};
   const Duration phase{runtime.random() % Duration(4s).count()};
 
-  // Nothing may be done on the strength of a change that could not be saved.
+  // The agent must not act on a change that it could not save.
   [[nodiscard]] bool commit(State next) {
     if (next != state && !environment.save(next)) return false;
     state = std::move(next);

@@ -16,7 +16,8 @@ bool is_ours(const HeadRecord& record, const Attachment& attachment) {
          record.nonce == attachment.nonce;
 }
 
-// Its Attach won, or two have won since it looked, which takes a rival that it must not fight.
+// Either this agent's Attach won, or two Attaches have won since it looked. The second means that another
+// machine uses the head, and this agent must not keep fencing it.
 bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
   return record.nonce == attachment.nonce || record.tenancy.number() > attachment.incarnation;
 }

@@ -67,7 +67,8 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
   return beats_.store(grace_address(), bytes_of(until));
 }
 
-// The last run's request may arrive after this one has begun, and would put off a fence if the host died.
+// The previous run's request for grace may arrive after this run has begun, and would delay the fence if the
+// host then died.
 Task<> IncarnationKeeper::look_for_late_grace() {
   for (int64_t looks = kGrace / kGraceLook; looks > 0; --looks) {
     co_await sleep(context_.runtime, context_.until_tick(kGraceLook));

@@ -55,7 +55,8 @@ Task<> Slots::reconcile_for_ever() {
   }
 }
 
-// The slots to open. Whom each epoch is for is saved first, so that a restarted agent can tell.
+// The slots to open. The agent first saves which worker each epoch is for, so that it can tell after a
+// restart.
 std::vector<Slot> Slots::seat_newcomers() {
   State next = context_.state;
   std::vector<Slot> opening;

@@ -1,5 +1,5 @@
-// Every wait here is measured from what the head records say, never from the agent's own start. An agent may
-// live for less than any wait, and so may all that follow it.
+// Every wait here is measured from the times in the head records, never from the agent's own start. If a host
+// keeps rebooting, none of its agents may live as long as one wait.
 #include "daemons/agent/sweep_up.h"
 
 #include <fmt/core.h>
@@ -15,8 +15,7 @@ constexpr Duration kTendedLook = 2s;  // nothing that is fenced meanwhile can be
 constexpr int kQuickLooks = 6;  // a new incarnation's, which outlast the word of a manager that has just died
 constexpr uint64_t kMostSweepers = 8;
 
-// Whether at this rate, others will be done within 2 s. If all agents joined in, they would only slow it
-// down.
+// Whether other sweepers will be done within 2 s at their present rate. More agents would only slow them.
 bool in_hand(BlockCount earlier, BlockCount now) {
   return earlier > now && now != 0 && (earlier - now) * (2s / kLook) >= now;
 }
@@ -33,8 +32,9 @@ bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
   return false;
 }
 
-// Draws lots among the agents that may be about to sweep as well: hundreds would fill the device's link, and
-// silence heartbeats. With no manager the dead stay live, so an `earlier` look tells better who is there.
+// Decides at random whether this agent sweeps, so that only about kMostSweepers do. Hundreds would fill the
+// device's link and hold up heartbeats. With no manager, nobody fences dead hosts, so it counts the running
+// agents by the beats since an `earlier` look if it has one.
 bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Heads* earlier, Head own) {
   const bool succeeds = control::needs_sweep(heads.of(own));
   uint64_t rivals = 0;
@@ -46,7 +46,8 @@ bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Head
   return rivals <= kMostSweepers || runtime.random() % rivals < kMostSweepers;
 }
 
-// Reading every head record is 128 KiB at 1,024 heads. A manager's word for it is 8 bytes.
+// Whether a manager has lately reported that it is seeing to the sweeps. That is a load of 8 bytes, where the
+// records of 1,024 heads are 128 KiB.
 Task<bool> is_tended(Channel& bulk, const Layout& layout) {
   const Reply reply = co_await bulk.load(
       control::ManagersBoard::at(layout, offsetof(control::ManagersBoard, tended)), sizeof(DeviceTime));
@@ -65,7 +66,7 @@ Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bul
   co_return heads.ok() && swept.status == Status::kOk;
 }
 
-// Does at once what the agent's earlier runs left overdue, since this one may not live for two looks either.
+// Sweeps at once what is already overdue, since this run of the agent may end before it has looked twice.
 Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk) {
   const bool tended = co_await is_tended(bulk, layout);
   if (tended) co_return;
@@ -87,7 +88,7 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
   int quick_looks = succeeds ? kQuickLooks : 0;
   for (;;) {
     co_await sleep(runtime, pause);
-    // In a small cluster, one that has reason to hurry can afford to see for itself.
+    // In a small cluster the head records are cheap to read, so an agent in a hurry skips this check.
     bool tended = false;
     if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
     if (tended) {

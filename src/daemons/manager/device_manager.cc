@@ -10,7 +10,7 @@ namespace tenure::manager {
 namespace {
 
 constexpr Duration kTendedInterval = 500ms;
-// Agents are called in when no block has been freed for this long, or a fence is this old.
+// The manager lets agents sweep too when no block has been freed for this long, or a fence is this old.
 constexpr Duration kStuckAfter = 2s;
 constexpr Duration kHelpAfter = 5s;
 constexpr Duration kRedial = 10ms;  // the channel adds its own backoff

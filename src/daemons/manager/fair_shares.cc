@@ -117,7 +117,8 @@ Task<FairShares::Reading> FairShares::read(size_t device, bool every_record) {
   co_return reading;
 }
 
-// Every manager notes these, whoever has the turn, or each would undo what the other had moved.
+// Every manager notes these, even if another is working out the shares. Otherwise each would undo the other's
+// moves of a quota.
 void FairShares::note_quota_wants(const std::vector<Reading>& readings) {
   std::map<Head, QuotaWant> largest;
   for (const Reading& reading : readings) {
@@ -167,7 +168,7 @@ PoolUsage FairShares::usage_in(const std::vector<Reading>& readings) const {
 }
 
 // Two managers at once would be safe, but would ask for the same room twice. So each leaves the work to the
-// one that last dated the board, for as long as that one goes on.
+// one that last wrote the board's `sharing` word, for as long as that one keeps writing it.
 Task<bool> FairShares::take_turn(size_t device, const control::Heads& heads) {
   const DatedCount seen(control::ManagersBoard::of(heads.header).sharing);
   if (seen != turn_ && seen.age(heads.now) < kTurnLasts) co_return false;
@@ -181,7 +182,8 @@ Task<bool> FairShares::take_turn(size_t device, const control::Heads& heads) {
 
 Task<bool> FairShares::carry_out(size_t device, const Reading& reading, const DevicePlan& plan) {
   control::ManagerPort& port = replicas_.ports()[device];
-  // A CAS that misses tells what stands, so a second batch mends what another manager or a restart left.
+  // A CAS that misses returns the present value, so a second batch corrects what another manager or a restart
+  // left.
   for (int pass = 0; pass < 2 && plan.kept > 0; ++pass) {
     std::vector<Head> heads;
     std::vector<Cas> writes;

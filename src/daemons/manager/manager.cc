@@ -6,8 +6,9 @@
 namespace tenure::manager {
 namespace {
 
-// Commands ask for a settling. This one finishes the work of a command that died before it could, and
-// gives back the room that hosts over their part of a device have made.
+// Commands ask for the policy to be settled when they change it. This periodic run finishes the work of a
+// command that died before it asked. It also restores the shares of a host that has released what it held
+// above its part of a device.
 constexpr Duration kSettleInterval = 1s;
 
 }  // namespace
@@ -51,7 +52,7 @@ std::vector<control::Heads> Manager::polls() const {
 Task<> Manager::keep_policy() {
   for (;;) {
     co_await policy_due_.wait(kSettleInterval);
-    // Only a question that was seen before the policy was read may be answered.
+    // The manager confirms a command's request to save only if it saw that request before it read the policy.
     const std::vector<control::Heads> questions = polls();
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
     const control::QuotaWants wants = fair_shares_.quota_wants();

@@ -17,9 +17,9 @@ constexpr BlockCount kRamp = 2;
 // A host within this part of its share gets no room for growth. In a pool that stays full half the hosts are,
 // and their ups and downs would keep several percent of it empty.
 constexpr BlockCount kNearDivisor = 20;
-// More may be asked for, but no claim is refused while over this part of the pool is free, unless the pool is
-// small or a waiting claim needs more. Workers that evict when they are refused supply a small room as fast
-// as a large.
+// A manager may ask for more room than this part of the pool, but no claim is refused while more than this is
+// free, unless the pool is small or a waiting claim needs more. Keeping more would not help, since workers
+// that evict when they are refused free blocks at the same rate either way.
 constexpr BlockCount kMostKeptDivisor = 140;
 constexpr BlockCount kMostKeptAtLeast = 1024;
 constexpr Duration kAnswerTime = 250ms;

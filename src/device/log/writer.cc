@@ -111,7 +111,7 @@ class Writer final : public Sink {
   }
 
   void lost_through(DeviceTime through) override {
-    // A log that has never had this memory's records stands in for one that was wiped.
+    // If the log has never had this memory's records, the earlier log must have been wiped.
     mark(is_new_device() ? Break::kDiskLost : loss_between(tip_.through, through), through);
   }
 

@@ -16,7 +16,7 @@ Admission Gate::admit(const Identity& identity) {
 
   std::unique_lock lock(admitting_);
   const Session session{identity, ++sessions_};
-  // A worker that is fenced must not unseat the one that has its slot now.
+  // A fenced worker's new connection must not replace that of the worker which has its slot now.
   if (identity.role == Role::kWorker && check_tenancy(identity).status == Status::kOk) {
     const uint64_t replaced = std::atomic_ref(newest_serial(identity)).exchange(session.serial);
     lock.unlock();

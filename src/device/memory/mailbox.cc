@@ -92,7 +92,7 @@ Status Mailbox::obstacle_to_attach(const Identity& agent) const {
   return get(memory_.policy(agent.head).banned).value() == 0 ? Status::kOk : Status::kBanned;
 }
 
-// Goes by the device's own count. The sweep mark is only a host's word for it.
+// This goes by the device's own count of words, since any host can raise the sweep mark.
 bool Mailbox::reuses_unswept_bits(Head head) {
   const Tenancy tenancy = get(memory_.head(head).tenancy);
   Incarnation& clear_through = memory_.notes(head).clear_through;

@@ -44,8 +44,8 @@ Birth birth_of(const Fd& file) {
   return birth;
 }
 
-// Allocates a page past the file's end, and returns whether it was missing. Nothing copies that page, and
-// truncation drops it, so it gives away a backup that was written back into the very file it came from.
+// Allocates a page past the file's end, and returns whether it was missing. No copy includes that page, and
+// truncation drops it, so its absence shows that a backup was written back into the original file.
 bool seal(const Fd& file, uint64_t end) {
   const uint64_t before = allocated_bytes(file);
   checked(TEMP_FAILURE_RETRY(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, end, kPageBytes)),
