@@ -109,6 +109,15 @@ def test_a_device_that_still_has_claims_is_removed_and_all_else_works(configure,
     assert "has been removed" in cluster.tenure("pool", "--index", 0, check=False).stderr
 
 
+def test_a_quota_still_moves_between_the_devices_that_are_left(configure):
+    cluster = configure(size="6GiB", devices=3).start()
+    worker = cluster.connect(0)
+    cluster.tenure("device", "remove", 0, "--force")
+    wait_until(lambda: worker.incarnations[0] == 0)
+    cluster.tenure("quota", 0, "1GiB")
+    assert worker.claim(blocks=512).release()
+
+
 @pytest.mark.parametrize(("index", "words"), [(0, "only device"), (1, "there is no device 1")])
 def test_the_only_device_and_an_unknown_one_are_refused(configure, index, words):
     cluster = configure()

@@ -130,7 +130,9 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
     failure = Failure::kFragmented;
   const Error error = failure == Failure::kUnavailable ? unavailable(explain(Status::kBadRequest))
                                                        : refused(failure, order.blocks);
-  const auto could_hold = [&](const Ticket& device) { return device.blocks >= order.blocks; };
+  const auto could_hold = [&](const Ticket& device) {
+    return !device.removed && device.blocks >= order.blocks;
+  };
   if (!order.wait || failure == Failure::kUnavailable ||
       std::ranges::none_of(router_.grant().devices, could_hold)) {
     return claiming->call.answer(error);
@@ -144,12 +146,14 @@ void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
 Job Claimer::move_quota(std::shared_ptr<Claiming> claiming) {
   std::vector<std::shared_ptr<DeviceTenancy>> tenants;
   std::vector<DeviceSession*> ports;
-  for (size_t device = 0; device < router_.devices() && router_.answers(device); ++device) {
-    ports.push_back(&tenants.emplace_back(router_.tenancy(device))->session);
+  bool all_answer = true;
+  for (size_t device = 0; device < router_.devices(); ++device) {
+    if (router_.answers(device)) ports.push_back(&tenants.emplace_back(router_.tenancy(device))->session);
+    all_answer &= router_.answers(device) || router_.is_removed(device);
   }
   bool moved = false;
   claiming->moving_quota = true;
-  if (ports.size() == router_.devices()) moved = co_await want_.await_quota(ports, claiming->order.blocks);
+  if (all_answer && !ports.empty()) moved = co_await want_.await_quota(ports, claiming->order.blocks);
   claiming->moving_quota = false;
   claiming->quota_moves_left = moved ? claiming->quota_moves_left - 1 : 0;
   moved ? retry(claiming) : route(claiming);

@@ -25,9 +25,12 @@ class Router {
 
   const Grant& grant() const { return grant_; }
   size_t devices() const { return tenancies_.size(); }
-  // The latest on that device, which may be lost. Null before the first.
+  // The latest on that device, which may be lost. Null before the first, and once the device is removed.
   const std::shared_ptr<DeviceTenancy>& tenancy(size_t device) const { return tenancies_[device]; }
   bool is_live(size_t device) const { return tenancies_[device] && !tenancies_[device]->session.lost(); }
+  bool is_removed(size_t device) const {
+    return device < grant_.devices.size() && grant_.devices[device].removed;
+  }
   bool answers(size_t device) const;
   DeviceSet answering() const;
   // Stricter, and may be a false alarm: so it only decides which device is tried first.

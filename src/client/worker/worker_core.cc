@@ -204,6 +204,7 @@ Cancel WorkerCore::access_raw(uint64_t pool_address, Buffer buffer, Duration tim
   }
   if (closed_) return fail(done, worker_closed());
   const size_t device = device_at(pool_address, length);
+  if (router_.is_removed(device)) return fail(done, unavailable(explain(Status::kRemoved)));
   if (!router_.tenancy(device)) return fail(done, unavailable(explain(obstacle())));
   const Address address{pool_address - router_.grant().devices[device].first_block * kBlockBytes};
   return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer), timeout,
@@ -234,6 +235,7 @@ Cancel WorkerCore::access_permitted(std::span<const PermitRun> runs, Buffer buff
                                             position, size_of(buffer)));
   }
   if (closed_) return fail(done, worker_closed());
+  if (router_.is_removed(device)) return fail(done, error_for(Status::kNotOwner, {}));
   const std::shared_ptr<DeviceTenancy>& tenancy = router_.tenancy(device);
   if (!tenancy) return fail(done, unavailable(explain(obstacle())));
   if (std::ranges::any_of(runs,

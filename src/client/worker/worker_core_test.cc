@@ -99,6 +99,49 @@ TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   EXPECT_LT(cut_short, kSteps);
 }
 
+// A worker whose larger device has left the pool while it held a block there.
+class RemovedDevice : public testing::Test {
+ protected:
+  void SetUp() override {
+    Grant grant = grant_on_new_devices(pool, 1, 2 * kSegmentBlocks);
+    core.update(grant);
+    core.claim({1}, 1s, [this](Result<Handle> result) {
+      const Holding& held = *result.value();
+      permit = {raw(held.entries[0].block), held.entries[0].word.bits(), held.tenancy->session.era()};
+    });
+    pool.pass(10ms);
+    const Credential credential{pool.add(kSegmentBlocks).worker(0).identity()};
+    grant.devices.push_back({pool.sites[1].endpoint, 2 * kSegmentBlocks, kSegmentBlocks, credential});
+    grant.devices[0] = {.blocks = 2 * kSegmentBlocks, .removed = true};
+    core.update(grant);
+  }
+  auto keep_error() {
+    return [this](const auto& result) { error = result.error(); };
+  }
+
+  control::TestPool pool;
+  Permit permit;
+  std::array<std::byte, 8> bytes{};
+  Error error = interrupted();
+  WorkerCore core{pool};
+};
+
+TEST_F(RemovedDevice, APermitForItIsNotWorthTryingAgain) {
+  core.access_permitted(std::array{PermitRun{permit, 0, bytes.size()}}, Target(bytes), 1s, keep_error());
+  EXPECT_EQ(error.failure(), Failure::kNotOwner);
+}
+
+TEST_F(RemovedDevice, ARawAccessSaysThatItIsGone) {
+  core.access_raw(0, Target(bytes), 1s, keep_error());
+  EXPECT_EQ(error.what(), explain(Status::kRemoved));
+}
+
+TEST_F(RemovedDevice, AClaimThatOnlyItCouldHoldDoesNotWait) {
+  core.claim({.blocks = kSegmentBlocks + 1, .wait = true}, 10s, keep_error());
+  pool.pass(10ms);
+  EXPECT_EQ(error.failure(), Failure::kFull);
+}
+
 struct Waiting {
   OpenCall<> call{[](const Result<>&) {}};
 };
