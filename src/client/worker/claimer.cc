@@ -165,7 +165,8 @@ void Claimer::retry_later() {
   next_retry_ = runtime_.after(pause_ / 2 + chance, [this] { retry_waiting(); });
 }
 
-// However many claims wait, two try: the oldest, and the smallest, which a large one must not hold up.
+// However many claims wait, at most three try: the oldest, and the smallest of each kind, which neither a
+// large claim nor a run that has no place must hold up.
 void Claimer::retry_waiting() {
   next_retry_.reset();
   std::erase_if(waiting_, [](const auto& each) { return each.second->call.answered(); });
@@ -173,13 +174,19 @@ void Claimer::retry_waiting() {
     pause_ = {};
     return;
   }
-  const auto smallest =
-      std::ranges::min_element(waiting_, {}, [](auto& each) { return each.second->order.blocks; });
-  const bool differ = smallest != waiting_.begin();
   retry_later();
-  const std::shared_ptr<Claiming> other = differ ? waiting_.extract(smallest).mapped() : nullptr;
-  retry(waiting_.extract(waiting_.begin()).mapped());
-  if (other) retry(other);
+  std::vector<std::shared_ptr<Claiming>> trying{waiting_.extract(waiting_.begin()).mapped()};
+  for (const bool contiguous : {false, true}) {
+    const auto size = [contiguous](const Claiming& each) {
+      return each.order.contiguous == contiguous ? each.order.blocks : kMaxClaimBlocks + 1;
+    };
+    const auto smallest =
+        std::ranges::min_element(waiting_, {}, [&](auto& each) { return size(*each.second); });
+    if (smallest != waiting_.end() && size(*smallest->second) < size(*trying.front())) {
+      trying.push_back(waiting_.extract(smallest).mapped());
+    }
+  }
+  for (const std::shared_ptr<Claiming>& claiming : trying) retry(claiming);
 }
 
 void Claimer::retry(const std::shared_ptr<Claiming>& claiming) {

@@ -250,6 +250,17 @@ TEST_F(FullDevice, ALargeWaitingClaimHoldsUpNoSmallOneAndIsRefusedAtItsTimeout) 
   EXPECT_EQ(large.took, 1s);
 }
 
+TEST_F(FullDevice, AWaitingRunHoldsUpNoScatteredClaimThatFits) {
+  const Outcome& run = other.begin({.blocks = 2, .contiguous = true, .wait = true});
+  pool.pass(1ms);
+  const Outcome& scattered = other.begin({.blocks = 3, .wait = true});
+  pool.pass(100ms);
+  pool.run(release({0, 2, 4}));
+  pool.pass(100ms);
+  EXPECT_TRUE(scattered.granted());
+  EXPECT_FALSE(run.result);
+}
+
 TEST_F(FullDevice, AClaimThatNoDeviceCouldHoldDoesNotWait) {
   const Outcome& huge = other.begin({.blocks = kBlocks + 1, .wait = true});
   pool.pass(10ms);
