@@ -208,14 +208,16 @@ class Worker {
   Counters counters() const;
 
   Claim claim(ClaimRequest request, Timeout timeout = kDefaultTimeout);
-  void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+  // `stop`, if given, is set to a function that ends the call at once, as for a claim that waits for room.
+  void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout,
+                   std::function<void()>* stop = nullptr);
 
   // Up to 65,536 claims, whose CASes share a request. Each is granted or fails on its own, and has its result
   // at its own index. The call returns when all have one.
   std::vector<Result<Claim>> claim_many(std::span<const ClaimRequest> requests,
                                         Timeout timeout = kDefaultTimeout);
   void claim_many_async(std::span<const ClaimRequest> requests, Callback<std::vector<Result<Claim>>> done,
-                        Timeout timeout = kDefaultTimeout);
+                        Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr);
   // Releases claims of this worker together, and returns for how many of them release() would have been true.
   uint64_t release_many(const ClaimList& claims, Timeout timeout = kDefaultTimeout);
   void release_many_async(const ClaimList& claims, Callback<uint64_t> done,

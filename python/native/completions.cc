@@ -99,7 +99,11 @@ class Completions {
     return py::int_(serial);
   }
 
-  void set_stop(uint64_t serial, std::function<void()> stop) { calls_.at(serial).stop = std::move(stop); }
+  // Takes what start() returned, and returns it.
+  py::object with_stop(py::object started, std::function<void()> stop) {
+    if (stop && py::isinstance<py::int_>(started)) calls_.at(started.cast<uint64_t>()).stop = std::move(stop);
+    return started;
+  }
 
   void stop(uint64_t serial) {
     if (const auto call = calls_.find(serial); call != calls_.end() && call->second.stop)
@@ -170,15 +174,21 @@ struct Target {
 py::object claim(Completions& self, const SharedWorker& worker, py::handle blocks, bool contiguous,
                  double timeout, bool wait) {
   const ClaimRequest request{to_unsigned(blocks, "blocks"), contiguous, wait};
-  return self.start<Claim>({worker},
-                           [&](auto done) { worker->claim_async(request, done, to_timeout(timeout)); });
+  std::function<void()> stop;
+  py::object started = self.start<Claim>({worker}, [&](auto done) {
+    worker->claim_async(request, done, to_timeout(timeout), wait ? &stop : nullptr);
+  });
+  return self.with_stop(std::move(started), std::move(stop));
 }
 
 py::object claim_many(Completions& self, const SharedWorker& worker, const py::iterable& sizes,
                       bool contiguous, double timeout, bool wait) {
   const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
-  return self.start<std::vector<Result<Claim>>>(
-      {worker}, [&](auto done) { worker->claim_many_async(requests, done, to_timeout(timeout)); });
+  std::function<void()> stop;
+  py::object started = self.start<std::vector<Result<Claim>>>({worker}, [&](auto done) {
+    worker->claim_many_async(requests, done, to_timeout(timeout), wait ? &stop : nullptr);
+  });
+  return self.with_stop(std::move(started), std::move(stop));
 }
 
 py::object release_many(Completions& self, const SharedWorker& worker, const py::iterable& claims,
@@ -206,8 +216,7 @@ py::object accept(Completions& self, const SharedWorker& worker, const std::stri
   py::object serial = self.start<Claim>({.worker = worker, .quick = false}, [&](auto done) {
     stop = worker->accept_async(request, done, to_timeout(timeout));
   });
-  self.set_stop(serial.cast<uint64_t>(), std::move(stop));
-  return serial;
+  return self.with_stop(std::move(serial), std::move(stop));
 }
 
 py::object release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
@@ -275,7 +284,8 @@ void bind_completions(py::module_& module) {
       .def(py::init<>())
       .def("fileno", &Completions::fileno, "Readable while drain() has something to return.")
       .def("drain", &Completions::drain, "The calls that have ended: (serial, result or exception).")
-      .def("stop", &Completions::stop, "serial"_a, "Ends an accept now. Other calls run on.")
+      .def("stop", &Completions::stop, "serial"_a,
+           "Ends an accept or a waiting claim now. Other calls run on.")
       .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)
       .def("release_blocks", release_blocks, "claim"_a, "blocks"_a, "timeout"_a)
       .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a, "lifetime"_a)

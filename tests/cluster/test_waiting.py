@@ -2,6 +2,8 @@
 
 import asyncio
 import concurrent.futures
+import gc
+import time
 
 import pytest
 
@@ -28,3 +30,20 @@ def test_a_waiting_claim_is_granted_when_room_comes_and_refused_at_its_timeout(c
         run = blocking.result().blocks
         assert run == list(range(run[0], run[0] + 4))
         assert awaiting.result() == 4
+
+
+@pytest.mark.parametrize("call", ["claim", "claim_many"])
+def test_a_cancelled_claim_stops_waiting_and_does_not_keep_its_loop_from_closing(cluster, call):
+    holder, waiter = cluster.connect(0), tenure.aio.Worker(cluster.connect(0))
+    everything = holder.claim(holder.pool_blocks)
+
+    async def give_up():
+        waiting = getattr(waiter, call)(4 if call == "claim" else [4, 8], wait=True, timeout=60)
+        with pytest.raises(asyncio.TimeoutError):
+            await asyncio.wait_for(waiting, 0.1)
+
+    began = time.monotonic()
+    asyncio.run(give_up())
+    gc.collect()
+    assert time.monotonic() - began < 30
+    assert everything.release()

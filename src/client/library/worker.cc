@@ -37,6 +37,12 @@ auto accepting(const AcceptRequest& request) {
   };
 }
 
+std::function<void()> stopping(const std::shared_ptr<library::Engine>& engine, const worker::Cancel& cancel) {
+  return [weak = std::weak_ptr(engine), cancel] {
+    if (const auto alive = weak.lock()) alive->cancel(cancel);
+  };
+}
+
 }  // namespace
 
 std::filesystem::path agent_socket(const ConnectOptions& options) {
@@ -99,8 +105,11 @@ Claim Worker::claim(ClaimRequest request, Timeout timeout) {
   return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, claiming(request))).value());
 }
 
-void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout) {
-  engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
+void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout,
+                         std::function<void()>* stop) {
+  const worker::Cancel cancel =
+      engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
+  if (stop != nullptr) *stop = stopping(engine_, cancel);
 }
 
 std::vector<Result<Claim>> Worker::claim_many(std::span<const ClaimRequest> requests, Timeout timeout) {
@@ -108,11 +117,14 @@ std::vector<Result<Claim>> Worker::claim_many(std::span<const ClaimRequest> requ
 }
 
 void Worker::claim_many_async(std::span<const ClaimRequest> requests,
-                              Callback<std::vector<Result<Claim>>> done, Timeout timeout) {
+                              Callback<std::vector<Result<Claim>>> done, Timeout timeout,
+                              std::function<void()>* stop) {
   auto finish = [engine = engine_.get(), done = std::move(done)](Result<worker::Outcomes> outcomes) {
     done(engine->to_claims(std::move(outcomes)));
   };
-  engine_->start<worker::Outcomes>(timeout, claiming(requests), std::move(finish));
+  const worker::Cancel cancel =
+      engine_->start<worker::Outcomes>(timeout, claiming(requests), std::move(finish));
+  if (stop != nullptr) *stop = stopping(engine_, cancel);
 }
 
 std::vector<worker::Holding*> Worker::holdings_of(const ClaimList& claims) const {
@@ -152,9 +164,7 @@ std::function<void()> Worker::accept_async(const AcceptRequest& request, Callbac
                                            Timeout timeout) {
   const worker::Cancel cancel =
       engine_->start<worker::Handle>(timeout, accepting(request), engine_->wrapping_claim(std::move(done)));
-  return [weak = std::weak_ptr(engine_), cancel] {
-    if (const auto engine = weak.lock()) engine->cancel(cancel);
-  };
+  return stopping(engine_, cancel);
 }
 
 void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {
