@@ -21,7 +21,8 @@ struct ClaimOrder {
   bool wait = false;        // for room, instead of being refused
   Instant began;
   Instant deadline;
-  bool for_reserve = false;  // so if it is refused, nobody is asked to make room for it
+  bool for_reserve = false;    // so if it is refused, nobody is asked to make room for it
+  bool counts_refusal = true;  // false if its caller may try again, and so does the counting
 };
 
 // Blocks of one device that are mine, as `DeviceSession` uses the word.

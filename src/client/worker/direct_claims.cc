@@ -106,7 +106,7 @@ Handle DirectClaims::grant(const ClaimOrder& order, WonBlocks won, Instant now) 
 
 Result<Handle> DirectClaims::conclude(const ClaimOrder& order, Result<WonBlocks> outcome) {
   if (outcome.ok()) return grant(order, std::move(outcome.value()), runtime_.now());
-  if (outcome.error().failure() < Failure::kFenced) ++tally_.refusals[Refused(outcome.error()).reason()];
+  if (order.counts_refusal) tally_.failed(outcome.error());
   return outcome.error();
 }
 

@@ -130,7 +130,12 @@ Cancel ReservedBlocks::take(BlockCount blocks, Duration timeout, Done<Handle> do
     done(std::move(claim));
     return {};
   }
-  const auto fallback = std::make_shared<Fallback>(blocks, runtime_.now() + timeout, std::move(done));
+  // A take may make two claims, and only its own answer counts as a refusal.
+  auto counted = [&tally = core_.tally(), done = std::move(done)](Result<Handle> answer) mutable {
+    if (!answer.ok()) tally.failed(answer.error());
+    done(std::move(answer));
+  };
+  const auto fallback = std::make_shared<Fallback>(blocks, runtime_.now() + timeout, std::move(counted));
   send(fallback);
   return fallback;
 }
@@ -147,8 +152,12 @@ void ReservedBlocks::send(const std::shared_ptr<Fallback>& fallback) {
     next_tending_.reset();
     tend_soon();
   };
-  const Duration left = std::max<Duration>(fallback->deadline - runtime_.now(), 0s);
-  fallback->claim = core_.claim({.blocks = fallback->blocks}, left, std::move(settle));
+  const Instant now = runtime_.now();
+  const ClaimOrder order{.blocks = fallback->blocks,
+                         .began = now,
+                         .deadline = std::max(fallback->deadline, now),
+                         .counts_refusal = false};
+  fallback->claim = core_.direct_claims().claim(order, std::move(settle));
 }
 
 // The releases travel ahead of the claims.

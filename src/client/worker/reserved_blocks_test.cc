@@ -1,5 +1,6 @@
 #include "client/worker/reserved_blocks.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "control/pool/testing.h"
@@ -65,6 +66,26 @@ TEST_F(ReserveOnOneDevice, EmptiesWhileThePoolIsShortAlthoughItIsInUse) {
   for (const uint32_t block : std::span(taken).first(2000)) rig.release(rival, block);
   churn(100ms, 3s);
   EXPECT_GT(reserve->size(), 0);
+}
+
+TEST_F(ReserveOnOneDevice, CountsATakeThatItRetriesOnceAndByItsAnswer) {
+  open(256);
+  std::vector<Result<Handle>> answers;
+  const auto take = [&](BlockCount blocks) {
+    reserve->take(blocks, 1s, [&](Result<Handle> answer) { answers.push_back(std::move(answer)); });
+    pool.pass(1s);
+  };
+  take(kBlocks + 1);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_FALSE(answers[0].ok());
+  EXPECT_THAT(core.tally().refusals, testing::ElementsAre(testing::Pair("full", 1)));
+
+  open(256);
+  take(kBlocks);  // which fits only once the reserve has emptied
+  ASSERT_EQ(answers.size(), 2);
+  EXPECT_TRUE(answers[1].ok());
+  EXPECT_THAT(core.tally().refusals, testing::ElementsAre(testing::Pair("full", 1)));
+  EXPECT_EQ(core.tally().claims, 1);
 }
 
 TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {

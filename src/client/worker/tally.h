@@ -8,6 +8,7 @@
 #include <string>
 
 #include "core/base/units.h"
+#include "tenure/error.h"
 
 namespace tenure::worker {
 
@@ -20,6 +21,9 @@ struct WorkerTally {
     claim_time += took;
     ++claim_times[std::min<size_t>(std::bit_width(static_cast<uint64_t>(took / 1us)),
                                    claim_times.size() - 1)];
+  }
+  void failed(const Error& error) {
+    if (error.failure() < Failure::kFenced) ++refusals[Refused(error).reason()];
   }
 
   uint64_t claims = 0;

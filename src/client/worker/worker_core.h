@@ -64,6 +64,7 @@ class WorkerCore {
   bool closed() const { return closed_; }
   Runtime& runtime() const { return runtime_; }
   Claimer& claimer() { return claimer_; }
+  DirectClaims& direct_claims() { return direct_claims_; }
   WorkerTally& tally() { return tally_; }
   const WorkerTally& tally() const { return tally_; }
   Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
