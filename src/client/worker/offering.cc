@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/batches.h"
+
 namespace tenure::worker {
 namespace {
 
@@ -19,18 +21,18 @@ struct Stop {
 };
 
 Task<Stop> run(DeviceSession& session, Chain chain) {
-  for (size_t first = 0; first < chain.size(); first += kMaxBatch) {
-    if (session.lost()) co_return Stop{first, Status::kBroken};
-    const auto part = std::span(chain).subspan(first, std::min<size_t>(kMaxBatch, chain.size() - first));
-    const Reply reply = co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(part));
-    if (reply.status == Status::kBadRequest) co_return Stop{first, reply.status};
+  for (const auto& batch : batches_of(std::span(chain))) {
+    if (session.lost()) co_return Stop{batch.first, Status::kBroken};
+    const Reply reply =
+        co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(batch.items));
+    if (reply.status == Status::kBadRequest) co_return Stop{batch.first, reply.status};
     if (!reply.ok()) {
       session.should_retry(reply.status, reply.cause);
-      co_return Stop{first, Status::kBroken};
+      co_return Stop{batch.first, Status::kBroken};
     }
     if (!reply.payload.empty()) {
       const auto miss = read_as<Miss>(reply.payload);
-      co_return Stop{first + miss.index, miss.status};
+      co_return Stop{batch.first + miss.index, miss.status};
     }
   }
   co_return Stop{chain.size()};
@@ -55,15 +57,14 @@ struct Snapshot {
 // How a record and its words stand after a chain. The device has drained the connection that carried the
 // chain, so no step of it is still to come. Nothing, if the session is lost.
 Task<std::optional<Snapshot>> look_again(DeviceSession& session, uint64_t record, Entries entries) {
-  for (size_t first = 0; first < entries.size(); first += kMaxBatch) {
-    const auto part = std::span(entries).subspan(first, std::min<size_t>(kMaxBatch, entries.size() - first));
+  for (const auto& batch : batches_of(std::span(entries))) {
     std::vector<Range> ranges;
-    for (const TableEntry& entry : part)
+    for (const TableEntry& entry : batch.items)
       ranges.push_back({session.layout().table.at(raw(entry.block)), sizeof(Word)});
     const std::optional<Reply> words = co_await session.read(ranges);
     if (!words) co_return std::nullopt;
-    for (size_t index = 0; index < part.size(); ++index)
-      part[index].word = read_as<Word>(words->payload, index);
+    for (size_t index = 0; index < batch.items.size(); ++index)
+      batch.items[index].word = read_as<Word>(words->payload, index);
   }
   const Range range{session.layout().offers.at(record), sizeof(OfferState)};
   const std::optional<Reply> state = co_await session.read(std::span(&range, 1));

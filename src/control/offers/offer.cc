@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/protocol/batches.h"
 #include "core/protocol/expiry.h"
 
 namespace tenure::offers {
@@ -104,14 +105,14 @@ Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layou
   if (!items) co_return std::nullopt;
   const Owner acceptor = Owner::from_bits(offer.state.party());
   BlockCount held = 0;
-  for (size_t first = 0; first < items->size(); first += kMaxBatch) {
-    const auto some = std::span(*items).subspan(first, std::min<size_t>(kMaxBatch, items->size() - first));
+  for (const auto& batch : batches_of(std::span(*items))) {
     std::vector<Range> ranges;
-    for (const Item& item : some) ranges.push_back({layout.table.at(raw(item.block)), sizeof(Word)});
+    for (const Item& item : batch.items) ranges.push_back({layout.table.at(raw(item.block)), sizeof(Word)});
     const Reply words = co_await channel.load(ranges);
     if (!words.ok()) co_return std::nullopt;
-    for (size_t index = 0; index < some.size(); ++index) {
-      if (read_as<Word>(words.payload, index) == offer.word_of(some[index]).passed_to(acceptor)) ++held;
+    for (size_t index = 0; index < batch.items.size(); ++index) {
+      if (read_as<Word>(words.payload, index) == offer.word_of(batch.items[index]).passed_to(acceptor))
+        ++held;
     }
   }
   co_return held;

@@ -4,6 +4,7 @@
 #include "control/pool/operator.h"
 #include "control/pool/within.h"
 #include "core/base/text.h"
+#include "core/protocol/batches.h"
 
 namespace tenure::control {
 namespace {
@@ -22,14 +23,13 @@ Task<Loaded<WorkerStatus>> read_workers(ManagerPort& port, const Heads& heads) {
         {static_cast<Head>(index / kMaxSlots), static_cast<Slot>(index % kMaxSlots), slot});
     labels.push_back({port.layout.labels.at(index), sizeof(SlotLabel)});
   }
-  for (size_t first = 0; first < labels.size(); first += kMaxBatch) {
-    const auto batch = std::span(labels).subspan(first, std::min<size_t>(kMaxBatch, labels.size() - first));
-    const Reply reply = co_await port.reader.load(batch);
+  for (const auto& batch : batches_of(std::span(labels))) {
+    const Reply reply = co_await port.reader.load(batch.items);
     if (!reply.ok()) co_return Loaded<WorkerStatus>{reply.status};
-    for (size_t index = 0; index < batch.size(); ++index) {
+    for (size_t index = 0; index < batch.items.size(); ++index) {
       const auto label = read_as<SlotLabel>(reply.payload, index);
-      workers.records[first + index].name = unpadded(label.name);
-      workers.records[first + index].version = unpadded(label.version);
+      workers.records[batch.first + index].name = unpadded(label.name);
+      workers.records[batch.first + index].version = unpadded(label.version);
     }
   }
   co_return workers;

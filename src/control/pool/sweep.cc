@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/pool/table_scan.h"
+#include "core/protocol/batches.h"
 
 namespace tenure::control {
 namespace {
@@ -93,12 +94,11 @@ class Pass {
   }
 
   Task<> free_all(std::span<const Cas> victims) {
-    while (!over_ && !victims.empty()) {
-      const std::span<const Cas> batch = victims.first(std::min<size_t>(kMaxBatch, victims.size()));
-      victims = victims.subspan(batch.size());
-      const Reply reply = co_await channel_.cas(batch);
+    for (const auto& batch : batches_of(victims)) {
+      if (over_) break;
+      const Reply reply = co_await channel_.cas(batch.items);
       if (reply.ok()) {
-        swept_.freed += batch.size() - reply.payload.size() / sizeof(Miss);
+        swept_.freed += batch.items.size() - reply.payload.size() / sizeof(Miss);
       } else {
         end(reply.status);
       }
