@@ -40,10 +40,56 @@ A take holds the library's lock for its 0.2 µs. With a background thread, that 
 at 10,000 takes a second over TCP the p99 is 25 µs on a quiet machine. A lock of the reserve's own would cure it, but every take needs a holding from the ledger, and
 the ledger's readers would then need that lock too. It was not built.
 
-Three targets on `rack.toml` are missed. None of them has been profiled.
+## Where the time goes for the three missed targets
 
-- **The device uses an eighth of what it did, not a tenth.** The workload's 1 GiB claims and its reads and writes do not go through the reserve. Without them the device's
-  cores fell from 0.86 to 0.44, in one run each.
-- **The p50 from send is 1.3 µs,** although the same take costs 0.2 µs in a loop. The likely cause is that each of the benchmark's 128 workers has just woken, with cold caches.
-- **The p99 is 1.8 times `noop`'s.** The benchmark's workers have one thread, so a take that falls due during a refill or a 1 GiB claim waits for it. With no 1 GiB claims,
-  reads or writes it was 1.4 times, in one run on a busy machine. Takes that miss were not counted, and may be part of the rest.
+The figures are from one profile: `perf record -F 4000 -g tenure-bench rack.toml --reserve 1024`, with the phase cut to 5 s. They cover its last 4 s,
+in the device and in all 128 workers. The machine was busy (a load of 36 on 32 cores), and the run had a p50 from send of 0.8 µs and a p99 of 1.4 ms for small claims.
+So the shares say more than the times do. The profile samples the clock, and shows neither cache misses nor time spent off a core.
+
+### The p50 from send is 1.3 µs, against 1 µs
+
+The same take costs 0.2 µs in a loop. Here its own functions cost 1.0 µs on average, and no one of them stands out.
+
+| Step | For each take |
+|---|---|
+| Get a holding from the ledger (`HoldingLedger::add`, `take_spare`) | 0.30 µs |
+| Copy the entries off the batch (`cut`) | 0.25 µs |
+| Find a batch, and count the take (both `try_take`s) | 0.24 µs |
+| Add up the reserve, and ask whether its devices answer (`size`, `Router::answers`) | 0.18 µs |
+| Wrap the holding in a `Claim` | 0.05 µs |
+
+The library's lock and `malloc` come on top, and the profile cannot part a take's share of them from other calls'. Short functions that all run several times
+slower than in a loop point to cold caches, as does `Claim::block_count`, which only reads a size and has more samples than any of these. A take would gain more from touching fewer
+lines of memory than from running fewer instructions. Keeping the reserve's size as a number could save up to 0.18 µs.
+
+### The p99 is 1.8 times `noop`'s, against 1.25
+
+The profile does not settle this one, because a tail is made of waits. It shows what a worker's one thread may be doing when a take falls due.
+
+| The workers' 5.9 cores | Share |
+|---|---|
+| The kernel, going to sleep and waking (`epoll_pwait2`) | 46% |
+| User code, the load generator's included | 42% |
+| The kernel, sending requests (`sendto`, which on loopback also delivers them) | 7.5% |
+| The kernel, receiving replies | 1.1% |
+| The reserve's own upkeep (`tend`, `keep`), which is part of the user code | 0.1% |
+
+So the reserve's upkeep is not the cost. Sending is the largest thing that `noop` does not do: 0.44 cores for about 13,000 requests a second, or some 34 µs each.
+A take that starts a refill is often followed by the rest of its burst, which would wait behind that send. That is a guess. With no 1 GiB claims, reads or writes the p99 was
+1.4 times `noop`'s, in one run on a busy machine. Takes that miss have not been counted, and may be part of the rest.
+
+### The device uses an eighth of what it did, against a tenth
+
+It used 1.02 cores here, and a tenth would be 0.84.
+
+| Work | Cores |
+|---|---|
+| The claims threads in the kernel, over half of it sending replies | 0.36 |
+| The claims threads summing up gaps for the 1 GiB claims (`Summaries::gaps_in`, `Table::next_run`) | 0.09 |
+| The claims threads fetching table words (`Table::prefetch`) | 0.04 |
+| The rest of the claims threads' user code, where no function has over 0.02 | 0.19 |
+| The bulk threads, which serve reads and writes, four fifths of it in the kernel | 0.24 |
+| The log and the other threads | 0.09 |
+
+Reads, writes and 1 GiB claims do not go through the reserve, and the two rows that are plainly theirs come to 0.33 cores, which is more than the miss. Without them the device's
+cores fell from 0.86 to 0.44, in one earlier run each. The first thing to try is `gaps_in`, the largest single function, but it could close only about half of the gap.
