@@ -82,6 +82,10 @@ the device would answer up to 50 ms sooner, but would wake every waiter for each
 - **Proof of a rival is rare on a fast link.** Half of the shortest round trip on loopback is 10 µs, and one of 16 devices sees a request every 100 µs. So most
   refusals asked all 16 devices, and 32 cores could not keep up. A worker that has met a rival within 50 ms now trusts its recent looks.
 - **A backlog.** Marks of 5 ms lapsed before their CASes arrived, and each reply walked every waiting claim. Marks now last four of the latest round trips more, and the queue is served from its front.
+- **One thread for each device.** The benchmark gave each of four devices one thread, which `prompts.toml` saturates with either placement.
+- **Fair shares.** One refused claim of 11,000 blocks makes the managers keep that much room, and busy hosts' small claims are then refused with over 1% free.
+- **An evictor that does not wait for its release** was refused on another device, and lost what it had freed. The simulation found it, in 6 seeds of 5,000. Its claim now
+  goes to where it is releasing, which costs an insert about one more round trip at the p99 than the table shows.
 
 ## `small-pool.toml` asks for more than its pool
 
@@ -91,4 +95,5 @@ fits. The model then refuses 58% of the 1 GiB claims with leases, whose 128 home
 
 ## Size
 
-The aim was half of the old search's 1,291 lines. That was missed: see the figures below.
+The aim was half of the old search's 1,291 lines, and it was missed. The worker's part is 931 lines with 12 named constants, where the old had 33, and about as many
+plain ratios. The device's summaries add 474 lines. Dropping marks would save under a tenth of the worker's part: most of it is runs, several devices and refusals.
