@@ -208,7 +208,8 @@ void Claimer::look_soon() {
   if (!next_look_) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
 }
 
-// Waiting claims cost nothing until a device changes, or a backlog would take the time needed to clear it.
+// Waiting claims are not retried until a device changes. Otherwise a backlog would use up the time that is
+// needed to clear it.
 void Claimer::look_for_silence() {
   const DeviceSet answering = router_.answering();
   DeviceSet prompt;

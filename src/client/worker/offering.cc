@@ -81,7 +81,7 @@ Task<> let_go(DeviceTenancy& tenancy, Entries entries, Owner owner) {
   co_await give_back(tenancy, std::move(held));
 }
 
-// Whether the record reached that stage through this call.
+// Whether this call has moved the record to that stage.
 Task<bool> advance(DeviceSession& session, Offer& offer, OfferStage stage, OfferState::Party party) {
   const Cas step = moving(session, offer, stage, party);
   const std::optional<Reply> reply = co_await session.ask(Op::kCas, copy_of(bytes_of(step)));
@@ -115,7 +115,7 @@ Task<Published> write_record(DeviceSession& session, std::vector<offers::Item> i
     const bool too_large = co_await exceeds_quota(session, proposal.to, inbox->head, items.size());
     if (too_large) co_return Published::kQuota;
 
-    // Among the first few, so that few bodies are ever backed by memory.
+    // It picks among the first few unused records, so that few bodies ever need backing memory.
     offer = inbox->unused[session.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
     offer.terms = {offer.state.serial() + 1,
                    proposal.deadline.value_or(inbox->now + proposal.lifetime),
@@ -123,7 +123,7 @@ Task<Published> write_record(DeviceSession& session, std::vector<offers::Item> i
                    static_cast<uint32_t>(items.size()),
                    proposal.id,
                    proposal.tag};
-    // Two calls of one slot would send the same CAS, and each could take the other's for its own.
+    // Two calls of one slot would send the same CAS, and each could mistake the other's win for its own.
     if (!session.offers_in_hand().insert(offer.index).second) continue;
     const bool won = co_await advance(session, offer, OfferStage::kWriting, party);
     session.offers_in_hand().erase(offer.index);
@@ -137,7 +137,7 @@ Task<Published> write_record(DeviceSession& session, std::vector<offers::Item> i
     body.insert(body.begin(), bytes_of(range).begin(), bytes_of(range).end());
     const std::optional<Reply> stored = co_await session.ask(Op::kStore, std::move(body));
     if (!stored) co_return Published::kLost;
-    // A offer_cleaner that has seen the record without terms for kStepLimit may be about to end it.
+    // An OfferCleaner that has seen the record without terms for kStepLimit may be about to end it.
     if (stored->ok() && stored->now - inbox->now < offers::kStepLimit) co_return Published::kReady;
     co_await end_record(session, offer);
     if (stored->status == Status::kNoMemory) co_return Published::kNoMemory;
@@ -167,7 +167,7 @@ Task<Published> commit_offer(DeviceSession& session, Entries& entries, Offer off
     if (stop.status == Status::kOk) co_return Published::kReady;
     if (stop.status == Status::kMismatch) co_return Published::kBeaten;
     if (stop.status != Status::kBroken && done == 0) co_return refusal_for(stop.status);
-    // Words that are offered cannot return to the giver, so it waits for room for the rest.
+    // An offered word cannot go back to the giver, so the giver waits until there is room for the rest.
     const bool awaits_room = giver && stop.status == Status::kQuota;
     if (stop.status != Status::kBroken && !awaits_room) co_return Published::kBeaten;
     if (awaits_room) co_await sleep(session.runtime(), kQuotaRetry);
@@ -194,8 +194,9 @@ Task<Published> commit_offer(DeviceSession& session, Entries& entries, Offer off
   }
 }
 
-// Makes the blocks mine, which keeps out this slot's other calls and a block that is listed twice. A claim
-// from stale stock may be trying for one: it will miss, and must not cost the offer its turn.
+// Marks the blocks as mine, which keeps out this slot's other calls and catches a block that is listed twice.
+// A claim with stale candidates may be trying for one of them. That claim will miss, so the accept waits for
+// it and does not pass over the offer.
 Task<bool> make_mine(DeviceTenancy& tenancy, const Entries& entries) {
   DeviceSession& session = tenancy.session;
   const auto is_mine = [&session](const TableEntry& entry) { return session.is_mine(entry.block); };
@@ -301,7 +302,7 @@ Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal propos
   }
 
   co_await end_record(session, offer);
-  // A giver may not free offered words. With their record gone, a offer_cleaner does.
+  // A giver may not free offered words. Once their record is gone, an OfferCleaner frees them.
   if (outcome == Published::kBeaten)
     co_await let_go(tenancy, entries, giver ? session.owner() : offer.terms.offeree);
   co_return session.lost() ? Published::kLost : outcome;

@@ -295,7 +295,7 @@ void ReservedBlocks::empty_and_rest(Duration time) {
   resting_until_ = runtime_.now() + time;
 }
 
-// A request is read again in each poll, so the rest lasts for as long as it stands.
+// Each poll reads the request again, so the reserve stays empty for as long as the request stands.
 void ReservedBlocks::hear(const DeviceTenancy& tenancy, const offers::Request& request) {
   const auto is_named = [&](const TableEntry& entry) {
     return raw(entry.block) - raw(request.first) < request.count;

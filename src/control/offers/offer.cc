@@ -125,8 +125,8 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool ex
   const Reply ended = co_await channel.cas(ending.address, ending.expect, ending.desired);
   if (!won(ended)) co_return false;
 
-  // An unfinished offer may list words that it never won, and that a later one has offered since. What it did
-  // win is now in no record, and so a offer_cleaner frees it.
+  // An unfinished offer may list words that it never won, and that a later offer has won since, so its words
+  // are not freed here. Those that it did win are now in no record, and an OfferCleaner frees them.
   if (!offer.is_open() || offer.state.stage() == OfferStage::kWriting) co_return true;
 
   std::vector<Cas> freeing;

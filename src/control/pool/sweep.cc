@@ -10,15 +10,15 @@ namespace {
 
 constexpr unsigned kChunksInFlight = 4;
 
-// What a pass is after.
+// The owners whose blocks a pass frees.
 struct Quarry {
   std::array<bool, kMaxHeads> heads{};  // a filter that spares most words the call of `wants`
   std::function<bool(Owner)> wants;
   std::vector<Range> counts;  // the device's counts of those words
 };
 
-// The segments that are not empty. Those that the quarry last called home come first, since that is where
-// most of its blocks are, and often all.
+// The segments that are not empty. Those whose home last named one of the pass's owners come first, since
+// most of their blocks are likely to be there.
 std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, std::span<const Segment> in_use,
                                 Start start) {
   std::vector<Segment> route;
