@@ -4,9 +4,8 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
-#include <mutex>
-
 #include "binding.h"
+#include "core/base/mutex.h"
 #include "core/base/units.h"
 
 namespace tenure::python {
@@ -32,15 +31,15 @@ class SharedFabric {
                   "this Fabric belongs to the parent process; make another after a fork");
     }
     return without_gil([&] {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       return use(*fabric_);
     });
   }
 
  private:
   const pid_t process_ = getpid();
-  std::mutex mutex_;
-  std::unique_ptr<Fabric> fabric_;
+  Mutex mutex_;
+  std::unique_ptr<Fabric> fabric_ ABSL_PT_GUARDED_BY(mutex_);
 };
 
 std::string to_host(py::handle host) {

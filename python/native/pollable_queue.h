@@ -5,9 +5,9 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <optional>
 
+#include "core/base/mutex.h"
 #include "core/base/system.h"
 
 namespace tenure::python {
@@ -20,7 +20,7 @@ class PollableQueue {
 
   // With `limit` items waiting already, the oldest is dropped.
   void post(T item, size_t limit = SIZE_MAX) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (items_.empty()) eventfd_write(bell_.get(), 1);
     if (items_.size() == limit) items_.pop_front();
     items_.push_back(std::move(item));
@@ -28,7 +28,7 @@ class PollableQueue {
   }
 
   std::optional<T> take() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     if (items_.empty()) return std::nullopt;
     std::optional<T> item = std::move(items_.front());
     items_.pop_front();
@@ -38,15 +38,15 @@ class PollableQueue {
 
   // Returns once `count` items are waiting, or at `until`.
   void wait_for(size_t count, std::chrono::steady_clock::time_point until) {
-    std::unique_lock lock(mutex_);
-    arrived_.wait_until(lock, until, [&] { return items_.size() >= count; });
+    const MutexLock lock(mutex_);
+    while (items_.size() < count && std::chrono::steady_clock::now() < until) mutex_.wait(arrived_, until);
   }
 
  private:
   const Fd bell_{checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")};
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable arrived_;
-  std::deque<T> items_;
+  std::deque<T> items_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace tenure::python

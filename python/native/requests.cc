@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "binding.h"
+#include "core/base/mutex.h"
 #include "pollable_queue.h"
 
 namespace tenure::python {
@@ -27,21 +28,21 @@ class Audience {
   }
 
   void add(std::weak_ptr<PollableQueue<ReleaseRequest>> mailbox) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     std::erase_if(mailboxes_, [](const auto& each) { return each.expired(); });
     mailboxes_.push_back(std::move(mailbox));
   }
 
   void tell(const ReleaseRequest& request) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& each : mailboxes_) {
       if (const auto mailbox = each.lock()) mailbox->post(request, kMostUnread);
     }
   }
 
  private:
-  std::mutex mutex_;
-  std::vector<std::weak_ptr<PollableQueue<ReleaseRequest>>> mailboxes_;
+  Mutex mutex_;
+  std::vector<std::weak_ptr<PollableQueue<ReleaseRequest>>> mailboxes_ ABSL_GUARDED_BY(mutex_);
 };
 
 class ReleaseRequests {

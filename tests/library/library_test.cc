@@ -164,8 +164,7 @@ TEST(Library, ACallThatATimerHasEndedStaysDone) {
     library::SharedLoop::BlockingCall leader(flags[0]);
     library::SharedLoop::BlockingCall follower(flags[1]);
     std::jthread following;
-    const Runtime::Timer timer = driver.loop.after(0s, [&] {
-      driver.mutex.assume_held();
+    const Runtime::Timer timer = driver.loop.after(0s, [&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
       driver.finish(leader);
       driver.finish(follower);
       driver.mutex.unlock();  // as a turn does, to look at its links

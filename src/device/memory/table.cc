@@ -12,11 +12,12 @@ Status compare(const Cas& cas, Word seen) {
 }
 
 // Lets others have the lock until the condition, which reads what the lock protects, holds.
+// The analysis of locks cannot follow one that a lambda takes.
 template <typename Lock, typename Condition>
-void wait_holding(Lock& lock, Condition done) {
+void wait_holding(Lock& lock, Condition done) ABSL_NO_THREAD_SAFETY_ANALYSIS {
   if (done()) return;
   lock.unlock();
-  wait_until([&] {
+  wait_until([&]() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     lock.lock();
     if (done()) return true;
     lock.unlock();
@@ -69,12 +70,12 @@ class Table::Access {
     return result;
   }
 
-  // The segments of its first and last blocks, in that order.
-  void lock() {
+  // The segments of its first and last blocks, in that order. The analysis cannot tell if they are the same.
+  void lock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     low_.lock.lock();
     if (&high_ != &low_) high_.lock.lock();
   }
-  void unlock() {
+  void unlock() ABSL_NO_THREAD_SAFETY_ANALYSIS {
     if (&high_ != &low_) high_.lock.unlock();
     low_.lock.unlock();
   }
