@@ -95,6 +95,9 @@ class DeviceSession {
   // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
   bool should_retry(Status status, FenceCause cause);
   void lose(FenceCause cause);
+  // Says that the loss which follows is the worker's own doing, and no fence.
+  void close() { closed_ = !lost(); }
+  bool closed() const { return closed_; }
   bool lost() const { return loss_.has_value(); }
   FenceCause cause() const { return loss_.value_or(FenceCause::kNone); }
   const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
@@ -128,6 +131,7 @@ class DeviceSession {
   Mapping mine_;                       // a bit for each block
   std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
   std::optional<FenceCause> loss_;
+  bool closed_ = false;
   Status obstacle_ = Status::kBroken;
   CasCounts cas_counts_;
 };

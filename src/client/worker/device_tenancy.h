@@ -12,6 +12,10 @@ struct DeviceTenancy {
   ReleaseQueue releases{session, placement};
 };
 
+inline Error why_lost(const DeviceSession& session) {
+  return session.closed() ? worker_closed() : fenced(session.cause());
+}
+
 // Awaitable. Frees blocks that are mine, and resumes with ReleaseQueue's answer.
 class AwaitedRelease {
  public:

@@ -61,6 +61,7 @@ void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag
   }
   Proposal proposal{
       .to = static_cast<Head>(head), .tag = offers::Tag::of(tag, "a tag"), .lifetime = lifetime};
+  if (closed_) return done(worker_closed());
   hand_over(handle, std::move(proposal), timeout, std::move(done));
 }
 
@@ -97,7 +98,7 @@ Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, D
 
   if (leaves_blocks(outcome)) take_back(handle);
   if (outcome == Published::kReady) call.answer(std::monostate());
-  if (session.lost()) call.answer(fenced(session.cause()));
+  if (session.lost()) call.answer(why_lost(session));
   const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
   call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
 }

@@ -34,7 +34,9 @@ void Router::update(const Grant& grant) {
 
 void Router::end_all(FenceCause cause) {
   for (std::shared_ptr<DeviceTenancy>& tenancy : tenancies_) {
-    if (tenancy) retire(std::exchange(tenancy, nullptr), cause);
+    if (!tenancy) continue;
+    tenancy->session.close();
+    retire(std::exchange(tenancy, nullptr), cause);
   }
 }
 

@@ -104,7 +104,7 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
-      call_.answer(session().lost() ? fenced(session().cause()) : error_for(reply.status, reply.cause));
+      call_.answer(session().lost() ? why_lost(session()) : error_for(reply.status, reply.cause));
     } else if (!writes() && !call_.answered()) {
       buffer_.fill(position, reply.payload.first(range_at(position).length));
     }

@@ -99,6 +99,27 @@ TEST(Accept, ThatIsCancelledAtAnyStepReturnsTheClaimOrPutsItBack) {
   EXPECT_LT(cut_short, kSteps);
 }
 
+TEST_F(Outage, CallsThatACloseCutsShortOrThatFollowItAreUnavailableAndNotFenced) {
+  join(1);
+  std::vector<Handle> held;
+  for (int count = 0; count < 2; ++count) {
+    core.claim({1}, 1s, [&held](Result<Handle> result) { held.push_back(std::move(result.value())); });
+  }
+  pool.pass(10ms);
+  pool.down[0] = true;
+  std::vector<Failure> failures;
+  const auto keep = [&failures](const Result<>& result) { failures.push_back(result.error().failure()); };
+  std::array<std::byte, 8> bytes{};
+  core.access(held[0], 0, Target(bytes), 10s, keep);
+  core.access_raw(0, Target(bytes), 10s, keep);
+  core.extents().give(held[1], 0, "tag", 60s, 10s, keep);
+  core.close(1ms, [](const Result<>&) {});
+  core.extents().give(held[0], 0, "tag", 60s, 10s, keep);
+  pool.pass(10ms);
+  core.extents().give(held[0], 0, "tag", 60s, 10s, keep);
+  EXPECT_EQ(failures, std::vector(5, Failure::kUnavailable));
+}
+
 // A worker whose larger device has left the pool while it held a block there.
 class RemovedDevice : public testing::Test {
  protected:
