@@ -277,6 +277,23 @@ TEST(Devices, AScatteredClaimThatFitsOnlyAcrossThemIsRefusedAsFragmented) {
   EXPECT_TRUE(worker.claim(1000).granted());
 }
 
+TEST(Devices, AClaimGoesFirstToWhereItsWorkerIsEvicting) {
+  control::TestPool pool;
+  for (int device = 0; device < 3; ++device) pool.add(kSegmentBlocks);
+  TestWorker worker(pool, 0);
+  std::vector<WonBlocks> held;
+  while (held.size() < 3 * kSegmentBlocks / 4) held.push_back(worker.claim(4).won());
+  for (size_t device = 0; device < 3; ++device) {
+    ASSERT_EQ(worker.claim(4).refusal(), "full");
+    pool.pass(20ms);
+    WonBlocks& victim = held[device * kSegmentBlocks / 4];
+    const Task<> releasing = give_back(*victim.tenancy, victim.entries);
+    const Outcome& again = worker.claim(4);
+    EXPECT_TRUE(again.granted());
+    EXPECT_EQ(again.took, 2 * kRoundTrip);
+  }
+}
+
 TEST(SmallClaims, LeaveTheHigherSegmentsEmpty) {
   control::TestPool pool;
   pool.add(8 * kBlocks);

@@ -141,6 +141,11 @@ Task<> Placement::look(Search& search, bool ahead) {
     const BlockCount later = ahead ? std::min(std::exchange(search.ahead, {}).most, most_ahead()) : 0;
     if (!found) break;
 
+    // Claims that came too late for this look to refuse them must not take the last blocks instead.
+    if (!search.waiters.empty() && space_.has_rival({.since = space_.looked_at()})) {
+      const Need& first = search.waiters.front()->need;
+      if (space_.scarce(first.blocks) && !has_evicted(first)) continue;
+    }
     const BlockCount needed = shortfall(search);
     const bool enough = !found->empty() && (&search == &runs_ || found->front().size() >= lacking);
     if (&search != &runs_) found->front().resize(std::min<size_t>(found->front().size(), needed + later));

@@ -187,7 +187,10 @@ Duration Summaries::quiet_for(const Call& call) const {
 }
 
 void Summaries::drop_some_lapsed(const Call& call) {
-  uint32_t& segment = changes_[raw(call.lane)].next_to_tidy;
+  LaneChanges& lane = changes_[raw(call.lane)];
+  if (call.now - lane.tidied < 100us) return;  // or a flood of refused claims would do little else
+  lane.tidied = call.now;
+  uint32_t& segment = lane.next_to_tidy;
   for (uint32_t count = 0; count < std::min(16U, layout_.segments()); ++count) {
     segment = (segment + 1) % layout_.segments();
     const Hidden hidden = get(in_segment_[segment]);

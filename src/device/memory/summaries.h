@@ -47,6 +47,7 @@ class Summaries {
     uint64_t party;
     DeviceTime latest;
     DeviceTime by_another;
+    DeviceTime tidied;
     uint32_t next_to_tidy;  // a segment
   };
 
