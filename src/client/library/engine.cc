@@ -71,7 +71,7 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
     return report(topic, core_, counts_);
   };
 
-  join_deadline_ = give_up_after(worker::checked_timeout(options.timeout));
+  join_deadline_ = give_up_after(checked_timeout(options.timeout));
   agent_.emplace(shared_loop_.loop, socket, options.name, std::move(events));
 }
 
@@ -86,13 +86,12 @@ void Engine::await_first_grant(const ConnectOptions& options) {
   join_deadline_ = {};
   if (credentials_in(core_.router().grant()) > 0) return;
   if (core_.obstacle() == Status::kBanned) worker::fenced(FenceCause::kBan).raise();
-  worker::unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_))
-      .raise();
+  unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_)).raise();
 }
 
 void Engine::close(Timeout timeout) {
   if (inert()) return;
-  timeout = worker::checked_timeout(timeout);
+  timeout = checked_timeout(timeout);
   listen(nullptr);
   CallerFlag flag;
   SharedLoop::BlockingCall closed(flag);
@@ -116,12 +115,12 @@ bool Engine::inert() const { return forks.load(std::memory_order_relaxed) != for
 
 void Engine::check_process() const {
   if (inert()) {
-    worker::unavailable("this worker belongs to the parent process; connect again after a fork").raise();
+    unavailable("this worker belongs to the parent process; connect again after a fork").raise();
   }
 }
 
 Timeout Engine::lock_within(Timeout timeout) {
-  timeout = worker::checked_timeout(timeout);
+  timeout = checked_timeout(timeout);
   check_process();
   if (shared_loop_.mutex.try_lock()) return timeout;
   const Instant deadline = shared_loop_.loop.now() + timeout;

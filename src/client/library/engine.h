@@ -27,8 +27,8 @@ class Engine : public std::enable_shared_from_this<Engine> {
   Result<T> block(Timeout timeout, Begin begin) {
     check_process();
     CallerFlag flag;
-    auto call = std::make_unique<BlockedCall<T, Begin>>(flag, *this, worker::checked_timeout(timeout),
-                                                        std::move(begin));
+    auto call =
+        std::make_unique<BlockedCall<T, Begin>>(flag, *this, checked_timeout(timeout), std::move(begin));
     if (!shared_loop_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
       {
         const MutexLock lock(shared_loop_.mutex);

@@ -63,7 +63,7 @@ std::optional<Claim> Reserve::try_take(uint64_t blocks) {
 }
 
 Claim Reserve::take(uint64_t blocks, Timeout timeout) {
-  worker::checked_timeout(timeout);
+  checked_timeout(timeout);
   if (std::optional<Claim> taken = try_take(blocks)) return std::move(*taken);
   return std::move(
       engine_->to_claim(engine_->block<worker::Handle>(timeout, taking(*reserve_, blocks))).value());

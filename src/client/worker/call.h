@@ -4,24 +4,19 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include "core/runtime/errors.h"
 #include "core/runtime/runtime.h"
-#include "tenure/error.h"
 
 namespace tenure::worker {
 
 template <typename T = std::monostate>
 using Done = absl::AnyInvocable<void(Result<T>)>;
 
-Error refused(Failure failure, BlockCount blocks);
 Error fenced(FenceCause cause);
-Error unavailable(std::string_view why);
 Error not_held();
 Error worker_closed();
 Error interrupted();
 Error error_for(Status status, FenceCause cause);
-
-// Throws std::invalid_argument if it is negative.
-Duration checked_timeout(Duration timeout);
 
 class Cancellable {
  public:

@@ -1,6 +1,6 @@
 #include "client/worker/candidates.h"
 
-#include <bit>
+#include "core/protocol/picking.h"
 
 namespace tenure::worker {
 
@@ -17,12 +17,7 @@ Future<bool> Candidates::add(const Batches& batches, Duration life) {
     size_ += batch.size();
     for (const FreeBlock& each : batch) {
       entries.push_back({each.block, Word(Owner(), each.generation)});
-      const Address group = groups.at(raw(each.block) / Mark::kBlocks);
-      if (marks.empty() || marks.back().address != group) {
-        marks.push_back({group, std::bit_cast<uint64_t>(each.mark),
-                         std::bit_cast<uint64_t>(each.mark.renewed(now, life))});
-      }
-      marks.back().desired |= Mark::bit_of(each.block);
+      add_to_marks(marks, groups, each, now, life);
     }
   }
 

@@ -89,7 +89,7 @@ void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
   if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
     device = choice_.choose(need, claiming->tried, true);
   }
-  const bool weighs = router_.devices() > 1 && need.blocks > Placement::kLargestSmall;
+  const bool weighs = router_.devices() > 1 && need.blocks > kLargestSmall;
   if (device && weighs && !std::exchange(claiming->weighed, true)) {
     weigh_devices(claiming, *device);
   } else if (device) {

@@ -31,7 +31,7 @@ std::optional<size_t> DeviceChoice::choose(const Need& need, DeviceSet tried, bo
     if (there.has_at_hand(need)) return device;
     const BlockCount lead = step == 0 ? 0 : there.space().most_last_blocks();
     BlockCount rank = there.has_evicted(need) ? 3 : there.space().crowded(need.blocks + lead) ? 1 : 2;
-    if (need.blocks > Placement::kLargestSmall) rank = 1 + there.space().unmarked();
+    if (need.blocks > kLargestSmall) rank = 1 + there.space().unmarked();
     if (rank > best_rank) std::tie(best, best_rank) = std::pair(device, rank);
   }
   return best;

@@ -11,60 +11,9 @@ constexpr Duration kBulkPatience = 3s;
 }  // namespace
 
 DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
-    : credential_(ticket.credential.value()),  // NOLINT(bugprone-unchecked-optional-access)
-      layout_(ticket.blocks),
-      first_block_(ticket.first_block),
-      claims_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kClaims)),
-      bulk_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kBulk), kBulkPatience),
+    : TableSession(runtime, ticket),
+      bulk_(runtime, ticket.endpoint, credential().for_purpose(Purpose::kBulk), kBulkPatience),
       mine_(ticket.blocks / 8 + 1) {}
-
-bool DeviceSession::should_retry(Status status, FenceCause cause) {
-  switch (status) {
-    case Status::kFenced:
-      lose(cause);
-      return false;
-    case Status::kWrongDevice:
-      lose(FenceCause::kDeviceLost);
-      return false;
-    case Status::kBadKey:
-      if (cause == FenceCause::kKeyRevoked) lose(cause);
-      [[fallthrough]];
-    // None of these proves a fence, and giving up a live tenancy would leak its blocks.
-    case Status::kBroken:
-    case Status::kBadVersion:
-    case Status::kNotReady:
-    case Status::kReplaced:
-      obstacle_ = status;
-      return !lost();
-    default:
-      obstacle_ = Status::kBroken;
-      return false;
-  }
-}
-
-void DeviceSession::lose(FenceCause cause) {
-  if (!lost()) loss_ = cause;
-}
-
-Task<std::optional<Reply>> DeviceSession::ask(Op op, Bytes payload) {
-  while (!lost()) {
-    Reply reply = co_await claims_.call(op, payload);
-    if (!should_retry(reply.status, reply.cause) && !lost()) co_return reply;
-  }
-  co_return std::nullopt;
-}
-
-Task<std::optional<Reply>> DeviceSession::read(std::span<const Range> ranges) {
-  std::optional<Reply> reply = co_await ask(Op::kLoad, copy_of(bytes_of_all(ranges)));
-  if (reply && !reply->ok()) reply.reset();
-  co_return reply;
-}
-
-Task<bool> DeviceSession::reachable() {
-  const Range anything{layout_.header.start, sizeof(uint64_t)};
-  const std::optional<Reply> reply = co_await read(std::span(&anything, 1));
-  co_return reply.has_value();
-}
 
 void DeviceSession::send_cases(std::span<const TableEntry> entries, Owner next, Channel::Handler handler) {
   if (cas_counts_.sent == 0) mine_.populate();  // or later claims would meet the faults one by one
@@ -73,9 +22,9 @@ void DeviceSession::send_cases(std::span<const TableEntry> entries, Owner next, 
   cases.reserve(entries.size());
   for (const TableEntry& entry : entries) {
     cases.push_back(
-        {layout_.table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next).bits()});
+        {layout().table.at(raw(entry.block)), entry.word.bits(), entry.word.passed_to(next).bits()});
   }
-  claims_.send_cases(cases, std::move(handler));
+  claims().send_cases(cases, std::move(handler));
 }
 
 bool DeviceSession::must_resend(const ReplyView& reply) {

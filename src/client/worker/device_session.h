@@ -8,30 +8,20 @@
 //  3. Once lost, a session stays lost. Its blocks are the sweep's business.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
-#include <set>
-
+#include "control/offers/table_session.h"
 #include "core/base/system.h"
-#include "core/protocol/grant.h"
-#include "core/protocol/layout.h"
-#include "core/runtime/channel.h"
 
 namespace tenure::worker {
 
-// A block, with its table word as last seen.
-struct TableEntry {
-  Block block;
-  Word word;
-};
-using Entries = absl::InlinedVector<TableEntry, 2, Recycling<TableEntry>>;
+using offers::Entries;
+using offers::TableEntry;
 
 struct CasCounts {
   uint64_t sent = 0;
   uint64_t missed = 0;
 };
 
-class DeviceSession {
+class DeviceSession : public offers::TableSession {
  public:
   // REQUIRES: the ticket has a credential.
   DeviceSession(Runtime& runtime, const Ticket& ticket);
@@ -85,22 +75,9 @@ class DeviceSession {
   // Whether CASes with that reply have an unknown outcome, and must be sent again.
   bool must_resend(const ReplyView& reply);
 
-  // Sends a request that is safe to repeat, until the device answers. Nothing, if the session is lost.
-  Task<std::optional<Reply>> ask(Op op, Bytes payload);
-  // The same for a load of metadata. Nothing as well if the device rejects the request.
-  Task<std::optional<Reply>> read(std::span<const Range> ranges);
-  // Waits until the device answers, or the session is lost.
-  Task<bool> reachable();
-
-  // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
-  bool should_retry(Status status, FenceCause cause);
-  void lose(FenceCause cause);
   // Says that the loss which follows is the worker's own doing, and no fence.
   void close() { closed_ = !lost(); }
   bool closed() const { return closed_; }
-  bool lost() const { return loss_.has_value(); }
-  FenceCause cause() const { return loss_.value_or(FenceCause::kNone); }
-  const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
 
   bool is_mine(Block block) const { return (mine_.as<uint8_t>()[raw(block) / 8] >> raw(block) % 8 & 1) != 0; }
   void prefetch_mine(Block block) const { __builtin_prefetch(mine_.as<uint8_t>() + raw(block) / 8, 1); }
@@ -109,30 +86,15 @@ class DeviceSession {
     bits = (bits & ~(1 << raw(block) % 8)) | static_cast<int>(mine) << raw(block) % 8;
   }
 
-  Runtime& runtime() const { return claims_.runtime(); }
-  Channel& claims() { return claims_; }
   Channel& bulk() { return bulk_; }
-  std::set<uint64_t>& offers_in_hand() { return offers_in_hand_; }
-  const Credential& credential() const { return credential_; }
-  const Identity& identity() const { return credential_.identity; }
-  const Layout& layout() const { return layout_; }
-  Owner owner() const { return Owner::holder(identity().head, identity().incarnation, identity().slot); }
   // Tells apart the incarnations, and the lives of the device, in which one word can recur.
   uint64_t era() const { return raw(identity().device) ^ raw(identity().incarnation); }
-  PoolBlock pool_block(Block block) const { return first_block_ + raw(block); }
   const CasCounts& cas_counts() const { return cas_counts_; }
 
  private:
-  const Credential credential_;
-  const Layout layout_;
-  const PoolBlock first_block_;
-  Channel claims_;
   Channel bulk_;
-  Mapping mine_;                       // a bit for each block
-  std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
-  std::optional<FenceCause> loss_;
+  Mapping mine_;  // a bit for each block
   bool closed_ = false;
-  Status obstacle_ = Status::kBroken;
   CasCounts cas_counts_;
 };
 

@@ -228,7 +228,7 @@ Job ExtentCalls::read_device(size_t device) {
     if (may_be_asked) co_await asking;
   }
   here.reading = false;
-  here.poll = runtime_.after(accepting_.empty() ? RequestReader::kPoll : kAcceptPoll,
+  here.poll = runtime_.after(accepting_.empty() ? offers::kRequestPoll : kAcceptPoll,
                              [this, device] { ring(device); });
 }
 

@@ -1,13 +1,11 @@
 #include "client/worker/finder.h"
 
-#include "client/worker/gaps.h"
+#include "core/protocol/gaps.h"
+#include "core/protocol/picking.h"
 
 namespace tenure::worker {
 namespace {
 
-// Workers that search within one round trip all see the same best places for a run, so each picks among this
-// many.
-constexpr uint64_t kPlaces = 16;
 // Under overload many more workers search within one round trip, and each lost race adds to the load. So each
 // lost race multiplies the number of places, until none has been lost for a while.
 constexpr uint64_t kMostPlaces = 1024;
@@ -17,19 +15,11 @@ size_t view_for(Reach reach) { return raw(reach < Reach::kMarkedToo ? View::kUnm
 
 }  // namespace
 
-// The lowest quarter of the free blocks, but enough to keep searches apart, and no more than that needs.
-BlockCount Finder::small_part() const {
-  const BlockCount most = session_.layout().blocks / 32;
-  return std::clamp(space_.unmarked() / 4, std::min(space_.unmarked(), most / 4), most);
-}
-
 Task<std::optional<Batches>> Finder::scattered(BlockCount count, bool small, Reach reach) {
   const Layout& layout = session_.layout();
   if (reach != Reach::kUsual && widest() == Reach::kAskedToo) count += avoided_.size();
   count = std::clamp<BlockCount>(count, 1, std::min(2 * kMaxClaimBlocks, layout.blocks));
-  const BlockCount highest = space_.unmarked() - std::min(space_.unmarked(), count);
-  BlockCount rank =
-      small ? random_to(small_part()) : highest - random_to(highest - std::min(highest, small_part()));
+  BlockCount rank = starting_rank(layout, space_.unmarked(), count, small, session_.runtime().random());
   if (reach >= Reach::kMarkedToo) rank = random_to(space_.free());
 
   const Address start = layout.free_blocks[view_for(reach)].at(std::min(rank, layout.blocks - count));
@@ -47,7 +37,9 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
   const Layout& layout = session_.layout();
   const Segment from = reach == Reach::kUsual ? above_small_ : Segment{};
   std::vector<Range> ranges;
-  ranges.push_back({layout.free_blocks[raw(View::kUnmarked)].at(small_part() * 7 / 8), sizeof(FreeBlock)});
+  ranges.push_back(
+      {layout.free_blocks[raw(View::kUnmarked)].at(small_part(layout, space_.unmarked()) * 7 / 8),
+       sizeof(FreeBlock)});
   ranges.push_back(
       {layout.gaps[view_for(reach)].at(raw(from)), (layout.segments() - raw(from)) * sizeof(Gaps)});
   std::optional<Reply> reply = co_await space_.look(std::exchange(ranges, {}));
@@ -61,11 +53,9 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
 
   std::vector<Stretch> stretches =
       stretches_in(gaps, from, std::ranges::min(lengths, {}, &RunLength::least).least);
-  const uint64_t places = std::min(kPlaces * (is_racing() ? spread_ : 1) * lengths.size(), kMostPlaces);
+  const uint64_t places = std::min(kRunPlaces * (is_racing() ? spread_ : 1) * lengths.size(), kMostPlaces);
   for (auto [least, most] : lengths) {
-    // A run of whole segments starts on a segment's boundary if it can. Otherwise it would break up one more
-    // empty segment.
-    const uint32_t unit = least % kSegmentBlocks == 0 ? kSegmentBlocks : 1;
+    const uint32_t unit = run_unit(least);
     while (most >= least) {
       auto run = cut_run(stretches, least, most - most % least, unit, random_to(places - 1));
       if (!run && reach >= Reach::kMarkedToo) run = cut_run(stretches, least, least, 1, 0);
@@ -106,7 +96,7 @@ Task<std::optional<Batches>> Finder::runs(std::vector<RunLength> lengths, Reach 
 }
 
 void Finder::note_lost_race() {
-  spread_ = std::min(4 * (is_racing() ? spread_ : 1), kMostPlaces / kPlaces);
+  spread_ = std::min(4 * (is_racing() ? spread_ : 1), kMostPlaces / kRunPlaces);
   racing_until_ = session_.runtime().now() + kRaceMemory;
 }
 

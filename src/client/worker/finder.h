@@ -35,7 +35,6 @@ class Finder {
   }
 
  private:
-  BlockCount small_part() const;
   uint64_t random_to(uint64_t most) const { return session_.runtime().random() % (most + 1); }
 
   DeviceSession& session_;

@@ -5,15 +5,13 @@
 #pragma once
 
 #include "client/worker/finder.h"
+#include "core/protocol/picking.h"
 #include "tenure/error.h"
 
 namespace tenure::worker {
 
 class Placement {
  public:
-  // A larger scattered claim is not read ahead for, and goes among the runs, away from small claims.
-  static constexpr BlockCount kLargestSmall = 2 * kSegmentBlocks;
-
   explicit Placement(DeviceSession& session) : session_(session) {}
 
   // Appends candidates to `out` and makes them mine, if they are at hand. The caller sends their CASes at

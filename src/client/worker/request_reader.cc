@@ -94,7 +94,7 @@ Task<> RequestReader::read(DeviceTenancy& tenancy, const HoldingLedger& ledger, 
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
     const Instant now = session.runtime().now();
-    if (!is_new && (request.wish == Wish::kDefragment || now - told.at < kPoll / 2)) continue;
+    if (!is_new && (request.wish == Wish::kDefragment || now - told.at < offers::kRequestPoll / 2)) continue;
 
     if (request.wish == Wish::kTag) co_await list_hand_overs(tenancy, ledger, request);
     told.at = now;

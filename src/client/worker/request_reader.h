@@ -12,10 +12,6 @@ namespace tenure::worker {
 
 class RequestReader {
  public:
-  // The agent usually announces a request first. This poll covers an announcement that was lost, and claims
-  // that are newer than a request.
-  static constexpr Duration kPoll = 1s;
-
   // Sees each standing request at every poll, before the listener's part of it is worked out.
   using Watcher = std::function<void(const DeviceTenancy&, const offers::Request&)>;
   using Watchers = std::list<Watcher>;

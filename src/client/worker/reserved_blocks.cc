@@ -305,7 +305,7 @@ void ReservedBlocks::hear(const DeviceTenancy& tenancy, const offers::Request& r
   };
   const bool by_amount = request.wish == offers::Wish::kAmount &&
                          request.keep[raw(tenancy.session.identity().slot)] != UINT32_MAX;
-  if (by_amount || std::ranges::any_of(batches_, is_asked)) empty_and_rest(2 * RequestReader::kPoll);
+  if (by_amount || std::ranges::any_of(batches_, is_asked)) empty_and_rest(2 * offers::kRequestPoll);
 }
 
 }  // namespace tenure::worker

@@ -1,16 +1,19 @@
-// Giving a host capacity. A manager finds blocks as a worker does, and offers them as a giver does.
+// Giving a host capacity. A manager picks free blocks, and offers them as a giver does.
 #include <fmt/core.h>
 
 #include <algorithm>
 
-#include "client/worker/call.h"
-#include "client/worker/offering.h"
 #include "control/extents/extent_operator.h"
+#include "control/extents/pick.h"
+#include "control/offers/chain.h"
+#include "control/offers/publishing.h"
+#include "core/protocol/batches.h"
+#include "core/runtime/errors.h"
 
 namespace tenure::extents {
 namespace {
 
-using worker::Published;
+using offers::Published;
 
 constexpr Duration kLongestBackoff = 50ms;
 
@@ -39,6 +42,17 @@ void check(const AddOrder& order) {
 bool lies_on(const control::Site& site, const BlockRange& range) {
   const BlockCount offset = range.first - site.first_block;
   return range.count > 0 && offset < site.blocks && range.count <= site.blocks - offset;
+}
+
+// Frees the entries that have a word of `owner`.
+Task<> free_all(offers::TableSession& session, const offers::Entries& entries, Owner owner) {
+  std::vector<Cas> freeing;
+  for (const offers::TableEntry& entry : entries) {
+    if (entry.word.owner() == owner) freeing.push_back(passing(session, entry, Owner()));
+  }
+  for (const auto& batch : batches_of(std::span(freeing))) {
+    co_await session.ask(Op::kCas, copy_of(bytes_of_all(batch.items)));
+  }
 }
 
 }  // namespace
@@ -110,74 +124,40 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     const control::Site& site = port(device).site;
     Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
     identity.device_index = static_cast<DeviceIndex>(device);
-    worker::DeviceTenancy tenancy(runtime_,
-                                  {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
+    offers::TableSession session(runtime_,
+                                 {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
 
-    worker::Entries entries;
-    const std::optional<Failure> failure = co_await pick(tenancy, order, entries);
+    offers::Entries entries;
+    const std::optional<Failure> failure = co_await pick(session, order, entries);
     Published outcome = Published::kLost;
     if (!failure) {
-      worker::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
+      offers::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
                                 order.lifetime};
       if (strict) proposal.confirm = [this, head, &order] { return is_only_add(head, order.id); };
-      outcome = co_await worker::publish(tenancy, entries, proposal);
+      const offers::Freeing free_beaten = [&](Owner offeree) { return free_all(session, entries, offeree); };
+      outcome = co_await offers::publish(session, entries, proposal, free_beaten);
     }
-    // So that the ring has left before the tenancy's channel closes.
-    co_await tenancy.session.reachable();
+    // So that the ring has left before the session's channel closes.
+    co_await session.reachable();
     co_await sleep(runtime_, 0s);  // and not from inside one of that channel's handlers
 
     if (outcome == Published::kReady) {
       Extent extent{
           raw(head),     static_cast<unsigned>(device), order.id, order.tag, false, entries.size(), {},
           order.lifetime};
-      for (const worker::TableEntry& entry : entries)
-        extend(extent.ranges, tenancy.session.pool_block(entry.block));
+      for (const offers::TableEntry& entry : entries) extend(extent.ranges, session.pool_block(entry.block));
       co_return extent;
     }
-    if (tenancy.session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
+    if (session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
       co_return std::nullopt;
     }
     if (failure || outcome == Published::kQuota) {
-      error = worker::refused(failure.value_or(Failure::kQuota), size_of(order));
+      error = refused(failure.value_or(Failure::kQuota), size_of(order));
     } else {
-      error = worker::unavailable(explain(outcome));
+      error = unavailable(explain(outcome));
     }
   }
   error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
-}
-
-Task<std::optional<Failure>> ExtentOperator::pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
-                                                  worker::Entries& entries) {
-  if (order.ranges.empty()) {
-    const auto wanted = [] { return true; };
-    const worker::Need need{order.blocks, order.contiguous, tenancy.session.runtime().now()};
-    worker::Placement::Gather gathering{tenancy.placement, need, entries, wanted};
-    co_return co_await gathering;
-  }
-
-  worker::DeviceSession& on = tenancy.session;
-  for (const BlockRange& range : order.ranges) {
-    const Block first = Block{} + (range.first - on.pool_block(Block{}));
-    const Range words{on.layout().table.at(raw(first)), range.count * sizeof(Word)};
-    const std::optional<Reply> reply = co_await on.read(std::span(&words, 1));
-    if (!reply) co_return Failure::kFenced;
-    for (uint64_t index = 0; index < range.count; ++index) {
-      const worker::TableEntry entry{first + index, read_as<Word>(reply->payload, index)};
-      if (on.is_mine(entry.block)) {
-        throw std::invalid_argument(fmt::format("block {} is listed twice", range.first + index));
-      }
-      if (!entry.word.is_free()) {
-        Error(Failure::kFull,
-              fmt::format("block {} is not free: head {} has it", range.first + index,
-                          raw(entry.word.owner().head())),
-              "full")
-            .raise();
-      }
-      on.set_mine(entry.block, true);
-      entries.push_back(entry);
-    }
-  }
-  co_return std::nullopt;
 }
 
 }  // namespace tenure::extents

@@ -2,9 +2,9 @@
 // Destroying one of its tasks at any step is a crash, which leaks nothing.
 #pragma once
 
-#include "client/worker/holding.h"
 #include "control/offers/request.h"
 #include "control/pool/operator.h"
+#include "tenure/error.h"
 #include "tenure/extent.h"
 
 namespace tenure::extents {
@@ -63,8 +63,6 @@ class ExtentOperator {
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
   Task<bool> is_only_add(Head head, std::string id);
   Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
-  Task<std::optional<Failure>> pick(worker::DeviceTenancy& tenancy, const AddOrder& order,
-                                    worker::Entries& entries);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
   Task<bool> withdraw_by_tag(Head head, std::string tag);

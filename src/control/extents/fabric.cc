@@ -2,10 +2,10 @@
 
 #include <thread>
 
-#include "client/worker/call.h"
 #include "control/extents/extent_operator.h"
 #include "control/pool/within.h"
 #include "core/net/loop.h"
+#include "core/runtime/errors.h"
 
 namespace tenure {
 namespace {
@@ -28,9 +28,8 @@ struct Fabric::Parts {
 
   template <typename T>
   T run(Task<T> task, Timeout timeout) {
-    std::optional<T> result =
-        loop.run(control::within(loop, worker::checked_timeout(timeout), std::move(task)));
-    if (!result) worker::unavailable(std::string("timed out: ").append(explain(Status::kBroken))).raise();
+    std::optional<T> result = loop.run(control::within(loop, checked_timeout(timeout), std::move(task)));
+    if (!result) unavailable(std::string("timed out: ").append(explain(Status::kBroken))).raise();
     return std::move(*result);
   }
 
@@ -51,7 +50,7 @@ Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeo
 
 uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {
   const Head head = parts_->config.host(host).head;
-  const Instant until = parts_->loop.now() + worker::checked_timeout(wait);
+  const Instant until = parts_->loop.now() + checked_timeout(wait);
   const auto posted = parts_->run(parts_->extent_operator.request_release(head, order), kDefaultTimeout);
   for (;;) {
     const BlockCount left = parts_->run(parts_->extent_operator.outstanding(head, posted), kDefaultTimeout);
@@ -62,7 +61,7 @@ uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Tim
 
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
   const Head head = parts_->config.host(host).head;
-  const control::PoolStatus status = parts_->loop.run(parts_->pool.status(worker::checked_timeout(timeout)));
+  const control::PoolStatus status = parts_->loop.run(parts_->pool.status(checked_timeout(timeout)));
   if (!status.unreached.empty()) extents::ExtentOperator::unreachable(raw(status.unreached.front().device));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {

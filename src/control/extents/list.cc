@@ -1,8 +1,8 @@
 // Reading what stands: offers, extents and release requests.
 #include <fmt/core.h>
 
-#include "client/worker/call.h"
 #include "control/extents/extent_operator.h"
+#include "core/runtime/errors.h"
 
 namespace tenure::extents {
 namespace {
@@ -15,7 +15,7 @@ std::string name_of(offers::Wish wish) {
 }  // namespace
 
 void ExtentOperator::unreachable(size_t device) {
-  worker::unavailable(fmt::format("device {}: {}", device, explain(Status::kBroken))).raise();
+  unavailable(fmt::format("device {}: {}", device, explain(Status::kBroken))).raise();
 }
 
 Task<std::vector<ExtentOperator::Found>> ExtentOperator::offers_to(Head head) {

@@ -4,10 +4,9 @@
 #include <algorithm>
 #include <set>
 
-#include "client/worker/call.h"
-#include "client/worker/request_reader.h"
 #include "control/extents/extent_operator.h"
 #include "control/pool/sweep.h"
+#include "core/runtime/errors.h"
 
 namespace tenure::extents {
 namespace {
@@ -18,7 +17,7 @@ using offers::Wish;
 constexpr Duration kLookAgain = 1ms;
 // Workers list the hand-overs that they hold only when they are asked for them. One that has missed the ring
 // takes the longer time, and those that have heard it answer within the shorter.
-constexpr Duration kListingPatience = worker::RequestReader::kPoll + 250ms;
+constexpr Duration kListingPatience = offers::kRequestPoll + 250ms;
 constexpr Duration kListingTime = 50ms;
 
 // Asks each slot for a part in proportion to what it holds.
@@ -134,7 +133,7 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
     if (status == Status::kQuota) {
-      worker::unavailable("the host has too many release requests standing; wait for some to end").raise();
+      unavailable("the host has too many release requests standing; wait for some to end").raise();
     }
     if (status != Status::kOk) unreachable(raw(posted.device));
   }
@@ -198,7 +197,7 @@ Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request 
 
 Task<> ExtentOperator::reclaim(Head head) {
   const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
-  if (!outcome.complete()) worker::unavailable(outcome.shortfall()).raise();
+  if (!outcome.complete()) unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
     while (!port(device).site.removed) {
       const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));

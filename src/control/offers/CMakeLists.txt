@@ -1,1 +1,1 @@
-tenure_component(offers tenure_control)
+tenure_component(offers tenure_control absl::inlined_vector)

@@ -24,6 +24,10 @@ struct Request {
 };
 inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - sizeof(FairRecord)) / sizeof(Request);
 
+// How often a worker reads its host's requests. The agent usually announces a request first. This poll
+// covers an announcement that was lost, and claims that are newer than a request.
+inline constexpr Duration kRequestPoll = 1s;
+
 // Those that stand. Nothing, if the device did not answer.
 Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head);
 

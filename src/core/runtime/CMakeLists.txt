@@ -1,1 +1,1 @@
-tenure_component(runtime tenure_protocol)
+tenure_component(runtime tenure_protocol fmt::fmt)

@@ -1,10 +1,10 @@
-#include "client/worker/gaps.h"
+#include "core/protocol/gaps.h"
 
 #include <algorithm>
 #include <bit>
 #include <numeric>
 
-namespace tenure::worker {
+namespace tenure {
 
 std::vector<Stretch> stretches_in(std::span<const Gaps> segments, Segment first, BlockCount shortest) {
   std::vector<Stretch> found;
@@ -49,4 +49,4 @@ std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, 
   return run;
 }
 
-}  // namespace tenure::worker
+}  // namespace tenure

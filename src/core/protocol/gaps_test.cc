@@ -1,9 +1,9 @@
-#include "client/worker/gaps.h"
+#include "core/protocol/gaps.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-namespace tenure::worker {
+namespace tenure {
 namespace {
 
 using testing::ElementsAre;
@@ -53,4 +53,4 @@ RC_GTEST_PROP(Gaps, RunsNeverOverlapAndEndOnlyWhenNothingFits, ()) {
 }
 
 }  // namespace
-}  // namespace tenure::worker
+}  // namespace tenure

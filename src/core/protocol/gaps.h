@@ -7,7 +7,7 @@
 
 #include "core/protocol/summaries.h"
 
-namespace tenure::worker {
+namespace tenure {
 
 struct Stretch {
   uint32_t first = 0;  // a block
@@ -26,4 +26,4 @@ std::vector<Stretch> stretches_in(std::span<const Gaps> segments, Segment first,
 std::optional<Stretch> cut_run(std::vector<Stretch>& stretches, uint32_t least, uint32_t most, uint32_t unit,
                                uint32_t passed);
 
-}  // namespace tenure::worker
+}  // namespace tenure

@@ -1,0 +1,31 @@
+// The chains of CASes with which each end of an offer commits. A chain stops at its first miss.
+#pragma once
+
+#include "control/offers/offer.h"
+#include "control/offers/table_session.h"
+
+namespace tenure::offers {
+
+using Chain = std::vector<Cas>;
+
+// The CAS that passes an entry's word on to `next`.
+Cas passing(const TableSession& session, const TableEntry& entry, Owner next);
+// Moves `offer` on, and returns the CAS that does the same to its record.
+Cas moving(const TableSession& session, Offer& offer, OfferStage stage, OfferState::Party party);
+
+// Where a chain stopped, and why. kBroken: from there on the outcome is unknown.
+struct Stop {
+  size_t index = 0;
+  Status status = Status::kOk;
+};
+Task<Stop> run_chain(TableSession& session, Chain chain);
+
+struct Snapshot {
+  OfferState state;
+  Entries entries;
+};
+// How a record and its words stand after a chain. The device has drained the connection that carried the
+// chain, so no step of it is still to come. Nothing, if the session is lost.
+Task<std::optional<Snapshot>> look_again(TableSession& session, uint64_t record, Entries entries);
+
+}  // namespace tenure::offers

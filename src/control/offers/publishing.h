@@ -1,0 +1,53 @@
+// Making an offer on one device. A giver and a manager do it in the same way.
+#pragma once
+
+#include <functional>
+
+#include "control/offers/offer.h"
+#include "control/offers/table_session.h"
+
+namespace tenure::offers {
+
+struct Proposal {
+  Head to{};
+  Id id;
+  Tag tag;
+  Duration lifetime = kDefaultLifetime;
+  // Asked once the record is written and before any block is offered. False calls the offer off.
+  std::function<Task<bool>()> confirm;
+  std::optional<DeviceTime> deadline;  // in place of `lifetime`
+  std::vector<Gap> gaps;
+};
+
+enum class Published : uint8_t {
+  kReady,
+  // After each of these, a giver's blocks are still its own.
+  kNoReceiver,
+  kInboxFull,
+  kQuota,
+  kNoMemory,
+  kOldDevice,
+  kCalledOff,
+  // After each of these they are not.
+  kBeaten,  // a rival took a block first, or the receiver or the record ended part of the way through
+  kLost,
+};
+inline bool leaves_blocks(Published outcome) {
+  return outcome > Published::kReady && outcome < Published::kBeaten;
+}
+std::string_view explain(Published outcome);
+
+// Frees those of a beaten offer's entries that have a word of that owner.
+using Freeing = std::function<Task<>(Owner)>;
+
+// Offers a giver's own blocks, or free ones that a manager has picked. `entries` are left with their words as
+// last known.
+Task<Published> publish(TableSession& session, Entries& entries, Proposal proposal, Freeing free_beaten);
+
+// Writes an `accepted` record for blocks that this slot was given, so that operators can count them.
+Task<Published> list_as_accepted(TableSession& session, Entries entries, Proposal proposal);
+
+// Ends a record that names this slot.
+Task<> end_record(TableSession& session, Offer offer);
+
+}  // namespace tenure::offers

@@ -1,0 +1,59 @@
+#include "control/offers/table_session.h"
+
+namespace tenure::offers {
+
+TableSession::TableSession(Runtime& runtime, const Ticket& ticket)
+    : credential_(ticket.credential.value()),  // NOLINT(bugprone-unchecked-optional-access)
+      layout_(ticket.blocks),
+      first_block_(ticket.first_block),
+      claims_(runtime, ticket.endpoint, credential_.for_purpose(Purpose::kClaims)) {}
+
+bool TableSession::should_retry(Status status, FenceCause cause) {
+  switch (status) {
+    case Status::kFenced:
+      lose(cause);
+      return false;
+    case Status::kWrongDevice:
+      lose(FenceCause::kDeviceLost);
+      return false;
+    case Status::kBadKey:
+      if (cause == FenceCause::kKeyRevoked) lose(cause);
+      [[fallthrough]];
+    // None of these proves a fence, and giving up a live tenancy would leak its blocks.
+    case Status::kBroken:
+    case Status::kBadVersion:
+    case Status::kNotReady:
+    case Status::kReplaced:
+      obstacle_ = status;
+      return !lost();
+    default:
+      obstacle_ = Status::kBroken;
+      return false;
+  }
+}
+
+void TableSession::lose(FenceCause cause) {
+  if (!lost()) loss_ = cause;
+}
+
+Task<std::optional<Reply>> TableSession::ask(Op op, Bytes payload) {
+  while (!lost()) {
+    Reply reply = co_await claims_.call(op, payload);
+    if (!should_retry(reply.status, reply.cause) && !lost()) co_return reply;
+  }
+  co_return std::nullopt;
+}
+
+Task<std::optional<Reply>> TableSession::read(std::span<const Range> ranges) {
+  std::optional<Reply> reply = co_await ask(Op::kLoad, copy_of(bytes_of_all(ranges)));
+  if (reply && !reply->ok()) reply.reset();
+  co_return reply;
+}
+
+Task<bool> TableSession::reachable() {
+  const Range anything{layout_.header.start, sizeof(uint64_t)};
+  const std::optional<Reply> reply = co_await read(std::span(&anything, 1));
+  co_return reply.has_value();
+}
+
+}  // namespace tenure::offers

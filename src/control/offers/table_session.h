@@ -1,0 +1,60 @@
+// One party's link to a device's table and offers, for a worker or a manager. It repeats a request until the
+// device answers, and it is lost for good once the device says that the party is fenced.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <set>
+
+#include "core/protocol/grant.h"
+#include "core/protocol/layout.h"
+#include "core/runtime/channel.h"
+
+namespace tenure::offers {
+
+// A block, with its table word as last seen.
+struct TableEntry {
+  Block block;
+  Word word;
+};
+using Entries = absl::InlinedVector<TableEntry, 2, Recycling<TableEntry>>;
+
+class TableSession {
+ public:
+  // REQUIRES: the ticket has a credential.
+  TableSession(Runtime& runtime, const Ticket& ticket);
+
+  // Sends a request that is safe to repeat, until the device answers. Nothing, if the session is lost.
+  Task<std::optional<Reply>> ask(Op op, Bytes payload);
+  // The same for a load of metadata. Nothing as well if the device rejects the request.
+  Task<std::optional<Reply>> read(std::span<const Range> ranges);
+  // Waits until the device answers, or the session is lost.
+  Task<bool> reachable();
+
+  // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
+  bool should_retry(Status status, FenceCause cause);
+  void lose(FenceCause cause);
+  bool lost() const { return loss_.has_value(); }
+  FenceCause cause() const { return loss_.value_or(FenceCause::kNone); }
+  const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
+
+  Runtime& runtime() const { return claims_.runtime(); }
+  Channel& claims() { return claims_; }
+  std::set<uint64_t>& offers_in_hand() { return offers_in_hand_; }
+  const Credential& credential() const { return credential_; }
+  const Identity& identity() const { return credential_.identity; }
+  const Layout& layout() const { return layout_; }
+  Owner owner() const { return Owner::holder(identity().head, identity().incarnation, identity().slot); }
+  PoolBlock pool_block(Block block) const { return first_block_ + raw(block); }
+
+ private:
+  const Credential credential_;
+  const Layout layout_;
+  const PoolBlock first_block_;
+  Channel claims_;
+  std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
+  std::optional<FenceCause> loss_;
+  Status obstacle_ = Status::kBroken;
+};
+
+}  // namespace tenure::offers
