@@ -78,6 +78,21 @@ So the keeper polls too, for 1 ms, and only after two reservations that came les
 single sets back to back, and nothing otherwise. The alternative was to reserve room for the next value ahead of time. It needs no polling,
 but it evicts early, and it needs a third kind of reservation that the keeper can take back. It was not built.
 
+## Small gets from many processes
+
+On a quiet machine, alternately with version 0.1.0 and three times each, over rings:
+
+| 64 B a second | 0.1.0, one process | Eight | Now, one process | Eight |
+|---|---|---|---|---|
+| The cache's gets | 6,165, 6,231, 6,502 | 27,577, 31,781, 28,489 | 162,545, 179,264, 167,855 | 432,695, 660,839, 426,282 |
+| Reads of each process's own claim | 298,823, 311,621, 347,647 | 2.06, 2.32, 2.17 million | 232,455, 252,459, 227,691 | 1.22, 1.42, 1.51 million |
+
+The aim was that eight processes get six times what one does. Over TCP they do, at 6.1 to 6.7 times. Over rings they get 2.5 to 3.7 times,
+and we have not found why. The index is not the limit: on the busy machine, `exists` of one key rose from 1.2 to 8.5 million a second
+with eight processes. The readers of the cache all load from the same four blocks, so we suspected contention for a block in the device. But on
+the busy machine, raw loads of one shared block were as fast as loads of separate blocks (774,000 and 769,000 a second, beside 679,000 gets).
+That test has not been repeated on a quiet machine. Another untested guess is that the gets, which are timed first, pay for the device's threads waking up.
+
 ## Surviving a restart
 
 | Option | Why not, or why |
