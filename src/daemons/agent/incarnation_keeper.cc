@@ -32,7 +32,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
     rung_.notify();
     context_.environment.ring(identity().device_index);
   });
-  duties_.push_back(sweep_up(context, layout_, bulk_, control::needs_sweep(record)).in_background());
+  duties_.push_back(sweep_up(context, layout_, bulk_, record).in_background());
   duties_.push_back(offers_.run(context.options.head).in_background());
   if (resumed) duties_.push_back(look_for_late_grace().in_background());
 }

@@ -20,13 +20,15 @@ bool in_hand(BlockCount earlier, BlockCount now) {
   return earlier > now && now != 0 && (earlier - now) * (2s / kLook) >= now;
 }
 
+bool is_two_behind(const HeadRecord& record) { return record.swept + 1 < record.tenancy.fenced_through(); }
+
 // Whether some head's blocks have waited long enough: the agent's own for `own_wait`, or another's for
 // kOverdue. Each fence overwrites the time of the last, so a head with two that are unswept is overdue.
 bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
   for (size_t head = 0; head < heads.records.size(); ++head) {
     const HeadRecord& record = heads.records[head];
     if (!control::needs_sweep(record)) continue;
-    if (record.swept + 1 < record.tenancy.fenced_through()) return true;
+    if (is_two_behind(record)) return true;
     if (heads.now - record.fenced_at >= (head == raw(own) ? own_wait : kOverdue)) return true;
   }
   return false;
@@ -67,9 +69,10 @@ Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bul
 }
 
 // Sweeps at once what is already overdue, since this run of the agent may end before it has looked twice.
-Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk) {
+// If its own head is `behind`, it does not take the word of a manager, which may have just died.
+Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool behind) {
   const bool tended = co_await is_tended(bulk, layout);
-  if (tended) co_return;
+  if (tended && !behind) co_return;
   const control::Heads heads = co_await control::read_heads(bulk, layout);
   const Head own = context.options.head;
   if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context.runtime, heads, nullptr, own)) {
@@ -79,10 +82,11 @@ Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk
 
 }  // namespace
 
-Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool succeeds) {
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, HeadRecord attached) {
+  const bool succeeds = control::needs_sweep(attached);
   Runtime& runtime = context.runtime;
   const Head own = context.options.head;
-  co_await catch_up(context, layout, bulk);
+  co_await catch_up(context, layout, bulk, is_two_behind(attached));
   Duration pause = succeeds ? kLook : context.until_tick(context.scan_interval());
   uint64_t count = 0;
   int quick_looks = succeeds ? kQuickLooks : 0;

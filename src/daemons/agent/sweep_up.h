@@ -6,7 +6,7 @@
 
 namespace tenure::agent {
 
-// Runs for ever. `succeeds`: the head has earlier incarnations that have not been swept.
-Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool succeeds);
+// Runs for ever. `attached` is the head's record as this incarnation began.
+Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk, HeadRecord attached);
 
 }  // namespace tenure::agent
