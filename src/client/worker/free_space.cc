@@ -3,7 +3,6 @@
 namespace tenure::worker {
 
 Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
-  constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
   Runtime& runtime = session_.runtime();
   const Instant sent = runtime.now();
   const BlockCount claimed = claimed_;
@@ -20,11 +19,23 @@ Task<std::optional<Reply>> FreeSpace::look(std::vector<Range> ranges) {
   clock_lead_ = reply->now.time_since_epoch() - runtime.now().time_since_epoch();
   latest_trip_ = runtime.now() - sent;
   quick_trip_ = std::min(quick_trip_ + quick_trip_ / 16, latest_trip_);
-  // Work that was answered before the claim began is a whole round trip old by the time of the look.
-  rival_seen_ = sent - room_.quiet + (++looks_ > kLooksToTime ? quick_trip_ / 2 : 0s);
+  ++looks_;
+  rival_seen_ = sent - room_.quiet;
   // If all workers had the same threshold, all that looked within one round trip would cross it together.
   last_blocks_ = most_last_blocks() - runtime.random() % (most_last_blocks() / 2 + 1);
   co_return reply;
+}
+
+// Work that was answered before the claim began is usually a whole round trip old by the time of the look. To
+// count on that saves a second look, but round trips vary. So a worker does it only once it has been sure of
+// a rival.
+bool FreeSpace::has_rival(const Need& need) {
+  constexpr uint64_t kLooksToTime = 16;  // the first few may all be slow
+  constexpr Duration kContestLasts = 1s;
+  const bool contested = looks_ > kLooksToTime && looked_at_ < contested_until_;
+  if (rival_seen_ + (contested ? quick_trip_ / 2 : 0s) < need.since) return false;
+  contested_until_ = looked_at_ + kContestLasts;
+  return true;
 }
 
 }  // namespace tenure::worker

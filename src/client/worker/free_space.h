@@ -54,7 +54,7 @@ class FreeSpace {
   }
   // Work from before the claim does not show a rival, since it may be the very release that made room for the
   // claim.
-  bool has_rival(const Need& need) const { return rival_seen_ >= need.since; }
+  bool has_rival(const Need& need);
 
  private:
   // What the last look did not show of the worker's own releases and claims.
@@ -65,7 +65,8 @@ class FreeSpace {
   Room room_;
   BlockCount last_blocks_ = 0;
   Instant looked_at_ = Instant::min();
-  Instant rival_seen_ = Instant::min();  // another party was at work at this time or later
+  Instant rival_seen_ = Instant::min();       // another party was at work at this time or later
+  Instant contested_until_ = Instant::min();  // a rival has lately been at work during one of our claims
   BlockCount claimed_ = 0, released_ = 0, freed_ = 0;
   BlockCount claimed_seen_ = 0, freed_seen_ = 0;
   uint64_t looks_ = 0;

@@ -53,6 +53,7 @@ class Placement {
   // Asks the device how much is free.
   void probe();
   const FreeSpace& space() const { return space_; }
+  FreeSpace& space() { return space_; }
 
  private:
   // The candidates, and the claims that wait for more, of one kind.
