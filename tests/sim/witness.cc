@@ -186,8 +186,26 @@ void Witness::fence_slot(Identity who, const SlotCommand& command) {
   if (is_fenced(who)) return;
   alibis_.judge_slot_fence(who);
   scheduler_.count("fences of slots");
-  heads_[who.head].offers_spoilt = scheduler_.now();
+  if (is_taking_an_offer(who)) {
+    scheduler_.count("fences of slots that were taking an offer");
+    heads_[who.head].offers_spoilt = scheduler_.now();
+  }
   heads_[who.head].fenced_epochs[raw(who.slot)] = who.epoch;
+}
+
+// From when it wins the record until its caller has the blocks, or it has put them back on offer.
+bool Witness::is_taking_an_offer(const Identity& worker) const {
+  const auto is_worker = [&worker](Owner owner) {
+    return owner.state() == BlockState::kOwned && owner.names(worker.head, worker.incarnation) &&
+           owner.slot() == worker.slot;
+  };
+  for (uint64_t index = 0; index < kOffersPerHead; ++index) {
+    const OfferState state(value_at(layout_.offers.at(raw(worker.head) * kOffersPerHead + index)));
+    const bool unfinished = state.stage() == OfferStage::kTaken || state.stage() == OfferStage::kWriting;
+    if (unfinished && is_worker(Owner::from_bits(state.party()))) return true;
+  }
+  return std::ranges::any_of(table_,
+                             [&](const Cell& cell) { return cell.promised && is_worker(cell.word.owner()); });
 }
 
 std::optional<Win> Witness::acknowledge(Pid pid, Block block) {

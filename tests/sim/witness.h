@@ -80,7 +80,7 @@ class Witness {
     uint64_t beat = 0;
     Pid beaten_by{};
     Time revoked = Time::max();  // when its key was
-    Time offers_spoilt{};        // when a slot last ended, or the operator last cut an offer short
+    Time offers_spoilt{};        // when an acceptor last ended, or the operator last cut one short
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };
@@ -93,6 +93,7 @@ class Witness {
   void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
   void fence_slot(Identity who, const SlotCommand& command);
+  bool is_taking_an_offer(const Identity& worker) const;
   Tenancy* tenancy_named(Owner owner);
 
   Scheduler& scheduler_;
