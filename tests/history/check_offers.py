@@ -160,7 +160,8 @@ def passing_accepts(case, offer):
             )
         else:
             passes = accept.error == "Unavailable" and accept.end - accept.start >= LONG_WAIT
-            passes &= "taken whole" not in (accept.message or "")
+            if "taken whole" in (accept.message or "") and accept.most and accept.most < len(offer.blocks):
+                continue
         if passes and accept.process.name not in outcasts:
             yield accept
 

@@ -477,6 +477,14 @@ def won_and_then_cancelled(s, bad):
         s.b.accept("gift", block)
 
 
+@story("hand-over-arrives")
+def too_large_for_the_accept(s, bad):
+    s.a.give(s.a.claim(1, 2), 1)
+    s.b.call("accept", takes=1, tag="gift", most=1 + bad, error="Unavailable", message="is taken whole")
+    if not bad:
+        s.b.accept("gift", 1, 2)
+
+
 @story("hand-over-whole")
 def accepted_up_to_a_limit(s, bad):
     s.a.give(s.a.claim(1, 2), 1)
