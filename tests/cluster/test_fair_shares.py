@@ -83,6 +83,18 @@ def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices)
     cluster.audit()
 
 
+@pytest.mark.parametrize("devices", [1, 4])
+def test_a_host_that_never_answers_gets_its_share_from_one_that_evicts(configure, devices):
+    cluster = configure(devices=devices, managers=2).start()
+    with Hoarder(cluster.connect(0), evicts=True) as first:
+        wait_until(lambda: first.reasons)
+        with Hoarder(cluster.connect(1)) as late:
+            wait_until(lambda: late.held >= 1024)
+    assert "quota" not in first.reasons | late.reasons
+    assert cluster.log("--rejected") == []
+    cluster.audit()
+
+
 def test_a_host_that_keeps_asking_for_the_whole_pool_gets_it_once_it_is_free(configure):
     cluster = configure().start()
     claim, greedy = cluster.connect(0).claim(blocks=100), cluster.connect(1)
