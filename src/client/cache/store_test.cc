@@ -133,6 +133,38 @@ TEST(Store, ValuesOfRealSizesFillNearlyAllThatIsClaimed) {
   }
 }
 
+TEST(Store, MixedSizesUnderChurnStillPackAndStayInFewPieces) {
+  TestCache cache;
+  cache.supply.share = 512;
+  std::mt19937 random(1);
+  std::discrete_distribution<size_t> size_of({20, 5, 1});
+  std::vector<std::string> keys;
+  for (int key = 0; key < 5000; ++key) {
+    ASSERT_TRUE(cache.set(keys.emplace_back(std::to_string(key)), kRealSizes.at(size_of(random))));
+    std::erase_if(keys, [&](const std::string& each) { return !cache.find(each); });
+    cache.index->touch(cache.find(keys[random() % keys.size()])->entry);
+    if (key < 50) continue;
+    ASSERT_GE(10 * cache.store->value_bytes(), 9 * cache.store->block_count() * kBlockBytes) << key;
+  }
+  uint64_t pieces = 0;
+  for (const std::string& key : keys) {
+    cache.index->for_each_piece(cache.index->entry(cache.find(key)->entry.id()),
+                                [&](ValuePiece) { ++pieces; });
+  }
+  EXPECT_LT(pieces, cache.store->value_bytes() / (128 << 10));
+}
+
+TEST(Store, TheNumberOfValuesIsBounded) {
+  TestCache cache;
+  cache.supply.share = 1;
+  // The first eviction reads every entry, so it comes before the index is made to look all but full.
+  ASSERT_TRUE(cache.set("x", kBlockBytes) && cache.set("a", 1));
+  cache.index->header().entries_used = kMaxEntries - 1;
+  ASSERT_TRUE(cache.set("b", 0) && cache.set("c", 0));
+  EXPECT_EQ(cache.present("xabc"), "bc");
+  EXPECT_EQ(cache.store->values(), 2);
+}
+
 TEST(Store, ALargeValueDoesNotEmptyACacheOfSmallOnes) {
   TestCache cache;
   constexpr uint64_t kSmall = 8 * kBlockBytes / 256;
