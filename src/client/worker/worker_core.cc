@@ -262,7 +262,18 @@ Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
   }
   const std::shared_ptr<DeviceTenancy> tenancy = holdings[0]->tenancy;
   for (const Handle handle : holdings) ledger_.remove(*handle);
-  return ledger_.add(tenancy, std::move(entries));
+  const Handle joined = ledger_.add(tenancy, std::move(entries));
+  for (const Handle part : holdings) {
+    if (part->accesses > 0) inherit_accesses(joined, part);
+  }
+  return joined;
+}
+
+// A give or release of the joined claim must wait for the reads and writes that its parts had under way.
+Job WorkerCore::inherit_accesses(Handle joined, Handle part) {
+  const uint64_t turns_before = joined->begin_access();
+  co_await part->drained();
+  joined->end_access(turns_before);
 }
 
 Job WorkerCore::close(Duration timeout, Done<> done) {

@@ -76,6 +76,7 @@ class WorkerCore {
   // Throws unless those bytes of the pool lie within one device.
   size_t device_at(uint64_t pool_address, uint64_t length) const;
   void release_by(const Handle& handle, Instant deadline, Done<bool> done);
+  Job inherit_accesses(Handle joined, Handle part);
   template <typename Freed>
   Job free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done);
 

@@ -120,6 +120,25 @@ TEST_F(Outage, CallsThatACloseCutsShortOrThatFollowItAreUnavailableAndNotFenced)
   EXPECT_EQ(failures, std::vector(5, Failure::kUnavailable));
 }
 
+TEST_F(Outage, AJoinedClaimIsGivenOnlyOnceTheWritesOfItsPartsHaveEnded) {
+  join(1);
+  std::vector<Handle> parts;
+  for (int count = 0; count < 2; ++count) {
+    core.claim({16}, 1s, [&parts](Result<Handle> result) { parts.push_back(std::move(result.value())); });
+  }
+  pool.pass(10ms);
+  const Bytes bytes(16 * kBlockBytes, std::byte{7});
+  std::vector<std::string> ends;
+  const auto note = [&ends](const char* call) {
+    return [&ends, call](const Result<>& result) { ends.emplace_back(result.ok() ? call : "failure"); };
+  };
+  core.access(parts.at(1), 0, Source(bytes), 10s, note("write"));
+  const Handle joined = core.join(std::array{parts[0].get(), parts[1].get()}).value();
+  core.extents().give(joined, 0, "tag", 60s, 10s, note("give"));
+  pool.pass(1s);
+  EXPECT_EQ(ends, (std::vector<std::string>{"write", "give"}));
+}
+
 // A worker whose larger device has left the pool while it held a block there.
 class RemovedDevice : public testing::Test {
  protected:
