@@ -58,14 +58,12 @@ bool FairShares::is_needed() const {
 Task<> FairShares::play_round() {
   keeping_ = false;
   std::vector<Task<std::optional<Reading>>> reads;
+  bool reads_caches = false;  // one device that answers is enough to learn which workers are caches
   for (size_t device = 0; device < replicas_.ports().size(); ++device) {
-    // One device is enough to learn which workers are caches.
-    const auto is_down = [](const control::ManagerPort& port) {
-      return port.reader.seems_down(kDevicePatience);
-    };
-    const bool first = std::all_of(replicas_.ports().begin(),
-                                   replicas_.ports().begin() + static_cast<ptrdiff_t>(device), is_down);
-    reads.push_back(control::within(runtime_, kDevicePatience, read(device, first)));
+    const bool answers =
+        !replicas_.sites()[device].removed && !replicas_.ports()[device].reader.seems_down(kDevicePatience);
+    reads.push_back(control::within(runtime_, kDevicePatience, read(device, answers && !reads_caches)));
+    reads_caches |= answers;
   }
   std::vector<Reading> readings;
   for (auto& task : reads) {
