@@ -335,12 +335,15 @@ TEST(Library, ACallbackMayDropTheLastClaimOfAWorkerThatIsGone) {
   EXPECT_EQ(claim.block_count(), 0U);
 }
 
+// Not inside the template below, where g++ 12 never destroys it for a thread that reaches it through a
+// lambda.
+thread_local std::vector<uintptr_t> frames;
+
 // Runs `step(again)` many times, each from the callback of the one before. Returns how far apart on a stack
 // two steps ever were.
 template <typename Step>
 uintptr_t stack_used_by_chain(
     Step step, const std::function<void()>& meanwhile = [] {}) {
-  static thread_local std::vector<uintptr_t> frames;
   std::atomic<uintptr_t> widest = 0;
   std::atomic<int> left = 3000;
   std::atomic<int> running = 0;

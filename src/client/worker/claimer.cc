@@ -47,8 +47,8 @@ Cancel Claimer::carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::opt
   const auto claiming = make_recycled<Claiming>(order, std::move(done));
   if (order.wait) {
     claiming->end_of_wait = runtime_.at(order.deadline, [this, &waiter = *claiming] {
-      waiter.call.answer(
-          waiter.waited_out.value_or(unavailable(std::string("timed out: ").append(explain(obstacle_)))));
+      waiter.call.answer(std::exchange(waiter.waited_out, {})
+                             .value_or(unavailable(std::string("timed out: ").append(explain(obstacle_)))));
     });
   } else {
     claiming->call.limit(runtime_, order.deadline, obstacle_);

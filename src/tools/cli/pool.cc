@@ -21,6 +21,7 @@ struct PoolArguments {
 
 void prepare_process() {
   net::block_stop_signals();
+  spdlog::default_logger();  // made now, before there are threads that could be the first to use it
   // Else glibc raises this as it goes, and keeps the large buffers that idle connections give back.
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
 }
