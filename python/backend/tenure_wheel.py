@@ -24,7 +24,17 @@ Summary: {PROJECT["description"]}
 Requires-Python: {PROJECT["requires-python"]}
 """
 # What CMake needs to build the package.
-SOURCES = ["CMakeLists.txt", "README.md", "pyproject.toml", "cmake", "include", "packaging", "python", "src"]
+SOURCES = [
+    "CMakeLists.txt",
+    "README.md",
+    "pyproject.toml",
+    "cmake",
+    "include",
+    "packaging",
+    "python",
+    "src",
+    "bench",
+]
 EDITABLE_BUILD = Path("build-editable").absolute()
 
 
