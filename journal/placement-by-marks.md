@@ -86,12 +86,43 @@ the device would answer up to 50 ms sooner, but would wake every waiter for each
 - **Fair shares.** One refused claim of 11,000 blocks makes the managers keep that much room, and busy hosts' small claims are then refused with over 1% free.
 - **An evictor that does not wait for its release** was refused on another device, and lost what it had freed. The simulation found it, in 6 seeds of 5,000. Its claim now
   goes to where it is releasing, which costs an insert about one more round trip at the p99 than the table shows.
+- **Late arrivals drained the last blocks.** A claim that came during another's look could not be refused by it, and was served from it. In a flood, four CASes in five
+  failed; now it is one in a hundred, in the model with a round trip of 1 ms.
+
+## On a real machine
+
+[The manual](../docs/placement.md#figures) has the comparison of `90161f6` with version 0.1. In the same runs, once each, the other designs gave these p99s on `untuned/throng.toml`, in ms, with the
+share of CASes that failed. `marks` is the median of three.
+
+| Phase | `echo` | `random` | `areas` | **`marks`** | `device` |
+|---|---|---|---|---|---|
+| 95% | 0.35 | 0.62; 6.6% | 0.65; 7.3% | 0.49; 0.00% | 0.43 |
+| 98% | 0.32 | 0.74; 12% | 0.71; 12% | 0.56; 0.02% | 0.44 |
+| Over-asked, grants (refusals) | 0.33 | 1.8 (0.67); 35% | 4.1 (0.83); 38% | 1.2 (0.63); 16% | 0.44 (0.45) |
+
+A later set, of `aa80e6f` with phases of 1.5 to 3 s, ran on a host that kept the cores waiting for 1 to 52 s in a run. It shows what is still wrong:
+
+| Case: p99 in ms, three runs | Version 0.1 | Marks |
+|---|---|---|
+| `throng`, 98% | 1.5, 2.3, 1.1 | 5.2, 2.6, 0.76 |
+| Over-asked: grants; refusals | 3.7, 1.8, 3.1; 2.7, 1.2, 1.4 | 9.4, 8.5, 2.8; 2.4, 0.77, 0.73 |
+| A flood of retries: grants; refusals | 14, 17, 13; 11, 11, 9.3 | 150, 22, 181; 67, 11, 21 |
+| `wide.toml`, open loop: runs | 0.67, 0.77, 0.58 | 0.64, 0.46, 0.43 |
+| `wide.toml`, flat out: runs | 6.5, 6.2, 6.0 | 75, 82, 78 |
+| `runs.toml`: 4 GiB claims refused, of 440 | 3, 0, 1 | 35, 43, 46 |
+
+A flood saturates the machine whatever a refusal costs, since each refused worker asks again at once. A profile put the summaries at about a tenth of the device's time, and showed mostly the
+kernel. Releases were as slow as claims, so the time goes in queues; I did not find out why they are longer than in version 0.1. Runs claimed flat out lose races: 5% of CASes fail.
+
+The refusals in `runs.toml` are new since `e9e182d`, which had none. A map after filling shows the small claims tightly packed, and the runs spread over 3,000 segments with about
+1,000 empty ones in pieces between them. On a busy machine, neither choosing among fewer places, reading less ahead nor taking marked blocks less readily clearly helped, so none was kept.
 
 ## `small-pool.toml` asks for more than its pool
 
 Its 128 workers each want less than one 1 GiB claim, but claim them in bursts of up to eight. Granted everything, they would hold 339 GiB of such claims in a
 pool of 256 GiB, beside 134 GiB of small ones. No placement can refuse under 1% of that, and holders that answer requests cannot either. With `burst = 1` the demand
-fits. The model then refuses 58% of the 1 GiB claims with leases, whose 128 homes spoil half the segments, and 7% with marks.
+fits. At a fill of 0.7 the benchmark then refuses 57 to 61% of the 1 GiB claims with leases, whose 128 homes spoil half the segments, and 18 to 21% with marks. Holders that answer
+requests make it 16 to 19%: the defragmenter clears two places in 350 ms, and 500 such claims come each second. It was left as it was. The file as it stands has 73 to 77% refused, against 86%.
 
 ## Size
 
