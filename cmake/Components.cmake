@@ -39,12 +39,12 @@ endfunction()
 # tenure_component(NAME LIBRARY...): the folder's sources become tenure_NAME, its *_test.cc NAME_test,
 # and each X_fuzz.cc the fuzzer NAME_X_fuzz.
 function(tenure_component name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|main)\\.cc$")
   add_library(tenure_${name} STATIC ${sources})
   target_link_libraries(tenure_${name} PUBLIC ${ARGN})
 
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
   if(TENURE_TESTS AND tests)
     tenure_test_program(${name}_test "${tests}" tenure_${name} GTest::gmock GTest::gtest_main rapidcheck)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST PROPERTIES ENVIRONMENT "RC_PARAMS=seed=1" TIMEOUT 300)

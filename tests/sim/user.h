@@ -1,7 +1,7 @@
 // A worker process: the real library, under a program that makes calls at random and judges every answer.
 #pragma once
 
-#include "client/worker/reserved_blocks.h"
+#include "client/worker/middle/reserved_blocks.h"
 #include "world.h"
 
 namespace tenure::sim {

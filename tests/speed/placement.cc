@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 
 #include "bench/demand.h"
-#include "client/worker/claimer.h"
+#include "client/worker/middle/claimer.h"
 #include "control/pool/testing.h"
 
 namespace tenure::worker {

@@ -1,5 +1,5 @@
 #include "client/library/engine.h"
-#include "client/worker/reserved_blocks.h"
+#include "client/worker/middle/reserved_blocks.h"
 
 namespace tenure {
 namespace {

@@ -1,7 +1,7 @@
 // All that a worker has on one device, for one tenancy.
 #pragma once
 
-#include "client/worker/release_queue.h"
+#include "client/worker/middle/release_queue.h"
 
 namespace tenure::worker {
 

@@ -3,7 +3,7 @@
 
 #include <bitset>
 
-#include "client/worker/holding.h"
+#include "client/worker/front/holding.h"
 
 namespace tenure::worker {
 

@@ -6,11 +6,11 @@
 // close it first to have them all answered. No Handle may outlive the runtime.
 #pragma once
 
-#include "client/worker/direct_claims.h"
-#include "client/worker/extent_calls.h"
+#include "client/worker/extents/extent_calls.h"
+#include "client/worker/middle/direct_claims.h"
+#include "client/worker/middle/transfer.h"
 #include "client/worker/router.h"
 #include "client/worker/tally.h"
-#include "client/worker/transfer.h"
 #include "core/runtime/job.h"
 #include "tenure/permit.h"
 #include "tenure/request.h"

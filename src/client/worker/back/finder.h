@@ -4,7 +4,7 @@
 // free. Within its part each search starts at random, so that workers seldom see the same blocks.
 #pragma once
 
-#include "client/worker/candidates.h"
+#include "client/worker/back/candidates.h"
 
 namespace tenure::worker {
 

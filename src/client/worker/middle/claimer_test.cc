@@ -1,4 +1,4 @@
-#include "client/worker/claimer.h"
+#include "client/worker/middle/claimer.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/worker/device_choice.h"
+#include "client/worker/back/device_choice.h"
 
 namespace tenure::worker {
 namespace {

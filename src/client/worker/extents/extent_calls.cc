@@ -1,4 +1,4 @@
-#include "client/worker/extent_calls.h"
+#include "client/worker/extents/extent_calls.h"
 
 #include <fmt/core.h>
 

@@ -1,4 +1,4 @@
-#include "client/worker/free_space.h"
+#include "client/worker/back/free_space.h"
 
 namespace tenure::worker {
 

@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "client/worker/holding.h"
+#include "client/worker/front/holding.h"
 #include "control/offers/request.h"
 #include "tenure/request.h"
 

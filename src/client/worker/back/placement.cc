@@ -1,4 +1,4 @@
-#include "client/worker/placement.h"
+#include "client/worker/back/placement.h"
 
 namespace tenure::worker {
 namespace {

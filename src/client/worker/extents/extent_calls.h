@@ -4,8 +4,8 @@
 #include <list>
 
 #include "client/worker/call.h"
-#include "client/worker/offering.h"
-#include "client/worker/request_reader.h"
+#include "client/worker/extents/offering.h"
+#include "client/worker/extents/request_reader.h"
 #include "client/worker/router.h"
 #include "core/runtime/job.h"
 

@@ -1,4 +1,4 @@
-#include "client/worker/direct_claims.h"
+#include "client/worker/middle/direct_claims.h"
 
 namespace tenure::worker {
 

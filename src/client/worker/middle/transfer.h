@@ -1,9 +1,9 @@
 // Reads and writes of the data blocks.
 #pragma once
 
-#include "client/worker/buffer.h"
 #include "client/worker/call.h"
-#include "client/worker/holding.h"
+#include "client/worker/front/holding.h"
+#include "client/worker/middle/buffer.h"
 
 namespace tenure::worker {
 

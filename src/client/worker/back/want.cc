@@ -1,4 +1,4 @@
-#include "client/worker/want.h"
+#include "client/worker/back/want.h"
 
 #include "control/pool/policy.h"
 

@@ -1,4 +1,4 @@
-#include "client/worker/holding.h"
+#include "client/worker/front/holding.h"
 
 #include <algorithm>
 

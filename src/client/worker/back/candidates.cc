@@ -1,4 +1,4 @@
-#include "client/worker/candidates.h"
+#include "client/worker/back/candidates.h"
 
 #include "core/protocol/picking.h"
 

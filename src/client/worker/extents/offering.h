@@ -2,7 +2,7 @@
 // stalls or gives up has done all of its step or none.
 #pragma once
 
-#include "client/worker/holding.h"
+#include "client/worker/front/holding.h"
 #include "control/offers/publishing.h"
 
 namespace tenure::worker {

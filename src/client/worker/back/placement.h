@@ -4,7 +4,7 @@
 // for the same block; long stretches stay free; and a refusal is as quick as a grant.
 #pragma once
 
-#include "client/worker/finder.h"
+#include "client/worker/back/finder.h"
 #include "core/protocol/picking.h"
 #include "tenure/error.h"
 

@@ -1,4 +1,4 @@
-#include "client/worker/buffer.h"
+#include "client/worker/middle/buffer.h"
 
 #include <algorithm>
 

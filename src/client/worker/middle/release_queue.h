@@ -6,8 +6,8 @@
 
 #include <deque>
 
+#include "client/worker/back/placement.h"
 #include "client/worker/call.h"
-#include "client/worker/placement.h"
 
 namespace tenure::worker {
 

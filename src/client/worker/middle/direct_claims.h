@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "client/worker/claimer.h"
+#include "client/worker/middle/claimer.h"
 #include "client/worker/tally.h"
 
 namespace tenure::worker {

@@ -1,4 +1,4 @@
-#include "client/worker/offering.h"
+#include "client/worker/extents/offering.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/worker/reserved_blocks.h"
+#include "client/worker/middle/reserved_blocks.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "client/worker/release_queue.h"
+#include "client/worker/middle/release_queue.h"
 
 #include <algorithm>
 

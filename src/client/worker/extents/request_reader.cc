@@ -1,8 +1,8 @@
-#include "client/worker/request_reader.h"
+#include "client/worker/extents/request_reader.h"
 
 #include <algorithm>
 
-#include "client/worker/offering.h"
+#include "client/worker/extents/offering.h"
 
 namespace tenure::worker {
 namespace {

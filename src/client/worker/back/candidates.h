@@ -4,7 +4,7 @@
 
 #include <absl/functional/function_ref.h>
 
-#include "client/worker/free_space.h"
+#include "client/worker/back/free_space.h"
 
 namespace tenure::worker {
 

@@ -1,4 +1,4 @@
-#include "client/worker/finder.h"
+#include "client/worker/back/finder.h"
 
 #include "core/protocol/gaps.h"
 #include "core/protocol/picking.h"

@@ -6,11 +6,11 @@
 
 #include <map>
 
-#include "client/worker/backlog.h"
+#include "client/worker/back/device_choice.h"
+#include "client/worker/back/want.h"
 #include "client/worker/call.h"
-#include "client/worker/device_choice.h"
+#include "client/worker/middle/backlog.h"
 #include "client/worker/router.h"
-#include "client/worker/want.h"
 #include "core/runtime/job.h"
 
 namespace tenure::worker {

@@ -1,4 +1,4 @@
-#include "client/worker/transfer.h"
+#include "client/worker/middle/transfer.h"
 
 #include <algorithm>
 
