@@ -6,10 +6,10 @@
 namespace tenure::worker {
 
 struct DeviceTenancy {
-  DeviceTenancy(Runtime& runtime, const Ticket& ticket) : session(runtime, ticket), placement(session) {}
+  DeviceTenancy(Runtime& runtime, const Ticket& ticket) : session(runtime, ticket), search(session) {}
   DeviceSession session;
-  Placement placement;
-  ReleaseQueue releases{session, placement};
+  Placement search;
+  ReleaseQueue releases{session, search};
 };
 
 inline Error why_lost(const DeviceSession& session) {

@@ -33,7 +33,7 @@ bool TableSession::should_retry(Status status, FenceCause cause) {
 }
 
 void TableSession::lose(FenceCause cause) {
-  if (!lost()) loss_ = cause;
+  if (!lost_.exchange(true)) cause_ = cause;
 }
 
 Task<std::optional<Reply>> TableSession::ask(Op op, Bytes payload) {

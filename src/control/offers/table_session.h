@@ -4,6 +4,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <atomic>
 #include <set>
 
 #include "core/protocol/grant.h"
@@ -34,8 +35,8 @@ class TableSession {
   // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
   bool should_retry(Status status, FenceCause cause);
   void lose(FenceCause cause);
-  bool lost() const { return loss_.has_value(); }
-  FenceCause cause() const { return loss_.value_or(FenceCause::kNone); }
+  bool lost() const { return lost_.load(std::memory_order_relaxed); }  // any thread may ask
+  FenceCause cause() const { return cause_; }
   const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
 
   Runtime& runtime() const { return claims_.runtime(); }
@@ -53,7 +54,8 @@ class TableSession {
   const PoolBlock first_block_;
   Channel claims_;
   std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
-  std::optional<FenceCause> loss_;
+  std::atomic<bool> lost_ = false;
+  FenceCause cause_ = FenceCause::kNone;
   Status obstacle_ = Status::kBroken;
 };
 

@@ -54,6 +54,12 @@ Loop::Loop() : parts_(std::make_unique<Parts>(*this)) {}
 Loop::~Loop() = default;
 
 Instant Loop::now() const { return steady_now(); }
+Instant Loop::uptime() const {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return Instant(1s * time.tv_sec + 1ns * time.tv_nsec);
+}
+
 uint64_t Loop::random() { return parts_->random(); }
 
 std::unique_ptr<Link> Loop::dial(const Endpoint& endpoint, const Credential& credential,

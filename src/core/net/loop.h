@@ -21,6 +21,7 @@ class Loop : public Runtime {
   ~Loop() override;
 
   Instant now() const override;
+  Instant uptime() const override;
   uint64_t random() override;
   std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
                              Link::Observer& observer) override;

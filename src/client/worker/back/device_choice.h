@@ -26,7 +26,7 @@ class DeviceChoice {
   bool is_spread(const Need& need) const;
 
  private:
-  Placement& placement(size_t device) const { return router_.tenancy(device)->placement; }
+  Placement& placement(size_t device) const { return router_.tenancy(device)->search; }
   BlockCount free_on(size_t device) const {
     return router_.answers(device) ? placement(device).space().free() : 0;
   }

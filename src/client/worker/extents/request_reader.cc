@@ -104,7 +104,7 @@ Task<> RequestReader::read(DeviceTenancy& tenancy, const HoldingLedger& ledger, 
       continue;
     }
     ReleaseRequest asked = interpret(request, tenancy, ledger, told.newest_claim);
-    tenancy.placement.avoid(asked.blocks, now + (request.until - session.claims().device_time()));
+    tenancy.search.avoid(asked.blocks, now + (request.until - session.claims().device_time()));
     if (asked.amount > 0) listener(std::move(asked));
   }
 }

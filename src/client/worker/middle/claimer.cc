@@ -40,7 +40,7 @@ std::optional<Failure> drop_misses(DeviceSession& session, Entries& entries, siz
 std::optional<size_t> Claimer::take_candidates(const ClaimOrder& order, Entries& out) {
   const Need need{order.blocks, order.contiguous, order.began};
   const std::optional<size_t> device = closed_ ? std::nullopt : choice_.choose(need, {}, false);
-  return device && router_.tenancy(*device)->placement.take(need, out) ? device : std::nullopt;
+  return device && router_.tenancy(*device)->search.take(need, out) ? device : std::nullopt;
 }
 
 Cancel Claimer::carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first) {
@@ -244,7 +244,7 @@ Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
   const ClaimOrder& order = claiming->order;
   const size_t device = pass.device;
   DeviceSession& session = pass.tenancy->session;
-  Placement& placement = pass.tenancy->placement;
+  Placement& placement = pass.tenancy->search;
   Entries& won = pass.entries;
   Need need = claiming->need();
   claiming->tried[device] = claiming->under_way[device] = true;

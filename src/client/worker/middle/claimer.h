@@ -50,7 +50,7 @@ class Claimer {
   std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
   // Lets the search for later claims' candidates travel behind those CASes.
   void sent(size_t device, Instant now) {
-    if (choice_.is_current(device)) router_.tenancy(device)->placement.look_ahead(now);
+    if (choice_.is_current(device)) router_.tenancy(device)->search.look_ahead(now);
   }
 
   // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is

@@ -52,7 +52,7 @@ class TestWorker {
   Task<> release(Entries entries, size_t device = 0) {
     return give_back(*router_.tenancy(device), std::move(entries));
   }
-  Placement& placement() { return router_.tenancy(0)->placement; }
+  Placement& placement() { return router_.tenancy(0)->search; }
   Traffic traffic() const { return router_.traffic(); }
 
  private:

@@ -206,7 +206,7 @@ BlockCount ReservedBlocks::spare_in_pool(BlockCount parts) const {
   BlockCount spare = 0;
   for (size_t device = 0; device < router.devices(); ++device) {
     if (!router.is_live(device)) continue;
-    const BlockCount free = router.tenancy(device)->placement.space().free();
+    const BlockCount free = router.tenancy(device)->search.space().free();
     spare = std::max(spare, free - std::min(free, router.tenancy(device)->session.layout().blocks / parts));
   }
   return spare;
@@ -265,7 +265,7 @@ void ReservedBlocks::review() {
   shrink_to(level_);
   if (spare_in_pool(kShortParts) == 0) empty_and_rest(kReviewPeriod);
   for (size_t device = 0; device < core_.router().devices(); ++device) {
-    if (core_.router().answers(device)) core_.router().tenancy(device)->placement.probe();
+    if (core_.router().answers(device)) core_.router().tenancy(device)->search.probe();
   }
   if (level_ > 0) next_review_ = runtime_.after(kReviewPeriod, [this] { review(); });
 }
