@@ -52,6 +52,8 @@ struct Layout {
     place(marks, uint64_t{segments()} * kSegmentBlocks / Mark::kBlocks);
   }
 
+  // What earlier layouts lack lies from here on, so that no address moves.
+  constexpr Address annex() const { return Address{(raw(marks.end()) + 4095) / 4096 * 4096}; }
   constexpr uint32_t segments() const { return (blocks + kSegmentBlocks - 1) / kSegmentBlocks; }
   // Only the last segment can be short.
   constexpr uint32_t blocks_in(Segment segment) const {

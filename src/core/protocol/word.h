@@ -63,7 +63,7 @@ class Word {
   constexpr uint32_t generation() const { return bits_ >> 32; }
   constexpr bool is_free() const { return owner() == Owner(); }
 
-  // The only words that may follow this one.
+  // The only words that may follow this one. Passing an owned word to its own slot renews the block.
   constexpr Word passed_to(Owner next) const {
     return {next,
             static_cast<uint32_t>((generation() + uint64_t{1}) & ((uint64_t{1} << kGenerationBits) - 1))};

@@ -51,7 +51,7 @@ void Census::recount(DeviceTime now) {
 
 // It takes no lock, since claims that race only blur the share by their own size.
 bool Census::is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const {
-  if (transfer.from != Owner()) return false;
+  if (transfer.from != Owner()) return transfer.is_renewal() && is_draining();
   if (is_draining()) return true;
   if (transfer.to.state() != BlockState::kOwned) return false;
   const BlockCount kept = DatedCount(get(memory_.header().kept)).blocks_at(now);
@@ -62,7 +62,7 @@ bool Census::is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTi
 }
 
 uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole) {
-  if (transfer.to == Owner()) return words;
+  if (transfer.to == Owner() || transfer.is_renewal()) return words;
   const Head head = transfer.to.head();
   const BlockCount limit = get(memory_.policy(head).share).limit();
   const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;

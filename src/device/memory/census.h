@@ -16,7 +16,7 @@ class Census {
   void recount(DeviceTime now);
 
   // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
-  // its own. Every share of a draining device is 0.
+  // its own. A draining device refuses every claim and renewal.
   bool is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const;
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
@@ -25,7 +25,7 @@ class Census {
   uint32_t reserve(const OwnerChange& transfer, uint32_t words, bool whole = false);
   // For words that were reserved and then did not pass.
   void cancel(const OwnerChange& transfer, uint32_t words) {
-    if (transfer.to != Owner()) count_live(transfer.to, -int64_t{words});
+    if (transfer.to != Owner() && !transfer.is_renewal()) count_live(transfer.to, -int64_t{words});
   }
   // After a transfer. REQUIRES: the segment's lock.
   void complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words);

@@ -105,6 +105,32 @@ TEST_F(CrashTest, RunOfReleasesEitherKeepsTheDataOrBlanksIt) {
   EXPECT_EQ(outcomes, (Outcomes{"kept aa", std::string("freed \0\0", 8)}));
 }
 
+TEST_F(CrashTest, RunOfRenewalsBlanksAndRaisesEachGenerationOnce) {
+  ASSERT_EQ(claim(alice, 1), kOk);  // so that the generations differ, and one block has a kept page
+  const Outcomes outcomes =
+      kill_everywhere(alice, Op::kCas, bytes_of_all(passing(alice.holder(), 0, 3)), [&] {
+        const Client holder = after.connect(alice.identity());
+        std::string text;
+        for (uint32_t i = 0; i < 3; ++i) {
+          text += std::to_string(after.word(i).generation()) + holder.load(block(i), 1).text();
+        }
+        std::ranges::replace(text, '\0', '.');
+        return text;
+      });
+  EXPECT_EQ(outcomes, (Outcomes{"1a2.1a", "2.3.2."}));
+}
+
+TEST_F(CrashTest, StoreIntoAKeptPageShowsNothingFromBeforeTheRenewal) {
+  ASSERT_EQ(claim(alice, 0), kOk);
+  const std::pair<Range, std::array<char, 8>> store{{block(0) + 2, 8}, {'b'}};
+  const Outcomes outcomes = kill_everywhere(alice, Op::kStore, std::as_bytes(std::span(&store, 1)), [&] {
+    std::string text = after.connect(alice.identity()).load(block(0), 5).text();
+    std::ranges::replace(text, '\0', '.');
+    return text;
+  });
+  EXPECT_EQ(outcomes, (Outcomes{".....", "..b.."}));
+}
+
 TEST_F(CrashTest, FirstStoreNeverShowsTheLastOwnersBytesAndIsLoggedIfItLands) {
   ASSERT_EQ(release(alice, 0), kOk);
   ASSERT_EQ(claim(bob, 0), kOk);

@@ -31,7 +31,8 @@ Data::Data(const Memory& memory, const Area& area, Arena::Limits limits, uint64_
       unit_bits_(std::countr_zero(area.unit_bytes)),
       chunk_from_(chunk_from),
       arena_(memory, area.arena, limits) {
-  for (const Piece root : memory.written_part_of(area.roots)) {
+  for (Piece& root : memory.written_part_of(area.roots)) {
+    if (root.keeps_page()) root = Piece();
     if (root) arena_.keep(root);
     if (root.kind() != Kind::kIndex) continue;
     for (const Piece entry : entries_of(root)) {
@@ -48,9 +49,9 @@ std::span<Piece> Data::entries_of(Piece index) const {
 // The word of the piece that covers a byte, if any does.
 Piece* Data::find(Address address) const {
   Piece& root = root_at(address);
+  const Piece top = get(root);
   const uint64_t offset = offset_of(address);
-  if (root.kind() != Kind::kIndex)
-    return root && offset >= root.start() && offset < root.end() ? &root : nullptr;
+  if (top.kind() != Kind::kIndex) return top && offset >= top.start() && offset < top.end() ? &root : nullptr;
   const std::span entries = entries_of(root);
   Piece& chunk = entries[round_down(offset, kChunkBytes) / kPageBytes];
   Piece& covering = chunk.kind() == Kind::kChunk ? chunk : entries[offset / kPageBytes];
@@ -108,9 +109,11 @@ bool Data::make_room(Address address, uint64_t length) {
 // Covers the first byte of a range. Where no chunk can be had, single pages may still be free.
 bool Data::add_piece(Address address, uint64_t length) {
   const uint64_t offset = offset_of(address);
-  const bool wants_chunk =
-      std::min(length, kChunkBytes - offset % kChunkBytes) >= chunk_from_ && !has_pages_near(address);
-  Piece piece = wants_chunk ? take(Kind::kChunk, round_down(offset, kChunkBytes)) : Piece();
+  Piece piece = unkeep(root_at(address), round_down(offset, kPageBytes));
+  if (std::min(length, kChunkBytes - offset % kChunkBytes) >= chunk_from_ && !has_pages_near(address)) {
+    if (piece) arena_.give_back(piece);
+    piece = take(Kind::kChunk, round_down(offset, kChunkBytes));
+  }
   if (!piece) piece = take(Kind::kPage, round_down(offset, kPageBytes));
   if (!piece) return false;
   Piece* place = place_for(Address{raw(address) - (offset - piece.start())});
@@ -124,7 +127,7 @@ bool Data::add_piece(Address address, uint64_t length) {
 
 // Whether a chunk for this address would overlap a page.
 bool Data::has_pages_near(Address address) const {
-  const Piece root = root_at(address);
+  const Piece root = get(root_at(address));
   const uint64_t start = round_down(offset_of(address), kChunkBytes);
   if (root.kind() != Kind::kIndex) return root && round_down(root.start(), kChunkBytes) == start;
   const std::span near = entries_of(root).subspan(start / kPageBytes, kChunkPages);
@@ -148,7 +151,7 @@ Piece* Data::place_for(Address address) {
 // Memory that only waits to be collected is no reason to ask the system, or to refuse a store.
 Piece Data::take(Kind kind, uint64_t start) {
   if (kind == Kind::kChunk) collect();  // what was released last may still be in a cache
-  for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind)) {
+  for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind) || take_back_all()) {
     const Piece piece = arena_.take(kind, start);
     if (piece || !hopeful) return piece;
   }
@@ -160,7 +163,7 @@ void Data::drop_unwritten(Address address, uint64_t length) {
     retire(*piece);
     Piece& root = root_at(address + done);
     const auto is_empty = [](Piece entry) { return !entry; };
-    if (root.kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty)) retire(root);
+    if (get(root).kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty)) retire(root);
   });
 }
 
@@ -178,6 +181,35 @@ void Data::retire(Piece& root) {
   publish(root, Piece());
   const SpinGuard guard(retired_lock_);
   retired_.push_back(retired);
+}
+
+// The root's kept page, if it has one, as a piece for that offset in a block.
+Piece Data::unkeep(Piece& root, uint64_t start) {
+  Piece seen = get(root);
+  const bool won = seen.keeps_page() && std::atomic_ref(root).compare_exchange_strong(seen, Piece());
+  return won ? Piece(Kind::kPage, seen.page(), start) : Piece();
+}
+
+bool Data::take_back(Piece& root) {
+  const Piece page = unkeep(root, 0);
+  if (page) arena_.give_back(page);
+  return static_cast<bool>(page);
+}
+
+// It reads every root, but only once in a shortage, since no more pages are kept until that is over.
+bool Data::take_back_all() {
+  if (get(keeping_)) put(keeping_, false);
+  const MutexLock collecting(collecting_);
+  if (!std::atomic_ref(has_kept_).exchange(false)) return false;
+  for (Piece& root : area_.roots) take_back(root);
+  return true;
+}
+
+bool Data::tend(DeviceTime now) {
+  const Backing backing = arena_.backing();
+  if (backing.used > backing.budget / 16 * 15) take_back_all();
+  if (backing.used < backing.budget / 8 * 7 && !get(keeping_)) put(keeping_, true);
+  return collect() || arena_.balance(now);
 }
 
 // Returns whether it found anything.

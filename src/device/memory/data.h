@@ -4,6 +4,7 @@
 //  1. A byte that no piece covers, or that lies past its piece's valid prefix, reads as zero.
 //  2. A piece enters the map with nothing valid. Its prefix grows only after the bytes in it are written.
 //  3. A piece leaves the map before it is reused.
+//  4. A kept page is anybody's to take, by a CAS on its root, so it never stands in the way of a store.
 // Each of these steps is one atomic store, so a kill at any point shows nobody another owner's bytes.
 #pragma once
 
@@ -26,9 +27,25 @@ class Data {
   // A store takes a chunk where it has at least `chunk_from` bytes in one. REQUIRES: nothing else runs.
   Data(const Memory& memory, const Area& area, Arena::Limits limits = {}, uint64_t chunk_from = kChunkBytes);
 
-  // REQUIRES, for these four: nobody else accesses the blocks or changes their words.
+  // REQUIRES, for these five: nobody else accesses the blocks or changes their words.
   void blank(Address unit) {
-    if (Piece& root = root_at(unit); get(root)) retire(root);
+    Piece& root = root_at(unit);
+    if (get(root).keeps_page()) {
+      take_back(root);
+    } else if (get(root)) {
+      retire(root);
+    }
+  }
+  // For a renewal: a block of one page keeps it, so that its next store needs nothing that lanes share.
+  void blank_but_keep(Address unit) {
+    Piece& root = root_at(unit);
+    const Piece piece = get(root);
+    if (piece.kind() == Piece::Kind::kPage && get(keeping_)) {
+      put(root, piece.kept());
+      if (!get(has_kept_)) put(has_kept_, true);
+    } else if (piece) {
+      retire(root);
+    }
   }
   void read(Address address, std::span<std::byte> out) const;
   // If it fails, it keeps none of the memory that it got.
@@ -41,7 +58,7 @@ class Data {
   void prefetch(Address unit) const { __builtin_prefetch(&root_at(unit), 1); }
 
   // One step of background work. Returns whether there is more. One thread calls it.
-  bool tend(DeviceTime now) { return collect() || arena_.balance(now); }
+  bool tend(DeviceTime now);
   Backing backing() const { return arena_.backing(); }
 
  private:
@@ -64,10 +81,15 @@ class Data {
 
   void retire(Piece& root);
   bool collect();
+  static Piece unkeep(Piece& root, uint64_t start);
+  bool take_back(Piece& root);
+  bool take_back_all();
 
   const Area area_;
   const unsigned unit_bits_;
   const uint64_t chunk_from_;
+  bool keeping_ = true;  // not while memory is short
+  bool has_kept_ = false;
   Arena arena_;
   // A release only queues its root, so that it takes the same time whatever the block holds.
   alignas(kLineBytes) SpinLock retired_lock_;

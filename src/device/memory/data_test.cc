@@ -229,7 +229,7 @@ class RandomDataTest : public DataTest, public testing::WithParamInterface<std::
         EXPECT_TRUE(owner.load(block(first + index), kBlockBytes).text() ==
                     expected.substr(index * kBlockBytes, kBlockBytes))
             << step;
-        pass_to(index, Owner());
+        if (dice % 2 == 0) pass_to(index, Owner());  // or else it is renewed
         pass_to(index, owner.holder());
         std::fill_n(&expected[index * kBlockBytes], kBlockBytes, '\0');
       } else if (alone) {
@@ -286,6 +286,28 @@ TEST_F(BudgetTest, ReleasedMemoryIsUsableAtOnce) {
   ASSERT_EQ(alice.store(block(0), std::string(3 * 4096, 'a')), kOk);
   ASSERT_EQ(release(alice, 0), kOk);
   EXPECT_EQ(alice.store(block(1), std::string(3 * 4096, 'b')), kOk);
+}
+
+TEST_F(BudgetTest, KeptPagesCountButGiveWayToAStore) {
+  for (uint32_t i = 0; i < 2; ++i) ASSERT_EQ(alice.store(block(i), "a"), kOk);
+  ASSERT_EQ(claim(alice, 0, 2), kOk);
+  tend();
+  EXPECT_EQ(backing().used, 2 * kPageBytes);
+  EXPECT_EQ(alice.store(block(3), std::string(3 * 4096, 'b')), kOk);
+  EXPECT_EQ(alice.load(block(0), 1).text(), std::string(1, '\0'));
+}
+
+TEST_F(BudgetTest, KeptPageServesAStoreAtAnyOffsetAndGoesWithARelease) {
+  ASSERT_EQ(alice.store(block(0), "old"), kOk);
+  ASSERT_EQ(claim(alice, 0), kOk);
+  ASSERT_EQ(alice.store(block(0) + 5 * kPageBytes + 1, "n"), kOk);
+  EXPECT_EQ(alice.load(block(0) + 5 * kPageBytes, 3).text(), std::string("\0n\0", 3));
+  tend();
+  EXPECT_EQ(backing().used, kPageBytes);
+  ASSERT_EQ(claim(alice, 0), kOk);
+  ASSERT_EQ(release(alice, 0), kOk);
+  tend();
+  EXPECT_EQ(backing().used, 0);
 }
 
 TEST_F(BudgetTest, RestartRemembersWhatIsResident) {

@@ -59,13 +59,13 @@ struct Device::Parts {
 };
 
 void Device::Parts::recover(DeviceTime now) {
-  staging.recover([this](const log::Record& record) {
+  staging.recover([this](Lane lane, const log::Record& record) {
     if (record.result != Status::kOk) return true;
     if (record.op == Op::kExpire) return true;  // it follows its CAS
     if (log::is_event(record)) return mailbox.is_committed(record);
     // Any other record that is not settled at once comes before an effect that has not begun.
     if (!log::is_table_cas(record, memory.layout())) return false;
-    table.redo(record);
+    table.redo(lane, record);
     return true;
   });
   census.recount(now);

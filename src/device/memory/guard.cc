@@ -58,7 +58,7 @@ bool may_transfer(const Caller& caller, const OwnerChange& transfer) {
   if (transfer.from.state() == BlockState::kOffered) {
     return caller.is_named_by(transfer.from) && caller.is_slot(transfer.to);
   }
-  return caller.is_slot(transfer.from) && is_offer_to_live(transfer);
+  return caller.is_slot(transfer.from) && (transfer.is_renewal() || is_offer_to_live(transfer));
 }
 
 bool may_access(const Caller& caller, Word word, Word expect) {

@@ -38,6 +38,8 @@ struct OwnerChange {
   Standing from_incarnation = Standing::kVacant;
   Standing from_slot = Standing::kVacant;
   Standing to_incarnation = Standing::kVacant;
+
+  bool is_renewal() const { return from == to; }
 };
 
 bool may_transfer(const Caller& caller, const OwnerChange& transfer);

@@ -53,7 +53,10 @@ bool seal(const Fd& file, uint64_t end) {
   return allocated_bytes(file) != before;
 }
 
-bool is_known(const Format& format) { return format == Format{} || format == Format{.version = 1}; }
+bool is_known(const Format& format) {
+  return format.version >= 1 && format.version <= kMemoryVersion &&
+         format == Format{.version = format.version};
+}
 
 // Whether the file holds a device that may carry on. Throws if it holds something that must not be wiped.
 bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& plan) {
@@ -62,11 +65,11 @@ bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& pl
   if (size == 0) return false;
   // hugetlbfs has no write(2), so a new file gets its size before it gets its magic.
   const bool only_sized = found.format.magic == decltype(Format::magic){} &&
-                          lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(plan.roots.end());
+                          lseek(file.get(), 0, SEEK_END) == static_cast<off_t>(plan.file_bytes());
   if (only_sized) return false;
   if (size != sizeof found || !is_known(found.format)) {
     throw std::runtime_error(
-        fmt::format("{} is not device memory in layout 1 or {}; run the version that made it, or remove it "
+        fmt::format("{} is not device memory in layout 1 to {}; run the version that made it, or remove it "
                     "to start empty",
                     options.memory.string(), kMemoryVersion));
   }
@@ -78,9 +81,8 @@ bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& pl
                     options.memory.string(), found.info.blocks, found.info.first_block, options.blocks,
                     options.first_block));
   }
-  const uint64_t end =
-      found.format.version == 1 ? plan.block_arena.offset + options.blocks * kBlockBytes : plan.roots.end();
-  return found.birth == birth_of(file) && found.floor >= options.logged_through && !seal(file, end);
+  return found.birth == birth_of(file) && found.floor >= options.logged_through &&
+         !seal(file, plan.file_bytes(found.format.version));
 }
 
 }  // namespace
@@ -108,7 +110,8 @@ Layout checked_layout(const DeviceOptions& options) {
 }
 
 FilePlan::FilePlan(const Layout& layout)
-    : ring_records(std::clamp<uint64_t>(std::bit_floor(layout.blocks / 4), 2 * kMaxBatch, 1 << 16)),
+    : blocks(layout.blocks),
+      ring_records(std::clamp<uint64_t>(std::bit_floor(layout.blocks / 4), 2 * kMaxBatch, 1 << 16)),
       ring_bytes(kPageBytes + ring_records * sizeof(log::Record)),
       old_contents(notes + kMaxHeads * sizeof(HeadNotes)),
       control(round_up(old_contents + layout.blocks, kPageBytes)),
@@ -118,7 +121,13 @@ FilePlan::FilePlan(const Layout& layout)
       block_arena{old_bodies.end(), arena_bytes_for(layout.blocks * kBlockBytes)},
       body_arena{block_arena.end(), arena_bytes_for(old_bodies.bytes)},
       roots{body_arena.end(),
-            round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)} {}
+            round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)},
+      tokens{roots.end(), kMaxHeads * sizeof(HeadTokens)},
+      annex{tokens.end(), 32 << 20} {}
+
+uint64_t FilePlan::file_bytes(uint32_t version) const {
+  return version == 1 ? block_arena.offset + blocks * kBlockBytes : version == 2 ? roots.end() : annex.end();
+}
 
 Memory::Memory(const DeviceOptions& options)
     : layout_(checked_layout(options)),
@@ -136,14 +145,16 @@ Memory::Memory(const DeviceOptions& options)
                     .birth = birth_of(file_),
                     .floor = options.logged_through};
   }
-  prepare(options);
-  if (superblock().format.version == 1) {
-    // Until the version changes, a server of layout 1 can still use the file.
+  if (superblock().format.version != kMemoryVersion) {
+    // Until the version changes, a server of the older layout can still use the file.
     extend();
-    put(superblock().upgrade_next, 1);
+    need(allocate_heads(0, superblock().heads_backed));
+    if (superblock().format.version == 1) put(superblock().upgrade_next, 1);
     put(superblock().format.version, kMemoryVersion);
   }
-  roots_ = map(plan_.roots);
+  prepare(options);
+  tail_ = map({plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset});
+  table_ = &at(layout_.table, 0);
   superblock().clock_origin = options.clock_origin;
   if (is_new_) put(superblock().info.id, options.id_if_new);
 }
@@ -156,9 +167,9 @@ void Memory::need(bool allocated) const {
 
 // Gives the file its size, its seal, and memory for the superblock and the roots.
 void Memory::extend() {
-  checked(ftruncate(file_.get(), static_cast<off_t>(plan_.roots.end())), "cannot size memory");
+  checked(ftruncate(file_.get(), static_cast<off_t>(plan_.file_bytes())), "cannot size memory");
   need(allocate_file(0, plan_.old_contents) && allocate_file(plan_.roots.offset, roots().size_bytes()));
-  seal(file_, plan_.roots.end());
+  seal(file_, plan_.file_bytes());
 }
 
 void Memory::prepare(const DeviceOptions& options) {
@@ -184,6 +195,7 @@ std::array<Memory::HeadArray, 4> Memory::head_arrays() const {
 Memory::Stretch Memory::stretch_at(Address address) const {
   const uint64_t backed = get(superblock().heads_backed);
   for (const HeadArray& array : head_arrays()) {
+    if (address < array.start) return {array.start, true};
     if (address < array.at(backed)) return {array.at(backed), true};
     if (address < array.at(kMaxHeads)) return {array.at(kMaxHeads), false};
   }
@@ -195,13 +207,19 @@ bool Memory::back(Head head) {
   if (raw(head) < get(backed)) return true;
   const std::lock_guard lock(backing_);
   if (raw(head) < backed) return true;
-  for (const HeadArray& array : head_arrays()) {
-    if (!allocate_file(control_offset(array.at(backed)), (raw(head) + 1 - backed) * array.stride)) {
-      return false;
-    }
-  }
+  if (!allocate_heads(backed, raw(head) + 1)) return false;
   put(backed, raw(head) + 1);
   return true;
+}
+
+bool Memory::allocate_heads(uint64_t first, uint64_t end) const {
+  const auto allocate = [&](uint64_t offset, uint64_t stride) {
+    return first == end || allocate_file(offset + first * stride, (end - first) * stride);
+  };
+  return allocate(plan_.tokens.offset, sizeof(HeadTokens)) &&
+         std::ranges::all_of(head_arrays(), [&](const HeadArray& array) {
+           return allocate(control_offset(array.start), array.stride);
+         });
 }
 
 // REQUIRES: the range lies in one region.

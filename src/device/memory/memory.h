@@ -5,6 +5,7 @@
 // allocated before it is touched.
 #pragma once
 
+#include <bitset>
 #include <mutex>
 
 #include "device/memory/call.h"
@@ -12,7 +13,7 @@
 
 namespace tenure::device {
 
-inline constexpr uint32_t kMemoryVersion = 2;
+inline constexpr uint32_t kMemoryVersion = 3;
 inline constexpr uint64_t kHugePageBytes = 2 << 20;
 
 // What ties memory to one file and one boot. A copy has another.
@@ -51,16 +52,22 @@ struct HeadNotes {
   Lane lane{};                  // whose ring has room for its record
 };
 
+// What a head's agent and workers must show to carry on. No host can load it.
+struct alignas(kPageBytes) HeadTokens {};
+
 // Counts of a lane's records since the memory was made. The records follow on the next page.
 struct StagingRing {
+  using Parities = std::bitset<kSegmentBlocks>;
+
   uint64_t written;
   uint64_t settled;  // whose effect is complete: `written`, or one less
   DeviceTime last_stamp;
   uint64_t rejections;
   alignas(kLineBytes) uint64_t drained;
+  alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40);
+static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);
@@ -76,7 +83,9 @@ struct FilePlan {
   static constexpr uint64_t kWindowBytes = 256 << 20;  // an arena is a whole number of these
 
   explicit FilePlan(const Layout& layout);
+  uint64_t file_bytes(uint32_t version = kMemoryVersion) const;
 
+  BlockCount blocks;
   uint64_t ring_records;  // a power of two
   uint64_t ring_bytes;
   uint64_t notes = kPageBytes;
@@ -86,7 +95,9 @@ struct FilePlan {
   FileRange old_bodies;  // the first mapping ends before these
   FileRange block_arena;
   FileRange body_arena;
-  FileRange roots;  // the file ends here
+  FileRange roots;  // the second mapping begins here
+  FileRange tokens;
+  FileRange annex;  // the address space from Layout::annex
 };
 
 class Memory {
@@ -100,6 +111,8 @@ class Memory {
 
   Superblock& superblock() const { return *map_.as<Superblock>(); }
   HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
+  // REQUIRES: a backed head.
+  HeadTokens& tokens(Head head) const { return in_tail<HeadTokens>(plan_.tokens.offset)[raw(head)]; }
   StagingRing& ring(Lane lane) const { return *map_.as<StagingRing>(ring_offset(lane)); }
   log::Record& record(Lane lane, uint64_t number) const {
     return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
@@ -108,7 +121,8 @@ class Memory {
   // REQUIRES: backed metadata.
   template <typename T>
   T& at(Address address) const {
-    return *map_.as<T>(control_offset(address));
+    const uint64_t offset = control_offset(address);
+    return address < layout_.annex() ? *map_.as<T>(offset) : *in_tail<T>(offset);
   }
   template <typename Record>
   Record& at(const Region<Record>& region, uint64_t index) const {
@@ -118,7 +132,7 @@ class Memory {
   HeadRecord& head(Head head) const { return at(layout_.heads, raw(head)); }
   PolicyRecord& policy(Head head) const { return at(layout_.policy, raw(head)); }
   SlotRecord& slot(Head head, Slot slot) const { return at(layout_.slots, Layout::slot_index(head, slot)); }
-  Word& word(Block block) const { return at(layout_.table, raw(block)); }
+  Word& word(Block block) const { return table_[raw(block)]; }
 
   // A stretch of metadata that is all backed, or all zeros that must not be touched.
   struct Stretch {
@@ -131,7 +145,7 @@ class Memory {
   [[nodiscard]] bool back(Address address, uint64_t length);
 
   // A word for each data block, and then for each offer's body.
-  std::span<Piece> roots() const { return {roots_.as<Piece>(), layout_.blocks + layout_.offer_bodies.count}; }
+  std::span<Piece> roots() const { return {tail_.as<Piece>(), layout_.blocks + layout_.offer_bodies.count}; }
   // Without the roots at the end that cannot have been set, since touching those would take time.
   std::span<Piece> written_part_of(std::span<Piece> roots) const;
 
@@ -155,10 +169,16 @@ class Memory {
 
   uint64_t ring_offset(Lane lane) const { return plan_.rings + raw(lane) * plan_.ring_bytes; }
   uint64_t control_offset(Address address) const {
-    return plan_.control + (raw(address) - raw(layout_.header.start));
+    return address < layout_.annex() ? plan_.control + (raw(address) - raw(layout_.header.start))
+                                     : plan_.annex.offset + (raw(address) - raw(layout_.annex()));
+  }
+  template <typename T>
+  T* in_tail(uint64_t offset) const {
+    return tail_.as<T>(offset - plan_.roots.offset);
   }
   std::array<HeadArray, 4> head_arrays() const;
   bool allocate_file(uint64_t offset, uint64_t length) const;
+  bool allocate_heads(uint64_t first, uint64_t end) const;
   void need(bool allocated) const;
   void extend();
   void prepare(const DeviceOptions& options);
@@ -169,7 +189,8 @@ class Memory {
   Fd file_;
   bool is_new_ = false;
   Mapping map_;
-  Mapping roots_;
+  Mapping tail_;
+  Word* table_ = nullptr;
   std::mutex backing_;
 };
 

@@ -26,6 +26,14 @@ class Piece {
   constexpr Piece(Kind kind, ArenaPage page, uint64_t start = 0)
       : bits_(raw(page) << 24 | start / kPageBytes << 2 | raw(kind)) {}
 
+  // A root that covers nothing, but holds this page for the block's next store. REQUIRES: a page.
+  constexpr Piece kept() const {
+    Piece root(Kind::kNone, page());
+    root.bits_ |= kKeeps;
+    return root;
+  }
+  constexpr bool keeps_page() const { return (bits_ & (kKeeps | 3)) == kKeeps; }
+
   constexpr Kind kind() const { return static_cast<Kind>(bits_ & 3); }
   constexpr explicit operator bool() const { return kind() != Kind::kNone; }
   constexpr ArenaPage page() const { return ArenaPage{bits_ >> 24}; }
@@ -43,6 +51,7 @@ class Piece {
   }
 
  private:
+  static constexpr uint64_t kKeeps = 4;
   static constexpr uint64_t kValidBits = uint64_t{0x1fff} << 11;
   uint64_t bits_ = 0;
 };

@@ -10,11 +10,11 @@ Staging::Staging(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) 
   raise_floor(newest_stamp());  // the segments' stamps died with the last server
 }
 
-void Staging::recover(const std::function<bool(const log::Record&)>& finish) {
+void Staging::recover(const std::function<bool(Lane, const log::Record&)>& finish) {
   for (const Lane lane : rings_) {
     StagingRing& ring = memory_.ring(lane);
     if (ring.written == ring.settled) continue;
-    if (finish(memory_.record(lane, ring.settled))) {
+    if (finish(lane, memory_.record(lane, ring.settled))) {
       settle(lane);
     } else {
       put(ring.written, ring.settled);

@@ -19,7 +19,7 @@ class Staging {
 
   // After a kill: keeps each record that was not settled if `finish` could complete its effect, else voids
   // it.
-  void recover(const std::function<bool(const log::Record&)>& finish);
+  void recover(const std::function<bool(Lane, const log::Record&)>& finish);
 
   // Waits until the lane can stage so many records. REQUIRES: not in a section.
   void await_room(Lane lane, uint64_t records) const {

@@ -185,7 +185,8 @@ uint32_t Table::swap_chained(const Call& call, ByteView batch, uint32_t first, A
     }
     if (run.status != Status::kOk) {
       run.words = 1;
-      if (index > first) census_.cancel({.to = Word(leader.desired).owner()}, end - index);
+      if (index > first)
+        census_.cancel({Word(leader.expect).owner(), Word(leader.desired).owner()}, end - index);
       end = index;
     }
     carry_out(call, run, index, misses);
@@ -201,8 +202,12 @@ void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& 
   log::Record record = call.record(Op::kCas, run.status, raw(table.at(raw(run.first))), run.words);
   record.before = run.transfer.from;
   record.after = run.transfer.to;
+  const bool renews = run.status == Status::kOk && run.transfer.is_renewal();
+  if (renews) note_parities(call.lane, run);
   segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
-  if (run.status == Status::kOk) {
+  if (renews) {
+    for (uint32_t i = 0; i < run.words; ++i) renew(run.first + i);
+  } else if (run.status == Status::kOk) {
     apply(run.first, run.words, run.transfer.from, run.transfer.to);
     census_.complete(call, run.transfer, segment_of(run.first), run.words);
     if (run.transfer.from == Owner() || run.transfer.to == Owner()) {
@@ -290,10 +295,25 @@ void Table::apply(Block first, uint32_t words, Owner from, Owner to) {
   }
 }
 
+// A renewal leaves the owner as it was, so after a kill only the generation tells whether it was done.
+void Table::note_parities(Lane lane, const Run& run) {
+  StagingRing::Parities& parities = memory_.ring(lane).parities;
+  for (uint32_t i = 0; i < run.words; ++i) parities[i] = memory_.word(run.first + i).generation() % 2 != 0;
+}
+
+void Table::renew(Block block) {
+  data_.blank_but_keep(address_of(block));
+  Word& word = memory_.word(block);
+  put(word, word.passed_to(word.owner()));
+}
+
 // The killed lane still held the segment's lock, so nobody has touched these words since.
-void Table::redo(const log::Record& record) {
+void Table::redo(Lane lane, const log::Record& record) {
   const auto first = static_cast<Block>(memory_.layout().table.index_of(Address{record.address}));
-  apply(first, record.length, record.before, record.after);
+  if (record.before != record.after) return apply(first, record.length, record.before, record.after);
+  for (uint32_t i = 0; i < record.length; ++i) {
+    if ((memory_.word(first + i).generation() % 2 != 0) == memory_.ring(lane).parities[i]) renew(first + i);
+  }
 }
 
 }  // namespace tenure::device

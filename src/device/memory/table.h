@@ -31,7 +31,7 @@ class Table {
   Status store(const Call& call, const Range& range, ByteView bytes);
 
   // Completes the run of CASes that a killed server had logged. REQUIRES: nothing else runs.
-  void redo(const log::Record& record);
+  void redo(Lane lane, const log::Record& record);
 
  private:
   struct alignas(2 * kLineBytes) SegmentState {
@@ -59,6 +59,8 @@ class Table {
   OwnerChange transfer_of(Owner from, Owner to) const;
   bool is_pinned(Block first, uint32_t blocks) const;
   void apply(Block first, uint32_t words, Owner from, Owner to);
+  void note_parities(Lane lane, const Run& run);
+  void renew(Block block);
   SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }
 
   Memory& memory_;

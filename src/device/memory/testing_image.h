@@ -54,7 +54,7 @@ struct Image {
 inline Image sample_image(int layout) {
   const FilePlan plan(Layout(4));
   Image image;
-  image.size = layout == 1 ? plan.block_arena.offset + 4 * kBlockBytes : plan.roots.end();
+  image.size = plan.file_bytes(layout);
   std::ifstream sample(fmt::format(TENURE_FORMATS "/memory-{}.hex", layout));
   for (std::string line; std::getline(sample, line);) {
     std::istringstream fields(line.substr(0, line.find('#')));

@@ -1,4 +1,5 @@
-// Brings the contents of a device in layout 1, where a block's address fixed its memory, into layout 2.
+// Brings the contents of a device in layout 1, where a block's address fixed its memory, into the present
+// one.
 #pragma once
 
 #include "device/memory/memory.h"

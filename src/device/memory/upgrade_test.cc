@@ -63,6 +63,17 @@ TEST_F(UpgradeTest, KeepsEveryByteAndLeavesWholeChunksWhereTheyAre) {
   EXPECT_GE(std::next(first_data)->first, plan.block_arena.offset + 4 * kBlockBytes);
 }
 
+// All that comes before the change of version is that the file grows.
+TEST_F(UpgradeTest, Layout2SurvivesAKillAfterItsFileHasGrown) {
+  sample_image(2).pass_off_as(options.memory);
+  std::filesystem::resize_file(options.memory, plan.file_bytes());
+  for (int start = 0; start < 2; ++start) {
+    open();
+    EXPECT_EQ(device->info().id, DeviceId{0x1d});
+  }
+  EXPECT_EQ(read_as<Format>(Image(options.memory).pieces.at(0)).version, 3);
+}
+
 // The upgrade is stepped an instruction at a time. Whenever the superblock, a root or the file's allocation
 // has changed, a copy is upgraded the rest of the way.
 TEST_F(UpgradeTest, SurvivesAKillAtEveryStep) {
@@ -84,7 +95,7 @@ TEST_F(UpgradeTest, SurvivesAKillAtEveryStep) {
     fstat(file.get(), &status);
     words[30] = status.st_size;
     words[31] = status.st_blocks;
-    checked(pread(file.get(), words.data(), sizeof(Superblock), 0), "cannot read");
+    checked(pread(file.get(), words.data(), 20 * sizeof(uint64_t), 0), "cannot read");
     checked(pread(file.get(), &words[20], 8 * sizeof(Piece), plan.roots.offset), "cannot read");
     return words;
   };

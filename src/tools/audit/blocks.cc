@@ -80,7 +80,9 @@ void Checker::Replay::check_transition(const Record& record) {
   if (!is_well_formed(from) || !is_well_formed(to) || (from.state() == to.state() && to.state() != kOwned)) {
     return fail_change(Rule::kTransition, record, "no such change exists");
   }
-  if (to.state() == kOwned) {
+  if (to == from) {
+    require(is_caller(to), Rule::kHolderKeeps, "only its holder may renew it");
+  } else if (to.state() == kOwned) {
     require(from.state() != kOwned, Rule::kOneOwner, "it was never free in between");
     require(from.state() != kOffered || is_callers_offer(), Rule::kOneOwner, "the offer is not the caller's");
     require(is_caller(to), Rule::kTransition, "a slot may claim only for itself");

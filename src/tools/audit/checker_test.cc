@@ -127,6 +127,15 @@ TEST_F(Rules, TakingAnOwnedBlockOrAnothersOfferFails) {
   EXPECT_THAT(broken(), ElementsAre(kOneOwner, kOneOwner));
 }
 
+TEST_F(Rules, OnlyItsHolderRenewsABlock) {
+  cas(kAnn, 10, held_by(kAnn), held_by(kAnn), 4);
+  store(kAnn, 10);
+  EXPECT_THAT(broken(), IsEmpty());
+  cas(kAnnsNeighbour, 10, held_by(kAnn), held_by(kAnn));
+  cas(kBob, 11, held_by(kBob), held_by(kBob));
+  EXPECT_THAT(broken(), ElementsAre(kHolderKeeps, kOneOwner));
+}
+
 TEST_F(Rules, WhatACasSawMustBeWhatTheReplayHas) {
   cas(getting(Status::kMismatch, kBob), 10, held_by(kAnn), held_by(kBob), 4);
   EXPECT_THAT(broken(), IsEmpty());

@@ -44,6 +44,7 @@ struct Present {
 };
 
 std::string how_it_ended(const log::Record& change) {
+  if (change.after == change.before) return "renewed";
   if (change.after.state() == BlockState::kOwned) return "accepted";
   if (change.after.state() == BlockState::kOffered) return "handed over";
   const bool by_holder = change.role == Role::kWorker &&
