@@ -118,7 +118,7 @@ TEST_F(MemoryTest, TruncatedMemoryIsANewEmptyDevice) {
 
 TEST_F(MemoryTest, UnknownLayoutIsRefusedUntouched) {
   patch(offsetof(Format, version), bytes_of(kMemoryVersion + 1));
-  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1 or 2"));
+  EXPECT_THAT(refusal(), HasSubstr("is not device memory in layout 1 to 3"));
 }
 
 TEST_F(MemoryTest, SomeOtherFileIsRefusedUntouched) {
@@ -171,7 +171,7 @@ TEST(Memory, SmallestAndRackSizedDevicesWorkToTheirLastByte) {
 }
 
 class Sample : public testing::TestWithParam<int> {};
-INSTANTIATE_TEST_SUITE_P(Layout, Sample, testing::Values(1, 2));
+INSTANTIATE_TEST_SUITE_P(Layout, Sample, testing::Values(1, 2, 3));
 
 TEST_P(Sample, Opens) {
   Rig rig({.blocks = 4});
@@ -189,7 +189,7 @@ TEST_P(Sample, Opens) {
                                      .slot = Slot{2}});
   EXPECT_EQ(holder.load(block(1), 8).text(), "sample\n\n");
   EXPECT_EQ(holder.read<uint64_t>(block(1) + 64), 0);
-  if (GetParam() == 2) {
+  if (GetParam() >= 2) {
     EXPECT_EQ(holder.load(block(1) + kChunkBytes, 5).text(), "chunk");
   }
   EXPECT_EQ(holder.read<uint64_t>(block(2)), 0);
@@ -201,6 +201,8 @@ TEST_P(Sample, Opens) {
   const log::Record run = rig.drain().front();
   EXPECT_EQ(run, (log::Record{kStart, Incarnation{1}, raw(rig.layout.table.at(1)), 2, Owner(),
                               holder.holder(), 1, Head{1}, Role::kWorker, Slot{2}, Op::kCas}));
+  rig.open();
+  EXPECT_EQ(rig.device->info().id, DeviceId{0x1d});
 #endif
 }
 

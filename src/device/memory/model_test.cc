@@ -44,12 +44,13 @@ class Model {
     const bool holder = block.state == kOwned && block.by == who;
     const bool offeree = block.state == kOffered && same_head(who, block.by);
     bool allowed = false;
-    if (state == kOwned) allowed = to_self && (block.state == kFree || offeree);
+    if (state == kOwned) allowed = to_self && (block.state == kFree || offeree || holder);
     if (state == kOffered) allowed = head_is_live(to) && (holder || (block.state == kFree && manager));
     if (state == kFree && block.state == kOwned) allowed = holder || !is_live(block.by);
     if (state == kFree && block.state == kOffered) allowed = offeree || manager || !head_is_live(block.by);
     if (!allowed) return kDenied;
-    block = {state, to, block.state == kFree ? '\0' : block.byte};
+    const bool blanked = block.state == kFree || (holder && state == kOwned);
+    block = {state, to, blanked ? '\0' : block.byte};
     return kOk;
   }
 

@@ -38,7 +38,8 @@ TEST_F(TableTest, OwnedBlockCannotBeTakenOrFreedByOthers) {
     EXPECT_EQ(pass(other, bob.offeree(), 5), kDenied);
   }
   EXPECT_EQ(pass(alice, sibling.holder(), 5), kDenied);
-  EXPECT_EQ(claim(alice, 5), kDenied);
+  for (const Client& other : {sibling, bob, agent, manager})
+    EXPECT_EQ(pass(other, alice.holder(), 5), kDenied);
   EXPECT_EQ(word(5), Word(alice.holder(), 1));
 }
 
