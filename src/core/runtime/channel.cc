@@ -10,6 +10,13 @@ constexpr Duration kTick = 50ms;
 constexpr Duration kLongestBackoff = 100ms;
 // A failure before an idle spell says nothing about the device now.
 constexpr Duration kFailureMemory = 1s;
+// Of unanswered loads and stores. A socket's buffers hold less, so more would gain nothing.
+constexpr size_t kRoom = 8 << 20;
+constexpr size_t kLeastRoomUsed = kRoom / kMaxBatch;
+// A link copies what it cannot send at once into fresh memory, and every other call waits meanwhile. Small
+// stores are copied anyway.
+constexpr size_t kLargeStore = 16 << 10;
+constexpr size_t kMostBacklog = 256 << 10;
 
 Channel::Handler resolving(const Future<Reply>& future) {
   return [set = future.setter()](const ReplyView& reply) {
@@ -27,6 +34,39 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
   send_open_cases();
   waiting_.push_back({std::move(handler)});
   transmit(op, first, second);
+}
+
+void Channel::send_data(Op op, const Range& range, ByteView bytes, Handler handler) {
+  send(op, bytes_of(range), bytes, std::move(handler));
+  waiting_.back().room = std::max<uint32_t>(range.length, kLeastRoomUsed);
+  room_used_ += waiting_.back().room;
+}
+
+// While no link is open, one request is enough to dial, and to learn why that fails.
+bool Channel::has_room(size_t store_bytes) const {
+  if (waiting_.empty()) return true;
+  return state_ == State::kOpen && room_used_ < kRoom &&
+         (store_bytes < kLargeStore || link_->backlog() < kMostBacklog);
+}
+
+void Channel::join_line(Sender& sender, size_t store_bytes) {
+  sender.place_ = line_.insert(closing_.value_or(line_.end()), &sender);
+  sender.store_bytes_ = store_bytes;
+  sender.in_line_ = true;
+}
+
+void Channel::leave_line(Sender& sender) {
+  if (!std::exchange(sender.in_line_, false)) return;
+  if (closing_ == sender.place_) ++*closing_;
+  line_.erase(sender.place_);
+}
+
+void Channel::serve_line() {
+  while (!line_.empty() && has_room(line_.front()->store_bytes_)) {
+    Sender& first = *line_.front();
+    leave_line(first);
+    first.take_turn();
+  }
 }
 
 void Channel::send_cases(std::span<const Cas> cases, Handler handler) {
@@ -131,6 +171,7 @@ void Channel::on_open(const DeviceInfo& device) {
   ++links_opened_;
   if (on_silence_) overdue_.hear();
   for (const auto& [op, payload] : std::exchange(unsent_, {})) link_->send(op, payload, {});
+  serve_line();
 }
 
 void Channel::on_reply(const ReplyView& reply) {
@@ -146,13 +187,15 @@ void Channel::on_reply(const ReplyView& reply) {
   quiet_ = {};
   device_time_ = reply.now;
   if (on_silence_) overdue_.hear();
-  if (waiting_.front().cases > 0) return share_out(reply);
-  next_awaited().handler(reply);
+  waiting_.front().cases > 0 ? share_out(reply) : next_awaited().handler(reply);
+  serve_line();
 }
 
 Channel::Awaited Channel::next_awaited() {
   Awaited next = std::move(waiting_.front());
   waiting_.pop_front();
+  room_used_ -= next.room;
+  if (next.room > 0) data_moved_at_ = runtime_.now();
   if (waiting_.empty()) overdue_.stop();
   return next;
 }
@@ -196,9 +239,13 @@ void Channel::on_close(Status status, FenceCause cause) {
   misses_.clear();
   cases_outcome_ = {};
   abandoned_ = requests_sent_ - replies_;
+  room_used_ = 0;
+  closing_ = line_.begin();
   for (const Awaited& part : std::exchange(waiting_, {})) {
     if (part.handler) part.handler({status, cause, device_time_});
   }
+  closing_.reset();
+  serve_line();
   if (waiting_.empty()) overdue_.stop();
 }
 

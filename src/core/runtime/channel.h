@@ -3,9 +3,13 @@
 //
 // It never repeats a request. Each gets exactly one answer, in order; kBroken means that the outcome is
 // unknown.
+//
+// A request cannot be taken back, so senders whose number or size a program chooses wait in line for room.
+// Those that give up there leave nothing behind, however long the device is away.
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "core/runtime/overdue.h"
 #include "core/runtime/task.h"
@@ -25,6 +29,23 @@ class Channel : private Link::Observer, private Runtime::Alarm {
  public:
   using Handler = std::function<void(const ReplyView&)>;
 
+  // A place in the line for room. REQUIRES: it is not in line when it or the channel is destroyed.
+  class Sender {
+   public:
+    virtual ~Sender() = default;
+    bool in_line() const { return in_line_; }
+
+   private:
+    friend class Channel;
+    using Line = std::list<Sender*, Recycling<Sender*>>;
+    // It has left the line, and may send one request. This may destroy it.
+    virtual void take_turn() = 0;
+
+    Line::iterator place_;
+    size_t store_bytes_ = 0;
+    bool in_line_ = false;
+  };
+
   // `patience`: how long a request may wait with no byte moving before the link is taken for dead.
   Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience = 1s);
   Channel(const Channel&) = delete;
@@ -34,9 +55,17 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   // Destroying the channel drops the handlers that are still waiting, and their futures never resolve.
   void send(Op op, ByteView first, ByteView second, Handler handler);
 
-  // The same for any number of CASes. They share a request with the CASes sent just before and after them,
-  // and take several requests if they are many. The handler hears of their own misses alone. If the device
-  // rejects a request, that is the status, and each CAS in it is a miss too.
+  // The same for a load or a store of data, which uses up room until it is answered.
+  void send_data(Op op, const Range& range, ByteView bytes, Handler handler);
+  // Whether a sender that is not in line may send now. `store_bytes` is 0 for a load.
+  bool may_send(size_t store_bytes) const { return line_.empty() && !closing_ && has_room(store_bytes); }
+  // REQUIRES: !may_send(), and it is not in line. One whose link has just closed goes ahead of the others.
+  void join_line(Sender& sender, size_t store_bytes);
+  void leave_line(Sender& sender);
+
+  // The same as `send` for any number of CASes. They share a request with the CASes sent just before and
+  // after them, and take several requests if they are many. The handler hears of their own misses alone. If
+  // the device rejects a request, that is the status, and each CAS in it is a miss too.
   void send_cases(std::span<const Cas> cases, Handler handler);
   // `callback` runs once, just before the next request is queued, so that what it sends travels ahead of
   // that.
@@ -67,9 +96,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   const DeviceInfo& device() const { return device_; }  // of the latest link that opened
   uint64_t links_opened() const { return links_opened_; }
   uint64_t requests_sent() const { return requests_sent_; }
-  DeviceTime device_time() const { return device_time_; }  // in the latest reply
-  // Whether the link is open, and has passed on all but fewer than `bytes`.
-  bool keeps_up(size_t bytes) const { return state_ == State::kOpen && link_->backlog() < bytes; }
+  DeviceTime device_time() const { return device_time_; }   // in the latest reply
+  Instant data_moved_at() const { return data_moved_at_; }  // when send_data was last answered
   // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
   // link says little: the next may open at once.
   bool seems_down(Duration limit = OverdueDetector::kMostWait) const {
@@ -90,8 +118,11 @@ class Channel : private Link::Observer, private Runtime::Alarm {
     uint32_t first = 0;   // among the sender's CASes
     uint16_t cases = 0;   // none if the request is not from send_cases
     bool shares = false;  // the request goes on with the next sender's CASes
+    uint32_t room = 0;    // that it uses up
   };
 
+  bool has_room(size_t store_bytes) const;
+  void serve_line();
   void begin_request();
   void transmit(Op op, ByteView first, ByteView second);
   void send_open_cases();
@@ -117,6 +148,10 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
   std::unique_ptr<Link> link_;
   std::deque<Awaited, Recycling<Awaited>> waiting_;
+  Sender::Line line_;
+  std::optional<Sender::Line::iterator> closing_;  // in on_close: the first of those that were in line before
+  size_t room_used_ = 0;
+  Instant data_moved_at_;
   std::vector<Cas> open_cases_;                    // a request that more CASes may still join
   std::vector<Miss> misses_;                       // so far, of the sender at the front
   std::pair<Status, FenceCause> cases_outcome_{};  // likewise

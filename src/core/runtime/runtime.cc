@@ -1,12 +1,6 @@
 #include "core/runtime/runtime.h"
 
 namespace tenure {
-namespace {
-
-// A queue that an outage made long is given back once it has drained.
-constexpr size_t kRoomKept = 1024;
-
-}  // namespace
 
 class Runtime::CallbackAlarm final : public Alarm, public Recycled {
  public:
@@ -37,7 +31,6 @@ void Runtime::remove(Alarm& alarm) {
   const Queued last = queue_.back();
   queue_.pop_back();
   if (last.alarm != &alarm) place(last, alarm.index_);
-  if (queue_.capacity() > kRoomKept && queue_.size() < queue_.capacity() / 8) queue_.shrink_to_fit();
 }
 
 // Moves the gap up or down the heap until `entry` belongs in it.

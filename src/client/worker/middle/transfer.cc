@@ -8,14 +8,17 @@ namespace {
 // Pieces that fit a core's cache and fill one of the device's chunks, and enough of them under way to keep
 // the link busy.
 constexpr uint64_t kPieceBytes = 256 << 10;
-constexpr unsigned kPiecesAtOnce = 8;
+constexpr uint64_t kBytesAtOnce = 8 * kPieceBytes;
 
 uint64_t piece_at(uint64_t offset, uint64_t rest) {
   return std::min(rest, kPieceBytes - offset % kPieceBytes);
 }
 
-// It lives for as long as a channel holds one of its handlers.
-class Transfer : public std::enable_shared_from_this<Transfer> {
+// It lives for as long as it is in its channel's line, or the channel holds one of its handlers.
+class Transfer final : public Cancellable,
+                       public std::enable_shared_from_this<Transfer>,
+                       private Channel::Sender,
+                       private Runtime::Alarm {
  public:
   Transfer(std::shared_ptr<DeviceTenancy> tenancy, Handle handle, uint64_t start, RawRuns runs, Buffer buffer,
            Done<> done)
@@ -23,109 +26,148 @@ class Transfer : public std::enable_shared_from_this<Transfer> {
         handle_(std::move(handle)),
         start_(start),
         runs_(std::move(runs)),
+        size_(handle_ ? buffer.size() : runs_.back().sent_before + runs_.back().range.length),
         buffer_(std::move(buffer)),
-        call_(std::move(done)) {}
+        done_(std::move(done)) {}
 
   Cancel begin(Duration timeout) {
     timeout_ = timeout;
-    start_timeout();
+    set(session().runtime(), session().runtime().now() + timeout);
     if (handle_) turns_before_ = handle_->begin_access();
     advance();
-    return std::shared_ptr<Cancellable>(shared_from_this(), &call_);
+    return weak_from_this();
   }
+
+  void cancel() override { answer(interrupted()); }
 
  private:
+  struct Piece {
+    Range range;
+    uint64_t position = 0;  // in the buffer
+  };
+
   DeviceSession& session() const { return tenancy_->session; }
+  Channel& channel() const { return session().bulk(); }
   bool writes() const { return buffer_.writes(); }
 
-  void start_timeout() {
-    call_.limit(session().runtime(), session().runtime().now() + timeout_, session().obstacle());
+  bool stopped() const { return !done_ || refusal_; }
+
+  void ring() override {
+    const Instant later = channel().data_moved_at() + timeout_;
+    const bool permitted = !handle_ && runs_.front().range.expect != Word();
+    if (permitted && later > session().runtime().now()) return set(session().runtime(), later);
+    answer(unavailable(std::string("timed out: ").append(explain(session().obstacle()))));
   }
 
-  const RawRun& run_at(uint64_t position) const {
-    return *std::prev(std::ranges::upper_bound(runs_, position, {}, &RawRun::position));
-  }
-
-  Range range_at(uint64_t position) const {
+  // The one that follows the first `sent` bytes.
+  Piece piece_after(uint64_t sent) const {
     if (!handle_) {
-      const auto& [first, whole] = run_at(position);
-      const Address address = whole.address + (position - first);
-      const uint64_t rest = whole.length - (position - first);
-      return {address, whole.expect == Word() ? rest : piece_at(raw(address), rest), whole.expect};
+      const auto& [position, whole, sent_before] =
+          *std::prev(std::ranges::upper_bound(runs_, sent, {}, &RawRun::sent_before));
+      const uint64_t skipped = sent - sent_before;
+      const Address address = whole.address + skipped;
+      const uint64_t rest = whole.length - skipped;
+      return {{address, whole.expect == Word() ? rest : piece_at(raw(address), rest), whole.expect},
+              position + skipped};
     }
-    const uint64_t offset = start_ + position;
+    const uint64_t offset = start_ + sent;
     const TableEntry& entry = handle_->entries[offset / kBlockBytes];
-    return {address_of(entry.block) + offset % kBlockBytes, piece_at(offset, size_of(buffer_) - position),
-            entry.word};
+    return {{address_of(entry.block) + offset % kBlockBytes, piece_at(offset, size_ - sent), entry.word},
+            sent};
   }
 
-  // If the link cannot send a store at once, it copies the bytes into fresh memory, and every other call
-  // waits meanwhile.
-  bool has_room() const {
-    return unanswered_ == 0 ||
-           (unanswered_ < kPiecesAtOnce && (!writes() || session().bulk().keeps_up(kPieceBytes)));
+  bool has_more() const {
+    if (stopped()) return in_doubt_ && unanswered_ == 0 && !session().lost();
+    return sent_ < size_ && unanswered_ < kBytesAtOnce;
   }
 
   void advance() {
-    while (!call_.answered() && !refusal_ && sent_ < size_of(buffer_) && has_room()) {
-      ++unanswered_;
-      sent_ += send(sent_);
+    while (!in_line() && has_more()) {
+      const size_t store_bytes = writes() && !stopped() ? piece_after(sent_).range.length : 0;
+      if (channel().may_send(store_bytes)) {
+        send();
+      } else {
+        kept_in_line_ = shared_from_this();
+        channel().join_line(*this, store_bytes);
+      }
     }
-    if (unanswered_ > 0) return;
-    refusal_ ? call_.answer(*refusal_) : call_.answer(std::monostate());
+    if (in_line() || unanswered_ > 0 || std::exchange(ended_, true)) return;
+    refusal_ ? answer(*refusal_) : answer(std::monostate());
     if (handle_) handle_->end_access(turns_before_);
   }
 
-  // After the call has been answered its buffer is gone, but an unanswered store may still land. Any answer
-  // on a newer connection proves that it cannot, so a small load takes the store's place.
-  uint64_t send(uint64_t position) {
-    const bool stand_in = call_.answered();
-    const Range range =
-        stand_in ? Range{session().layout().header.start, sizeof(uint64_t)} : range_at(position);
-    const bool stores = writes() && !stand_in;
-    session().bulk().send(
-        stores ? Op::kStore : Op::kLoad, bytes_of(range),
-        stores ? buffer_.bytes(position, range.length, gathered_) : ByteView(),
-        [self = shared_from_this(), position](const ReplyView& reply) { self->settle(position, reply); });
-    return range.length;
+  void take_turn() override {
+    const std::shared_ptr<Transfer> self = std::move(kept_in_line_);
+    if (session().lost()) answer(why_lost(session()));
+    if (has_more()) send();
+    advance();
   }
 
-  void settle(uint64_t position, const ReplyView& reply) {
-    if (session().should_retry(reply.status, reply.cause)) {
+  // This may destroy the transfer.
+  void answer(Result<> result) {
+    unset();
+    if (done_) std::exchange(done_, nullptr)(std::move(result));
+    if (!in_line() || in_doubt_) return;
+    const std::shared_ptr<Transfer> self = std::move(kept_in_line_);
+    channel().leave_line(*this);
+    advance();
+  }
+
+  // After the call has stopped its buffer may be gone, but an unanswered store may still land. Any answer
+  // on a newer connection proves that it cannot, so a small load takes the store's place.
+  void send() {
+    const bool stand_in = stopped();
+    const Piece piece =
+        stand_in ? Piece{{session().layout().header.start, sizeof(uint64_t)}} : piece_after(sent_);
+    const uint64_t length = piece.range.length;
+    const bool stores = writes() && !stand_in;
+    channel().send_data(stores ? Op::kStore : Op::kLoad, piece.range,
+                        stores ? buffer_.bytes(piece.position, length, gathered_) : ByteView(),
+                        [self = shared_from_this(), before = sent_, length](const ReplyView& reply) {
+                          self->unanswered_ -= length;
+                          self->settle(before, reply);
+                          self->advance();
+                        });
+    unanswered_ += length;
+    sent_ += length;
+  }
+
+  void settle(uint64_t sent_before, const ReplyView& reply) {
+    const bool broken = session().should_retry(reply.status, reply.cause);
+    in_doubt_ = broken && writes() && handle_;
+    if (broken) {
+      sent_ = std::min(sent_, sent_before);
       // Nothing stops a raw store's block from being released and claimed again, so resending the store could
       // overwrite a later holder's data.
       if (writes() && !handle_) {
-        call_.answer(unavailable("the connection broke; the store may or may not have landed"));
-      }
-      if (!call_.answered() || (writes() && handle_)) {
-        send(position);
-        return;
+        answer(unavailable("the connection broke; the store may or may not have landed"));
       }
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
-      call_.answer(session().lost() ? why_lost(session()) : error_for(reply.status, reply.cause));
-    } else if (!writes() && !call_.answered()) {
-      buffer_.fill(position, reply.payload.first(range_at(position).length));
+      answer(session().lost() ? why_lost(session()) : error_for(reply.status, reply.cause));
+    } else if (!writes() && !stopped()) {
+      const Piece piece = piece_after(sent_before);
+      buffer_.fill(piece.position, reply.payload.first(piece.range.length));
     }
-    if (position > 0 && !handle_ && !call_.answered() && run_at(position).position == position)
-      start_timeout();
-    --unanswered_;
-    advance();
   }
 
   const std::shared_ptr<DeviceTenancy> tenancy_;
   const Handle handle_;  // none for a raw access
   const uint64_t start_;
   const RawRuns runs_;
+  const uint64_t size_;
   const Buffer buffer_;
-  OpenCall<> call_;
+  Done<> done_;
+  std::shared_ptr<Transfer> kept_in_line_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
   Duration timeout_{};
   uint64_t turns_before_ = 0;
   uint64_t sent_ = 0;
-  unsigned unanswered_ = 0;
+  uint64_t unanswered_ = 0;  // bytes
+  bool in_doubt_ = false;    // a store went unanswered, and nothing has been answered since
+  bool ended_ = false;
 };
 
 }  // namespace
@@ -144,6 +186,8 @@ Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout,
 
 Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
                     Done<> done) {
+  uint64_t sent = 0;
+  for (RawRun& run : runs) run.sent_before = std::exchange(sent, sent + run.range.length);
   return make_recycled<Transfer>(std::move(tenancy), nullptr, 0, std::move(runs), std::move(buffer),
                                  std::move(done))
       ->begin(timeout);

@@ -13,11 +13,13 @@ Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout,
 struct RawRun {
   uint64_t position = 0;  // in the buffer
   Range range;
+  uint64_t sent_before = 0;  // for the transfer to fill in
 };
 using RawRuns = absl::InlinedVector<RawRun, 1>;
 
 // The device alone judges these. A run that expects no word goes in one request, and so may have at most
-// kMaxAccessBytes. The timeout starts anew after each run. REQUIRES: the runs cover the buffer, in order.
+// kMaxAccessBytes. For runs that expect one, the timeout starts anew whenever the device moves some of this
+// worker's data. REQUIRES: there are runs, and they lie within the buffer.
 Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
                     Done<> done);
 

@@ -1,0 +1,101 @@
+#include "client/worker/middle/transfer.h"
+
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+#include "client/worker/worker_core.h"
+
+namespace tenure::worker {
+namespace {
+
+class Transfers : public testing::Test {
+ protected:
+  void SetUp() override {
+    core.update(grant_on_new_devices(pool, 1, kSegmentBlocks));
+    core.claim({8}, 1s, [this](Result<Handle> result) { claim = std::move(result.value()); });
+    pool.pass(10ms);
+    access(0, Source(page), 1s);
+    pool.pass(10ms);
+    ASSERT_EQ(std::exchange(succeeded, 0), 1);
+  }
+
+  Cancel access(uint64_t offset, Buffer buffer, Duration timeout) {
+    return core.access(claim, offset, std::move(buffer), timeout, counting());
+  }
+  Done<> counting() {
+    return [this](const Result<>& result) { ++(result.ok() ? succeeded : failed); };
+  }
+  PermitRun run(size_t index, uint64_t offset, uint64_t length) const {
+    const TableEntry& entry = claim->entries[index];
+    return {{raw(entry.block), entry.word.bits(), claim->tenancy->session.era()}, offset, length};
+  }
+  uint64_t requests() const { return claim->tenancy->session.bulk().requests_sent(); }
+
+  control::TestPool pool;
+  Bytes page = Bytes(256 << 10, std::byte{7});
+  size_t succeeded = 0;
+  size_t failed = 0;
+  WorkerCore core{pool};
+  Handle claim;
+};
+
+TEST_F(Transfers, WritesThatTimeOutInAnOutageLeaveOneRequestForEachRedial) {
+  pool.down[0] = true;
+  std::vector<Cancel> writes;
+  for (int count = 0; count < 2000; ++count) {
+    writes.push_back(access(0, Source(page), 1ms));
+    pool.pass(10ms);
+  }
+  EXPECT_EQ(failed, 2000);
+  EXPECT_LE(std::ranges::count(writes, false, &Cancel::expired), 40);
+  const uint64_t before = requests();
+  pool.pass(30s);
+  EXPECT_LE(requests() - before, 10);
+
+  bool released = false;
+  core.release(claim, 60s, [&released](Result<bool> result) { released = result.value(); });
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_TRUE(released);
+  EXPECT_TRUE(std::ranges::all_of(writes, &Cancel::expired));
+}
+
+TEST_F(Transfers, WritesThatOutlastAnOutageLandInTheOrderOfTheirCalls) {
+  pool.down[0] = true;
+  std::vector<Bytes> pages;
+  for (int count = 0; count < 100; ++count) pages.emplace_back(page.size(), static_cast<std::byte>(count));
+  for (const Bytes& each : pages) access(0, Source(each), 60s);
+  access(0, Target(page), 60s);
+  pool.pass(10s);
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(succeeded, 101);
+  EXPECT_EQ(page, pages.back());
+}
+
+TEST_F(Transfers, AWriteThatIsCutOffMidwayLandsWhole) {
+  Bytes written(8 * kBlockBytes);
+  for (std::byte& each : written) each = static_cast<std::byte>(pool.random() >> 56);
+  access(0, Source(written), 10s);
+  pool.pass(3 * pool.round_trip + 1us);
+  pool.reset_links();
+  pool.pass(1s);
+  Bytes read(written.size());
+  access(0, Target(read), 10s);
+  pool.pass(2 * pool.round_trip + 1us);
+  pool.reset_links();
+  pool.pass(1s);
+  EXPECT_EQ(succeeded, 2);
+  EXPECT_TRUE(read == written);
+}
+
+TEST_F(Transfers, ManySmallRunsShareOneRoundTrip) {
+  std::vector<PermitRun> runs;
+  for (size_t index = 0; index < 64; ++index) runs.push_back(run(index % 8, index * 4096, 4096));
+  core.access_permitted(runs, Source(page), 1s, counting());
+  pool.pass(pool.round_trip + 1us);
+  EXPECT_EQ(succeeded, 1);
+}
+
+}  // namespace
+}  // namespace tenure::worker
