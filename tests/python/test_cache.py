@@ -89,8 +89,9 @@ def test_batches_may_be_longer_than_one_request(one_cluster, open_cache):
 
 
 @pytest.mark.parametrize("size", REAL_SIZES)
-def test_values_fill_nine_tenths_of_what_is_claimed_within_the_fair_share(configure, open_cache, size):
+def test_values_fill_nine_tenths_of_what_is_claimed_within_the_quota(configure, open_cache, size):
     cluster = configure(hosts=2, size="768MiB").start()
+    cluster.tenure("quota", 0, "384MiB")
     cache = open_cache(cluster)
     count = 512 * MIB // size
     value = value_of(0, size)
