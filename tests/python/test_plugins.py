@@ -2,7 +2,9 @@
 
 import ctypes
 import importlib
+import os
 import select
+import signal
 import sys
 from dataclasses import dataclass
 from types import SimpleNamespace
@@ -11,6 +13,8 @@ import numpy as np
 import pytest
 from values import KIB, MIB, value_of
 
+from harness import pause, wait_until
+from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
 
 
@@ -127,7 +131,8 @@ def make_storage(one_cluster, monkeypatch):
     def make(pool=None, interface_v1=0, namespace="rev-1", extra=None, **changes):
         extra = {"directory": str(one_cluster.dir), "head": 0, "timeout": 20, **(extra or {})}
         config = {"tp_rank": 0, "tp_size": 2, "pp_rank": 0, "is_mla_model": False, "model_name": "a/b"}
-        extra |= {"interface_v1": interface_v1} | ({"namespace": namespace} if namespace else {})
+        extra |= {"namespace": namespace} if namespace else {}
+        extra |= {} if interface_v1 is None else {"interface_v1": interface_v1}
         made.append(backend(SimpleNamespace(**config | changes, extra_config=extra), {}))
         made[-1].register_mem_pool_host(pool or HostPool())
         return made[-1]
@@ -360,6 +365,87 @@ def test_vllm_gets_a_result_for_every_job(one_cluster, make_tier):
     assert not run_job(tier, False, {"k" * 2000: 0}).success
     one_cluster.tenure("ban", 0)
     assert not run_job(tier, False, {b"a": 0}).success
+
+
+def test_vllm_stops_saying_hit_for_a_chunk_that_it_could_not_load(one_cluster, make_tier, open_cache):
+    tier, cache = make_tier(np.ones((2, 100), np.int8)), open_cache(one_cluster)
+    assert run_job(tier, False, {b"a": 0}).success
+    keeper = cache.stats().keeper_pid
+    pause(keeper)  # so that the index goes on listing the chunk
+    try:
+        one_cluster.tenure("fence", 0)
+        assert tier.lookup(b"a") == "hit"
+        assert not run_job(tier, True, {b"a": 1}).success
+        assert tier.lookup(b"a") == "miss"
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    wait_until(lambda: run_job(tier, False, {b"a": 0}).success and run_job(tier, True, {b"a": 1}).success)
+    assert tier.lookup(b"a") == "hit"
+
+
+PAGE = 256 * KIB  # so that a capacity of 2 MiB holds eight
+PROMPT, HEAD_KEPT = list("abcdef"), [True] * 4 + [False] * 2
+
+
+def test_lmcache_loses_the_tail_of_a_prompt_first(one_cluster):
+    connector = Connector(namespace="rev-1", directory=one_cluster.dir, head=0, timeout=20, capacity=2 * MIB)
+    complete(connector, connector.submit_batch_exists(PROMPT))
+    for call, keys in [("set", "abc"), ("set", "def"), ("get", "abcd"), ("get", "ef"), ("set", "wxyz")]:
+        pages = [view(bytes(PAGE)) for _ in keys]
+        assert complete(connector, getattr(connector, f"submit_batch_{call}")(list(keys), pages))[0]
+    assert complete(connector, connector.submit_batch_exists(PROMPT))[1] == HEAD_KEPT
+    connector.close()
+
+
+def test_sglang_loses_the_tail_of_a_prompt_first(make_storage):
+    pool = HostPool()
+    pool.kv = np.zeros((2, 3, 8 * pool.page_size, 5400), np.float16)  # a page is a little under PAGE
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 2 * MIB})
+    assert all(storage.batch_set_v1(list("abc"), range(12)))
+    assert all(storage.batch_set_v1(list("def"), range(12), SimpleNamespace(prefix_keys=list("abc"))))
+    assert all(storage.batch_set_v1(list("wxyz"), range(16)))
+    assert [*map(storage.exists, PROMPT)] == HEAD_KEPT
+
+
+def test_vllm_loses_the_tail_of_a_prompt_first(make_tier):
+    tier, keys = make_tier(np.ones((1, PAGE), np.int8), capacity=2 * MIB), [*map(str.encode, PROMPT)]
+    tier.touch(keys)
+    for part in (keys[:3], keys[3:]):
+        assert run_job(tier, False, dict.fromkeys(part, 0)).success
+    assert [*map(tier.lookup, keys)] == ["hit"] * 6
+    tier.get_finished_jobs()
+    assert run_job(tier, False, dict.fromkeys([b"w", b"x", b"y", b"z"], 0)).success
+    assert [tier.lookup(key) == "hit" for key in keys] == HEAD_KEPT
+
+
+def test_a_namespace_has_one_capacity_and_one_clear_for_all_ranks_and_layouts(
+    one_cluster, make_storage, make_tier
+):
+    ranks = [make_storage(tp_rank=rank, extra={"capacity": 2 * MIB}) for rank in range(2)]
+    tier = make_tier(np.ones((1, PAGE), np.int8), capacity=2 * MIB)
+    for key in "abcdefgh":
+        assert all(rank.set(key, Tensor(np.ones(PAGE, np.int8))) for rank in ranks)
+        assert run_job(tier, False, {key.encode(): 0}).success
+    with Cache(one_cluster.dir, 0, namespace="rev-1", timeout=20) as cache:
+        assert cache.stats().value_bytes == 2 * MIB
+        assert cache.clear()
+    assert (ranks[0].exists("h"), ranks[1].exists("h"), tier.lookup(b"h")) == (False, False, "miss")
+
+
+def test_sglang_refuses_a_draft_pool_that_only_one_rank_would_store(make_storage):
+    draft = HostPool()
+    draft.head_num = 4
+    with pytest.raises(ValueError, match=r'"draft" differs between ranks'):
+        make_storage(is_mla_model=True).register_mem_host_pool_v2(draft, "draft")
+    for config in [{"is_mla_model": True, "tp_size": 1}, {"is_mla_model": False}]:
+        storage = make_storage(**config)
+        storage.register_mem_host_pool_v2(draft, "draft")
+        assert storage.batch_set_v2([transfer("draft", "a")]) == {"draft": [True]}
+
+
+def test_sglang_is_told_to_move_pages_directly_unless_its_config_says_not_to(make_storage):
+    for given, told in [(None, 1), (0, 0)]:
+        assert make_storage(interface_v1=given)._config.extra_config["interface_v1"] == told
 
 
 def test_none_starts_without_a_namespace_for_the_weights(one_cluster, make_storage, make_tier):

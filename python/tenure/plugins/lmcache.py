@@ -10,8 +10,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from tenure.cache import Cache
 from tenure.plugins import weights_namespace
+from tenure.plugins.prompts import PromptCache
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
 Completion = tuple[int, bool, str, list[bool] | None]
@@ -26,7 +26,7 @@ class Connector:
     def __init__(self, num_workers: int = 4, namespace: str | None = None, **options: Any) -> None:
         namespace = weights_namespace(namespace, "adapter_params")
         self._threads = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-lmcache")
-        self._cache = Cache(namespace=namespace, **options)
+        self._cache = PromptCache(namespace=namespace, **options)
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
         self._ready: list[Completion] = []
@@ -37,24 +37,24 @@ class Connector:
         return self._bell
 
     def submit_batch_get(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        pairs = list(zip(keys, memoryviews, strict=True))
+        wanted, views = list(keys), list(memoryviews)
 
         def get() -> _Outcome:
             # A serialized value may be shorter than the buffer that LMCache sets aside for it.
-            sizes = self._cache.get_many_into((k for k, _ in pairs), (view for _, view in pairs))
+            loaded = self._cache.load(wanted, views, exact=False)
             # Some versions of LMCache ignore the list, and take success to mean that every buffer was filled.
-            return *_verdict(sizes.count(None), "found"), [size is not None for size in sizes]
+            return *_verdict(loaded.count(False), "found"), loaded
 
         return self._submit(get)
 
     def submit_batch_set(self, keys: list[str], memoryviews: list[memoryview]) -> int:
-        pairs = list(zip(keys, memoryviews, strict=True))
-        return self._submit(lambda: (*_verdict(self._cache.set_many(pairs).count(False), "stored"), None))
+        given, views = list(keys), list(memoryviews)
+        return self._submit(lambda: (*_verdict(self._cache.store(given, views).count(False), "stored"), None))
 
     def submit_batch_exists(self, keys: list[str]) -> int:
         wanted = list(keys)
         # LMCache loads what it has looked up, so those values should be the last to be evicted.
-        return self._submit(lambda: (True, "", self._cache.touch_many(wanted)))
+        return self._submit(lambda: (True, "", self._cache.find(wanted)))
 
     def submit_batch_delete(self, keys: list[str]) -> int:
         unwanted = list(keys)

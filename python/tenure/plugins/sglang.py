@@ -10,8 +10,8 @@ from typing import Any
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
-from tenure.cache import Cache
 from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
+from tenure.plugins.prompts import PromptCache
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
@@ -34,15 +34,17 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         extra = storage_config.extra_config or {}
         self._config = storage_config
         self._stated_types = [extra.get("kv_cache_dtype"), getattr(storage_config, "kv_cache_dtype", None)]
+        namespace = weights_namespace(extra.get("namespace"), "the extra config")
+        # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
+        direct = bool(extra.setdefault("interface_v1", 1))
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
-        namespace = digest(
-            weights_namespace(extra.get("namespace"), "the extra config"),
+        self._model = digest(
             storage_config.model_name,
             _describe(storage_config, *_CONFIG_FIELDS),
-            bool(extra.get("interface_v1")),
+            direct,
             None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
         )
-        self._cache = Cache(
+        self._cache = PromptCache(
             namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
         )
         self._pools: dict[str, Any] = {}
@@ -63,13 +65,13 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
 
     def batch_exists_v2(self, keys: list[str], pool_transfers: Any = None, extra_info: Any = None) -> Any:
         """Finds each prefix of `keys` that has its KV pages, and what every other pool needs to resume."""
-        kv_pages = self.batch_exists(keys)
+        kv_pages = self.batch_exists(keys, extra_info)
         lengths = set(range(1, kv_pages + 1))
         longest = {_KV: kv_pages}
         for transfer in pool_transfers or []:
             window = max(1, len(transfer.keys or [])) if transfer.hit_policy == "trailing_pages" else kv_pages
             whole, run = set(), 0
-            for length, found in enumerate(self._find(transfer.name, keys[:kv_pages]), 1):
+            for length, found in enumerate(self._find(transfer.name, keys[:kv_pages], extra_info), 1):
                 run = run + 1 if found else 0
                 if run >= min(window, length):
                     whole.add(length)
@@ -80,16 +82,22 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         return result
 
     def batch_get_v2(self, transfers: list[Any], extra_info: Any = None) -> dict[str, list[bool]]:
-        return {t.name: self._move(self._load, t.name, t.keys or [], t.host_indices) for t in transfers}
+        return {
+            t.name: self._move(self._cache.load, t.name, t.keys or [], t.host_indices, extra_info)
+            for t in transfers
+        }
 
     def batch_set_v2(self, transfers: list[Any], extra_info: Any = None) -> dict[str, list[bool]]:
-        return {t.name: self._move(self._store, t.name, t.keys or [], t.host_indices) for t in transfers}
+        return {
+            t.name: self._move(self._cache.store, t.name, t.keys or [], t.host_indices, extra_info)
+            for t in transfers
+        }
 
     def batch_get_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        return self._move(self._load, _KV, keys, host_indices)
+        return self._move(self._cache.load, _KV, keys, host_indices, extra_info)
 
     def batch_set_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        return self._move(self._store, _KV, keys, host_indices)
+        return self._move(self._cache.store, _KV, keys, host_indices, extra_info)
 
     def get(self, key: str, target_location: Tensor = None, target_sizes: Any = None) -> Tensor | None:
         return self.batch_get([key], [target_location])[0]
@@ -97,7 +105,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     def batch_get(
         self, keys: list[str], target_locations: Any = None, target_sizes: Any = None
     ) -> list[Tensor | None]:
-        found = self._load(self._keys(_KV, keys), [*map(_memory_of, target_locations)])
+        found = self._cache.load(self._keys(_KV, keys), [*map(_memory_of, target_locations)])
         return [target if hit else None for hit, target in zip(found, target_locations, strict=True)]
 
     def set(
@@ -109,14 +117,14 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self, keys: list[str], values: Any = None, target_locations: Any = None, target_sizes: Any = None
     ) -> bool:
         pages = [value.contiguous() for value in values]  # kept until the stores are over
-        return all(self._store(self._keys(_KV, keys), [*map(_memory_of, pages)]))
+        return all(self._cache.store(self._keys(_KV, keys), [*map(_memory_of, pages)]))
 
     def exists(self, key: str) -> bool:
         return self._find(_KV, [key])[0]
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         """How many exist, from the first on."""
-        return [*self._find(_KV, keys), False].index(False)
+        return [*self._find(_KV, keys, extra_info), False].index(False)
 
     def clear(self) -> None:
         self._cache.clear()
@@ -140,7 +148,13 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             )
         # Latent attention is the same on every rank. Heads and Mamba states are divided among them.
         divided = name == "mamba" or (name != _KV and hasattr(pool, "head_num"))
+        if divided and name != "mamba" and self._config.is_mla_model and self._config.tp_size > 1:
+            raise ValueError(
+                f'the host pool "{name}" differs between ranks, but for an MLA model SGLang stores only rank '
+                "0's, so no prompt would ever hit: use a draft model with MLA too, or none"
+            )
         self._formats[name] = digest(
+            self._model,
             name,
             None if name == _KV else self._formats.get(_KV),
             type(pool).__name__,
@@ -153,20 +167,20 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     def _keys(self, name: str, keys: list[str]) -> list[str]:
         return [self._formats[name] + key for key in keys]
 
-    def _find(self, name: str, keys: list[str]) -> list[bool]:
-        return self._cache.touch_many(self._keys(name, keys)) if name in self._pools else [False] * len(keys)
+    def _before(self, name: str, extra_info: Any) -> list[str]:
+        return self._keys(name, getattr(extra_info, "prefix_keys", None) or [])
 
-    def _load(self, keys: list[str], pages: list[Any]) -> list[bool]:
-        return [size is not None for size in self._cache.get_many_into(keys, pages, exact=True)]
-
-    def _store(self, keys: list[str], pages: list[Any]) -> list[bool]:
-        return self._cache.set_many(zip(keys, pages, strict=True))
+    def _find(self, name: str, keys: list[str], extra_info: Any = None) -> list[bool]:
+        if name not in self._pools:
+            return [False] * len(keys)
+        return self._cache.find(self._keys(name, keys), self._before(name, extra_info))
 
     def _move(
-        self, how: Callable[[list[str], list[Any]], list[bool]], name: str, keys: list[str], indices: Tensor
+        self, how: Callable[..., list[bool]], name: str, keys: list[str], indices: Tensor, extra_info: Any
     ) -> list[bool]:
         try:
-            return how(self._keys(name, keys), _pages(self._pools[name], indices, len(keys)))
+            pages = _pages(self._pools[name], indices, len(keys))
+            return how(self._keys(name, keys), pages, self._before(name, extra_info))
         except Exception:  # it would end SGLang's storage thread, which is never started again
             log.exception('cannot move pages of the host pool "%s"', name)
             return [False] * len(keys)

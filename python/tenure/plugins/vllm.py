@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import logging
 import time
 from collections.abc import Callable, Collection
@@ -12,8 +13,11 @@ from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # ty
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
-from tenure.cache import Cache
 from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
+from tenure.plugins.prompts import PromptCache
+
+# vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
+_MISS_AFTER_FAILURE = 10.0
 
 log = logging.getLogger("tenure.cache")
 
@@ -40,18 +44,24 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         # vLLM's own file tier tells layouts apart by this: the model's name, KV type, groups and ranks.
         layout = FileMapper.from_offloading_spec(root_dir="", offloading_spec=offloading_spec)
         weights = weights_namespace(namespace, "the tier's config")
-        identity = digest(weights, layout.get_run_config(), layout.rank, self._chunk_bytes)
-        self._cache = Cache(namespace=identity, **cache_options)
+        self._format = digest(layout.get_run_config(), layout.rank, self._chunk_bytes).encode()
+        self._cache = PromptCache(namespace=weights, **cache_options)
+        self._looked_up: list[bytes] = []  # in this step of the scheduler
+        self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
         # Requests wait for loads, so these never queue behind stores.
         self._loaders = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-load")
         self._storers = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-store")
         self._jobs: set[Future[Any]] = set()
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
-        return LookupResult.HIT if self._cache.touch(key) else LookupResult.MISS
+        key = self._format + key
+        if key in self._failed or not self._cache.touch(key):
+            return LookupResult.MISS
+        self._looked_up.append(key)
+        return LookupResult.HIT
 
     def touch(self, keys: Collection[bytes], req_context: Any = None) -> None:
-        self._cache.touch_many(keys)
+        self._cache.find([self._format + key for key in keys])
 
     def submit_store(self, job_metadata: Any) -> None:
         self._jobs.add(self._storers.submit(self._run, self._store, job_metadata))
@@ -60,6 +70,13 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._jobs.add(self._loaders.submit(self._run, self._load, job_metadata))
 
     def get_finished_jobs(self) -> list[Any]:
+        """vLLM calls this at every step."""
+        if self._looked_up:  # from the head on, which is the wrong order of use
+            self._cache.touch_many(reversed(self._looked_up))
+            self._looked_up.clear()
+        for key, until in self._failed.copy().items():
+            if until < time.monotonic():
+                self._failed.pop(key, None)
         finished = {job for job in self._jobs if job.done()}
         self._jobs -= finished
         return [job.result() for job in finished]
@@ -83,20 +100,30 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
     def _store(self, chunks: dict[bytes, memoryview]) -> list[bool]:
         """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
         there = self._cache.touch_many(chunks)
-        return self._cache.set_many(
-            pair for pair, found in zip(chunks.items(), there, strict=True) if not found
-        )
+        keys = [key for key, found in zip(chunks, there, strict=True) if not found or key in self._failed]
+        stored = self._cache.store(keys, [chunks[key] for key in keys])
+        for key in itertools.compress(keys, stored):
+            self._failed.pop(key, None)
+        if any(there):
+            self._cache.find([*chunks])
+        return stored
 
     def _load(self, chunks: dict[bytes, memoryview]) -> list[bool]:
-        return [size is not None for size in self._cache.get_many_into(chunks, chunks.values(), exact=True)]
+        loaded = [False] * len(chunks)
+        try:
+            loaded = self._cache.load([*chunks], [*chunks.values()])
+            return loaded
+        finally:
+            for key, done in zip(chunks, loaded, strict=True):
+                if not done:
+                    self._failed[key] = time.monotonic() + _MISS_AFTER_FAILURE
 
     def _run(self, move: Callable[[dict[bytes, memoryview]], list[bool]], job: Any) -> Any:
         began, size = time.monotonic(), self._chunk_bytes
         try:
             starts = (int(number) * size for number in job.chunk_ids)
-            moved = move(
-                {key: self._memory[at : at + size] for key, at in zip(job.keys, starts, strict=True)}
-            )
+            places = zip(job.keys, starts, strict=True)
+            moved = move({self._format + key: self._memory[at : at + size] for key, at in places})
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
             log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
             return JobResult(job_id=job.job_id, success=False)

@@ -1,0 +1,58 @@
+"""What the plug-ins share: a cache of prompts' pages."""
+
+from __future__ import annotations
+
+import threading
+from collections import OrderedDict
+from collections.abc import Sequence
+from typing import Any
+
+from tenure._types import Buffer
+from tenure.cache import Cache, Key
+
+_REMEMBERED = 1 << 16  # keys, of the latest lookups
+
+
+class PromptCache(Cache):
+    """Evicts a prompt from its tail, since no stack can use a page without all those before it.
+
+    The keys of each call are in a prompt's order. It uses them from the last to the first, and then uses the
+    pages before them: those of `before`, or else those that came before them in a recent lookup.
+    """
+
+    def __init__(self, **options: Any) -> None:
+        super().__init__(**options)
+        self._lock = threading.Lock()
+        self._places: OrderedDict[Key, tuple[Sequence[Key], int]] = OrderedDict()  # a prompt, and where in it
+
+    def find(self, keys: Sequence[Key], before: Sequence[Key] = ()) -> list[bool]:
+        found = self.touch_many(keys[::-1])[::-1]
+        self._touch_head(keys, before)
+        with self._lock:
+            for place, key in enumerate(keys[1:], 1):
+                self._places[key] = keys, place
+                self._places.move_to_end(key)
+            while len(self._places) > _REMEMBERED:
+                self._places.popitem(last=False)
+        return found
+
+    def load(
+        self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = (), *, exact: bool = True
+    ) -> list[bool]:
+        sizes = self.get_many_into(keys[::-1], pages[::-1], exact=exact)
+        self._touch_head(keys, before)
+        return [size is not None for size in reversed(sizes)]
+
+    def store(self, keys: Sequence[Key], pages: Sequence[Buffer], before: Sequence[Key] = ()) -> list[bool]:
+        self._touch_head(keys, before)  # or the room for the tail might come from the head
+        stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True))
+        self._touch_head(keys, before)
+        return stored[::-1]
+
+    def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> None:
+        if keys and not before:
+            with self._lock:
+                prompt, place = self._places.get(keys[0], ((), 0))
+            before = prompt[:place]
+        if before:
+            self.touch_many(before[::-1])
