@@ -10,8 +10,11 @@ namespace {
 constexpr BlockCount kReserveBlocks = 64;
 constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
 constexpr Duration kProbeTimeout = 1s;
-// For each give and each accept. A device that is silent for longer loses its values.
-constexpr Duration kHandOverTimeout = 3s;
+// A set that finds the cache at its limit evicts, and only so often asks whether the limit has risen.
+constexpr Duration kClaimAgainAfter = 5ms;
+constexpr Duration kHandOverTimeout = 3s;  // for each give and each accept
+// How long each of the two keepers waits for a silent device, whose values are lost otherwise.
+constexpr Duration kLongestOutage = 30s;
 
 }  // namespace
 
@@ -19,8 +22,7 @@ BlockHolder::BlockHolder(Worker& worker, const Index& index) : worker_(worker), 
 
 void BlockHolder::tend() {
   if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
-
-  fair_share_ = std::max<BlockCount>(1, worker_.pool_blocks() / worker_.pool_hosts());
+  pool_blocks_ = worker_.pool_blocks();
 }
 
 void BlockHolder::set_patience(Duration patience, bool await_releases) {
@@ -36,6 +38,7 @@ Permit BlockHolder::hold(BlockId id, HeldBlock block) {
 }
 
 std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
+  if (Instant::clock::now() < refused_at_ + kClaimAgainAfter) return std::nullopt;
   if (!claims_fail_) {
     try {
       // A reserve keeps itself full, so it is given up before that would take the cache past its limit.
@@ -47,6 +50,11 @@ std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
       }
       return hold(id, {std::make_shared<Claim>(reserve_ ? reserve_->take(1, patience_)
                                                         : worker_.claim({}, patience_))});
+    } catch (const Refused&) {
+      reserve_.reset();
+      claims_this_tick_ = 0;
+      refused_at_ = Instant::clock::now();
+      return std::nullopt;
     } catch (const Error& error) {
       spdlog::info("cannot grow past {} blocks: {}", held_.size(), error.what());
     }
@@ -115,10 +123,12 @@ bool BlockHolder::hand_over() {
   std::vector<std::vector<Claim>> groups = take_claims();
   index_.header().offers = groups.size();  // first, since a give ends the permits that gets would use
   uint32_t offers = 0;
+  const Instant end = Instant::clock::now() + kLongestOutage;
   for (std::vector<Claim>& group : groups) {
     try {
       Claim joined = worker_.join(group);
-      joined.give(worker_.head(), tag(), kHandOverTimeout);
+      const Duration left = std::max(end - Instant::clock::now(), kHandOverTimeout);
+      joined.give(worker_.head(), tag(), left, left + kDefaultOfferLifetime);
       spdlog::info("left {} blocks to the next keeper", joined.block_count());
       ++offers;
     } catch (const Error& error) {
@@ -129,23 +139,53 @@ bool BlockHolder::hand_over() {
   return offers > 0;
 }
 
-std::map<BlockId, Permit> BlockHolder::take_over() {
-  std::map<std::pair<Era, PoolBlock>, BlockId> ids;
-  for (BlockId id{}; raw(id) < index_.header().blocks_used; id = id + 1) {
-    if (index_.permit(id).word != 0) ids[{index_.permit(id).era, index_.permit(id).block}] = id;
-  }
-  std::map<BlockId, Permit> permits;
+bool BlockHolder::is_silent(const Permit& permit) const {
+  std::byte byte{};
+  const std::span<std::byte> buffer(&byte, 1);
+  const PermitRun run{permit, 0, 1};
   try {
-    for (uint32_t left = index_.header().offers; left > 0; --left) {
+    worker_.load({&run, 1}, {&buffer, 1}, kProbeTimeout);
+  } catch (const Unavailable&) {
+    return true;
+  } catch (const std::exception&) {
+    // The give has ended this permit, so a device that answers rejects it.
+  }
+  return false;
+}
+
+std::map<BlockId, Permit> BlockHolder::take_over() {
+  std::map<Era, std::map<PoolBlock, BlockId>> awaited;
+  for (BlockId id{}; raw(id) < std::min(index_.header().blocks_used, kMaxCacheBlocks); id = id + 1) {
+    if (index_.permit(id).word != 0) awaited[index_.permit(id).era][index_.permit(id).block] = id;
+  }
+  const auto lies_on_silent_device = [this](const auto& of_era) {
+    if (of_era.second.empty()) return false;
+    const SharedPermit& shared = index_.permit(of_era.second.begin()->second);
+    return is_silent({shared.block, shared.word, raw(of_era.first)});
+  };
+  std::map<BlockId, Permit> permits;
+  const Instant end = Instant::clock::now() + kLongestOutage;
+  for (uint32_t left = index_.header().offers; left > 0;) {
+    const bool outage = std::ranges::any_of(awaited, lies_on_silent_device);
+    try {
       const auto claim = std::make_shared<Claim>(worker_.accept({.tag = tag()}, kHandOverTimeout));
+      std::vector<uint64_t> unknown;
       for (uint32_t place = 0; place < claim->block_count(); ++place) {
         const Permit permit = claim->permit(place);
-        const BlockId id = ids.at({Era{permit.era}, permit.block});
-        permits[id] = hold(id, {claim, place});
+        if (const auto known = awaited[Era{permit.era}].extract(permit.block)) {
+          permits[known.mapped()] = hold(known.mapped(), {claim, place});
+        } else {
+          unknown.push_back(permit.block);
+        }
       }
+      if (unknown.size() < claim->block_count()) --left;
+      if (!unknown.empty()) claim->release_blocks_async(unknown, [](const Result<uint64_t>&) {});
+    } catch (const Error& error) {
+      if (Instant::clock::now() < end && (outage || std::ranges::any_of(awaited, lies_on_silent_device)))
+        continue;
+      spdlog::warn("some of the last keeper's blocks are lost: {}", error.what());
+      break;
     }
-  } catch (const Error& error) {
-    spdlog::warn("some of the last keeper's blocks are lost: {}", error.what());
   }
   return permits;
 }

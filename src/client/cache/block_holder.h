@@ -13,11 +13,11 @@ class BlockHolder final : public BlockSupply {
 
   std::optional<Permit> claim(BlockId id, BlockCount room) override;
   void release(std::span<const BlockId> ids) override;
-  BlockCount fair_share() const override { return fair_share_; }
+  BlockCount pool_blocks() const override { return pool_blocks_; }
 
   // How long a claim may take, and whether a release is waited for as long.
   void set_patience(Duration patience, bool await_releases);
-  // After a claim has failed, no user waits for another. The caller tries in the background while this is
+  // After a claim has timed out, no user waits for another. The caller tries in the background while this is
   // true.
   bool take_wish_to_grow() { return std::exchange(wishes_to_grow_, false); }
   void claims_work_again() { claims_fail_ = false; }
@@ -32,7 +32,8 @@ class BlockHolder final : public BlockSupply {
   // Offers every block to this host, and notes in the index how many offers that took.
   // False if it could offer none.
   bool hand_over();
-  // Accepts what the last keeper offered. Returns the blocks that came back.
+  // Accepts what the last keeper offered, and releases what an earlier one left. Returns the blocks that came
+  // back.
   std::map<BlockId, Permit> take_over();
 
  private:
@@ -44,6 +45,7 @@ class BlockHolder final : public BlockSupply {
   Permit hold(BlockId id, HeldBlock block);
   std::string tag() const;
   std::vector<std::vector<Claim>> take_claims();
+  bool is_silent(const Permit& permit) const;
 
   Worker& worker_;
   const Index& index_;
@@ -51,7 +53,8 @@ class BlockHolder final : public BlockSupply {
   std::map<Era, absl::btree_set<BlockId>> by_era_;
   std::optional<Reserve> reserve_;
   unsigned claims_this_tick_ = 0;
-  BlockCount fair_share_ = 1;
+  BlockCount pool_blocks_ = 0;
+  Instant refused_at_{};
   Duration patience_{};
   bool await_releases_ = false;
   bool claims_fail_ = false;

@@ -9,11 +9,11 @@ constexpr uint64_t kNever = UINT64_MAX;
 
 }  // namespace
 
-size_t EvictionOrder::most() const { return std::max<size_t>(1024, index_.header().entries_used / 16); }
+size_t EvictionOrder::most() const { return std::max<size_t>(1024, index_.entries_used() / 16); }
 
 void EvictionOrder::add(EntryRef ref) {
   const uint64_t used = index_.entry(ref.id()).used;
-  if (used >= horizon_) return;
+  if (used >= horizon_ || !eligible_(index_.entry(ref.id()))) return;
   heap_.push_back({used, ref});
   std::ranges::push_heap(heap_, std::greater());
   if (heap_.size() < 2 * most()) return;
@@ -32,7 +32,7 @@ void EvictionOrder::collect() {
   horizon_ = kNever;
   index_.for_each_entry([this](EntryId id, uint64_t word) {
     const IndexEntry& entry = index_.entry(id);
-    if ((word & state::kStored) == 0 || entry.used >= horizon_ || (space_ && entry.space != *space_)) return;
+    if ((word & state::kStored) == 0 || entry.used >= horizon_ || !eligible_(entry)) return;
     heap_.push_back({entry.used, {id, word}});
     if (heap_.size() >= 2 * most()) prune();
   });

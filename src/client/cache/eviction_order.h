@@ -5,6 +5,7 @@
 // exact.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "client/cache/index.h"
@@ -13,11 +14,16 @@ namespace tenure::cache {
 
 class EvictionOrder {
  public:
-  explicit EvictionOrder(const Index& index, std::optional<NamespaceId> space = {})
-      : index_(index), space_(space) {}
+  using Eligible = std::function<bool(const IndexEntry&)>;
+  EvictionOrder(const Index& index, Eligible eligible) : index_(index), eligible_(std::move(eligible)) {}
 
   // Must be called for each value that becomes stored.
   void add(EntryRef ref);
+  // Must be called when the answers of `eligible` change.
+  void reset() {
+    heap_.clear();
+    horizon_ = 0;
+  }
   // The caller must evict it.
   std::optional<EntryRef> take_oldest();
 
@@ -34,7 +40,7 @@ class EvictionOrder {
   void prune();
 
   const Index& index_;
-  const std::optional<NamespaceId> space_;
+  const Eligible eligible_;
   std::vector<UsedValue> heap_;  // oldest on top
   uint64_t horizon_ = 0;         // every value last used before this time is in the heap
 };

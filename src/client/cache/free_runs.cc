@@ -15,7 +15,7 @@ void FreeRuns::add(BlockId block) {
 void FreeRuns::remove(BlockId block) { unlist({block, 0, kBlockBytes}); }
 
 void FreeRuns::set_open(BlockId block, bool open) {
-  if (open_[raw(block)] == open) return;
+  if (open_.at(raw(block)) == open) return;
   std::vector<ValuePiece> runs;
   const uint64_t start = raw(block) * kBlockBytes;
   for (auto run = lengths_.lower_bound(start); run != lengths_.end() && run->first < start + kBlockBytes;
@@ -39,8 +39,11 @@ std::optional<ValuePiece> FreeRuns::take(uint64_t wanted, uint64_t least) {
 }
 
 void FreeRuns::occupy(ValuePiece piece) {
-  const auto [start, length] = *std::prev(lengths_.upper_bound(piece.place()));
+  const auto after = lengths_.upper_bound(piece.place());
+  expect_sound(after != lengths_.begin());
+  const auto [start, length] = *std::prev(after);
   const uint64_t end = piece.place() + piece.length();
+  expect_sound(end <= start + length);
   unlist(run_at(start, length));
   if (start < piece.place()) list(run_at(start, piece.place() - start));
   if (end < start + length) list(run_at(end, start + length - end));
@@ -49,6 +52,9 @@ void FreeRuns::occupy(ValuePiece piece) {
 void FreeRuns::give_back(ValuePiece piece) {
   uint64_t start = piece.place();
   uint64_t end = start + piece.length();
+  const auto next = lengths_.lower_bound(end);
+  expect_sound(piece.offset() + piece.length() <= kBlockBytes &&
+               (next == lengths_.begin() || std::prev(next)->first + std::prev(next)->second <= start));
   if (const auto after = lengths_.find(end); after != lengths_.end() && end % kBlockBytes != 0) {
     const ValuePiece run = run_at(end, after->second);
     end += run.length();
@@ -66,7 +72,7 @@ void FreeRuns::give_back(ValuePiece piece) {
 void FreeRuns::list(ValuePiece run) {
   lengths_[run.place()] = run.length();
   if (run.length() == kBlockBytes) empty_.insert(run.block());
-  if (!open_[raw(run.block())]) return;
+  if (!open_.at(raw(run.block()))) return;
   by_length_.insert(run);
   free_bytes_ += run.length();
 }

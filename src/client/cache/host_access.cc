@@ -91,11 +91,18 @@ void HostAccess::leave(const CacheOptions& options) {
 
 void HostAccess::start_thread() {
   if (thread_.joinable()) return;
+  // The program's signals are for its own threads. IndexMapping needs SIGBUS.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  sigdelset(&all, SIGBUS);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
   try {
     thread_ = std::thread([this] { watch(); });
   } catch (const std::system_error&) {
     // The process is at its limit of threads. Every call tries again.
   }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 void HostAccess::watch() {
@@ -111,7 +118,7 @@ void HostAccess::watch() {
         keeper_answers_ = false;
         keeper_dead_ = true;
       }
-      in_order = keeper_answers_ && changes_stated_ == capacity_changes_;
+      in_order = keeper_answers_ && changes_stated_ == capacity_changes_ && index_ && !index_->is_retired();
     }
     report_counts();
     if (!in_order) connect(kJoinTimeout);
@@ -175,7 +182,7 @@ std::shared_ptr<const Index> HostAccess::index() {
   // Nobody can retire a dead keeper's index if its file was removed.
   if (index_ && !index_->is_retired() && !keeper_dead_) return index_;
   index_.reset();
-  index_ = Index::open(beside(agent_socket_, "index"));
+  index_ = Index::open(keeper_file(agent_socket_, "index"));
   if (index_) {
     for (const std::string& name_space : std::exchange(to_clear_, {}))
       index_->clear(index_->id_of(name_space));

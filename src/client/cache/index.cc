@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <sodium.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -34,29 +33,25 @@ uint64_t size_of(const Fd& file) { return checked(lseek(file.get(), 0, SEEK_END)
 }  // namespace
 
 Index::Index(Fd descriptor)
-    : descriptor_(std::move(descriptor)),
-      mapping_(descriptor_, sizeof(IndexFile)),
-      file_(*mapping_.as<IndexFile>()) {
-  madvise(&file_, sizeof file_, MADV_DONTDUMP);  // a core dump would fill every hole
-}
+    : descriptor_(std::move(descriptor)), mapping_(descriptor_), file_(mapping_.file()) {}
 
 std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
   Fd file = open_if_there(path);
-  if (!file || size_of(file) < sizeof(IndexPreamble)) return nullptr;
-  const Mapping start(file, sizeof(IndexPreamble));
-  const IndexPreamble& preamble = *start.as<IndexPreamble>();
+  IndexPreamble preamble{};
+  if (!file || pread(file.get(), &preamble, sizeof preamble, 0) != sizeof preamble) return nullptr;
   if (preamble.magic != kMagic || preamble.retired != 0) return nullptr;
-  if (preamble.version != kVersion || size_of(file) != sizeof(IndexFile)) {
+  if (preamble.version != kVersion) {
     throw OtherVersion(fmt::format("the keeper's index has version {}, and this library reads version {}",
                                    preamble.version, kVersion));
   }
-  return std::unique_ptr<Index>(new Index(std::move(file)));
+  std::unique_ptr<Index> index(new Index(std::move(file)));
+  if (size_of(index->descriptor_) == sizeof(IndexFile)) return index;
+  index->retire();
+  return nullptr;
 }
 
 std::unique_ptr<Index> Index::create(const std::filesystem::path& path) {
-  if (const Fd old = open_if_there(path); old && size_of(old) >= sizeof(IndexPreamble)) {
-    Mapping(old, sizeof(IndexPreamble)).as<IndexPreamble>()->retired = 1;
-  }
+  if (Fd old = open_if_there(path)) Index(std::move(old)).retire();
   std::filesystem::remove(path);
   Fd file = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   checked(ftruncate(file.get(), sizeof(IndexFile)), "cannot size " + path.string());
@@ -88,7 +83,12 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
   while (true) {
     SeenEntries found;
     const uint32_t before = removals;
+    uint32_t steps = 0;
     for (EntryId id = bucket_of(name); id != EntryId{} && removals == before; id = entry(id).next) {
+      if (++steps > entries_used()) {
+        retire();
+        return {};
+      }
       const IndexEntry& value = entry(id);
       if (value.hash[0] != name.hash[0] || value.hash[1] != name.hash[1]) continue;
       const uint64_t word = value.state;
@@ -101,7 +101,7 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
 std::optional<Location> Index::find(const HashedKey& name, Duration patience) const {
   // During a replacement, a walk can pass the new entry before it is complete and reach the old one after it
   // is erased. A second walk then finds the new one.
-  for (SeenEntries last; header().offers == 0;) {
+  for (SeenEntries last; header().offers == 0 && !is_retired();) {
     const SeenEntries found = walk(name);
     const auto* const first = std::ranges::find(found, true, &SeenEntry::visible);
     if (first != found.end()) {
@@ -119,14 +119,16 @@ std::optional<Location> Index::find(const HashedKey& name, Duration patience) co
 std::optional<Location> Index::locate(EntryRef ref) const {
   const IndexEntry& value = entry(ref.id());
   Location location{.entry = ref, .size = value.size};
-  for_each_piece(value, [&](ValuePiece piece) {
+  const bool whole = for_each_piece(value, [&](ValuePiece piece) {
     if (!ref.is_current(value.state)) return;
     const SharedPermit& shared = permit(piece.block());
     location.runs.push_back(
         {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
   });
   if (!ref.is_current(value.state)) return std::nullopt;
-  return location;
+  if (whole) return location;
+  retire();
+  return std::nullopt;
 }
 
 bool Index::is_silent(const Location& location, Duration patience) const {

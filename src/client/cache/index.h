@@ -10,6 +10,8 @@
 //     never comes back. A writer does the same to the older ones before its set returns.
 //  4. An entry's version rises before its bytes are reused. So bytes that were read between two sights of the
 //     same version are that value's.
+//  5. Every loop over the file is bounded. Whoever finds it damaged retires it, and the keeper starts
+//  another.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -19,8 +21,7 @@
 #include <optional>
 #include <string_view>
 
-#include "client/cache/layout.h"
-#include "core/base/system.h"
+#include "client/cache/index_mapping.h"
 #include "tenure/tenure.h"
 
 namespace tenure::cache {
@@ -44,7 +45,9 @@ class Index {
   static std::unique_ptr<Index> create(const std::filesystem::path& path);
 
   IndexHeader& header() const { return file_.header; }
-  bool is_retired() const { return header().preamble.retired != 0; }
+  bool is_retired() const { return header().preamble.retired != 0 || header().preamble.magic != kMagic; }
+  void retire() const { header().preamble.retired = 1; }
+  uint32_t entries_used() const { return std::min(header().entries_used.load(), kMaxEntries); }
   NamespaceId id_of(std::string_view name_space) const;
   HashedKey name_of(std::string_view name_space, std::string_view key) const;
 
@@ -72,25 +75,28 @@ class Index {
   IndexEntry& entry(EntryId id) const { return file_.entries[raw(id) % kMaxEntries]; }
   SharedPermit& permit(BlockId id) const { return file_.blocks[raw(id) % kMaxCacheBlocks]; }
 
+  // False if the pieces do not add up to the size, as when a user reads links that are being reused.
   template <typename Visit>
-  void for_each_piece(const IndexEntry& value, Visit visit) const {
+  bool for_each_piece(const IndexEntry& value, Visit visit) const {
     const uint64_t size = value.size;
     ValuePiece piece = value.piece;
     LinkId more = value.more;
-    // A user may read links that are being reused, so only the size is sure to end the loop.
-    for (uint64_t seen = 0; seen < size;) {
+    uint64_t seen = 0;
+    for (uint32_t links = 0; seen < size; ++links) {
       visit(piece);
       seen += piece.length();
       if (more == LinkId{}) break;
+      if (links >= std::min(header().links_used.load(), kMaxLinks)) return false;
       piece = link(more).piece;
       more = link(more).next;
     }
+    return seen == size;
   }
 
   // Visits every entry that has ever been used, with its state.
   template <typename Visit>
   void for_each_entry(Visit visit) const {
-    const uint32_t end = header().entries_used;
+    const uint32_t end = entries_used();
     for (EntryId id{1}; raw(id) < end; id = id + 1) visit(id, entry(id).state.load());
   }
 
@@ -125,7 +131,7 @@ class Index {
   bool update(EntryRef ref, Change change) const;
 
   Fd descriptor_;
-  Mapping mapping_;
+  IndexMapping mapping_;
   IndexFile& file_;
 };
 

@@ -1,6 +1,7 @@
 #include "client/cache/index_editor.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <bit>
 
@@ -9,15 +10,18 @@ namespace tenure::cache {
 template <typename Table>
 bool IndexEditor::has_room(const Table& table, uint32_t used) const {
   constexpr uint32_t kStep = 4096;
+  expect_sound(used <= table.size());
   if (used % kStep != 0) return true;
   if (used == table.size()) return false;
-  const auto offset = reinterpret_cast<const std::byte*>(&table[used]) - index_.mapping_.bytes().data();
+  const auto offset =
+      reinterpret_cast<const std::byte*>(&table[used]) - reinterpret_cast<const std::byte*>(&index_.file_);
   return fallocate(index_.descriptor_.get(), 0, offset, kStep * sizeof table[0]) == 0;
 }
 
 std::optional<LinkId> IndexEditor::add_link(ValuePiece piece, LinkId next) {
   IndexHeader& header = index_.header();
   LinkId id = header.unused_links;
+  expect_sound(raw(id) <= header.links_used);
   if (id != LinkId{}) header.unused_links = index_.link(id).next;
   while (id == LinkId{}) {
     if (!has_room(index_.file_.links, header.links_used)) return std::nullopt;
@@ -29,7 +33,9 @@ std::optional<LinkId> IndexEditor::add_link(ValuePiece piece, LinkId next) {
 }
 
 void IndexEditor::remove_links(LinkId first) {
+  uint32_t left = std::min(index_.header().links_used.load(), kMaxLinks);
   for (LinkId id = first; id != LinkId{};) {
+    expect_sound(left-- > 0);
     id = index_.link(id).next.exchange(std::exchange(index_.header().unused_links, id));
   }
 }
@@ -52,6 +58,7 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   }
   const EntryId id = header.unused_entries;
   IndexEntry& entry = index_.entry(id);
+  expect_sound(raw(id) < index_.entries_used() && (entry.state & (state::kReader - 1)) == 0);
   header.unused_entries = entry.next;
   entry.hash[0] = name.hash[0];
   entry.hash[1] = name.hash[1];
@@ -80,7 +87,9 @@ void IndexEditor::remove(EntryId id) {
   const HashedKey name = index_.name_in(id);
   entry.state = state::version(entry.state) + state::kVersionStep;
   std::atomic<EntryId>* before = &index_.bucket_of(name);
-  while (*before != id) before = &index_.entry(*before).next;
+  for (uint32_t steps = 0; *before != id; before = &index_.entry(*before).next) {
+    expect_sound(*before != EntryId{} && ++steps < index_.entries_used());
+  }
   *before = entry.next.load();
   ++index_.removals_of(name);
   remove_links(entry.more);
@@ -99,11 +108,16 @@ void IndexEditor::set_permit(BlockId id, const Permit& permit) {
   shared.era = Era{permit.era};
 }
 
+void IndexEditor::check_file() const {
+  expect_sound(lseek(index_.descriptor_.get(), 0, SEEK_END) == sizeof(IndexFile) && !index_.is_retired() &&
+               index_.header().offers == 0 && index_.header().entries_used <= kMaxEntries);
+}
+
 std::vector<uint32_t> IndexEditor::take_erased_chunks() {
   IndexHeader& header = index_.header();
   std::vector<uint32_t> chunks;
   if (header.any_erased.exchange(0) == 0) return chunks;
-  for (uint32_t word = 0; word * 64 * kChunkEntries < header.entries_used; ++word) {
+  for (uint32_t word = 0; word * 64 * kChunkEntries < index_.entries_used(); ++word) {
     if (header.erased[word] == 0) continue;
     for (uint64_t bits = header.erased[word].exchange(0); bits != 0; bits &= bits - 1) {
       chunks.push_back(word * 64 + std::countr_zero(bits));

@@ -23,6 +23,9 @@ class IndexEditor {
   std::optional<BlockId> add_block();
   void set_permit(BlockId id, const Permit& permit);
 
+  // Throws as expect_sound() does if the file has been cut, retired or written over.
+  void check_file() const;
+
   // The chunks of entries in which users have erased some since the last call.
   std::vector<uint32_t> take_erased_chunks();
 

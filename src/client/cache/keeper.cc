@@ -20,10 +20,11 @@ constexpr Duration kTick = 250ms;
 constexpr Duration kLinger =
     10s;  // with no user and no value, before a keeper that was started on demand ends
 
-// Anyone may read it, because the next keeper may be another user's.
+// Anyone may read it, whatever this user's umask is, because the next keeper may be another user's.
 Fd open_lock(const Path& path) {
-  return Fd(
-      checked(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0644), "cannot open " + path.string()));
+  Fd lock = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
+  fchmod(lock.get(), 0644);  // only its owner can
+  return lock;
 }
 
 // A service holds this lock from before it waits for its place until it ends.
@@ -63,11 +64,11 @@ class WatchedFile {
   Fd file_;
 };
 
-// The last keeper's index if that keeper left its blocks, or else a new one.
-std::unique_ptr<Index> open_index(const Path& agent_socket) {
-  const Path path = beside(agent_socket, "index");
+// The last keeper's index if that keeper left its blocks and it is not `damaged`, or else a new one.
+std::unique_ptr<Index> open_index(const Path& agent_socket, bool damaged) {
+  const Path path = keeper_file(agent_socket, "index");
   try {
-    if (auto index = Index::open(path); index && index->header().offers > 0) return index;
+    if (auto index = Index::open(path); index && !damaged && index->header().offers > 0) return index;
   } catch (const OtherVersion& error) {
     spdlog::warn("the cache starts empty: {}", error.what());
   }
@@ -78,10 +79,10 @@ std::unique_ptr<Index> open_index(const Path& agent_socket) {
 
 class Keeper {
  public:
-  Keeper(const Path& agent_socket, Worker& worker)
+  Keeper(const Path& agent_socket, Worker& worker, bool damaged)
       : agent_socket_(agent_socket),
-        index_(open_index(agent_socket)),
-        index_file_(beside(agent_socket, "index")),
+        index_(open_index(agent_socket, damaged)),
+        index_file_(keeper_file(agent_socket, "index")),
         holder_(worker, *index_),
         store_(*index_, holder_, holder_.take_over()),
         upkeep_(loop_, worker, *index_, holder_, store_) {
@@ -115,10 +116,11 @@ class Keeper {
         removed = !socket_file.stands() || !index_file_.stands();
       }
       socket_file.remove();
+      sessions.close();
     }
     store_.close();
     if (!removed && holder_.hand_over()) return;
-    index_->header().preamble.retired = 1;
+    index_->retire();
     index_file_.remove();
   }
 
@@ -130,7 +132,7 @@ class Keeper {
     sigaddset(&set, SIGINT);
     return Fd(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot wait for signals"));
   }
-  Path socket_path() const { return beside(agent_socket_, "sock"); }
+  Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
   const Path agent_socket_;
   net::Loop loop_;
@@ -144,11 +146,17 @@ class Keeper {
 }  // namespace
 
 void run_keeper(const Path& agent_socket, bool on_demand) {
-  const Path service_path = beside(agent_socket, "service");
-  const Path lock_path = beside(agent_socket, "lock");
+  const Path service_path = keeper_file(agent_socket, "service");
+  const Path lock_path = keeper_file(agent_socket, "lock");
   const Fd service_lock = open_lock(service_path);
   const Fd lock = open_lock(lock_path);
   if (on_demand) {
+    // Any user may have to start the next keeper, which writes to the same log.
+    const Path log = keeper_file(agent_socket, "log");
+    if (struct stat file{};
+        lstat(log.c_str(), &file) == 0 && S_ISREG(file.st_mode) && file.st_uid == geteuid()) {
+      share_like(agent_socket, log);
+    }
     if (service_waits(service_lock) || !lock_within(0s, lock, LOCK_EX, lock_path)) return;
     // Serving stacks end their whole process tree when they stop.
     if (checked(fork(), "cannot detach") != 0) _exit(0);
@@ -164,7 +172,14 @@ void run_keeper(const Path& agent_socket, bool on_demand) {
   allow_many_files();
   net::block_stop_signals();
   Worker worker = connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
-  Keeper(agent_socket, worker).serve(on_demand ? &service_lock : nullptr);
+  for (bool damaged = false;; damaged = true) {
+    try {
+      Keeper(agent_socket, worker, damaged).serve(on_demand ? &service_lock : nullptr);
+      break;
+    } catch (const std::out_of_range& error) {
+      spdlog::warn("the index is damaged, so the cache starts empty: {}", error.what());
+    }
+  }
   worker.close(1s);  // the agent frees whatever is left
 }
 

@@ -51,7 +51,8 @@ pid_t spawn(std::vector<std::string> command, const Path& log) {
   posix_spawn_file_actions_t files;
   posix_spawn_file_actions_init(&files);
   posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(), O_WRONLY | O_APPEND | O_CREAT, 0666);
+  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(),
+                                   O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW, 0666);
   posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
   posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
@@ -94,7 +95,7 @@ KeeperLink::KeeperLink(const Path& agent_socket) {
   OpenLinks& links = open_links();
   const MutexLock lock(links.mutex);
   try {
-    socket_ = net::connect_unix(beside(agent_socket, "sock"));
+    socket_ = net::connect_unix(keeper_file(agent_socket, "sock"));
   } catch (const std::system_error& error) {
     if (error.code() == std::errc::wrong_protocol_type) {
       throw std::runtime_error(
@@ -116,7 +117,7 @@ KeeperLink::~KeeperLink() {
 
 std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
                                                  const Interrupted& interrupted) {
-  const Path log = beside(agent_socket, "log");
+  const Path log = keeper_file(agent_socket, "log");
   const Instant deadline = Instant::clock::now() + kStartTimeout;
   command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
   for (std::optional<Starter> starter;; std::this_thread::sleep_for(10ms)) {

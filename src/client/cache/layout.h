@@ -6,6 +6,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <stdexcept>
 
 #include "core/base/units.h"
 
@@ -26,6 +27,12 @@ enum class LinkId : uint32_t {};       // 0 is none
 enum class BlockId : uint32_t {};      // a place in the index's table of blocks
 enum class NamespaceId : uint64_t {};  // a keyed hash of the namespace
 enum class Era : uint64_t {};          // a device and the host's incarnation on it, as in a Permit
+
+// For the keeper, about what it reads from the index: any user can write to that file. A failure, here or in
+// an at(), makes the keeper start again with an empty index.
+inline void expect_sound(bool sound) {
+  if (!sound) throw std::out_of_range("it contradicts itself");
+}
 
 // A key, as the index knows it. The hash is keyed by a secret of the index, and covers the namespace.
 struct HashedKey {
@@ -130,7 +137,7 @@ struct IndexHeader {
 
   // Only the keeper changes these.
   alignas(64) std::atomic<uint32_t> entries_used;
-  uint32_t links_used;
+  std::atomic<uint32_t> links_used;
   uint32_t blocks_used;
   EntryId unused_entries;
   LinkId unused_links;

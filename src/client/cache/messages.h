@@ -1,9 +1,8 @@
 // What passes between a cache's users and its keeper: one request, then one reply, on a Unix socket.
 #pragma once
 
-#include <filesystem>
-
 #include "client/cache/layout.h"
+#include "core/config/keeper_file.h"
 
 namespace tenure::cache {
 
@@ -36,10 +35,5 @@ struct Wanted {
   std::array<uint64_t, 2> hash{};
   uint64_t size = 0;
 };
-
-// One of the keeper's files: "sock", "index", "lock", "service" or "log".
-inline std::filesystem::path beside(std::filesystem::path agent_socket, const std::string& suffix) {
-  return agent_socket.replace_extension(".cache." + suffix);
-}
 
 }  // namespace tenure::cache

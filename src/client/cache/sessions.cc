@@ -25,8 +25,8 @@ Sessions::Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder
   tend();
 }
 
-Sessions::~Sessions() {
-  for (auto& [socket, session] : sessions_) abandon_reservations(session, Store::Stores::kMayLand);
+void Sessions::close() {
+  while (!sessions_.empty()) end(sessions_.begin()->first);
 }
 
 void Sessions::tend() {
@@ -123,10 +123,8 @@ void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::
   spinner_.reset(now);
   upkeep_.avoid_silent_devices(request.patience);
   if (request.out_of_memory != Era{}) {
-    uint64_t bytes = 0;
-    for (const Wanted& value : values) bytes += value.size;
     holder_.set_patience(request.patience, true);
-    upkeep_.free_memory(request.out_of_memory, bytes);
+    if (!upkeep_.free_memory(request.out_of_memory, values)) return;
   }
   holder_.set_patience(request.patience, false);
   for (const Wanted& value : values) {

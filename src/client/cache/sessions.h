@@ -12,8 +12,9 @@ class Sessions {
  public:
   Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder& holder, Store& store,
            Upkeep& upkeep);
-  ~Sessions();  // abandons every reservation
 
+  // Ends every session, and abandons its reservations.
+  void close();
   // To be called a few times a second.
   void tend();
   // Whether the keeper should poll instead of sleeping, because a user makes one set after another.

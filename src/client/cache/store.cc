@@ -24,19 +24,21 @@ Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Pe
     : index_(index),
       editor_(index),
       supply_(supply),
-      order_(index),
-      blocks_(index.header().blocks_used, BlockState::kReleased) {
+      order_(index, [this](const IndexEntry& entry) { return is_reachable(entry); }) {
+  index.header().offers = 0;
+  editor_.check_file();
+  expect_sound(index.header().blocks_used <= kMaxCacheBlocks);
+  blocks_.resize(index.header().blocks_used, BlockState::kReleased);
   for (BlockId id{}; raw(id) < blocks_.size(); id = id + 1) {
     free_.add(id);
     free_.set_open(id, held.contains(id));
   }
   for (const auto& [id, permit] : held) {
     editor_.set_permit(id, permit);
-    blocks_[raw(id)] = BlockState::kOpen;
+    blocks_.at(raw(id)) = BlockState::kOpen;
     ++held_by_era_[Era{permit.era}];
   }
   block_count_ = held.size();
-  index.header().offers = 0;
   adopt_values();
 }
 
@@ -45,10 +47,10 @@ void Store::adopt_values() {
     if ((word & state::kStored) == 0) return;
     const IndexEntry& entry = index_.entry(id);
     bool whole = true;
-    index_.for_each_piece(entry, [&](ValuePiece piece) {
+    expect_sound(index_.for_each_piece(entry, [&](ValuePiece piece) {
       free_.occupy(piece);
       whole &= is_held(piece.block());
-    });
+    }));
     charge(entry.space, entry.size);
     count_as_stored({id, word});
     if ((word & state::kValid) == 0 || !whole) index_.withdraw({id, word});
@@ -59,7 +61,8 @@ void Store::adopt_values() {
 void Store::charge(NamespaceId space, uint64_t size) {
   auto found = namespaces_.find(space);
   if (found == namespaces_.end()) {
-    found = namespaces_.emplace(space, Namespace{.order = EvictionOrder(index_, space)}).first;
+    const auto is_own = [space](const IndexEntry& entry) { return entry.space == space; };
+    found = namespaces_.emplace(space, Namespace{.order = EvictionOrder(index_, is_own)}).first;
   }
   ++found->second.entries;
   found->second.bytes += size;
@@ -67,6 +70,7 @@ void Store::charge(NamespaceId space, uint64_t size) {
 
 void Store::refund(const IndexEntry& entry) {
   const auto found = namespaces_.find(entry.space);
+  expect_sound(found != namespaces_.end() && entry.size <= found->second.bytes);
   found->second.bytes -= entry.size;
   if (--found->second.entries == 0) namespaces_.erase(found);
 }
@@ -78,10 +82,10 @@ uint64_t Store::bytes_in(NamespaceId space) const {
 
 uint64_t Store::capacity(NamespaceId space) const {
   const auto found = capacities_.find(space);
-  return found == capacities_.end() ? supply_.fair_share() * kBlockBytes : found->second;
+  return found == capacities_.end() ? supply_.pool_blocks() * kBlockBytes : found->second;
 }
 
-// The sum of the stated capacities, and no less than the fair share if some namespace has none.
+// The sum of the stated capacities, or all that the pool will grant if some namespace has none.
 BlockCount Store::most_blocks(NamespaceId space) const {
   BlockCount most = 0;
   size_t stated_in_use = 0;
@@ -89,9 +93,7 @@ BlockCount Store::most_blocks(NamespaceId space) const {
     most += std::min<BlockCount>(bytes / kBlockBytes, kMaxCacheBlocks);
     stated_in_use += namespaces_.count(stated);
   }
-  if (!capacities_.contains(space) || stated_in_use < namespaces_.size()) {
-    most = std::max(most, supply_.fair_share());
-  }
+  if (!capacities_.contains(space) || stated_in_use < namespaces_.size()) most = supply_.pool_blocks();
   for (const GrowthLimit& limit : limits_) most = std::min(most, limit.blocks);
   return most;
 }
@@ -159,6 +161,7 @@ bool Store::grow(NamespaceId space) {
   if (unused_blocks_.empty()) {
     const std::optional<BlockId> added = editor_.add_block();
     if (!added) return false;
+    expect_sound(raw(*added) == blocks_.size());
     unused_blocks_.push_back(*added);
     blocks_.push_back(BlockState::kUnused);
   }
@@ -240,7 +243,7 @@ void Store::discard(EntryRef ref) {
 }
 
 void Store::free_entry(EntryId id) {
-  index_.for_each_piece(index_.entry(id), [this](ValuePiece piece) { free_.give_back(piece); });
+  expect_sound(index_.for_each_piece(index_.entry(id), [this](ValuePiece piece) { free_.give_back(piece); }));
   editor_.remove(id);
 }
 
@@ -255,7 +258,7 @@ bool Store::free_discarded(Duration patience) {
 }
 
 void Store::collect_chunk(uint32_t chunk) {
-  const uint32_t end = std::min((chunk + 1) * kChunkEntries, index_.header().entries_used.load());
+  const uint32_t end = std::min((chunk + 1) * kChunkEntries, index_.entries_used());
   for (EntryId id{chunk * kChunkEntries}; raw(id) < end; id = id + 1) {
     const uint64_t word = index_.entry(id).state;
     if ((word & (state::kStored | state::kValid)) == state::kStored) discard({id, word});
@@ -277,8 +280,9 @@ void Store::collect_erased() {
 }
 
 void Store::tend() {
+  editor_.check_file();
   collect_some_erased();
-  const uint32_t chunks = index_.header().entries_used / kChunkEntries + 1;
+  const uint32_t chunks = index_.entries_used() / kChunkEntries + 1;
   for (uint32_t done = 0; done < std::min(chunks, kPatrolChunks); ++done)
     collect_chunk(next_patrol_++ % chunks);
   free_discarded(kReaderPatience);
@@ -308,7 +312,15 @@ void Store::limit_growth(BlockCount blocks, Duration period) {
 }
 
 bool Store::is_held(BlockId id) const {
-  return blocks_[raw(id)] == BlockState::kOpen || blocks_[raw(id)] == BlockState::kDraining;
+  return blocks_.at(raw(id)) == BlockState::kOpen || blocks_[raw(id)] == BlockState::kDraining;
+}
+
+bool Store::is_reachable(const IndexEntry& entry) const {
+  bool reachable = true;
+  if (silent_.empty()) return true;
+  index_.for_each_piece(entry,
+                        [&](ValuePiece piece) { reachable &= !silent_.contains(era_of(piece.block())); });
+  return reachable;
 }
 
 std::vector<BlockId> Store::blocks_of(Era era) const {
@@ -351,7 +363,8 @@ void Store::evict_values_in(std::span<const BlockId> ids) {
   index_.for_each_entry([&](EntryId id, uint64_t word) {
     if ((word & (state::kStored | state::kWriting | state::kValid)) == 0) return;
     bool inside = false;
-    index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) { inside |= chosen[raw(piece.block())]; });
+    index_.for_each_piece(index_.entry(id),
+                          [&](ValuePiece piece) { inside |= chosen.at(raw(piece.block())); });
     if (!inside) return;
     if ((word & state::kStored) != 0) return evict({id, word});
     index_.header().evictions += state::is_visible(word) ? 1 : 0;
@@ -368,7 +381,7 @@ void Store::lose(Era era) {
   const uint64_t evictions = index_.header().evictions;
   evict_blocks(blocks_of(era));
   index_.header().evictions = evictions;
-  silent_.erase(era);
+  if (silent_.erase(era) > 0) order_.reset();
 }
 
 std::vector<BlockId> Store::coldest_blocks(BlockCount count,
@@ -378,7 +391,8 @@ std::vector<BlockId> Store::coldest_blocks(BlockCount count,
     if ((word & state::kValid) == 0) return;
     const uint64_t used = (word & state::kWriting) != 0 ? UINT64_MAX : index_.entry(id).used.load();
     index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) {
-      last_used[raw(piece.block())] = std::max(last_used[raw(piece.block())], used);
+      uint64_t& latest = last_used.at(raw(piece.block()));
+      latest = std::max(latest, used);
     });
   });
   std::vector<BlockId> ids;
@@ -394,6 +408,7 @@ std::vector<BlockId> Store::coldest_blocks(BlockCount count,
 
 void Store::set_silent(Era era, bool silent) {
   if (silent ? !silent_.insert(era).second : silent_.erase(era) == 0) return;
+  order_.reset();
   for (const BlockId id : blocks_of(era))
     free_.set_open(id, !silent && blocks_[raw(id)] == BlockState::kOpen);
   if (silent) {

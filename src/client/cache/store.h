@@ -2,9 +2,8 @@
 //
 // What always holds:
 //  1. Bytes are reused only when every store to them has been answered.
-//  2. Where that is not known, they are never reused under the same claim. The block takes no new value and
-//  is
-//     released once it is empty. From then on the device rejects every access that names the old claim.
+//  2. Where that is not known, they are never reused under the same claim. The block takes no new value, and
+//     is released once it is empty. From then on the device rejects every access that names the old claim.
 #pragma once
 
 #include <functional>
@@ -24,8 +23,7 @@ class BlockSupply {
   // `room` is how many blocks the store may yet take, with this one.
   virtual std::optional<Permit> claim(BlockId id, BlockCount room) = 0;
   virtual void release(std::span<const BlockId> ids) = 0;
-  // How many blocks a host's cache holds at most, unless its users ask for more.
-  virtual BlockCount fair_share() const = 0;
+  virtual BlockCount pool_blocks() const = 0;
 };
 
 using Capacities = std::map<NamespaceId, uint64_t>;  // in bytes
@@ -66,7 +64,8 @@ class Store {
                                       const std::function<bool(BlockId)>& eligible = {}) const;
   // Holds no more than `blocks` for that long.
   void limit_growth(BlockCount blocks, Duration period);
-  // A silent device's blocks take no values, and do not count towards any limit.
+  // A silent device's blocks take no values, and do not count towards any limit. Its values are not evicted
+  // for room, since that would make none.
   void set_silent(Era era, bool silent);
 
   uint64_t values() const { return values_; }
@@ -115,6 +114,7 @@ class Store {
   void evict_values_in(std::span<const BlockId> ids);
   std::vector<BlockId> blocks_of(Era era) const;
   bool is_held(BlockId id) const;
+  bool is_reachable(const IndexEntry& entry) const;
 
   const Index& index_;
   IndexEditor editor_;

@@ -190,10 +190,67 @@ TEST(Store, NeverReusesBytesWhoseStoresMayYetLand) {
 
 TEST(Store, AValueThatCannotFitEvictsNothing) {
   TestCache cache;
-  cache.supply.pool_blocks = 2;
+  cache.supply.most_granted = 2;
   ASSERT_TRUE(cache.set("a", 100));
   EXPECT_FALSE(cache.set("b", 2 * kBlockBytes + 1));
   EXPECT_EQ(cache.present("ab"), "a");
+}
+
+TEST(Store, EvictsNoValueOfASilentDeviceForRoom) {
+  TestCache cache;
+  cache.supply.most_granted = 4;
+  ASSERT_TRUE(cache.set("a", kBlockBytes) && cache.set("b", kBlockBytes));
+  cache.supply.era = Era{2};
+  cache.store->set_silent(Era{1}, true);
+  for (const char* key : {"c", "d", "e", "f"}) ASSERT_TRUE(cache.set(key, kBlockBytes));
+  cache.store->set_silent(Era{1}, false);
+  EXPECT_EQ(cache.present("abcdef"), "abef");
+  ASSERT_TRUE(cache.set("g", kBlockBytes));
+  EXPECT_EQ(cache.present("abcdefg"), "befg");
+}
+
+// One of the 32-bit words that are in use.
+uint32_t& some_word(const Index& index, std::mt19937& random) {
+  auto& file = reinterpret_cast<IndexFile&>(index.header());
+  const std::array<std::pair<void*, size_t>, 4> parts = {{{&file.header.entries_used, 5},
+                                                          {&file.entries[1], 16 * 20},
+                                                          {&file.entries[1], 16 * 20},
+                                                          {&file.links[1], 4 * 8}}};
+  const auto [start, words] = parts.at(random() % parts.size());
+  return static_cast<uint32_t*>(start)[random() % words];
+}
+
+TEST(Store, DamageToTheIndexIsFoundOrIsHarmlessToTheKeeperAndItsUsers) {
+  int found = 0;
+  for (unsigned seed = 1; seed <= 150; ++seed) {
+    SCOPED_TRACE(seed);
+    TestCache cache;
+    std::mt19937 random(seed);
+    const auto churn = [&] {
+      for (int step = 0; step < 60; ++step) {
+        cache.set(std::to_string(random() % 20), 1 + random() % kBlockBytes);
+        const std::optional<Location> location = cache.find(std::to_string(random() % 20));
+        if (!location) continue;
+        uint64_t size = 0;
+        for (const PermitRun& run : location->runs) size += run.length;
+        ASSERT_EQ(size, location->size);
+      }
+      cache.store->evict_blocks(cache.store->coldest_blocks(1));
+      cache.store->tend();
+    };
+    churn();
+    if (seed % 2 == 0) cache.store->close();
+    for (int words = 0; words < 3; ++words) {
+      some_word(*cache.index, random) = random() % 4 == 0 ? random() | 1U << 31 : random() % 20;
+    }
+    try {
+      if (seed % 2 == 0) cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
+      churn();
+    } catch (const std::out_of_range&) {
+      ++found;
+    }
+  }
+  EXPECT_GT(found, 75);
 }
 
 TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {

@@ -9,16 +9,16 @@ namespace tenure::cache {
 class CountedSupply final : public BlockSupply {
  public:
   std::optional<Permit> claim(BlockId id, BlockCount /*room*/) override {
-    if (held.size() >= pool_blocks) return std::nullopt;
+    if (held.size() >= most_granted) return std::nullopt;
     return held[id] = {.block = raw(id), .word = ++claims, .era = raw(era)};
   }
   void release(std::span<const BlockId> ids) override {
     for (const BlockId id : ids) held.erase(id);
   }
-  BlockCount fair_share() const override { return share; }
+  BlockCount pool_blocks() const override { return share; }
 
   BlockCount share = 8;
-  BlockCount pool_blocks = UINT32_MAX;
+  BlockCount most_granted = UINT32_MAX;
   Era era{1};  // of the next claims
   uint64_t claims = 0;
   std::map<BlockId, Permit> held;

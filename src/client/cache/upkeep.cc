@@ -6,7 +6,6 @@
 namespace tenure::cache {
 namespace {
 
-constexpr Duration kAbandonDeviceAfter = 10s;  // of silence, while another device grants claims
 constexpr Duration kClaimTimeout = 1s;
 // How long the cache does not grow, or its next sets would take back what it gave up.
 constexpr Duration kStaySmallForOperator = 60s;
@@ -57,8 +56,7 @@ void Upkeep::tend() {
   }
   publish_silences();
   for (const Era era : holder_.eras()) probe(era);
-  if (!claim_under_way_ && (holder_.take_wish_to_grow() || !silent_for(kAbandonDeviceAfter).empty()))
-    try_claim();
+  if (!claim_under_way_ && holder_.take_wish_to_grow()) try_claim();
 }
 
 void Upkeep::answer(const ReleaseRequest& request) {
@@ -70,16 +68,22 @@ void Upkeep::answer(const ReleaseRequest& request) {
   });
   spdlog::info("giving back {} of {} blocks, as asked", chosen.size(), store_.block_count());
   store_.evict_blocks(chosen);
-  if (request.to_defragment) return;
+  // If it names blocks, as a device's drain does, other places will do. The library keeps off those.
+  if (!blocks.empty()) return;
   store_.limit_growth(store_.block_count(), request.shortage ? kStaySmallInShortage : kStaySmallForOperator);
 }
 
-void Upkeep::free_memory(Era era, uint64_t bytes) {
+bool Upkeep::free_memory(Era era, std::span<const Wanted> values) {
   store_.tend();  // releases the blocks that the refused stores left empty
+  const uint64_t held = store_.block_count() * kBlockBytes;
+  if (values.front().size > held) return false;
+  uint64_t bytes = 0;
+  for (const Wanted& value : values) bytes += value.size <= held ? value.size : 0;
   store_.limit_growth(store_.block_count(), kStaySmallOutOfMemory);
   // Only a released block gives its memory back, and the value may straddle one more block than it fills.
   store_.evict_blocks(
       store_.coldest_blocks(bytes / kBlockBytes + 2, [&](BlockId id) { return store_.era_of(id) == era; }));
+  return true;
 }
 
 void Upkeep::probe(Era era) {
@@ -94,7 +98,11 @@ void Upkeep::probe(Era era) {
 void Upkeep::probed(Era era, const Result<>& result) {
   probes_[era].under_way = false;
   if (!result.ok() && result.error().failure() == Failure::kUnavailable) return;
-  if (!result.ok()) lose(era, result.error().what());
+  const BlockCount before = store_.block_count();
+  if (!result.ok()) store_.lose(era);
+  if (before > store_.block_count()) {
+    spdlog::warn("lost {} blocks: {}", before - store_.block_count(), result.error().what());
+  }
   probes_.erase(era);
   store_.set_silent(era, false);
   publish_silences();
@@ -131,28 +139,14 @@ void Upkeep::try_claim() {
   worker_.claim_async(
       {},
       [this, inbox = inbox_](Result<Claim> result) {
-        const std::optional<Era> working =
-            result.ok() ? std::optional(Era{result.value().permit(0).era}) : std::nullopt;
+        const bool answered = result.ok() || result.error().failure() != Failure::kUnavailable;
         if (result.ok()) result.value() = {};
-        inbox->post([this, working] {
+        inbox->post([this, answered] {
           claim_under_way_ = false;
-          if (working) claimed(*working);
+          if (answered) holder_.claims_work_again();
         });
       },
       kClaimTimeout);
-}
-
-void Upkeep::claimed(Era working) {
-  holder_.claims_work_again();
-  for (const Era era : silent_for(kAbandonDeviceAfter)) {
-    if (era != working) lose(era, "its device has stopped answering");
-  }
-}
-
-void Upkeep::lose(Era era, std::string_view why) {
-  const BlockCount before = store_.block_count();
-  store_.lose(era);
-  if (before > store_.block_count()) spdlog::warn("lost {} blocks: {}", before - store_.block_count(), why);
 }
 
 }  // namespace tenure::cache

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cache/block_holder.h"
+#include "client/cache/messages.h"
 #include "core/base/mutex.h"
 #include "core/net/loop.h"
 
@@ -15,8 +16,9 @@ class Upkeep {
   void tend();
   // Keeps new values off the devices that have left a probe unanswered for longer than this.
   void avoid_silent_devices(Duration patience);
-  // Frees about that much of the device's backing memory, and stops the cache from taking more for a while.
-  void free_memory(Era era, uint64_t bytes);
+  // Frees backing memory for values that the device has refused, and stops the cache from taking more for a
+  // while. False if the first is larger than the whole cache, so that evicting would be in vain.
+  bool free_memory(Era era, std::span<const Wanted> values);
 
  private:
   // Work that the library's thread leaves for the loop's. Callbacks share it, and may outlive the Upkeep.
@@ -37,8 +39,6 @@ class Upkeep {
   void probe(Era era);
   void probed(Era era, const Result<>& result);
   void try_claim();
-  void claimed(Era working);
-  void lose(Era era, std::string_view why);
   void publish_silences();
   std::vector<Era> silent_for(Duration time) const;
 

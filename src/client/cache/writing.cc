@@ -41,8 +41,9 @@ class ValueWriter {
 
   // Returns how many items it is done with.
   size_t write_some(std::span<CacheSet> items) {
+    const bool repeats = out_of_memory_ != Era{};
     const std::vector<EntryRef> reserved = reserve(items);
-    if (!reserved[0]) return 1;
+    if (!reserved[0]) return repeats ? give_up(items) : 1;
     std::vector<Location> locations;
     for (const EntryRef ref : reserved) {
       std::optional<Location> location = index_.locate(ref);
@@ -68,7 +69,17 @@ class ValueWriter {
     if (may_land) link_.reset();
     // The rest are set again once the keeper has freed some memory, unless that has been in vain.
     attempts_ = done == 0 ? attempts_ + 1 : 0;
-    return attempts_ == kAttemptsOutOfMemory ? items.size() : done;
+    return attempts_ == kAttemptsOutOfMemory ? give_up(items) : done;
+  }
+
+  // The device has no memory for the first item. Returns how many come before a smaller one.
+  size_t give_up(std::span<const CacheSet> items) {
+    attempts_ = 0;
+    out_of_memory_ = {};
+    const auto is_smaller = [&](const CacheSet& item) {
+      return size_of(item.parts) < size_of(items[0].parts);
+    };
+    return std::ranges::find_if(items, is_smaller) - items.begin();
   }
 
   const Index& index_;

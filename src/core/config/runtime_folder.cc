@@ -12,6 +12,7 @@
 
 #include "core/base/text.h"
 #include "core/config/address.h"
+#include "core/config/keeper_file.h"
 #include "core/config/pids.h"
 
 namespace tenure::cluster {
@@ -137,7 +138,7 @@ void release_memory(const Config& config) {
     // Every host of a deployment has the same socket's name, so this one may be another folder's agent's.
     if (!exists(host.run)) continue;
     // The host's cache service ends when its socket goes.
-    for (const Path& socket : {host.socket, Path(host.socket).replace_extension(".cache.sock")}) {
+    for (const Path& socket : {host.socket, keeper_file(host.socket, "sock")}) {
       if (is_socket(socket)) remove(socket);
     }
   }

@@ -1,0 +1,49 @@
+#include "client/cache/index_mapping.h"
+
+#include <sys/mman.h>
+
+namespace tenure::cache {
+namespace {
+
+// The handler may walk this list at any moment, so its places are reused and never freed.
+struct ListedIndex {
+  std::atomic<IndexFile*> file;
+  ListedIndex* next;
+};
+std::atomic<ListedIndex*> listed_indexes = nullptr;
+struct sigaction earlier_action;
+
+void on_bus_error(int number, siginfo_t* info, void* context) {
+  for (ListedIndex* each = listed_indexes; each != nullptr && info->si_code > 0; each = each->next) {
+    IndexFile* const file = each->file;
+    if (file == nullptr || info->si_addr < file || info->si_addr >= file + 1) continue;
+    constexpr int kFlags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+    if (mmap(file, sizeof *file, PROT_READ | PROT_WRITE, kFlags, -1, 0) == file) return;
+  }
+  if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(number, info, context);
+  sigaction(number, &earlier_action, nullptr);
+  std::ignore = raise(number);
+}
+
+std::atomic<IndexFile*>& list(IndexFile* file) {
+  [[maybe_unused]] static const int kHandling = [] {
+    struct sigaction action {};
+    action.sa_sigaction = on_bus_error;
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+    return sigaction(SIGBUS, &action, &earlier_action);
+  }();
+  for (ListedIndex* each = listed_indexes; each != nullptr; each = each->next) {
+    if (IndexFile* none = nullptr; each->file.compare_exchange_strong(none, file)) return each->file;
+  }
+  auto* const added = new ListedIndex{file, listed_indexes};
+  while (!listed_indexes.compare_exchange_weak(added->next, added)) continue;
+  return added->file;
+}
+
+}  // namespace
+
+IndexMapping::IndexMapping(const Fd& file) : mapping_(file, sizeof(IndexFile)), listed_(list(&this->file())) {
+  madvise(&this->file(), sizeof(IndexFile), MADV_DONTDUMP);  // a core dump would fill every hole
+}
+
+}  // namespace tenure::cache

@@ -1,0 +1,24 @@
+// A mapping of the index that survives its file being truncated. Touching a page that is gone would end the
+// process with SIGBUS. Instead the whole mapping turns into private zeros, which read as a retired index.
+#pragma once
+
+#include "client/cache/layout.h"
+#include "core/base/system.h"
+
+namespace tenure::cache {
+
+class IndexMapping {
+ public:
+  // The first one installs a handler of SIGBUS, which passes every other fault on to the one before it.
+  explicit IndexMapping(const Fd& file);
+  IndexMapping(const IndexMapping&) = delete;
+  ~IndexMapping() { listed_ = nullptr; }
+
+  IndexFile& file() const { return *mapping_.as<IndexFile>(); }
+
+ private:
+  const Mapping mapping_;
+  std::atomic<IndexFile*>& listed_;
+};
+
+}  // namespace tenure::cache
