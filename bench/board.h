@@ -23,6 +23,7 @@ struct RunState {
   std::atomic<bool> quit;
   std::array<Outage, kMaxDevices> outages;
   alignas(128) std::atomic<BlockCount> room;  // a few milliseconds old
+  std::atomic<BlockCount> reserved;           // likewise: in all workers' reserves
 };
 
 enum class Stage : uint8_t { kJoining, kFilled, kDone };

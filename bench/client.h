@@ -1,6 +1,7 @@
 // A worker's way to whatever is being measured. Calls return at once, and poll() brings their answers.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "bench/job.h"
@@ -21,6 +22,7 @@ struct TargetAnswer {
   uint32_t id = 0;
   bool is_access = false;
   Outcome outcome = Outcome::kDone;
+  bool at_once = false;  // a grant that waited for no device
 };
 
 // The pool would like blocks back: those of `claims`, or if there are none, any `amount`.
@@ -29,12 +31,17 @@ struct BlocksWanted {
   std::vector<ClaimId> claims;
 };
 
+// Names the claim to give up next, which its worker has then forgotten. It may run inside any later call.
+using NextVictim = std::function<std::optional<ClaimId>()>;
+
 class TargetClient {
  public:
   virtual ~TargetClient() = default;
 
   virtual void reserve(size_t /*claims*/) {}  // before any ClaimId that high is used
   virtual void claim(ClaimId id, ClaimRequest request) = 0;
+  // A claim that ends as many victims as it must. `next` outlives the call.
+  virtual void replace(ClaimId id, ClaimRequest request, const NextVictim& /*next*/) { claim(id, request); }
   virtual void release(ClaimId id, BlockCount blocks) = 0;
   virtual void drop(ClaimId /*id*/) {}  // releases it with no answer
   virtual void write(ClaimId id, AccessId access, uint64_t offset, ByteView data) = 0;
@@ -47,6 +54,7 @@ class TargetClient {
 
   // Appends a granted claim's blocks. A target that only pretends to grant has none.
   virtual void list_blocks(ClaimId /*id*/, std::vector<PoolBlock>& /*blocks*/) const {}
+  virtual bool is_late(ClaimId /*id*/) const { return false; }
   virtual bool keeps_data() const { return false; }
   virtual Slot slot() const { return Slot{0}; }
   virtual std::vector<uint64_t> incarnations() const { return {1}; }
@@ -58,6 +66,7 @@ class TargetClient {
   void answer(uint32_t id, bool is_access, Outcome outcome) {
     answers_.push_back({now(), id, is_access, outcome});
   }
+  void grant_at_once(ClaimId id) { answers_.push_back({.at = now(), .id = id, .at_once = true}); }
 
  private:
   std::vector<TargetAnswer> answers_;

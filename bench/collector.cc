@@ -25,15 +25,18 @@ Collector::Collector(const RunContext& context, const Demand& demand, const Test
     : context_(context), demand_(demand), testbed_(testbed), workers_(workers) {
   results_.phases.resize(context.workload.phases.size());
   results_.seconds.reserve(demand.seconds());
+  results_.reserve = context.options.reserve;
 }
 
 void Collector::advance(Duration time, size_t faults_standing) {
+  if (time > 0s) count_reserves(time);
   if (time < due_) return;
   if (!cpu_) cpu_ = context_.processes.cpu_nanoseconds();
   while (phases_ended_ < results_.phases.size() && time >= demand_.start_of(phases_ended_ + 1)) {
     end_phase(phases_ended_++);
   }
   const Second second = demand_.second_at(time);
+  results_.held.resize(time >= demand_.end() ? demand_.seconds() + 1 : second.index + 1, held());
   while (results_.seconds.size() + Board::kSecondsOpen + 1 < second.index) take_second();
   if (time >= sample_due_) take_sample(time);
   if (time >= demand_.end()) {
@@ -67,6 +70,16 @@ Results Collector::finish() {
   }
   for (const uint32_t worker : workers_) results_.checks += context_.board.seat(worker).checks;
   return std::move(results_);
+}
+
+void Collector::count_reserves(Duration time) {
+  BlockCount blocks = 0;
+  for (const uint32_t worker : workers_) blocks += context_.board.seat(worker).reserved;
+  context_.board.run_state().reserved = blocks;
+  results_.most_reserved = std::max(results_.most_reserved, blocks);
+  const Duration since = std::exchange(reserves_counted_at_, time);
+  results_.phases[demand_.second_at(since).phase].reserved_block_seconds +=
+      static_cast<double>(blocks) * in_seconds(time - since);
 }
 
 void Collector::end_phase(size_t phase) {

@@ -19,6 +19,7 @@ class Collector {
   Results finish();
 
  private:
+  void count_reserves(Duration time);
   void end_phase(size_t phase);
   void take_second();
   void take_sample(Duration time);
@@ -32,6 +33,7 @@ class Collector {
   const std::span<const uint32_t> workers_;
   Results results_;
   Duration due_{};
+  Duration reserves_counted_at_{};
   size_t phases_ended_ = 0;
   std::optional<Usage> cpu_;  // when the phase began
   Duration sample_due_{};

@@ -65,18 +65,15 @@ Results Coordinator::run() {
   const Instant start = board_.run_state().start;
   Injector injector(context_, *testbed_, part_ ? std::vector<Injection>() : plan_faults(workload_, demand_));
   Collector collector(context_, demand_, *testbed_, workers_);
-  ReserveUse reserves;
   for (Duration due{}; due != Duration::max(); due = std::min(injector.next_due(), collector.next_due())) {
     turn(start + due);
     collector.advance(now() - start, injector.standing());
     injector.advance(now() - start);
-    if (options_.reserve > 0 && now() >= start) reserves.add(blocks_in_reserves());
   }
 
   show_status("settling");
   const bool drained = wait(now() + kDrainLimit, [this] { return workers_are(Stage::kDone); });
   Results results = collector.finish();
-  if (options_.reserve > 0) results.reserves = reserves;
   if (!drained) {
     results.problems.emplace_back(
         "some workers had not rejoined, or still had calls under way, 30 s after the end");
@@ -131,12 +128,6 @@ void Coordinator::settle(Results& results) {
   testbed_->conclude(results);
   results.breaches = ledger_.breaches();
   processes_.check();
-}
-
-BlockCount Coordinator::blocks_in_reserves() const {
-  BlockCount blocks = 0;
-  for (const uint32_t worker : workers_) blocks += board_.seat(worker).reserved;
-  return blocks;
 }
 
 bool Coordinator::workers_are(Stage stage) const {

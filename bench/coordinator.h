@@ -38,7 +38,6 @@ class Coordinator {
   void settle(Results& results);
   bool workers_are(Stage stage) const;
   // False if `limit` came first.
-  BlockCount blocks_in_reserves() const;
   bool wait(Instant limit, const std::function<bool()>& done);
   void turn(Instant until);
 

@@ -10,7 +10,9 @@ namespace {
 class EchoClient : public TargetClient {
  public:
   EchoClient(const WorkerJob& job, const cluster::Config& config)
-      : claims_(open(job, config, Purpose::kClaims)), bulk_(open(job, config, Purpose::kBulk)) {
+      : reserves_(job.reserve > 0),
+        claims_(open(job, config, Purpose::kClaims)),
+        bulk_(open(job, config, Purpose::kBulk)) {
     const Reply reply = loop_.run(greet());
     if (!reply.ok()) {
       throw Unavailable(
@@ -18,15 +20,12 @@ class EchoClient : public TargetClient {
     }
   }
 
-  void claim(ClaimId id, ClaimRequest request) override { release(id, request.blocks); }
+  void claim(ClaimId id, ClaimRequest request) override {
+    reserves_ && !request.contiguous ? grant_at_once(id) : send_cases(id, request.blocks);
+  }
 
-  // Replies come in order, so the last batch's stands for them all.
   void release(ClaimId id, BlockCount blocks) override {
-    counters_.table_cases += blocks;
-    for (; blocks > kMaxBatch; blocks -= kMaxBatch) {
-      claims_->send(Op::kCas, bytes_of_all(batch_), {}, [](auto) {});
-    }
-    claims_->send(Op::kCas, bytes_of_all(std::span(batch_).first(blocks)), {}, on_reply<false>(id));
+    reserves_ ? answer(id, false, Outcome::kDone) : send_cases(id, blocks);
   }
 
   void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView data) override {
@@ -42,6 +41,15 @@ class EchoClient : public TargetClient {
   Counters counters() const override { return {claims_->requests_sent(), counters_.table_cases}; }
 
  private:
+  // Replies come in order, so the last batch's stands for them all.
+  void send_cases(ClaimId id, BlockCount blocks) {
+    counters_.table_cases += blocks;
+    for (; blocks > kMaxBatch; blocks -= kMaxBatch) {
+      claims_->send(Op::kCas, bytes_of_all(batch_), {}, [](auto) {});
+    }
+    claims_->send(Op::kCas, bytes_of_all(std::span(batch_).first(blocks)), {}, on_reply<false>(id));
+  }
+
   std::unique_ptr<Channel> open(const WorkerJob& job, const cluster::Config& config, Purpose purpose) {
     const size_t index = job.worker % config.devices.size();
     const Head head = job.workload.head_of(job.worker);
@@ -72,6 +80,7 @@ class EchoClient : public TargetClient {
     };
   }
 
+  const bool reserves_;  // as if it had one that never runs dry: only data travels
   net::Loop loop_;
   std::unique_ptr<Channel> claims_;
   std::unique_ptr<Channel> bulk_;

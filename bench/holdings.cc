@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <bitset>
+#include <numeric>
+
 namespace tenure::bench {
 namespace {
 
@@ -35,6 +38,8 @@ Holdings::Holdings(const WorkerJob& job, TargetClient& client, Recorder& recorde
       stamps_(job.workload.seed, Stream::kStamps, job.worker, getpid()) {
   PoolBlock end = 0;
   for (const BlockCount blocks : job.device_blocks) views_.push_back({.end = end += blocks});
+  for (size_t kind = 0; kind < holding_.size(); ++kind)
+    evictors_.emplace_back([this, kind] { return evict(kind); });
   look_for_fences();
 }
 
@@ -53,17 +58,47 @@ ClaimId Holdings::claim(const Wish& wish) {
                   .pinned = wish.pinned};
   const Kind& kind = job_.workload.kinds[wish.kind];
   // Filling the pool before the first phase must end when the pool is full.
-  const bool waits = kind.when_refused == WhenRefused::kWait && wish.due != Instant();
-  client_.claim(id, {wish.blocks, kind.contiguous, waits});
+  const bool filling = wish.due == Instant();
+  const ClaimRequest request{wish.blocks, kind.contiguous,
+                             kind.when_refused == WhenRefused::kWait && !filling};
   holding_[wish.kind] += wish.blocks;
   ++calls_;
+  kind.replaces() && !filling ? client_.replace(id, request, evictors_[wish.kind])
+                              : client_.claim(id, request);
   return id;
+}
+
+void Holdings::evict_down_to(BlockCount blocks, size_t kind) {
+  while (std::reduce(holding_.begin(), holding_.end()) > blocks && evict(kind)) continue;
+}
+
+// As a cache would, it passes over claims that are being read or written, and late ones while it has others.
+std::optional<ClaimId> Holdings::evict(size_t kind) {
+  std::bitset<kMaxDevices> prompt;  // those that it has blocks on, until one of their claims proves late
+  for (size_t device = 0; device < views_.size(); ++device) {
+    prompt[device] = views_[device].life != LifeId::kNone && ledger_[views_[device].life].held > 0;
+  }
+  const std::optional<ClaimId> victim = listener_->pick_victim(kind, [&](ClaimId id) {
+    if (!client_.is_late(id)) return entries_[id].accesses == 0;
+    prompt.reset(raw(ledger_[entries_[id].life].name.device));
+    return prompt.none() && entries_[id].accesses == 0;
+  });
+  if (!victim) return std::nullopt;
+  Entry& entry = entries_[*victim];
+  ledger_.strike(entry.life, blocks_of(*victim));
+  ledger_[entry.life].held -= entry.call.blocks;
+  holding_[kind] -= entry.call.blocks;
+  entry.state = State::kUnused;
+  spare_entries_.push_back(*victim);
+  recorder_.evicted(now());
+  return victim;
 }
 
 void Holdings::release(ClaimId id, Instant due, bool read_stamps_first) {
   Entry& entry = entries_[id];
   entry.call.due = entry.call.sent = due;
   entry.state = State::kLeaving;
+  entry.times_stamp = false;
   entry.reads_before_release = read_stamps_first;
   holding_[entry.call.kind] -= entry.call.blocks;
   ++calls_;
@@ -78,7 +113,7 @@ void Holdings::check_stamp(ClaimId id) {
 void Holdings::miss(Instant due, size_t kind, bool is_claim) {
   const TimedCall call{due, due, 0, static_cast<uint16_t>(kind)};
   const TargetAnswer none{.at = now(), .outcome = Outcome::kUnanswered};
-  is_claim ? recorder_.claim(call, none, std::nullopt) : recorder_.release(call, none, std::nullopt);
+  is_claim ? static_cast<void>(recorder_.claim(call, none)) : recorder_.release(call, none, std::nullopt);
 }
 
 void Holdings::stream() {
@@ -149,7 +184,6 @@ void Holdings::give_up() {
 void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
   const TimedCall call = entries_[id].call;
   --calls_;
-  std::optional<DeviceIndex> device;
   if (answer.outcome == Outcome::kDone) {
     const std::span<const PoolBlock> blocks = blocks_of(id);
     const auto view = std::ranges::upper_bound(views_, blocks.empty() ? 0 : blocks[0], {}, &View::end);
@@ -161,13 +195,13 @@ void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
             blocks.end()) {
       throw std::runtime_error("a contiguous claim was granted blocks that are not adjacent");
     }
-    device = static_cast<DeviceIndex>(view - views_.begin());
-    recorder_.claim(call, answer, device);
+    entries_[id].times_stamp = recorder_.claim(call, answer);
     // A claim that was under way across a fence may belong to either side of it, so it cannot be kept.
-    if (call.sent >= view->changed_at) return hold(id, *device, blocks);
+    if (call.sent >= view->changed_at)
+      return hold(id, static_cast<DeviceIndex>(view - views_.begin()), blocks);
   } else {
     if (answer.outcome == Outcome::kLost && recorder_.was_hit()) recorder_.note_fence(answer.at);
-    recorder_.claim(call, answer, std::nullopt);
+    recorder_.claim(call, answer);
   }
   holding_[call.kind] -= call.blocks;
   listener_->on_denied(id, wish_of(id), answer.outcome);
@@ -187,9 +221,9 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   const bool taken = job_.reserve > 0 && !kind_of(entry).contiguous;
   ledger_.enter(entry.life, blocks, taken ? Instant() : entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
-  if (entry.stamp != 0) {
-    touch(id, entry.stamp % kStampsPerFreshRead == 0 ? Intent::kReadFresh : Intent::kStamp);
-  }
+  const bool reads_first = entry.stamp % kStampsPerFreshRead == 0;
+  if (reads_first) entry.times_stamp = false;
+  if (entry.stamp != 0) touch(id, reads_first ? Intent::kReadFresh : Intent::kStamp);
   listener_->on_granted(id, wish_of(id));
 }
 
@@ -222,8 +256,10 @@ void Holdings::on_access(AccessId id, const TargetAnswer& answer) {
   }
   spare_accesses_.push_back(id);
   if (intent == Intent::kStream) streaming_ = false;
-  block_accesses_ -= kind_of(entry).touches_all ? 1 : 0;
+  block_accesses_ -= work_of_access(entry);
   if (--entry.accesses > 0) return;
+  if (std::exchange(entry.times_stamp, false) && answer.outcome != Outcome::kLost)
+    recorder_.written(entry.call, answer.at);
   if (intent == Intent::kReadFresh && entry.stamp != 0 && entry.state != State::kLost) {
     touch(claim, Intent::kStamp);
   }
@@ -273,7 +309,7 @@ void Holdings::access(ClaimId id, Intent intent, uint64_t offset) {
   spare_accesses_.pop_back();
   Entry& entry = entries_[id];
   ++entry.accesses;
-  block_accesses_ += kind_of(entry).touches_all ? 1 : 0;
+  block_accesses_ += work_of_access(entry);
   Access& access = accesses_[access_id];
   access = {id, intent, offset, now(), std::move(access.buffer)};
   access.buffer.resize(intent == Intent::kStream ? kBlockBytes : kind_of(entry).touch);

@@ -2,6 +2,8 @@
 // writes and checks the stamps, and notices fences. What to call, and when, is up to a Load.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 
 #include "bench/recorder.h"
@@ -24,6 +26,10 @@ class Holdings {
     virtual ~Listener() = default;
     virtual void on_granted(ClaimId id, const Wish& wish) = 0;
     virtual void on_denied(ClaimId id, const Wish& wish, Outcome why) = 0;
+    // Takes the next claim of that kind to evict from those that it may release; `suits` says which it may.
+    virtual std::optional<ClaimId> pick_victim(size_t /*kind*/, absl::FunctionRef<bool(ClaimId)> /*suits*/) {
+      return std::nullopt;
+    }
     virtual void on_released(ClaimId /*id*/) {}
     virtual void on_lost(const std::function<bool(ClaimId)>& is_lost) = 0;
     virtual void on_request(const BlocksWanted& /*request*/) {}
@@ -35,9 +41,12 @@ class Holdings {
   void listen(Listener& listener, size_t most_claims);
 
   ClaimId claim(const Wish& wish);
+  // Forgets claims of that kind, with no word to the target, until it holds no more than `blocks` in all.
+  void evict_down_to(BlockCount blocks, size_t kind);
   // REQUIRES, as does check_stamp(): is_granted(id).
   void release(ClaimId id, Instant due, bool read_stamps_first);
   void check_stamp(ClaimId id);
+  bool share_device(ClaimId a, ClaimId b) const { return entries_[a].life == entries_[b].life; }
   // Counts a call that was so late that it was never sent.
   void miss(Instant due, size_t kind, bool is_claim);
   // Keeps a store of a whole block under way, for as long as it is called.
@@ -56,7 +65,7 @@ class Holdings {
   BlockCount holding(size_t kind) const { return holding_[kind]; }  // as if every call under way succeeds
   uint32_t size_of(ClaimId id) const { return entries_[id].call.blocks; }
   size_t calls_under_way() const { return calls_; }
-  // Those calls, and the reads and writes of whole claims, one for each block.
+  // Those calls, and the reads and writes that a closed loop must wait for, one for each block.
   size_t work_under_way() const { return calls_ + block_accesses_; }
   bool is_quiet() const { return calls_ == 0 && spare_accesses_.size() == accesses_.size(); }
 
@@ -72,6 +81,7 @@ class Holdings {
     State state = State::kUnused;
     bool pinned = false;
     bool reads_before_release = false;
+    bool times_stamp = false;  // the accesses under way are its first, and they write
   };
 
   struct Access {
@@ -91,6 +101,7 @@ class Holdings {
     LifeId life{};  // none until the first grant
   };
 
+  std::optional<ClaimId> evict(size_t kind);
   void on_claim(ClaimId id, const TargetAnswer& answer);
   void on_release(ClaimId id, const TargetAnswer& answer);
   void on_access(AccessId id, const TargetAnswer& answer);
@@ -105,6 +116,10 @@ class Holdings {
   void grow(size_t size);
   void recycle(ClaimId id);
   const Kind& kind_of(const Entry& entry) const { return job_.workload.kinds[entry.call.kind]; }
+  // A take waits for nothing, so only its writes can hold a closed loop back.
+  size_t work_of_access(const Entry& entry) const {
+    return kind_of(entry).touches_all || kind_of(entry).replaces() ? 1 : 0;
+  }
   Wish wish_of(ClaimId id) const;
   std::span<const PoolBlock> blocks_of(ClaimId id);
 
@@ -121,7 +136,8 @@ class Holdings {
   std::vector<Access> accesses_;
   std::vector<AccessId> spare_accesses_;
   std::vector<View> views_;
-  std::vector<BlockCount> holding_;  // by kind
+  std::vector<BlockCount> holding_;   // by kind
+  std::vector<NextVictim> evictors_;  // by kind
   size_t calls_ = 0;
   size_t block_accesses_ = 0;
   bool streaming_ = false;

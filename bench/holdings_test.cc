@@ -20,6 +20,7 @@ struct FakePool {
   std::vector<Owner> table{kBlocks};
   std::map<PoolBlock, Bytes> data;  // the start of each block
   bool sanitizes = true;
+  PoolBlock late_below = 0;
   std::optional<Outcome> fails_claims;
   std::vector<PoolBlock> released;  // first blocks, in order
 };
@@ -41,6 +42,14 @@ class FakeClient : public TargetClient {
     }
     answer(id, false, Outcome::kDone);
   }
+  void replace(ClaimId id, ClaimRequest request, const NextVictim& next) override {
+    if (const std::optional<ClaimId> victim = next()) {
+      for (const PoolBlock block : claims_[*victim]) pool_.table[block] = {};
+      pool_.released.push_back(claims_[*victim][0]);
+    }
+    claim(id, request);
+  }
+  bool is_late(ClaimId id) const override { return claims_.at(id)[0] < pool_.late_below; }
   void release(ClaimId id, BlockCount /*blocks*/) override {
     if (!rejects) {
       for (const PoolBlock block : claims_[id]) pool_.table[block] = {};
@@ -61,7 +70,7 @@ class FakeClient : public TargetClient {
   void poll(Instant /*until*/) override {}
   void list_blocks(ClaimId id, std::vector<PoolBlock>& blocks) const override { blocks = claims_.at(id); }
   bool keeps_data() const override { return true; }
-  std::vector<uint64_t> incarnations() const override { return {raw(incarnation)}; }
+  std::vector<uint64_t> incarnations() const override { return {raw(incarnation), raw(incarnation)}; }
 
   Incarnation incarnation{1};
   bool rejects = false;
@@ -84,8 +93,8 @@ Workload two_hosts() {
 class Bench : public testing::Test {
  protected:
   struct Host {
-    Host(Bench& bench, uint32_t worker, Workload workload)
-        : job{.workload = std::move(workload), .worker = worker, .device_blocks = {kBlocks}},
+    Host(Bench& bench, uint32_t worker, Workload workload, std::vector<BlockCount> devices = {kBlocks})
+        : job{.workload = std::move(workload), .worker = worker, .device_blocks = std::move(devices)},
           demand(job.workload),
           client(bench.pool, static_cast<Head>(worker)),
           recorder(job, demand, bench.board, bench.ledger),
@@ -338,6 +347,46 @@ TEST_F(Bench, CallsToADeviceThatIsDownAreApart) {
   a.claim(1);
   EXPECT_EQ(totals()[Total::kApart], 1);
   EXPECT_EQ(totals()[Total::kOps], 1);
+}
+
+TEST_F(Bench, AClaimThatWaitedForOneDeviceOfTwoCountsAndItsReleaseDoesNot) {
+  Host host(*this, 0, two_hosts(), {100, 900});
+  board.run_state().outages[0].until = Instant::max();
+  host.release(host.claim(1));
+  pool.fails_claims = Outcome::kUnanswered;
+  host.claim(1);
+  EXPECT_EQ(totals()[Total::kOps], 1);
+  EXPECT_EQ(totals()[Total::kUnanswered], 1);
+  EXPECT_EQ(totals()[Total::kApart], 1);
+}
+
+TEST_F(Bench, ReservesRaiseWhatCountsAsRoomByOnePointAtMost) {
+  a.claim(800);
+  publish_room();
+  board.run_state().reserved = 100;
+  pool.fails_claims = Outcome::kRefused;
+  for (const uint32_t blocks : {179, 180}) a.claim(blocks);
+  EXPECT_EQ(board.kind(0, 0, 0).counts[Claims::kRefusedWithRoom], 1);
+}
+
+TEST_F(Bench, AnInsertEvictsTheOldestClaimThatIsNotLateOrIfAllAreLateAny) {
+  Workload workload = two_hosts();
+  workload.kinds[0].release = Victim::kOldest;
+  workload.kinds[0].when_refused = WhenRefused::kReplace;
+  Host host(*this, 0, workload, {100, 900});
+  while (host.load->fill()) host.settle();
+  host.settle();
+  for (const PoolBlock late_below : {0, 100, 1000}) {
+    pool.late_below = late_below;
+    host.claim(4);
+  }
+  ASSERT_EQ(pool.released.size(), 3);
+  EXPECT_EQ(pool.released[0], 0);
+  EXPECT_EQ(pool.released[1], 100);
+  EXPECT_EQ(totals()[Total::kEvictions], 3);
+  EXPECT_EQ(host.holdings.holding(0), 200);
+  EXPECT_THAT(ledger.breaches(), FieldsAre(0, 0, 0));
+  EXPECT_EQ(leaks(), 0);
 }
 
 TEST_F(Bench, AMixFillsToItsTargetAndStaysWithinABurstOfIt) {

@@ -87,7 +87,9 @@ void Injector::relieve(const Injection& injection) {
 void Injector::bury(std::span<const ProcessName> killed, Instant time) {
   const auto was_killed = [&](ProcessName member) { return std::ranges::count(killed, member) > 0; };
   for (const ProcessName member : killed) {
-    if (member.party == Party::kWorker) context_.board.seat(member.index).stage = Stage::kJoining;
+    if (member.party != Party::kWorker) continue;
+    context_.board.seat(member.index).stage = Stage::kJoining;
+    context_.board.seat(member.index).reserved = 0;
   }
   for (Life& life : context_.ledger.lives()) {
     if (!life.named || life.ended() || !was_killed({Party::kWorker, life.name.worker})) continue;

@@ -9,7 +9,7 @@ namespace tenure::bench {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Kind, name, calls, space, min_blocks, max_blocks, contiguous, release,
                                    pinned, touch, touch_share, touches_all, read_back, when_refused,
-                                   answers_requests)
+                                   answers_requests, median_blocks, p99_blocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Phase, name, seconds, rate, depth, fill, swing, burst, reshuffle,
                                    streaming_hosts, absent_hosts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TraceRequest, at, ids)

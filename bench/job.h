@@ -7,6 +7,8 @@ namespace tenure::bench {
 
 enum class Target : uint8_t { kTenure, kValkey, kEcho, kNoop };
 
+inline constexpr BlockCount kAutoReserve = std::numeric_limits<BlockCount>::max();
+
 struct WorkerJob {
   Workload workload;  // a trace's requests: this worker's only
   uint32_t worker = 0;
@@ -17,6 +19,9 @@ struct WorkerJob {
   std::string ledger;   // HolderLedger::path()
   std::vector<BlockCount> device_blocks;
   BlockCount reserve = 0;  // RunOptions::reserve
+
+  // Its target grants every claim, and keeps no table.
+  bool pretends() const { return target == Target::kEcho || target == Target::kNoop; }
 };
 
 void save_job(const std::filesystem::path& file, const WorkerJob& job);

@@ -27,6 +27,7 @@ struct Arguments {
   RunOptions options;
   std::string target = "tenure";
   std::string transport = "tcp";
+  bool replace = false;
   bool search = false;
   double trial_seconds = 3;
 
@@ -62,12 +63,15 @@ void declare(CLI::App& app, Arguments& args) {
                  "Cores that the target has to itself; 0 shares all")
       ->capture_default_str();
   auto* encrypt = app.add_flag("--encrypt", args.options.encrypt, "Encrypt TCP traffic, as between machines");
-  auto* reserve =
-      app.add_option(
-             "--reserve", args.options.reserve,
-             "Take scattered claims from a reserve of at most this size, and release in the background")
-          ->type_name("BLOCKS")
-          ->check(CLI::Range(BlockCount{1}, kMaxClaimBlocks));
+  app.add_option_function<std::string>(
+         "--reserve",
+         [&args](const std::string& most) {
+           args.options.reserve = most == "auto" ? kAutoReserve : std::stoul(most, nullptr, 0);
+         },
+         "Take scattered claims from a reserve of at most this size, and release in the background")
+      ->type_name("BLOCKS|auto")
+      ->check((CLI::Range(BlockCount{1}, kMaxClaimBlocks) | CLI::IsMember({"auto"})).description(""));
+  app.add_flag("--replace", args.replace, "Kinds that evict when refused pass evict= to each claim instead");
   app.add_option("--map", args.map, "Write who owns which blocks at the end, as CSV")->type_name("OUT");
   app.add_option("--keep", args.options.keep, "Run in this new folder, and leave the logs there")
       ->type_name("DIR");
@@ -81,7 +85,7 @@ void declare(CLI::App& app, Arguments& args) {
   app.option_defaults()->group("On separate machines");
   auto* dir = app.add_option("--dir", args.dir, "The folder of a cluster that is running")
                   ->type_name("DIR")
-                  ->excludes(search, transport, threads, encrypt, reserve);
+                  ->excludes(search, transport, threads, encrypt);
   auto* hosts = app.add_option("--hosts", args.hosts, "Run only these hosts' workers, such as 3 or 0-7,12")
                     ->needs(dir)
                     ->excludes("--json", "--map");
@@ -154,8 +158,8 @@ int deliver(const Arguments& args, Json report, std::span<const Owner> table) {
 int run_here(const Arguments& args, const Workload& workload) {
   const Target target = args.options.target;
   if (!args.dir.empty()) throw std::invalid_argument("--dir goes with --hosts, --merge or --serve-echo");
-  if (args.options.reserve > 0 && target != Target::kTenure) {
-    throw std::invalid_argument(fmt::format("--reserve: the {} target has no reserves", args.target));
+  if (args.options.reserve > 0 && target == Target::kValkey) {
+    throw std::invalid_argument("--reserve: the valkey target has no reserves");
   }
   if (target == Target::kValkey) check_fits_valkey(workload);
   if (target == Target::kValkey && args.transport != "tcp") {
@@ -237,7 +241,10 @@ int dispatch(Arguments& args) {
 
   args.options.target = static_cast<Target>(std::ranges::find(kTargets, args.target) - kTargets.begin());
   args.options.transport = args.transport == "shm" ? cluster::Transport::kShm : cluster::Transport::kTcp;
-  const Workload workload = load_workload(args.file);
+  Workload workload = load_workload(args.file);
+  for (Kind& kind : workload.kinds) {
+    if (args.replace && kind.when_refused == WhenRefused::kEvict) kind.when_refused = WhenRefused::kReplace;
+  }
   for (const fs::path& output : {args.json, args.map, args.records}) check_writable(output);
   if (!args.merge.empty()) return merge(args, workload);
   net::block_stop_signals();

@@ -1,6 +1,7 @@
 // Bursts of claims and releases that keep each kind near its target.
 #include <deque>
 #include <map>
+#include <numbers>
 #include <numeric>
 #include <set>
 
@@ -10,6 +11,8 @@ namespace tenure::bench {
 namespace {
 
 constexpr size_t kFillDepth = 32;
+constexpr uint32_t kInsertsPerCheck = 8;
+constexpr double kNormalP99 = 2.3263;  // standard deviations
 
 class Mix : public Load {
  public:
@@ -17,6 +20,8 @@ class Mix : public Load {
       : workload_(job.workload),
         demand_(demand),
         holdings_(holdings),
+        worker_(job.worker),
+        pretends_(job.pretends()),
         head_(workload_.head_of(job.worker)),
         arrivals_(workload_, demand, job.worker),
         targets_(workload_, demand, job.worker),
@@ -25,7 +30,8 @@ class Mix : public Load {
     for (size_t index = 0; index < workload_.kinds.size(); ++index) {
       const Kind& kind = workload_.kinds[index];
       kinds_.push_back({.calls_through = all_calls_ += kind.calls});
-      most_claims += targets_.highest(index) / std::midpoint<double>(kind.min_blocks, kind.max_blocks);
+      const double middle = std::midpoint<double>(kind.min_blocks, kind.max_blocks);
+      most_claims += targets_.highest(index) / (kind.median_blocks > 0 ? kind.median_blocks : middle);
     }
     holdings.listen(*this, static_cast<size_t>(most_claims * 1.02));
   }
@@ -83,7 +89,27 @@ class Mix : public Load {
 
   void on_granted(ClaimId id, const Holdings::Wish& wish) override {
     if (retrying_ == id) retrying_.reset();
-    if (!wish.pinned) kinds_[wish.kind].claims.push_back(id);
+    std::deque<ClaimId>& claims = kinds_[wish.kind].claims;
+    if (!wish.pinned) claims.push_back(id);
+    // An eviction cannot wait for a read, so other claims are checked, in the packets of the new ones'
+    // writes.
+    const Kind& kind = workload_.kinds[wish.kind];
+    if (!running_ || !kind.replaces() || !kind.read_back || !wish.stamped || claims.empty()) return;
+    if (random_.below(kInsertsPerCheck) != 0) return;
+    const ClaimId other = claims[random_.below(claims.size())];
+    if (holdings_.share_device(id, other)) holdings_.check_stamp(other);
+  }
+
+  // A claim that is passed over gets another round.
+  std::optional<ClaimId> pick_victim(size_t kind, absl::FunctionRef<bool(ClaimId)> suits) override {
+    std::deque<ClaimId>& claims = kinds_[kind].claims;
+    const Victim order = workload_.kinds[kind].release;
+    for (size_t left = claims.size(); left > 0; --left) {
+      const ClaimId id = take(claims, order, random_);
+      if (suits(id)) return id;
+      order == Victim::kNewest ? claims.push_front(id) : claims.push_back(id);
+    }
+    return std::nullopt;
   }
 
   void on_denied(ClaimId id, const Holdings::Wish& wish, Outcome why) override {
@@ -158,6 +184,11 @@ class Mix : public Load {
     }
     --state.burst_left;
     if (state.claiming) {
+      // A target that is never full must still cost the generator its evictions.
+      if (pretends_ && workload_.kinds[kind].replaces()) {
+        const double share = demand_.share(demand_.second_at(due).phase, worker_);
+        holdings_.evict_down_to(std::llround(share * static_cast<double>(workload_.blocks)), kind);
+      }
       holdings_.claim(wish);
     } else if (state.claims.empty()) {
       state.burst_left = 0;
@@ -173,10 +204,12 @@ class Mix : public Load {
   }
 
   void release_named(size_t kind, const std::set<ClaimId>& named) {
+    std::vector<ClaimId> leaving;  // a release may run an eviction, which changes the list
     std::erase_if(kinds_[kind].claims, [&](ClaimId id) {
-      if (named.contains(id)) holdings_.release(id, now(), workload_.kinds[kind].read_back);
+      if (named.contains(id)) leaving.push_back(id);
       return named.contains(id);
     });
+    for (const ClaimId id : leaving) holdings_.release(id, now(), workload_.kinds[kind].read_back);
   }
 
   size_t draw_kind(Random& random) const {
@@ -188,8 +221,17 @@ class Mix : public Load {
 
   Holdings::Wish draw_wish(size_t index, Random& random, Instant due) const {
     const Kind& kind = workload_.kinds[index];
-    return {due, random.between(kind.min_blocks, kind.max_blocks), static_cast<uint16_t>(index),
-            random.chance(kind.pinned), random.chance(kind.touch_share)};
+    return {due, draw_size(kind, random), static_cast<uint16_t>(index), random.chance(kind.pinned),
+            random.chance(kind.touch_share)};
+  }
+
+  static uint32_t draw_size(const Kind& kind, Random& random) {
+    if (kind.median_blocks == 0) return random.between(kind.min_blocks, kind.max_blocks);
+    const double radius = std::sqrt(2 * random.exponential());
+    const double normal = radius * std::cos(2 * std::numbers::pi * random.unit());
+    const double size =
+        kind.median_blocks * std::pow(kind.p99_blocks / kind.median_blocks, normal / kNormalP99);
+    return std::lround(std::clamp<double>(size, kind.min_blocks, kind.max_blocks));
   }
 
   static ClaimId take(std::deque<ClaimId>& claims, Victim victim, Random& random) {
@@ -202,6 +244,8 @@ class Mix : public Load {
   const Workload& workload_;
   const Demand& demand_;
   Holdings& holdings_;
+  const uint32_t worker_;
+  const bool pretends_;
   const Head head_;
   Arrivals arrivals_;
   const Targets targets_;

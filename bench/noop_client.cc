@@ -8,7 +8,7 @@ namespace {
 
 class NoopClient : public TargetClient {
  public:
-  void claim(ClaimId id, ClaimRequest /*request*/) override { answer(id, false, Outcome::kDone); }
+  void claim(ClaimId id, ClaimRequest /*request*/) override { grant_at_once(id); }
   void release(ClaimId id, BlockCount /*blocks*/) override { answer(id, false, Outcome::kDone); }
   void write(ClaimId /*id*/, AccessId access, uint64_t /*offset*/, ByteView /*data*/) override {
     answer(access, true, Outcome::kDone);

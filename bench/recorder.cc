@@ -3,6 +3,8 @@
 namespace tenure::bench {
 namespace {
 
+constexpr Duration kCountPacketsEvery = 500ms;
+
 // What makes a call count as the slowest.
 Duration penalty(const TimedCall& call, const TargetAnswer& answer) {
   return std::max<Duration>(0s, kDefaultTimeout - (answer.at - call.sent));
@@ -19,31 +21,44 @@ Recorder::Recorder(const WorkerJob& job, const Demand& demand, const Board& boar
       seat_(board.seat(job.worker)),
       head_(job.workload.head_of(job.worker)) {}
 
-void Recorder::claim(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) {
-  const std::optional<Second> second = admit(call, answer, device);
-  if (!second) return;
+// A claim that waited for a silent device counts, since it could have gone to another.
+bool Recorder::claim(const TimedCall& call, const TargetAnswer& answer) {
+  const std::optional<Second> second = admit(call, answer, met_outage(call, answer, std::nullopt));
+  if (!second) return false;
+  PhaseTally& phase = board_.phase(job_.worker, second->phase);
+  const bool scattered = !job_.workload.kinds[call.kind].contiguous;
   Counts<Claims>& counts = board_.kind(job_.worker, second->phase, call.kind).counts;
   ++counts[Claims::kAsked];
   if (answer.outcome == Outcome::kDone) {
     ++counts[Claims::kGranted];
-    return add_claim(call, *second, answer.at, call.earlier);
+    phase.counts[Total::kScatteredGrants] += scattered ? 1 : 0;
+    phase.counts[Total::kGrantsAtOnce] += scattered && answer.at_once && call.earlier == 0s ? 1 : 0;
+    add_claim(call, *second, answer.at, call.earlier);
+    return true;
   }
   if (answer.outcome == Outcome::kRefused) {
     ++counts[Claims::kRefused];
     const bool room = had_room(call);
     counts[Claims::kRefusedWithRoom] += room ? 1 : 0;
-    if (!room || job_.workload.kinds[call.kind].contiguous) {
-      return board_.phase(job_.worker, second->phase).refusal.add(answer.at - call.due);
+    if (!room || !scattered) {
+      phase.refusal.add(answer.at - call.due);
+      return true;
     }
   }
   add_claim(call, *second, answer.at, penalty(call, answer));
+  return true;
 }
 
 void Recorder::release(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) {
-  const std::optional<Second> second = admit(call, answer, device);
+  const std::optional<Second> second = admit(call, answer, met_outage(call, answer, device));
   if (!second) return;
   const Duration extra = answer.outcome == Outcome::kDone ? 0s : penalty(call, answer);
   board_.phase(job_.worker, second->phase).release.add(answer.at - call.due + extra);
+}
+
+void Recorder::written(const TimedCall& call, Instant time) {
+  const Second second = demand_.second_at(call.due - run_state_.start.load());
+  board_.phase(job_.worker, second.phase).written.add(time - call.due + call.earlier);
 }
 
 void Recorder::streamed(Instant time, uint64_t bytes) { totals_at(time)[Total::kStreamedBytes] += bytes; }
@@ -54,15 +69,17 @@ void Recorder::count_requests(Instant time, const Counters& counters) {
   totals[Total::kCases] += counters.table_cases - counted_.table_cases;
   totals[Total::kCasesFailed] += counters.table_cases_failed - counted_.table_cases_failed;
   counted_ = counters;
+  if (&totals == packets_go_to_ && time - packets_counted_at_ < kCountPacketsEvery) return;
+  (*std::exchange(packets_go_to_, &totals))[Total::kPackets] += packets_.take();
+  packets_counted_at_ = time;
 }
 
-std::optional<Second> Recorder::admit(const TimedCall& call, const TargetAnswer& answer,
-                                      std::optional<DeviceIndex> device) {
+std::optional<Second> Recorder::admit(const TimedCall& call, const TargetAnswer& answer, bool excused) {
   const Instant start = run_state_.start;
   if (call.due < start) return std::nullopt;
   const Second second = demand_.second_at(call.due - start);
   Counts<Total>& when_due = board_.phase(job_.worker, second.phase).counts;
-  if (is_astray(call, answer) || met_outage(call, answer, device) ||
+  if (is_astray(call, answer) || excused ||
       job_.workload.streams(job_.workload.phases[second.phase], head_)) {
     ++when_due[Total::kApart];
     return std::nullopt;
@@ -88,20 +105,21 @@ bool Recorder::is_astray(const TimedCall& call, const TargetAnswer& answer) {
   return call.due < rejoined_at_;
 }
 
-// A refusal is the answer of the devices that are up, if any is. A call with no answer may have gone to any.
+// Whether `device` was down during the call; with none, whether every device was.
 bool Recorder::met_outage(const TimedCall& call, const TargetAnswer& answer,
                           std::optional<DeviceIndex> device) const {
   const auto overlaps = [&](const Outage& outage) { return outage.overlaps(call.due, answer.at); };
   if (device) return overlaps(run_state_.outages[raw(*device)]);
-  const auto outages = std::span(run_state_.outages).first(job_.device_blocks.size());
-  if (answer.outcome == Outcome::kRefused && had_room(call)) return std::ranges::all_of(outages, overlaps);
-  return std::ranges::any_of(outages, overlaps);
+  return std::ranges::all_of(std::span(run_state_.outages).first(job_.device_blocks.size()), overlaps);
 }
 
 // Summing all the lives is dear, so it only confirms what the coordinator's recent sum suggests.
 bool Recorder::had_room(const TimedCall& call) const {
-  const BlockCount needed =
-      call.blocks + job_.workload.blocks / (job_.workload.kinds[call.kind].contiguous ? 10 : 100);
+  const BlockCount pool = job_.workload.blocks;
+  const BlockCount slack = job_.workload.kinds[call.kind].contiguous
+                               ? pool / 10
+                               : pool / 100 + std::min(run_state_.reserved.load(), pool / 100);
+  const BlockCount needed = call.blocks + slack;
   return run_state_.room > needed && count_room(ledger_, run_state_, job_.device_blocks) > needed;
 }
 

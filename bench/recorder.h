@@ -4,6 +4,7 @@
 #include "bench/board.h"
 #include "bench/client.h"
 #include "bench/demand.h"
+#include "bench/packets.h"
 
 namespace tenure::bench {
 
@@ -19,9 +20,13 @@ class Recorder {
  public:
   Recorder(const WorkerJob& job, const Demand& demand, const Board& board, const HolderLedger& ledger);
 
+  // False if it is counted apart, or was due before the run.
+  bool claim(const TimedCall& call, const TargetAnswer& answer);
   // `device` is the one that the call went to, if that is known.
-  void claim(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device);
   void release(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device);
+  // The stamps of a claim that counted have been answered.
+  void written(const TimedCall& call, Instant time);
+  void evicted(Instant time) { ++totals_at(time)[Total::kEvictions]; }
   void streamed(Instant time, uint64_t bytes);
   // Gives the phase at `time` what the counters have gained.
   void count_requests(Instant time, const Counters& counters);
@@ -33,8 +38,7 @@ class Recorder {
 
  private:
   // Counts the call as an operation, and gives its second if it belongs in the latencies.
-  std::optional<Second> admit(const TimedCall& call, const TargetAnswer& answer,
-                              std::optional<DeviceIndex> device);
+  std::optional<Second> admit(const TimedCall& call, const TargetAnswer& answer, bool excused);
   bool is_astray(const TimedCall& call, const TargetAnswer& answer);
   bool met_outage(const TimedCall& call, const TargetAnswer& answer, std::optional<DeviceIndex> device) const;
   bool had_room(const TimedCall& call) const;
@@ -49,10 +53,13 @@ class Recorder {
   const WorkerState& seat_;
   const Head head_;
 
+  Counts<Total> outside_;  // the run
   Instant fenced_at_;
   Instant rejoined_at_;
   Counters counted_;
-  Counts<Total> outside_;  // the run
+  PacketCounter packets_;
+  Counts<Total>* packets_go_to_ = &outside_;
+  Instant packets_counted_at_;
 };
 
 }  // namespace tenure::bench

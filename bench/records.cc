@@ -19,7 +19,7 @@ void to_json(json& out, const Counts<Name>& counts) {
 }
 template <typename Name>
 void from_json(const json& in, Counts<Name>& counts) {
-  in.get_to(counts.values);
+  for (size_t index = 0; index < in.size(); ++index) counts.values.at(index) = in.at(index);
 }
 
 void to_json(json& out, const Histogram& histogram) {
@@ -33,10 +33,14 @@ void from_json(const json& in, Histogram& histogram) {
   for (const json& pair : in.at("buckets")) histogram.counts.at(pair.at(0)) = pair.at(1);
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseTally, counts, claim_from_send, release, refusal)
+// Earlier releases wrote fewer figures.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseTally, counts, claim_from_send, release, refusal,
+                                                written)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KindTally, counts, claim)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseResult, tally, kinds, worst_host_p99_us, held_at_end, cpu_nanoseconds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Results, phases, seconds, worst_host_p99_us, checks, problems)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PhaseResult, tally, kinds, worst_host_p99_us, held_at_end,
+                                                cpu_nanoseconds, held_by_host, reserved_block_seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Results, phases, seconds, held, worst_host_p99_us, checks,
+                                                reserve, most_reserved, problems)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Life::Name, worker, incarnation, head, slot, device)
 // NOLINTEND(misc-use-internal-linkage)
 
@@ -99,6 +103,9 @@ Records load_records(const std::filesystem::path& file, const Workload& workload
 // A file with a host that was hit gives its checks and its costs, but no latencies.
 void add_figures(Results& sum, Results part, bool apart) {
   sum.checks += part.checks;
+  add_each(sum.held, part.held);
+  sum.reserve = std::max(sum.reserve, part.reserve);
+  sum.most_reserved += part.most_reserved;
   sum.problems.insert(sum.problems.end(), part.problems.begin(), part.problems.end());
   for (size_t index = 0; index < sum.phases.size(); ++index) {
     PhaseResult& phase = part.phases[index];
@@ -106,9 +113,10 @@ void add_figures(Results& sum, Results part, bool apart) {
       Counts<Total>& counts = phase.tally.counts;
       counts[Total::kApart] +=
           std::exchange(counts[Total::kOps], 0) + std::exchange(counts[Total::kUnanswered], 0);
-      counts[Total::kBlocks] = 0;
-      phase = {
-          {counts}, std::vector<KindTally>(phase.kinds.size()), 0, phase.held_at_end, phase.cpu_nanoseconds};
+      counts[Total::kBlocks] = counts[Total::kScatteredGrants] = counts[Total::kGrantsAtOnce] = 0;
+      phase.tally = {counts};
+      std::ranges::fill(phase.kinds, KindTally());
+      phase.worst_host_p99_us = 0;
     }
     sum.phases[index] += phase;
   }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "bench/demand.h"
+#include "bench/job.h"
 #include "core/protocol/wire.h"
 
 namespace tenure::bench {
@@ -46,8 +47,17 @@ Json kinds_of(const Workload& workload, const PhaseResult& phase, bool room_judg
   return kinds;
 }
 
-Json figures(const Workload& workload, const PhaseResult& phase, double length,
-             std::span<const Histogram> seconds, bool room_judged) {
+// The deepest fall of what workers held, from the start of the first of these seconds to the end of any.
+double lost_share(const Results& results, uint32_t first, uint32_t end) {
+  if (results.held.size() <= end) return 0;
+  const auto held = std::span(results.held).subspan(first, end - first + 1);
+  return ratio(held[0] - std::ranges::min(held), held[0]);
+}
+
+// Of the seconds from `first` until `end`.
+Json figures(const Workload& workload, const Results& results, const PhaseResult& phase, double length,
+             uint32_t first, uint32_t end) {
+  const auto seconds = std::span(results.seconds).subspan(first, end - first);
   Histogram claims;
   Counts<Claims> answers;
   for (const KindTally& kind : phase.kinds) {
@@ -60,27 +70,36 @@ Json figures(const Workload& workload, const PhaseResult& phase, double length,
   for (const uint64_t nanoseconds : phase.cpu_nanoseconds.values) cpu += nanoseconds;
   const Counts<Total>& counts = phase.tally.counts;
   const auto per_second = [&](Total total) { return rounded(static_cast<double>(counts[total]) / length); };
-  return {
-      {"ops_per_s", per_second(Total::kOps)},
-      {"blocks_per_s", per_second(Total::kBlocks)},
-      {"claim_us", percentiles(claims)},
-      {"claim_from_send_us", percentiles(phase.tally.claim_from_send)},
-      {"release_us", percentiles(phase.tally.release)},
-      {"refusal_us", percentiles(phase.tally.refusal)},
-      {"worst_second_claim_p99_us", rounded(worst_second)},
-      {"worst_host_claim_p99_us", rounded(phase.worst_host_p99_us)},
-      {"unanswered", counts[Total::kUnanswered]},
-      {"round_trips_per_op", ratio(counts[Total::kRequests], counts[Total::kOps] + counts[Total::kApart])},
-      {"cas_failed_share", ratio(counts[Total::kCasesFailed], counts[Total::kCases])},
-      {"held_share_at_end", ratio(phase.held_at_end, workload.blocks)},
-      {"cpu_seconds", rounded(ratio(cpu, 1'000'000'000))},
-      {"kinds", kinds_of(workload, phase, room_judged)},
-      {"refused_share", ratio(answers[Claims::kRefused], answers[Claims::kAsked])},
-      {"held_blocks_by_host", phase.held_by_host},
-      {"seconds", length},
-      {"calls_apart", counts[Total::kApart]},
-      {"streamed_bytes_per_s", per_second(Total::kStreamedBytes)},
-      {"cpu_seconds_of", by_user(phase.cpu_nanoseconds, 1'000'000'000)}};
+  const auto per_op = [&](Total total) {
+    return ratio(counts[total], counts[Total::kOps] + counts[Total::kApart]);
+  };
+  return {{"ops_per_s", per_second(Total::kOps)},
+          {"blocks_per_s", per_second(Total::kBlocks)},
+          {"claim_us", percentiles(claims)},
+          {"claim_from_send_us", percentiles(phase.tally.claim_from_send)},
+          {"release_us", percentiles(phase.tally.release)},
+          {"refusal_us", percentiles(phase.tally.refusal)},
+          {"worst_second_claim_p99_us", rounded(worst_second)},
+          {"worst_host_claim_p99_us", rounded(phase.worst_host_p99_us)},
+          {"unanswered", counts[Total::kUnanswered]},
+          {"round_trips_per_op", per_op(Total::kRequests)},
+          {"cas_failed_share", ratio(counts[Total::kCasesFailed], counts[Total::kCases])},
+          {"held_share_at_end", ratio(phase.held_at_end, workload.blocks)},
+          {"cpu_seconds", rounded(ratio(cpu, 1'000'000'000))},
+          {"at_once_share", ratio(counts[Total::kGrantsAtOnce], counts[Total::kScatteredGrants])},
+          {"stock_share", phase.reserved_block_seconds / length / static_cast<double>(workload.blocks)},
+          {"packets_per_op", per_op(Total::kPackets)},
+          {"written_us", percentiles(phase.tally.written)},
+          {"kinds", kinds_of(workload, phase, results.room_judged)},
+          {"evictions_per_s", per_second(Total::kEvictions)},
+          {"lost_share", lost_share(results, first, end)},
+          {"device_cores", rounded(ratio(phase.cpu_nanoseconds.values[0], 1'000'000'000) / length)},
+          {"refused_share", ratio(answers[Claims::kRefused], answers[Claims::kAsked])},
+          {"held_blocks_by_host", phase.held_by_host},
+          {"seconds", length},
+          {"calls_apart", counts[Total::kApart]},
+          {"streamed_bytes_per_s", per_second(Total::kStreamedBytes)},
+          {"cpu_seconds_of", by_user(phase.cpu_nanoseconds, 1'000'000'000)}};
 }
 
 Json fences_of(const Results& results) {
@@ -138,11 +157,9 @@ Json make_report(const Workload& workload, const Results& results) {
   Json phases;
   PhaseResult total;
   for (size_t index = 0; index < results.phases.size(); ++index) {
-    const uint32_t first = demand.first_second_of(index);
-    const auto seconds = std::span(results.seconds).subspan(first, demand.first_second_of(index + 1) - first);
     const Phase& phase = workload.phases[index];
-    phases[phase.name] =
-        figures(workload, results.phases[index], phase.seconds, seconds, results.room_judged);
+    phases[phase.name] = figures(workload, results, results.phases[index], phase.seconds,
+                                 demand.first_second_of(index), demand.first_second_of(index + 1));
     total += results.phases[index];
   }
   total.held_at_end = results.phases.back().held_at_end;
@@ -150,25 +167,28 @@ Json make_report(const Workload& workload, const Results& results) {
   total.worst_host_p99_us = results.worst_host_p99_us;
   Json by_second = Json::array();
   for (const Histogram& second : results.seconds) by_second.push_back(rounded(second.quantile_us(0.99)));
+  Json held = Json::array();
+  for (const BlockCount blocks : results.held) held.push_back(ratio(blocks, workload.blocks));
 
-  Json report = {
-      {"version", kReportVersion},
-      {"total", figures(workload, total, workload.seconds(), results.seconds, results.room_judged)},
-      {"phases", phases},
-      {"violations", results.violations()},
-      {"leaked_blocks", results.leaked_blocks},
-      {"healthy_hosts_fenced", results.healthy_hosts_fenced()},
-      {"fences", fences_of(results)},
-      {"workload", workload.name},
-      {"promises_held", results.promises_held()},
-      {"problems", results.problems},
-      {"checks", checks_of(results)},
-      {"audit", audit_of(results.audit)},
-      {"claim_p99_us_by_second", by_second},
-      {"resources", samples_of(results)}};
-  if (const std::optional<ReserveUse>& use = results.reserves) {
-    report["reserves"] = {{"mean_share", ratio(use->sum, use->samples * workload.blocks)},
-                          {"peak_share", ratio(use->peak, workload.blocks)}};
+  Json report = {{"version", kReportVersion},
+                 {"total", figures(workload, results, total, workload.seconds(), 0, demand.seconds())},
+                 {"phases", phases},
+                 {"violations", results.violations()},
+                 {"leaked_blocks", results.leaked_blocks},
+                 {"healthy_hosts_fenced", results.healthy_hosts_fenced()},
+                 {"fences", fences_of(results)},
+                 {"workload", workload.name},
+                 {"promises_held", results.promises_held()},
+                 {"problems", results.problems},
+                 {"checks", checks_of(results)},
+                 {"audit", audit_of(results.audit)},
+                 {"claim_p99_us_by_second", by_second},
+                 {"held_share_by_second", held},
+                 {"resources", samples_of(results)}};
+  if (results.reserve > 0) {
+    report["reserves"] = {{"most", results.reserve == kAutoReserve ? Json("auto") : Json(results.reserve)},
+                          {"mean_share", report["total"]["stock_share"]},
+                          {"peak_share", ratio(results.most_reserved, workload.blocks)}};
   }
   return report;
 }

@@ -4,6 +4,11 @@
 
 namespace tenure::bench {
 
+void add_each(std::vector<BlockCount>& sums, std::span<const BlockCount> blocks) {
+  sums.resize(std::max(sums.size(), blocks.size()));
+  for (size_t index = 0; index < blocks.size(); ++index) sums[index] += blocks[index];
+}
+
 PhaseResult& PhaseResult::operator+=(const PhaseResult& other) {
   tally += other.tally;
   kinds.resize(other.kinds.size());
@@ -11,6 +16,8 @@ PhaseResult& PhaseResult::operator+=(const PhaseResult& other) {
   worst_host_p99_us = std::max(worst_host_p99_us, other.worst_host_p99_us);
   held_at_end += other.held_at_end;
   cpu_nanoseconds += other.cpu_nanoseconds;
+  add_each(held_by_host, other.held_by_host);
+  reserved_block_seconds += other.reserved_block_seconds;
   return *this;
 }
 

@@ -7,13 +7,17 @@
 
 namespace tenure::bench {
 
+// Adds each to the one at its index.
+void add_each(std::vector<BlockCount>& sums, std::span<const BlockCount> blocks);
+
 struct PhaseResult {
   PhaseTally tally;
   std::vector<KindTally> kinds;
   double worst_host_p99_us = 0;
   BlockCount held_at_end = 0;
   Usage cpu_nanoseconds;
-  std::vector<BlockCount> held_by_host;  // at the end; only from a run on one machine
+  std::vector<BlockCount> held_by_host;  // at the end
+  double reserved_block_seconds = 0;
 
   PhaseResult& operator+=(const PhaseResult& other);
 };
@@ -43,21 +47,10 @@ struct Sample {
   uint64_t disk_bytes = 0;  // their logs
 };
 
-// The blocks in all workers' reserves, sampled every few milliseconds.
-struct ReserveUse {
-  void add(BlockCount blocks) {
-    ++samples;
-    sum += blocks;
-    peak = std::max(peak, blocks);
-  }
-  uint64_t samples = 0;
-  BlockCount sum = 0;
-  BlockCount peak = 0;
-};
-
 struct Results {
   std::vector<PhaseResult> phases;
   std::vector<Histogram> seconds;  // claims, by the second in which they were due
+  std::vector<BlockCount> held;    // as each second began, and then at the end
   double worst_host_p99_us = 0;    // over the whole run
   Counts<Check> checks;
   Breaches breaches;
@@ -66,7 +59,8 @@ struct Results {
   std::vector<HostFence> fences;
   std::optional<AuditResult> audit;
   std::vector<Sample> samples;
-  std::optional<ReserveUse> reserves;
+  BlockCount reserve = 0;             // RunOptions::reserve
+  BlockCount most_reserved = 0;       // in all reserves at once
   std::vector<std::string> problems;  // anything else that fails the run, and the audit's own words
 
   uint64_t violations() const;

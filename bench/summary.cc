@@ -36,6 +36,13 @@ std::string detail_row(const std::string& name, const Json& phase) {
                      percent(phase["cas_failed_share"]), cores(phase["cpu_seconds_of"]["devices"], phase));
 }
 
+std::string insert_row(const std::string& name, const Json& phase) {
+  return fmt::format(kRow, name, percent(phase["at_once_share"]), percent(phase["stock_share"]),
+                     duration(phase["written_us"]["p50"]), duration(phase["written_us"]["p99"]),
+                     percent(phase["lost_share"]), fmt::format("{:.3f}", number(phase["packets_per_op"])),
+                     fmt::format("{:.0f}", number(phase["evictions_per_s"])));
+}
+
 std::string rows(const Json& report, std::string (*row)(const std::string&, const Json&)) {
   std::string text;
   for (const auto& [name, phase] : report["phases"].items()) text += row(name, phase);
@@ -145,6 +152,9 @@ std::string summarize(const Json& report) {
   text += fmt::format(kRow, "phase", "claim p99.9", "max", "worst second", "refusal p99", "trips/op",
                       "CAS failed", "device cores") +
           rows(report, detail_row);
+  text += fmt::format(kRow, "phase", "at once", "reserved", "written p50", "written p99", "lost",
+                      "packets/op", "evictions/s") +
+          rows(report, insert_row);
   if (report.contains("reserves")) {
     text += fmt::format(
         "These are takes from reserves, with releases in the background. The reserves held {} of the pool on "

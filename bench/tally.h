@@ -27,6 +27,10 @@ enum class Total : uint8_t {
   kCases,
   kCasesFailed,
   kStreamedBytes,
+  kPackets,
+  kScatteredGrants,
+  kGrantsAtOnce,
+  kEvictions,
   kEnd
 };
 
@@ -48,12 +52,14 @@ struct PhaseTally {
   Histogram claim_from_send;
   Histogram release;
   Histogram refusal;
+  Histogram written;
 
   PhaseTally& operator+=(const PhaseTally& other) {
     counts += other.counts;
     claim_from_send += other.claim_from_send;
     release += other.release;
     refusal += other.refusal;
+    written += other.written;
     return *this;
   }
 };

@@ -50,13 +50,8 @@ class TenureClient : public TargetClient {
   void reserve(size_t claims) override { claims_.resize(claims); }
 
   void claim(ClaimId id, ClaimRequest request) override {
-    const auto keep = [this, id](Result<Claim> result) {
-      answer(id, false, outcome_of(result));
-      if (result.ok()) claims_[id] = std::move(result.value());
-    };
-    if (!reserve_ || request.contiguous) return worker_.claim_async(request, keep);
-    std::optional<Claim> taken = reserve_->try_take(request.blocks);
-    taken ? keep(std::move(*taken)) : reserve_->take_async(request.blocks, keep);
+    if (!reserve_ || request.contiguous) return worker_.claim_async(request, on_claim(id));
+    if (!kept(id, reserve_->try_take(request.blocks))) reserve_->take_async(request.blocks, on_claim(id));
   }
 
   void release(ClaimId id, BlockCount /*blocks*/) override {
@@ -104,6 +99,20 @@ class TenureClient : public TargetClient {
       if (named.contains(claims_[id].id())) demanded.claims.push_back(id);
     }
     if (named.empty() || !demanded.claims.empty()) requests().push_back(std::move(demanded));
+  }
+
+  bool kept(ClaimId id, std::optional<Claim> taken) {
+    if (!taken) return false;
+    claims_[id] = std::move(*taken);
+    grant_at_once(id);
+    return true;
+  }
+
+  Callback<Claim> on_claim(ClaimId id) {
+    return [this, id](Result<Claim> result) {
+      answer(id, false, outcome_of(result));
+      if (result.ok()) claims_[id] = std::move(result.value());
+    };
   }
 
   Callback<> on_access(AccessId access) {

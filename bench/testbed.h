@@ -16,7 +16,7 @@ struct RunOptions {
   unsigned threads = 0;  // of the server; 0: its default
   unsigned server_cores = default_server_cores();
   bool encrypt = false;
-  BlockCount reserve = 0;  // the most that each worker's reserve holds; 0 is none
+  BlockCount reserve = 0;  // the most that each worker's reserve holds, or kAutoReserve; 0 is none
   std::filesystem::path keep;
 };
 

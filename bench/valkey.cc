@@ -199,6 +199,7 @@ std::unique_ptr<Testbed> start_valkey(const RunContext& context) {
 
 void check_fits_valkey(const Workload& workload) {
   for (const Kind& kind : workload.kinds) {
+    if (kind.replaces()) throw std::invalid_argument("the valkey target cannot \"replace\"; write \"evict\"");
     if (kind.max_blocks > 1) {
       throw std::invalid_argument(
           fmt::format("the valkey target claims single blocks only, and \"{}\" asks for up to {}; try "

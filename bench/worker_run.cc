@@ -50,9 +50,11 @@ void WorkerRun::run() {
   if (!run_state_.quit) {
     if (!on_time) load_->skip_to(now() - start);
     drive(start);
+    recorder_.count_requests(Instant(), client_.counters());
     drain();
   }
   client_.close_reserve();
+  seat_.reserved = 0;
   idle();
 }
 
@@ -83,8 +85,8 @@ void WorkerRun::drive(Instant start) {
       load_->offer(start, awake_at_ - start);
       wait(Instant());
     }
-    if (!client_.answers().empty() && time - counted_at > kCountEvery) {
-      recorder_.count_requests(counted_at = time, client_.counters());
+    if (awake_at_ - counted_at > (client_.answers().empty() ? kLookEvery : kCountEvery)) {
+      recorder_.count_requests(counted_at = awake_at_, client_.counters());
       seat_.reserved = client_.blocks_in_reserve();
     }
     holdings_.settle();
@@ -133,7 +135,7 @@ void run_worker(const WorkerJob& job) {
   const Board board(job.workload, job.board);
   HolderLedger ledger(job.workload.blocks, job.ledger);
   board.populate(job.worker);
-  if (job.target == Target::kTenure || job.target == Target::kValkey) ledger.populate();
+  if (!job.pretends()) ledger.populate();
   std::unique_ptr<TargetClient> client = join(job, board.run_state());
   if (!client) return;
   WorkerRun driver(job, *client, board, ledger);

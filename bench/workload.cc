@@ -25,7 +25,7 @@ constexpr uint32_t kMostTouchedBlocks = 1024;  // each needs a buffer while it i
 
 // In the order of their enumerations.
 constexpr std::array<std::string_view, 3> kVictims{"oldest", "newest", "random"};
-constexpr std::array<std::string_view, 4> kWhenRefused{"give-up", "retry", "evict", "wait"};
+constexpr std::array<std::string_view, 5> kWhenRefused{"give-up", "retry", "evict", "wait", "replace"};
 constexpr std::array<std::string_view, 5> kActions{"kill", "pause", "cut", "fence", "wipe"};
 constexpr std::array<std::string_view, 5> kParties{"host", "agent", "worker", "manager", "device"};
 
@@ -77,16 +77,20 @@ void read_hosts(const Toml& hosts, Workload& workload) {
   workload.refill = hosts["refill"].boolean(false);
 }
 
-void read_sizes(const Toml& blocks, Kind& kind) {
+void read_sizes(const Toml& table, Kind& kind) {
+  const Toml blocks = table["blocks"];
   const std::vector<Toml> ends = blocks.is_array() ? blocks.items() : std::vector{blocks, blocks};
   if (ends.size() != 2) blocks.fail("expected the least and the most, such as [1, 8]");
   kind.min_blocks = ends[0].integer(1, kMaxClaimBlocks);
   kind.max_blocks = ends[1].integer(kind.min_blocks, kMaxClaimBlocks);
+  if (!table["median_blocks"] && !table["p99_blocks"]) return;
+  kind.median_blocks = table["median_blocks"].number(kind.min_blocks, kind.max_blocks);
+  kind.p99_blocks = table["p99_blocks"].number(kind.median_blocks, kind.max_blocks);
 }
 
 Kind read_kind(const Toml& table, const Workload& workload) {
   table.only({"name", "calls", "space", "blocks", "contiguous", "release", "pinned", "touch", "touch_share",
-              "read_back", "when_refused", "answers_requests"});
+              "read_back", "when_refused", "answers_requests", "median_blocks", "p99_blocks"});
   const bool touches_all = table["touch"].is_text() && absl::EqualsIgnoreCase(table["touch"].text(), "all");
   const uint64_t touch = touches_all ? kBlockBytes : table["touch"].size(64);
   if (touch > kBlockBytes) table["touch"].fail("must fit in one block, which is 2 MiB; or write \"all\"");
@@ -101,7 +105,7 @@ Kind read_kind(const Toml& table, const Workload& workload) {
             .read_back = table["read_back"].boolean(true),
             .when_refused = pick<WhenRefused>(table["when_refused"], kWhenRefused, "give-up"),
             .answers_requests = table["answers_requests"].boolean(false)};
-  read_sizes(table["blocks"], kind);
+  read_sizes(table, kind);
   if (touches_all && kind.max_blocks > kMostTouchedBlocks) {
     table["touch"].fail(fmt::format("\"all\" is for claims of up to {} blocks", kMostTouchedBlocks));
   }

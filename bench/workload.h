@@ -14,7 +14,7 @@
 namespace tenure::bench {
 
 enum class Victim : uint8_t { kOldest, kNewest, kRandom };
-enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict, kWait };
+enum class WhenRefused : uint8_t { kGiveUp, kRetry, kEvict, kWait, kReplace };
 
 struct Kind {
   std::string name;
@@ -31,6 +31,10 @@ struct Kind {
   bool read_back = true;
   WhenRefused when_refused = WhenRefused::kGiveUp;
   bool answers_requests = false;
+  double median_blocks = 0;  // not 0: sizes are log-normal, and cut to the least and the most
+  double p99_blocks = 0;
+
+  bool replaces() const { return when_refused == WhenRefused::kReplace; }
 };
 
 inline constexpr double kClosedLoop = -1;

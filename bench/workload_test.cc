@@ -61,13 +61,13 @@ TEST_F(WorkloadFile, EveryKey) {
     seed = 7
     pool = {size = "8 tib", devices = 4, managers = 3, latency = "harsh"}
     hosts = {count = 64, workers = 3, skew = 0.9, refill = true}
-    claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5, read_back = false, when_refused = "evict", answers_requests = true}]
+    claim = [{name = "kv", calls = 9, space = 3, blocks = [2, 8], contiguous = true, release = "newest", pinned = 0.25, touch = "4KiB", touch_share = 0.5, read_back = false, when_refused = "evict", answers_requests = true, median_blocks = 3, p99_blocks = 7}]
     phase = [{name = "p", seconds = 2, rate = "max", depth = 16, fill = 1.1, swing = 0.1, burst = 8, reshuffle = true, streaming_hosts = 5, absent_hosts = 2}]
     fault = [{at = 1, action = "cut", target = "worker", count = 100, pick = "busiest", seconds = 0.5, every = 3}])");
   EXPECT_THAT(workload, testing::FieldsAre("all", 7, 1 << 22, 4, 3, "harsh", 64, 3, 0.9, true, testing::_,
                                            testing::_, testing::_, false, testing::IsEmpty()));
   EXPECT_THAT(workload.kinds.at(0), testing::FieldsAre("kv", 9, 3, 2, 8, true, Victim::kNewest, 0.25, 4096,
-                                                       0.5, false, false, WhenRefused::kEvict, true));
+                                                       0.5, false, false, WhenRefused::kEvict, true, 3, 7));
   EXPECT_THAT(workload.phases.at(0), testing::FieldsAre("p", 2, kClosedLoop, 16, 1.1, 0.1, 8, true, 5, 2));
   EXPECT_THAT(workload.faults.at(0), testing::FieldsAre(1, Action::kCut, Party::kWorker, 100, true, 0.5, 3));
 }
@@ -91,6 +91,7 @@ TEST_F(WorkloadFile, MistakesNameTheirLine) {
       {kRack + "[[claim]]\nname = \"a\"\nblocks = [8, 1]\n" + kPhase, 7, "blocks"},
       {kRack + "[[claim]]\nname = \"a\"\nblocks = [1, 65537]\n" + kPhase, 7, "blocks"},
       {kRack + kClaim + "touch = \"3MiB\"\n" + kPhase, 8, "one block"},
+      {kRack + kClaim + "median_blocks = 900\np99_blocks = 999\n" + kPhase, 8, "median_blocks"},
       {kRack + kClaim + "calls = 0\n" + kPhase, 8, "above 0"},
       {kRack + kClaim + "[[phase]]\nname = \"p\"\nseconds = 2\nrate = \"fast\"\nfill = 1\n", 11, "max"},
       {kRack + "workers = 33\n" + kClaim + kPhase, 5, "32"},

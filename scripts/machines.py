@@ -1,7 +1,7 @@
 """Runs a workload on separate machines, and reports it with every daemon's cores and every device's audit.
 
   machines.py plan FOLDER WORKLOAD --devices A B --managers C --hosts D E F
-  machines.py run FOLDER --me NAME --start SECONDS [--target echo]
+  machines.py run FOLDER --me NAME --start SECONDS [--target echo] [--reserve auto] [--replace]
 
 `plan` writes a folder, which you copy to every machine. It has every key, so use it only to measure.
 Then give every machine the same `run` command. The first manager's machine collects the results and prints
@@ -23,7 +23,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-RESULTS_PORT = 7399
+USERS = {"pool": "devices", "manager": "managers", "agent": "agents"}  # as the report names them
 PATIENCE = 90  # seconds after the last phase, for the slowest machine's results
 
 
@@ -69,7 +69,7 @@ class Machine:
     def __init__(self, args: argparse.Namespace, cleanup: ExitStack) -> None:
         self.args, self.cleanup = args, cleanup
         self.roles: dict[str, list[str]] = json.loads((args.folder / "roles.json").read_text())
-        self.dir = args.scratch / f"tenure-run-{args.me}"
+        self.dir = args.scratch / f"tenure-run-{args.me}-{args.port}"
         self.workload = self.dir / "workload.toml"
         runtime = Path("/dev/shm") / self.dir.name
         for folder in (self.dir, runtime):
@@ -102,13 +102,14 @@ class Machine:
                 option = "--head" if role == "agent" else "--index"
                 if self.args.target == "tenure":
                     daemons.append(self.launch(f"{role}-{index}", "tenure", role, option, index))
-                elif role == "pool":
+                elif role == "pool" and self.args.target == "echo":
                     daemons.append(self.launch(f"echo-{index}", "tenure-bench", "--serve-echo", index))
 
     def start_workers(self) -> subprocess.Popen[bytes]:
         words = ["--hosts", ",".join(map(str, self.mine("agent"))), "--records", self.dir / "records.json"]
         words += ["--start", self.args.start, "--target", self.args.target]
         words += ["--reserve", self.args.reserve] if self.args.reserve else []
+        words += ["--replace"] if self.args.replace else []
         return self.launch("workers", "tenure-bench", self.workload, *words)
 
     def measure_daemons(self) -> Json:
@@ -144,13 +145,13 @@ class Machine:
 
     def send(self, result: Json) -> None:
         """Returns when the collector hangs up. Until then it may still need the devices and the claims."""
-        with socket.create_connection((self.roles["manager"][0], RESULTS_PORT), 2 * PATIENCE) as link:
+        with socket.create_connection((self.roles["manager"][0], self.args.port), 2 * PATIENCE) as link:
             link.sendall(json.dumps(result).encode() + b"\n")
             link.recv(1)
 
     def collect(self) -> list[Json]:
         expected = {machine for machines in self.roles.values() for machine in machines}
-        with socket.create_server((self.args.listen, RESULTS_PORT), backlog=len(expected)) as server:
+        with socket.create_server((self.args.listen, self.args.port), backlog=len(expected)) as server:
             results = [self.take_part()]
             while missing := expected - {result["machine"] for result in results}:
                 server.settimeout(max(1, self.end + PATIENCE - time.time()))
@@ -170,17 +171,32 @@ class Machine:
                 files[-1].write_text(result["records"])
         heads = [str(head) for head, machine in enumerate(self.roles["agent"]) if machine in self.args.hit]
         argv = [self.args.bin / "tenure-bench", self.workload, "--dir", self.dir]
-        argv += ["--json", self.args.out / "report.json", *(["--hit", ",".join(heads)] if heads else [])]
+        out = self.args.out / "report.json"
+        out.unlink(missing_ok=True)
+        argv += ["--json", out, *(["--hit", ",".join(heads)] if heads else [])]
         code = subprocess.run([*argv, "--merge", *files]).returncode
-        for phase in self.phases:
-            spent = {role: sum(each["cpu"][phase["name"]][role] for each in results) for role in self.roles}
-            cores = ", ".join(f"{role} {seconds / phase['seconds']:.2f}" for role, seconds in spent.items())
-            print(f"daemons' cores in {phase['name']}: {cores}")
-        for result in results:
-            for problem in result["problems"]:
-                print(f"BROKEN on {result['machine']}: {problem}")
-                code = 1
-        return code
+        problems = [f"on {each['machine']}: {problem}" for each in results for problem in each["problems"]]
+        for problem in problems:
+            print("BROKEN", problem)
+        if out.exists():
+            report = json.loads(out.read_text())
+            add_daemons_cores(report, results)
+            report["problems"] += problems
+            report["promises_held"] &= not problems
+            out.write_text(json.dumps(report, indent=2))
+        return code or int(bool(problems))
+
+
+def add_daemons_cores(report: Json, results: list[Json]) -> None:
+    for name, phase in report["phases"].items():
+        spent = {user: sum(each["cpu"][name][role] for each in results) for role, user in USERS.items()}
+        cores = ", ".join(f"{user} {seconds / phase['seconds']:.2f}" for user, seconds in spent.items())
+        print(f"daemons' cores in {name}: {cores}")
+        for figures in (phase, report["total"]):
+            for user, seconds in spent.items():
+                figures["cpu_seconds_of"][user] += seconds
+                figures["cpu_seconds"] += seconds
+            figures["device_cores"] = figures["cpu_seconds_of"]["devices"] / figures["seconds"]
 
 
 def run(args: argparse.Namespace) -> int:
@@ -210,10 +226,12 @@ def main() -> int:
     running.add_argument("folder", type=Path)
     running.add_argument("--me", required=True, help="this machine, as the plan names it")
     running.add_argument("--start", type=int, required=True, help="the first phase's start, as `date +%%s`")
-    running.add_argument("--target", choices=["tenure", "echo"], default="tenure")
-    running.add_argument("--reserve", type=int, metavar="BLOCKS")
+    running.add_argument("--target", choices=["tenure", "echo", "noop"], default="tenure")
+    running.add_argument("--reserve", metavar="BLOCKS|auto", help="as for tenure-bench")
+    running.add_argument("--replace", action="store_true", help="likewise")
     running.add_argument("--hit", nargs="+", default=[], metavar="MACHINE", help="hosts that you will harm")
     running.add_argument("--listen", default="0.0.0.0", help="where the collector takes in results")
+    running.add_argument("--port", type=int, default=7399, help="and on which port")
     running.add_argument("--scratch", type=Path, default=Path("/var/tmp"), help="for the devices' logs")
     running.add_argument("--out", type=Path, default=Path("results"), help="for the report and all output")
 

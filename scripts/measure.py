@@ -15,6 +15,7 @@ import tempfile
 import tomllib
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -237,6 +238,35 @@ def overview(names: list[str], bench: Bench, targets: list[str]) -> None:
                 )
 
 
+def inserts(name: str, bench: Bench, ways: list[str]) -> None:
+    for way in ways:
+        for phase, figures in bench.run(load(name), *WAYS[way])["phases"].items():
+            line = claims(figures) | {"worst_second": figures["worst_second_claim_p99_us"]}
+            line |= {"kops": figures["ops_per_s"] / 1e3, "unanswered": figures["unanswered"]}
+            line["device_millicores"] = figures["cpu_seconds_of"]["devices"] / figures["seconds"] * 1e3
+            shares = {
+                "refused": "refused_share",
+                "cas_failed": "cas_failed_share",
+                "held": "held_share_at_end",
+            }
+            if "written_us" in figures:  # earlier releases lack these
+                shares |= {"at_once": "at_once_share", "stock": "stock_share", "lost": "lost_share"}
+                line["written_p99"] = figures["written_us"]["p99"]
+                line["packets_per_1000"] = figures["packets_per_op"] * 1e3
+            line |= {f"{key}_ppm": figures[field] * 1e6 for key, field in shares.items()}
+            show(f"{Path(name).name}-{phase}/{way}", **line)
+
+
+# How a cache inserts, as a target and its options. Earlier releases can run only "evict" and "echo".
+WAYS = {
+    "take": ["tenure", "--replace", "--reserve", "auto"],
+    "claim": ["tenure", "--replace"],
+    "evict": ["tenure"],
+    "noop": ["noop", "--replace"],
+    "echo": ["echo"],
+    "echo-take": ["echo", "--replace", "--reserve", "auto"],
+}
+FULL_POOLS = sorted([*ROOT.glob("workloads/inserts/*.toml"), *ROOT.glob("workloads/unseen/full-*.toml")])
 UNSEEN = ["unseen/serving", "unseen/brimming", "unseen/roomy"]
 
 JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
@@ -257,6 +287,8 @@ JOBS: dict[str, tuple[Callable[[Bench, list[str]], None], list[str]]] = {
     "unseen": (lambda *args: overview(UNSEEN, *args), ["tenure", "echo"]),
     "untuned": (untuned, ["tenure"]),
 }
+for path in FULL_POOLS:
+    JOBS[path.stem] = (partial(inserts, f"{path.parent.name}/{path.stem}"), ["take", "noop"])
 
 
 def print_medians(lines: Iterable[str]) -> None:
