@@ -1,5 +1,6 @@
 """Installing as a user would: with no network, into a fresh environment, outside the checkout."""
 
+import os
 import re
 import sys
 from pathlib import Path
@@ -17,6 +18,15 @@ with tenure.connect(sys.argv[1], head=0) as worker, worker.claim(blocks=2) as cl
     cache.set("key", claim.read(0, 5))
     print((cache.get("key") or b"").decode())
 """
+
+
+def users_machine(folder):
+    """An environment on PATH has another fmt, and pkg-config knows of no library that only daemons need."""
+    (folder / "bin").mkdir(parents=True)
+    (folder / "lib/cmake/fmt").mkdir(parents=True)
+    (folder / "lib/cmake/fmt/fmt-config.cmake").write_text('message(FATAL_ERROR "the wrong fmt")')
+    (folder / "libsodium.pc").symlink_to(run("pkg-config", "--path", "libsodium").stdout.strip())
+    return {"PATH": f"{folder / 'bin'}:{os.environ['PATH']}", "PKG_CONFIG_LIBDIR": str(folder)}
 
 
 @pytest.mark.release_only
@@ -37,6 +47,7 @@ def test_a_wheel_built_from_a_git_url_installs_runs_and_has_types(configure, tmp
     run(*git, "commit", "--message", "Snapshot", cwd=ROOT)
 
     outside = {"cwd": tmp_path, "env": {"PYTHONPATH": "", "PIP_NO_INDEX": "1"}}
+    outside["env"] |= users_machine(tmp_path / "conda")
     python = tmp_path / "venv" / "bin" / "python"
     run(sys.executable, "-m", "venv", tmp_path / "venv", **outside)
     run(python, "-m", "pip", "wheel", "--no-cache-dir", f"git+file://{repository}", timeout=1500, **outside)
