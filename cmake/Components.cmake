@@ -1,5 +1,8 @@
 # The libraries that we build on, and the one rule that turns a folder into a component.
 
+# An active conda environment is on PATH, and its libraries are other versions, built to go with each other.
+# To build on libraries that are not the system's, name their place in CMAKE_PREFIX_PATH.
+set(CMAKE_FIND_USE_SYSTEM_ENVIRONMENT_PATH OFF)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(absl REQUIRED)

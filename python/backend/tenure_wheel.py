@@ -99,7 +99,7 @@ def _unless_built(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
 
 def _build_package(build: Path) -> Path:
     jobs = os.environ.get("CMAKE_BUILD_PARALLEL_LEVEL", str(len(os.sched_getaffinity(0))))
-    options = ["-DTENURE_TESTS=OFF", f"-DPython3_EXECUTABLE={sys.executable}"]
+    options = ["-DTENURE_PYTHON_ONLY=ON", f"-DPython3_EXECUTABLE={sys.executable}"]
     subprocess.run(["cmake", "-S", ".", "-B", build, *options], check=True)
     subprocess.run(["cmake", "--build", build, "--target", "tenure_python", "-j", jobs], check=True)
     return build / "python" / "tenure"
