@@ -39,7 +39,9 @@ class Error : public std::runtime_error {
 class Refused : public Error {
  public:
   explicit Refused(const Error& error) : Error(error) {}
-  const std::string& reason() const { return detail(); }  // "full", "fragmented" or "quota"
+  const std::string& reason() const {
+    return detail();
+  }  // "full", "fragmented", "quota", or a give's "inbox"
 };
 
 // The claim is lost for good. The worker's next claim rejoins by itself.
@@ -56,7 +58,8 @@ class NotOwner : public Error {
 };
 
 // No answer in time, or no memory for a store. A claim holds nothing, a release goes on in the background,
-// and a write may have landed in part.
+// and a write may land in part, even after its call has ended: but before this worker's later accesses,
+// and before its claim is released or given.
 class Unavailable : public Error {
  public:
   explicit Unavailable(const Error& error) : Error(error) {}

@@ -7,8 +7,10 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 #include <span>
 
+#include "python_buffer.h"
 #include "tenure/tenure.h"
 
 namespace tenure::python {
@@ -47,51 +49,26 @@ inline py::object to_text(std::string_view text) {
       PyUnicode_DecodeUTF8(text.data(), static_cast<Py_ssize_t>(text.size()), "replace"));
 }
 
-inline std::vector<uint64_t> to_blocks(const py::iterable& numbers) {
-  std::vector<uint64_t> blocks;
-  for (const py::handle number : numbers) blocks.push_back(to_unsigned(number, "a block"));
-  return blocks;
+// Those of the claim's blocks that `numbers` names. It may name far more than fit in memory.
+inline std::vector<uint64_t> to_blocks(const Claim& claim, const py::iterable& numbers) {
+  std::vector<uint64_t> own = claim.blocks();
+  if (PyRange_Check(numbers.ptr()) != 0) {
+    std::erase_if(own, [&](uint64_t block) { return !numbers.contains(block); });
+    return own;
+  }
+  std::ranges::sort(own);
+  std::set<uint64_t> named;
+  for (const py::handle number : numbers) {
+    if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+    if (const uint64_t block = to_unsigned(number, "a block"); std::ranges::binary_search(own, block))
+      named.insert(block);
+  }
+  return {named.begin(), named.end()};
 }
 
 inline AcceptRequest to_accept_request(const std::string& tag, py::handle blocks) {
   return blocks.is_none() ? AcceptRequest{tag} : AcceptRequest{tag, to_unsigned(blocks, "blocks")};
 }
-
-// The memory of a Python object, which cannot move or be resized while this lives. Needs the GIL to die.
-class PythonBuffer {
- public:
-  static PythonBuffer to_send(py::handle object) { return PythonBuffer(object); }
-  static PythonBuffer to_fill(py::handle object) {
-    PythonBuffer buffer(object);
-    if (buffer.view_->readonly != 0) {
-      throw py::type_error(
-          fmt::format("cannot read into a read-only {}: pass a bytearray or a writable array",
-                      Py_TYPE(object.ptr())->tp_name));
-    }
-    return buffer;
-  }
-
-  std::span<std::byte> bytes() const {
-    return {static_cast<std::byte*>(view_->buf), static_cast<size_t>(view_->len)};
-  }
-
- private:
-  struct Release {
-    void operator()(Py_buffer* view) const {
-      PyBuffer_Release(view);
-      delete view;
-    }
-  };
-
-  explicit PythonBuffer(py::handle object) : view_(new Py_buffer{}) {
-    if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) throw py::error_already_set();
-    if (PyBuffer_IsContiguous(view_.get(), 'C') == 0) {
-      throw py::value_error("the buffer is not C-contiguous: copy it first, as numpy.ascontiguousarray does");
-    }
-  }
-
-  std::unique_ptr<Py_buffer, Release> view_;  // on the heap, because a Py_buffer may point into itself
-};
 
 // One buffer, or a list or tuple of them.
 class Buffers {

@@ -36,7 +36,7 @@ bool release(BoundClaim& self, double timeout) {
 }
 
 uint64_t release_blocks(BoundClaim& self, const py::iterable& numbers, double timeout) {
-  const std::vector<uint64_t> blocks = to_blocks(numbers);
+  const std::vector<uint64_t> blocks = to_blocks(*self.claim, numbers);
   return without_gil([&] { return self.claim->release_blocks(blocks, to_timeout(timeout)); });
 }
 

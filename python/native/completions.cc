@@ -221,7 +221,7 @@ py::object accept(Completions& self, const SharedWorker& worker, const std::stri
 
 py::object release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
                           double timeout) {
-  const std::vector<uint64_t> blocks = to_blocks(numbers);
+  const std::vector<uint64_t> blocks = to_blocks(*bound.claim, numbers);
   return self.start<uint64_t>({bound.worker}, [&](auto done) {
     bound.claim->release_blocks_async(blocks, done, to_timeout(timeout));
   });

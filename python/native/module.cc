@@ -22,6 +22,17 @@ void translate(std::exception_ptr thrown) {
   }
 }
 
+// Protocols 0 and 1 would otherwise make an instance of pybind11's base class, which aborts the process.
+void refuse_pickling(const py::module_& module) {
+  const auto refuse = [](py::handle self) {
+    throw py::type_error(
+        fmt::format("cannot pickle or copy a {}: it belongs to this process", Py_TYPE(self.ptr())->tp_name));
+  };
+  for (const auto& [name, value] : py::dict(module.attr("__dict__"))) {
+    if (PyType_Check(value.ptr())) value.attr("__reduce__") = py::cpp_function(refuse, py::is_method(value));
+  }
+}
+
 }  // namespace
 
 py::object to_exception(const Error& error) {
@@ -32,7 +43,7 @@ py::object to_exception(const Error& error) {
     case Failure::kNotOwner:
       return error_class("NotOwner")(message);
     case Failure::kUnavailable:
-      return error_class("Unavailable")(message);
+      return error_class("Unavailable")(message, Unavailable(error).reason());
     default:
       return error_class("Refused")(message, Refused(error).reason());
   }
@@ -50,6 +61,7 @@ PYBIND11_MODULE(_native, module) {
   bind_completions(module);
   bind_cache(module);
   bind_fabric(module);
+  refuse_pickling(module);
 }
 
 }  // namespace tenure::python

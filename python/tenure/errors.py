@@ -10,7 +10,7 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The claim was not granted, and nothing changed. `reason` is "full", "fragmented" or "quota"."""
+    """Nothing changed. `reason` is "full", "fragmented" or "quota", or for a give "inbox"."""
 
     def __init__(self, message: str, reason: str) -> None:
         super().__init__(message, reason)
@@ -30,4 +30,11 @@ class NotOwner(Error):
 
 
 class Unavailable(Error):
-    """No answer in time. A claim holds nothing, a release goes on, and a write may have landed in part."""
+    """No answer in time. A claim holds nothing, a release goes on, and a write may land in part, even later.
+
+    `reason` is "memory" if the device had none for a store, of which no more will then land. Otherwise "".
+    """
+
+    def __init__(self, message: str = "", reason: str = "") -> None:
+        super().__init__(message, reason)
+        self.reason = reason
