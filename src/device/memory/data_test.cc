@@ -212,7 +212,7 @@ class RandomDataTest : public DataTest, public testing::WithParamInterface<std::
     };
     for (uint32_t index = 0; index < kBlocks; ++index) pass_to(index, owner.holder());
     unsigned refused = 0;
-    for (int step = 0; step < 400 && !HasFailure(); ++step) {
+    for (int step = 0; step < 1000 && !HasFailure(); ++step) {
       const uint64_t edge = random() % (expected.size() / kChunkBytes) * kChunkBytes;
       const uint64_t offset = (edge + spread(19) - spread(13)) % expected.size();
       const uint64_t length = std::min(1 + spread(21), expected.size() - offset);
