@@ -72,8 +72,7 @@ def test_a_host_that_joins_a_full_pool_gets_its_share(configure, habit, devices)
     cluster = configure(devices=devices, managers=2).start()
     with Hoarder(cluster.connect(0), **{habit: True}) as first:
         wait_until(lambda: first.reasons)
-        # One that evicts may fall below its share before a manager looks, and then needs blocks back.
-        with Hoarder(cluster.connect(1), answers=habit == "evicts") as late:
+        with Hoarder(cluster.connect(1)) as late:
             wait_until(lambda: min(first.held, late.held) >= 0.9 * 1024)
             wait_until(lambda: [host["share"] for host in cluster.json("quota")["hosts"]] == [1024, 1024])
             assert "share 2 GiB, wants more" in cluster.tenure("status").stdout
