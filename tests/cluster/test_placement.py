@@ -3,6 +3,7 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import functools
 import os
 import random
 import struct
@@ -36,22 +37,38 @@ def test_one_hungry_worker_gets_every_block_among_idle_and_paused_hosts(configur
     assert sorted(held + [claim.blocks[0] for claim in claims]) == list(range(9 * SEGMENT))
 
 
+def compete(worker):
+    for _ in range(20):
+        with contextlib.suppress(tenure.Refused):
+            worker.claim(2).release()
+
+
 @pytest.mark.parametrize("hosts", [1, 2])
 def test_a_claim_that_fits_is_granted_the_moment_that_its_rivals_have_stopped(daemons, hosts):
     if hosts == 2:
-        daemons.managers[0].kill()  # or it would keep the room for the host that was refused below its share
+        daemons.managers[0].kill()  # the next test has one
     workers = [daemons.connect(index % hosts) for index in range(6)]
     held = workers[0].claim(workers[0].pool_blocks - 9)
-
-    def compete(worker):
-        for _ in range(20):
-            with contextlib.suppress(tenure.Refused):
-                worker.claim(2).release()
-
     with concurrent.futures.ThreadPoolExecutor(len(workers)) as threads:
         for worker in workers * 10:
             list(threads.map(compete, workers))
             assert worker.claim(9).release()
+    assert held.release()
+
+
+def test_with_a_manager_it_is_granted_within_half_a_second_below_a_share_and_six_above(configure):
+    cluster = configure().start()
+    workers = [cluster.connect(index % 2) for index in range(6)]
+    held = workers[0].claim(workers[0].pool_blocks - 9)
+
+    def granted(worker):
+        with contextlib.suppress(tenure.Refused):
+            return worker.claim(9).release()
+
+    with concurrent.futures.ThreadPoolExecutor(len(workers)) as threads:
+        for worker in [*workers[1::2] * 3, workers[0], workers[2], workers[1]]:
+            list(threads.map(compete, workers))
+            wait_until(functools.partial(granted, worker), timeout=0.5 if worker.head == 1 else 6)
     assert held.release()
 
 
