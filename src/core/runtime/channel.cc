@@ -17,6 +17,8 @@ constexpr size_t kLeastRoomUsed = kRoom / kMaxBatch;
 // stores are copied anyway.
 constexpr size_t kLargeStore = 16 << 10;
 constexpr size_t kMostBacklog = 256 << 10;
+// Two round trips in a row that take longer show a slow path, and not a thread that slept.
+constexpr Duration kSlowTrip = 500us;
 
 Channel::Handler resolving(const Future<Reply>& future) {
   return [set = future.setter()](const ReplyView& reply) {
@@ -34,6 +36,7 @@ void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
   send_open_cases();
   waiting_.push_back({std::move(handler)});
   transmit(op, first, second);
+  if (paced_ && !is_set()) set(runtime_, Runtime::kBeforeWaiting);
 }
 
 void Channel::send_data(Op op, const Range& range, ByteView bytes, Handler handler) {
@@ -84,6 +87,28 @@ void Channel::send_cases(std::span<const Cas> cases, Handler handler) {
   if (!is_set()) set(runtime_, Runtime::kBeforeWaiting);
 }
 
+void Channel::ring() {
+  const bool in_flight = requests_sent_ - unsent_.size() > replies_ + abandoned_;
+  if (paced_ && in_flight) return;
+  // It goes behind the turn's other alarms, so that what they send is in the same packet.
+  went_last_ = paced_ && !went_last_;
+  if (went_last_) return set(runtime_, Runtime::kBeforeWaiting);
+  send_open_cases();
+  if (state_ == State::kOpen) send_unsent();
+}
+
+void Channel::send_unsent() {
+  if (unsent_.empty()) return;
+  for (const auto& [op, payload] : unsent_) link_->send(op, payload, {});
+  unsent_.clear();
+  time_packet();
+}
+
+void Channel::time_packet() {
+  if (timed_ || identity().role != Role::kWorker || identity().purpose != Purpose::kClaims) return;
+  timed_.emplace(requests_sent_, runtime_.now());
+}
+
 void Channel::begin_request() {
   if (before_next_request_) std::exchange(before_next_request_, nullptr)();
 }
@@ -98,8 +123,9 @@ void Channel::send_open_cases() {
 void Channel::transmit(Op op, ByteView first, ByteView second) {
   if (on_silence_) overdue_.expect();
   ++requests_sent_;
-  if (state_ == State::kOpen) {
+  if (state_ == State::kOpen && !paced_ && unsent_.empty()) {
     link_->send(op, first, second);
+    time_packet();
   } else {
     append(unsent_.emplace_back(op, copy_of(first)).second, second);
   }
@@ -170,7 +196,7 @@ void Channel::on_open(const DeviceInfo& device) {
   quiet_ = {};
   ++links_opened_;
   if (on_silence_) overdue_.hear();
-  for (const auto& [op, payload] : std::exchange(unsent_, {})) link_->send(op, payload, {});
+  send_unsent();
   serve_line();
 }
 
@@ -180,10 +206,16 @@ void Channel::on_reply(const ReplyView& reply) {
     if (on_ring_) on_ring_();
     return;
   }
-  if (replies_ == requests_sent_ - abandoned_ || reply.status == Status::kReplaced) {
+  if (replies_ + abandoned_ + unsent_.size() == requests_sent_ || reply.status == Status::kReplaced) {
     return on_close(Status::kBroken, FenceCause::kNone);
   }
   ++replies_;
+  if (timed_ && timed_->first == replies_ + abandoned_) {
+    const bool slow = runtime_.now() - timed_->second > kSlowTrip;
+    paced_ = std::exchange(last_was_slow_, slow) && slow;
+    timed_.reset();
+  }
+  if (!is_set() && !(unsent_.empty() && open_cases_.empty())) set(runtime_, Runtime::kBeforeWaiting);
   quiet_ = {};
   device_time_ = reply.now;
   if (on_silence_) overdue_.hear();
@@ -235,6 +267,7 @@ void Channel::on_close(Status status, FenceCause cause) {
   if (!waiting_.empty()) ++failures_;
   failed_at_ = runtime_.now();
   unsent_.clear();
+  timed_.reset();
   open_cases_.clear();
   misses_.clear();
   cases_outcome_ = {};

@@ -6,6 +6,9 @@
 //
 // A request cannot be taken back, so senders whose number or size a program chooses wait in line for room.
 // Those that give up there leave nothing behind, however long the device is away.
+//
+// A slow network must not be given more work. So while round trips are slow, a worker's claims connection has
+// one packet in flight, and what comes meanwhile leaves together.
 #pragma once
 
 #include <deque>
@@ -111,7 +114,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   void on_open(const DeviceInfo& device) override;
   void on_reply(const ReplyView& reply) override;
   void on_close(Status status, FenceCause cause) override;
-  void ring() override { send_open_cases(); }
+  void ring() override;
   // A sender's part of a request.
   struct Awaited {
     Handler handler;      // none if the sender's CASes go on in the next request
@@ -126,6 +129,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   void begin_request();
   void transmit(Op op, ByteView first, ByteView second);
   void send_open_cases();
+  void send_unsent();
+  void time_packet();
   Awaited next_awaited();
   void share_out(const ReplyView& reply);
   void dial();
@@ -158,7 +163,12 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   Runtime::Callback before_next_request_;
   Runtime::Callback on_silence_;
   OverdueDetector overdue_{runtime_, [this] { on_silence_(); }};
-  std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens
+  std::vector<std::pair<Op, Bytes>> unsent_;  // until the link opens, or the packet in flight is answered
+  // The round trips of a worker's claims connection.
+  std::optional<std::pair<uint64_t, Instant>> timed_;  // a request, and when it left
+  bool last_was_slow_ = false;
+  bool paced_ = false;
+  bool went_last_ = false;
   std::optional<std::pair<Status, FenceCause>> shut_;
   Runtime::Callback on_ring_;
   Runtime::Callback on_break_;

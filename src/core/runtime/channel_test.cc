@@ -9,10 +9,10 @@ namespace {
 class MuteDevice : public testing::Test, public Runtime {
  protected:
   struct MuteLink : Link {
-    explicit MuteLink(const uint64_t& moved) : bytes(moved) {}
-    void send(Op, ByteView, ByteView) override {}
-    uint64_t progress() const override { return bytes; }
-    const uint64_t& bytes;
+    explicit MuteLink(MuteDevice& to) : device(to) {}
+    void send(Op, ByteView, ByteView) override { ++device.requests; }
+    uint64_t progress() const override { return device.bytes_moved; }
+    MuteDevice& device;
   };
 
   Instant now() const override { return clock; }
@@ -20,7 +20,7 @@ class MuteDevice : public testing::Test, public Runtime {
   std::unique_ptr<Link> dial(const Endpoint&, const Credential&, Link::Observer& dialler) override {
     observer = &dialler;
     opening = after(0s, [this] { observer->on_open({}); });
-    return std::make_unique<MuteLink>(bytes_moved);
+    return std::make_unique<MuteLink>(*this);
   }
 
   // Sends a request, and then does `each` every 10 ms until it is answered, for at most 5 s.
@@ -38,6 +38,7 @@ class MuteDevice : public testing::Test, public Runtime {
   Instant clock{};
   Link::Observer* observer = nullptr;
   uint64_t bytes_moved = 0;
+  uint64_t requests = 0;
   Timer opening;
 };
 
@@ -55,6 +56,37 @@ TEST_F(MuteDevice, ALinkThatOnlyRingsIsGivenUp) {
     observer->on_reply({Status::kRung});
   };
   EXPECT_EQ(answer_while(ring), Status::kBroken);
+}
+
+TEST_F(MuteDevice, AWorkerHasOnePacketInFlightOnlyWhileRoundTripsAreSlow) {
+  Credential credential;
+  credential.identity.role = Role::kWorker;
+  Channel channel(*this, {}, credential.for_purpose(Purpose::kClaims));
+  const auto wait = [this](Duration time) {
+    clock += time;
+    for (int turn = 0; turn < 3; ++turn) run_due_timers();
+  };
+  // Sends three CASes in three turns, and returns how many requests they took.
+  const auto requests_of_three = [&](Duration round_trip) {
+    const uint64_t before = requests;
+    int answered = 0;
+    for (int count = 0; count < 3; ++count) {
+      channel.send_cases(std::array{Cas{}}, [&answered](const ReplyView&) { ++answered; });
+      wait(1us);
+    }
+    for (uint64_t replies = 0; replies < requests - before; wait(0s)) {
+      wait(round_trip);
+      for (; replies < requests - before; ++replies) observer->on_reply({Status::kOk});
+    }
+    EXPECT_EQ(answered, 3);
+    return requests - before;
+  };
+  EXPECT_EQ(requests_of_three(100us), 3);
+  EXPECT_EQ(requests_of_three(1ms), 3);
+  EXPECT_EQ(requests_of_three(1ms), 3);
+  EXPECT_EQ(requests_of_three(1ms), 2);
+  EXPECT_EQ(requests_of_three(100us), 2);
+  EXPECT_EQ(requests_of_three(100us), 3);
 }
 
 }  // namespace
