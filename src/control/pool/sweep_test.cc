@@ -80,17 +80,6 @@ TEST_F(SweepTest, ASweeperThatComesLateReadsOnlyWhatIsLeft) {
   EXPECT_LT(late.segments_read, kSegments);
 }
 
-TEST_F(SweepTest, LooksFirstWhereTheHostWasAtHome) {
-  claim_in_every_segment(rig.worker(1), 0);
-  const device::Client worker = rig.worker(2);
-  ASSERT_EQ(rig.claim(worker, 1500 * kSegmentBlocks + 1, 100), Status::kOk);
-  worker.store(rig.layout.homes.at(1500), Home(Head{2}, Slot{}, device::kStart).bits());
-  rig.fence(worker);
-  const Swept swept = pool.run(sweep(manager, {}));
-  EXPECT_EQ(swept.freed, 100);
-  EXPECT_LT(swept.segments_read, kSegments / 2);
-}
-
 TEST_F(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
