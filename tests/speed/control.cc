@@ -35,9 +35,8 @@ struct Host : agent::AgentEnvironment {
   agent::Agent agent;
 };
 
-enum class Spread : uint8_t { kHomes, kSegments, kBlocks };
-constexpr std::array kSpreads = {"whole segments, named in their homes", "whole segments, no homes",
-                                 "some in every segment"};
+enum class Spread : uint8_t { kSegments, kBlocks };
+constexpr std::array kSpreads = {"whole segments", "some in every segment"};
 
 class Bench {
  public:
@@ -61,7 +60,7 @@ class Bench {
   }
 
   Task<> sweep() {
-    for (const Spread spread : {Spread::kHomes, Spread::kSegments, Spread::kBlocks}) {
+    for (const Spread spread : {Spread::kSegments, Spread::kBlocks}) {
       co_await fence(kHosts);
       for (const unsigned victims : {1, 20}) {
         std::vector<double> times;
@@ -121,10 +120,6 @@ class Bench {
         const uint32_t block = (index / run * kHosts + raw(self.head)) * run + index % run;
         const Word word = table.records.at(block);
         if (!word.is_free()) break;
-        if (index % run == 0 && run > 1) {
-          const Home home = spread == Spread::kHomes ? Home(self.head, self.slot, DeviceTime(1s)) : Home();
-          co_await channel.store(layout_.homes.at(block / run), bytes_of(home));
-        }
         batch.push_back({layout_.table.at(block), word.bits(),
                          word.passed_to(Owner::holder(self.head, self.incarnation, self.slot)).bits()});
         if (batch.size() < kMaxBatch && index + 1 < kBlocksEach) continue;

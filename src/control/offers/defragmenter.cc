@@ -67,8 +67,7 @@ Task<> make_room(Channel& channel, const Layout& layout, BlockCount wanted) {
   const std::optional<Segment> best = emptiest(used, barred, length);
   if (!best || std::ranges::max(std::span(used).subspan(raw(*best), length)) == 0) co_return;
   for (uint32_t index = 0; index < segments; ++index) {
-    const auto home = read_as<Home>(homes.payload, index);
-    barred[index] = home.is_evacuating() && home.stands_at(homes.now);
+    barred[index] = read_as<Home>(homes.payload, index).stands_at(homes.now);
   }
   const std::optional<Segment> fresh = emptiest(used, barred, length);
   co_await evacuate(channel, layout, *best, wanted, homes.now);

@@ -17,23 +17,11 @@ struct Quarry {
   std::vector<Range> counts;  // the device's counts of those words
 };
 
-// The segments that are not empty. Those whose home last named one of the pass's owners come first, since
-// most of their blocks are likely to be there.
-std::vector<Segment> plan_route(const Quarry& quarry, ByteView homes, std::span<const Segment> in_use,
-                                Start start) {
-  std::vector<Segment> route;
-  std::vector<Segment> rest;
-  for (const Segment segment : in_use) {
-    const auto home = read_as<Home>(homes, raw(segment));
-    (home != Home() && quarry.heads[raw(home.head())] ? route : rest).push_back(segment);
-  }
-  for (std::vector<Segment>* part : {&route, &rest}) {
-    if (start.downward) std::ranges::reverse(*part);
-    const auto skipped = static_cast<ptrdiff_t>(start.skipped * static_cast<double>(part->size()));
-    std::rotate(part->begin(), part->begin() + skipped, part->end());
-  }
-  route.insert(route.end(), rest.begin(), rest.end());
-  return route;
+std::vector<Segment> plan_route(std::vector<Segment> in_use, Start start) {
+  if (start.downward) std::ranges::reverse(in_use);
+  const auto skipped = static_cast<ptrdiff_t>(start.skipped * static_cast<double>(in_use.size()));
+  std::ranges::rotate(in_use, in_use.begin() + skipped);
+  return in_use;
 }
 
 class Pass {
@@ -45,11 +33,9 @@ class Pass {
     co_await check_counts();
     if (over_) co_return swept_;
 
-    Future<Reply> reading_homes = channel_.load(layout_.homes.start, layout_.segments() * sizeof(Home));
     const Loaded<Segment> in_use = co_await segments_in_use(channel_, layout_);
-    const Reply homes = co_await reading_homes;
-    if (!homes.ok() || !in_use.ok()) co_return Swept{homes.ok() ? in_use.status : homes.status};
-    TableScan scan(channel_, layout_, plan_route(quarry_, homes.payload, in_use.records, start));
+    if (!in_use.ok()) co_return Swept{in_use.status};
+    TableScan scan(channel_, layout_, plan_route(in_use.records, start));
 
     std::vector<Task<>> lanes;
     for (unsigned lane = 0; lane < kChunksInFlight; ++lane) {

@@ -144,28 +144,19 @@ struct PolicyRecord {
   Setting fence;      // the last fence ordered for the whole pool, and the incarnation that it means here
 };
 
-// Hint, anyone live may store or CAS: who is claiming in a segment, so that others keep out of the way.
-// It lapses by itself, so neither a dead worker's hint nor garbage needs repair.
+// Hint, anyone live may store or CAS: a manager is emptying the segment for a contiguous claim, so small
+// claims keep out. It lapses by itself, so garbage needs no repair.
 class Home {
  public:
-  constexpr Home() = default;  // nobody's
+  constexpr Home() = default;
   explicit constexpr Home(uint64_t bits) : bits_(bits) {}
-  constexpr Home(Head head, Slot slot, DeviceTime until)
-      : bits_(millis(until) << 16 | uint64_t{raw(head)} << 5 | raw(slot)) {}
-  // A manager is emptying the segment for a contiguous claim: small claims keep out.
   static constexpr Home evacuating(DeviceTime until) { return Home(millis(until) << 16 | kEvacuating); }
-
-  // Nobody's, but last used for contiguous claims: its gaps are long, and scattered claims would spoil them.
-  static constexpr Home of_runs() { return Home(1); }
 
   static constexpr Duration kLongest = 5s;
   constexpr bool stands_at(DeviceTime now) const {
     return (bits_ >> 16) - millis(now) <= uint64_t{kLongest / 1ms};
   }
-  constexpr Head head() const { return static_cast<Head>(bits_ >> 5 & (kMaxHeads - 1)); }
-  constexpr bool is_evacuating() const { return (bits_ & kEvacuating) != 0; }
   constexpr uint64_t bits() const { return bits_; }
-  constexpr bool operator==(const Home&) const = default;
 
  private:
   static constexpr uint64_t kEvacuating = 1 << 15;
