@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "control/extents/extent_operator.h"
+#include "control/pool/pool_client.h"
 #include "control/pool/within.h"
 #include "core/net/loop.h"
 #include "core/runtime/errors.h"
@@ -18,13 +19,19 @@ Task<bool> done(Task<T> task) {
   co_return true;
 }
 
+// One call's way to the pool.
+struct Call {
+  explicit Call(control::PoolClient& client) : view(client.view()) {}
+  Head head(const std::string& host) const { return view->config.host(host).head; }
+
+  const std::shared_ptr<control::PoolView> view;
+  extents::ExtentOperator extents{view->pool.runtime(), view->pool, view->config.devices.size(), view->key};
+};
+
 }  // namespace
 
 struct Fabric::Parts {
-  explicit Parts(const std::filesystem::path& directory)
-      : config(cluster::load_config(directory)),
-        pool(loop, config),
-        extent_operator(loop, pool, config.devices.size(), config.managers_key()) {}
+  explicit Parts(const std::filesystem::path& directory) : client(loop, cluster::load_config(directory)) {}
 
   template <typename T>
   T run(Task<T> task, Timeout timeout) {
@@ -33,10 +40,8 @@ struct Fabric::Parts {
     return std::move(*result);
   }
 
-  const cluster::Config config;
   net::Loop loop;
-  control::Operator pool;
-  extents::ExtentOperator extent_operator;
+  control::PoolClient client;
 };
 
 Fabric::Fabric(const std::filesystem::path& directory) : parts_(std::make_unique<Parts>(directory)) {}
@@ -45,23 +50,26 @@ Fabric& Fabric::operator=(Fabric&&) noexcept = default;
 Fabric::~Fabric() = default;
 
 Extent Fabric::add(const std::string& host, const AddOrder& order, Timeout timeout) {
-  return parts_->run(parts_->extent_operator.add(parts_->config.host(host).head, order), timeout);
+  Call call(parts_->client);
+  return parts_->run(call.extents.add(call.head(host), order), timeout);
 }
 
 uint64_t Fabric::release(const std::string& host, const ReleaseOrder& order, Timeout wait) {
-  const Head head = parts_->config.host(host).head;
+  Call call(parts_->client);
+  const Head head = call.head(host);
   const Instant until = parts_->loop.now() + checked_timeout(wait);
-  const auto posted = parts_->run(parts_->extent_operator.request_release(head, order), kDefaultTimeout);
+  const auto posted = parts_->run(call.extents.request_release(head, order), kDefaultTimeout);
   for (;;) {
-    const BlockCount left = parts_->run(parts_->extent_operator.outstanding(head, posted), kDefaultTimeout);
+    const BlockCount left = parts_->run(call.extents.outstanding(head, posted), kDefaultTimeout);
     if (left == 0 || parts_->loop.now() >= until) return left;
     std::this_thread::sleep_for(kReleasePoll);
   }
 }
 
 uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
-  const Head head = parts_->config.host(host).head;
-  const control::PoolStatus status = parts_->loop.run(parts_->pool.status(checked_timeout(timeout)));
+  Call call(parts_->client);
+  const Head head = call.head(host);
+  const control::PoolStatus status = parts_->loop.run(call.view->pool.status(checked_timeout(timeout)));
   if (!status.unreached.empty()) extents::ExtentOperator::unreachable(raw(status.unreached.front().device));
   uint64_t held = 0;
   for (const control::DeviceStatus& device : status.devices) {
@@ -72,9 +80,13 @@ uint64_t Fabric::held_by(const std::string& host, Timeout timeout) {
 }
 
 void Fabric::reclaim(const std::string& host, Timeout timeout) {
-  parts_->run(done(parts_->extent_operator.reclaim(parts_->config.host(host).head)), timeout);
+  Call call(parts_->client);
+  parts_->run(done(call.extents.reclaim(call.head(host))), timeout);
 }
 
-Listing Fabric::list(Timeout timeout) { return parts_->run(parts_->extent_operator.list(), timeout); }
+Listing Fabric::list(Timeout timeout) {
+  Call call(parts_->client);
+  return parts_->run(call.extents.list(), timeout);
+}
 
 }  // namespace tenure

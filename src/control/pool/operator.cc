@@ -200,9 +200,7 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
 Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
                                      std::vector<Head> limited) {
   ChangeOutcome outcome;
-  for (size_t device = 0; device < replicas_.ports().size(); ++device) {
-    if (!replicas_.sites()[device].removed) outcome.unreached.push_back({static_cast<DeviceIndex>(device)});
-  }
+  for (const unsigned device : devices()) outcome.unreached.push_back({DeviceIndex{} + device});
   Task<std::optional<bool>> pursuit =
       within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
   co_await pursuit;

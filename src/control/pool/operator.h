@@ -45,13 +45,16 @@ struct PoolStatus {
   std::vector<DeviceStatus> devices;
   std::vector<Unreached> unreached;
   Policy policy;
-  // Over the devices that were reached. Blocks that await a sweep count as owned, and again as stale.
+  // Over the devices that were reached. Blocks that await a sweep count as owned, and again as stale. Of a
+  // draining device, only the blocks that are still held count.
   BlockCount total = 0;
   BlockCount free = 0;
   BlockCount owned = 0;
   BlockCount offered = 0;
   BlockCount stale = 0;
+  BlockCount shared = 0;  // the size of the devices that grant claims, which fair shares divide
 
+  bool reached_any() const { return std::ranges::any_of(devices, &Heads::ok, &DeviceStatus::heads); }
   Duration suspension() const;  // how much longer nobody is fenced for silence
 };
 
@@ -86,6 +89,7 @@ class Operator {
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
 
+  std::vector<unsigned> devices() const { return cluster::in_pool(replicas_.sites()); }
   Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.
   ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }

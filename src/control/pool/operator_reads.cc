@@ -55,8 +55,9 @@ void add_up(PoolStatus& pool, const Heads& heads, BlockCount blocks) {
   for (const HeadRecord& record : heads.records) offered += record.offered;
   const BlockCount free = std::min(heads.header.free, blocks);
   offered = std::min(offered, blocks - free);
-  pool.total += blocks;
-  pool.free += free;
+  pool.total += heads.grants() ? blocks : blocks - free;
+  pool.shared += heads.grants() ? blocks : 0;
+  pool.free += heads.grants() ? free : 0;
   pool.offered += offered;
   pool.owned += blocks - free - offered;
   pool.stale += heads.stale();

@@ -110,8 +110,8 @@ Setting Policy::successor(Setting current, uint8_t author, uint32_t value) const
 // D'Hondt's method. Largest remainders would let a part grow as the quota falls.
 std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> sites) {
   BlockCount total = 0;
-  std::vector<BlockCount> sizes;
-  for (const Site& site : sites) total += sizes.emplace_back(site.removed ? 0 : site.blocks);
+  std::vector<BlockCount> sizes(sites.size());
+  for (const unsigned device : cluster::in_pool(sites)) total += sizes[device] = sites[device].blocks;
   std::vector<BlockCount> parts;
   BlockCount left = quota;
   for (const BlockCount size : sizes) left -= parts.emplace_back(quota * size / total);

@@ -40,6 +40,9 @@ struct Heads {
   bool ok() const { return status == Status::kOk; }
   bool is_removed() const { return status == Status::kRemoved; }
   bool is_unreached() const { return !ok() && !is_removed(); }
+  // Whether it was reached and grants claims. Only such a device counts in free space and in shares.
+  bool grants() const { return ok() && !header.is_draining(); }
+  BlockCount room() const { return grants() ? header.free : 0; }
   BlockCount stale() const;  // blocks that await a sweep
 
   // Blank for a head that this device has never seen, or if it was not reached.

@@ -41,8 +41,8 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
   for (size_t device = 0; device < copies.size(); ++device) {
     const Heads& heads = copies[device].heads;
     const HeadRecord record = heads.of(head);
-    stakes.push_back({parts[device], record.owned + record.offered,
-                      heads.header.is_draining() ? 0 : heads.header.free, kept.empty() ? 0 : kept[device]});
+    stakes.push_back(
+        {parts[device], record.owned + record.offered, heads.room(), kept.empty() ? 0 : kept[device]});
   }
   if (wants.contains(head)) concentrate(*quota, wants.at(head), copies, head, stakes);
   return shares_within(*quota, stakes);

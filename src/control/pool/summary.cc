@@ -195,7 +195,7 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool, std::span<
     host["workers"] = Json::array();
     for (const auto& [key, worker] : workers[head]) host["workers"].push_back(worker);
   }
-  add_shares(hosts, Weights(config), pool.total);
+  add_shares(hosts, Weights(config), pool.shared);
   Json managers = Json::array();
   for (size_t index = 0; index < config.managers.size(); ++index) {
     managers.push_back(summarize_manager(index, reports));
@@ -216,13 +216,12 @@ Json summarize(const cluster::Config& config, const PoolStatus& pool, std::span<
           {"unreachable", std::move(unreachable)}};
 }
 
-Task<Json> read_summary(const cluster::Config& config, Operator& pool, ServiceLinks& services,
-                        Duration timeout, PoolStatus* status) {
-  Task<std::vector<DeviceReport>> reporting = read_reports(services);
-  const PoolStatus reading = co_await pool.status(timeout);
+Task<Json> read_summary(PoolView& view, Duration timeout, PoolStatus* status) {
+  Task<std::vector<DeviceReport>> reporting = read_reports(view.services);
+  const PoolStatus reading = co_await view.pool.status(timeout);
   const std::vector<DeviceReport> reports = co_await reporting;
   if (status != nullptr) *status = reading;
-  co_return summarize(config, reading, reports);
+  co_return summarize(view.config, reading, reports);
 }
 
 }  // namespace tenure::control

@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "control/pool/operator.h"
+#include "control/pool/pool_client.h"
 #include "control/pool/reports.h"
 
 namespace tenure::control {
@@ -13,8 +13,8 @@ nlohmann::json summarize(const cluster::Config& config, const PoolStatus& pool,
                          std::span<const DeviceReport> reports = {});
 
 // Reads the pool and the devices' reports at once, and summarizes them. `status`, if given, gets the reading.
-Task<nlohmann::json> read_summary(const cluster::Config& config, Operator& pool, ServiceLinks& services,
-                                  Duration timeout = Operator::kTimeout, PoolStatus* status = nullptr);
+Task<nlohmann::json> read_summary(PoolView& view, Duration timeout = Operator::kTimeout,
+                                  PoolStatus* status = nullptr);
 
 template <typename T>
 nlohmann::json or_null(const std::optional<T>& value) {

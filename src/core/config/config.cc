@@ -187,7 +187,7 @@ BlockCount Config::blocks() const {
 
 BlockCount Config::capacity() const {
   BlockCount sum = 0;
-  for (const DeviceConfig& device : devices) sum += device.removed ? 0 : device.blocks;
+  for (const unsigned index : in_pool(devices)) sum += devices[index].blocks;
   return sum;
 }
 

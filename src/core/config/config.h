@@ -36,6 +36,17 @@ struct DeviceConfig {
   bool removed = false;        // it is listed only so that later devices keep their index and block numbers
 };
 
+// The indexes of the devices that have not been removed, in any list by device whose items have `removed`.
+// One of these that is draining still serves its holders, but has no room: see control::Heads::room().
+template <typename Devices>
+std::vector<unsigned> in_pool(const Devices& devices) {
+  std::vector<unsigned> indexes;
+  for (unsigned index = 0; index < devices.size(); ++index) {
+    if (!devices[index].removed) indexes.push_back(index);
+  }
+  return indexes;
+}
+
 struct ManagerConfig {
   std::string http;  // metrics, health and the live page; empty for none
   Path state;        // a folder: the manager's disk

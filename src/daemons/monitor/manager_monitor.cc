@@ -1,7 +1,6 @@
 // A manager's metrics, probes and live page. All but its history is read over connections of their own.
 #include <fmt/core.h>
 
-#include "control/pool/config_watch.h"
 #include "control/pool/summary.h"
 #include "daemons/manager/manager.h"
 #include "daemons/monitor/mirror.h"
@@ -17,33 +16,15 @@ constexpr Duration kMirrorPeriod = 100ms;  // that of the manager's polls
 constexpr Duration kStatusLimit = 2s;
 constexpr Duration kRest = 200ms;
 
-// Made anew when cluster.toml changes.
-struct View {
-  View(Runtime& runtime, cluster::Config now, const Key& key)
-      : config(std::move(now)),
-        pool(runtime, control::sites_of(config), key),
-        services(runtime, control::operator_credential(key), control::sites_of(config)),
-        surveyor(pool, config) {}
-
-  const cluster::Config config;
-  control::Operator pool;
-  control::ServiceLinks services;
-  PoolMapper surveyor;
-};
-
 class ManagerSite {
  public:
   ManagerSite(net::Loop& loop, const cluster::Config& config, const Key& key, const Mirror<History>& history)
-      : history_(history),
-        view_(std::make_shared<View>(loop, config, key)),
-        leak_check_(key),
-        watch_(loop, config.dir, [this, &loop, key](const cluster::Config& now) {
-          view_ = std::make_shared<View>(loop, now, key);
-        }) {}
+      : history_(history), client_(loop, config, key) {}
 
   Task<Page> scrape() {
     Picture picture = co_await look();
-    picture.findings = leak_check_.latest(view_->config);
+    const std::shared_ptr<control::PoolView> view = client_.view();
+    picture.findings = leak_check_.latest(view->config, view->key);
     co_return to_metrics(picture);
   }
 
@@ -54,12 +35,11 @@ class ManagerSite {
 
  private:
   Task<Picture> look() {
-    const std::shared_ptr<View> view = view_;
+    const std::shared_ptr<control::PoolView> view = client_.view();
     const DeviceTime began = std::chrono::system_clock::now();
     control::PoolStatus status;
     Picture picture;
-    picture.status =
-        co_await control::read_summary(view->config, view->pool, view->services, kStatusLimit, &status);
+    picture.status = co_await control::read_summary(*view, kStatusLimit, &status);
     std::vector<control::Heads> heads;
     for (const control::DeviceStatus& device : status.devices) {
       heads.push_back(device.heads);
@@ -70,17 +50,17 @@ class ManagerSite {
       if (heads[device].ok()) clock_offsets_[device] = began - heads[device].now;
     }
     picture.clock_offsets = clock_offsets_;
-    auto surveying = view->surveyor.latest(std::move(heads));
+    auto surveying = mapper_.latest(view, std::move(heads));
     picture.survey = co_await surveying;
     picture.history = history_.get();
     co_return picture;
   }
 
   const Mirror<History>& history_;
-  std::shared_ptr<View> view_;
+  control::PoolClient client_;
+  PoolMapper mapper_;
   std::vector<Duration> clock_offsets_;  // kept for the devices that do not answer
   PeriodicLeakCheck leak_check_;
-  control::ConfigWatch watch_;
 };
 
 std::string obstacle(const History& history) {

@@ -9,19 +9,21 @@ constexpr Duration kInterval = 5min;  // since a worker makes no claims while it
 
 }  // namespace
 
-std::shared_ptr<const Findings> PeriodicLeakCheck::latest(const cluster::Config& config) {
+std::shared_ptr<const Findings> PeriodicLeakCheck::latest(const cluster::Config& config,
+                                                          const Key& managers_key) {
   const MutexLock lock(mutex_);
   if (Instant::clock::now() >= next_) {
     next_ = Instant::max();
-    thread_ = std::jthread([this, config](const std::stop_token& stop) { inspect(config, stop); });
+    thread_ = std::jthread(
+        [this, config, managers_key](const std::stop_token& stop) { inspect(config, managers_key, stop); });
   }
   return latest_;
 }
 
-void PeriodicLeakCheck::inspect(const cluster::Config& config, const std::stop_token& stop) {
+void PeriodicLeakCheck::inspect(const cluster::Config& config, const Key& key, const std::stop_token& stop) {
   std::shared_ptr<const Findings> findings;
   try {
-    findings = std::make_shared<Findings>(check(config, control::operator_credential(key_), {.stop = stop}));
+    findings = std::make_shared<Findings>(check(config, control::operator_credential(key), {.stop = stop}));
   } catch (const std::system_error& error) {
     spdlog::warn("cannot look for leaks: {}", error.what());
   }

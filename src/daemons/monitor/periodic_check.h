@@ -10,15 +10,12 @@ namespace tenure::monitor {
 
 class PeriodicLeakCheck {
  public:
-  explicit PeriodicLeakCheck(const Key& managers_key) : key_(managers_key) {}
-
   // Starts a search on a thread of its own if one is due. Returns what the last one found, or null.
-  std::shared_ptr<const Findings> latest(const cluster::Config& config);
+  std::shared_ptr<const Findings> latest(const cluster::Config& config, const Key& managers_key);
 
  private:
-  void inspect(const cluster::Config& config, const std::stop_token& stop);
+  void inspect(const cluster::Config& config, const Key& key, const std::stop_token& stop);
 
-  const Key key_;
   Mutex mutex_;
   std::shared_ptr<const Findings> latest_ ABSL_GUARDED_BY(mutex_);
   Instant next_ ABSL_GUARDED_BY(mutex_);

@@ -21,6 +21,7 @@ PoolMap::PoolMap(BlockCount pool_blocks)
 
 void PoolMap::add(PoolBlock first, BlockCount count, std::span<const Word> words,
                   const control::Heads& heads) {
+  grants_ = !heads.header.is_draining();
   for (BlockCount at = 0; at < count;) {
     const BlockCount cell_end = std::min(count, at + cell_blocks - (first + at) % cell_blocks);
     if (words.empty()) add_run(first + at, cell_end - at, Owner(), false);
@@ -39,7 +40,7 @@ void PoolMap::add_run(PoolBlock first, BlockCount count, Owner owner, bool stale
   Cell& cell = cells[index];
   cell.read += count;
   if (owner == Owner()) {
-    extent_ += count;
+    extent_ += grants_ ? count : 0;
     return;
   }
   end_extent();
@@ -59,26 +60,27 @@ void PoolMap::end_extent() {
   extent_ = 0;
 }
 
-Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::vector<control::Heads> heads) {
-  Runtime& runtime = pool_.runtime();
-  if (!task_.running() && runtime.now() >= next_) task_ = survey(std::move(heads));
+Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::shared_ptr<control::PoolView> view,
+                                                        std::vector<control::Heads> heads) {
+  Runtime& runtime = view->pool.runtime();
+  if (!task_.running() && runtime.now() >= next_) task_ = survey(view, std::move(heads));
   const Instant deadline = runtime.now() + kWaitLimit;
   while (task_.running() && runtime.now() < deadline) co_await sleep(runtime, kWaitStep);
   co_return latest_;
 }
 
 // A device that does not answer leaves its cells unread.
-Task<> PoolMapper::survey(std::vector<control::Heads> heads) {
-  Runtime& runtime = pool_.runtime();
+Task<> PoolMapper::survey(std::shared_ptr<control::PoolView> view, std::vector<control::Heads> heads) {
+  Runtime& runtime = view->pool.runtime();
   const Instant began = runtime.now();
-  const auto survey = std::make_shared<PoolMap>(config_.blocks());
+  const auto survey = std::make_shared<PoolMap>(view->config.blocks());
   survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
     if (!heads[device].ok()) continue;
     const Visit visit = [&](PoolBlock first, BlockCount count, std::span<const Word> words) {
       survey->add(first, count, words, heads[device]);
     };
-    co_await scan_table(pool_.port(DeviceIndex{} + device), visit);
+    co_await scan_table(view->pool.port(DeviceIndex{} + device), visit);
     survey->end_device();
   }
   latest_ = survey;

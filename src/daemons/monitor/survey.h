@@ -1,7 +1,7 @@
 // One reading of the whole table: a map of the pool by owner, and its free extents.
 #pragma once
 
-#include "control/pool/operator.h"
+#include "control/pool/pool_client.h"
 
 namespace tenure::monitor {
 
@@ -33,6 +33,7 @@ struct PoolMap {
   void add_run(PoolBlock first, BlockCount count, Owner owner, bool stale);
   void end_extent();
 
+  bool grants_ = true;  // the current device: the free blocks of one that drains are no room
   BlockCount extent_ = 0;
   size_t cell_ = 0;
   std::vector<uint32_t> parts_ = std::vector<uint32_t>(kMaxHeads);  // of the current cell, by head
@@ -41,16 +42,13 @@ struct PoolMap {
 // Surveys the pool when asked, but for no more than a tenth of the time, and at most once a second.
 class PoolMapper {
  public:
-  PoolMapper(control::Operator& pool, const cluster::Config& config) : pool_(pool), config_(config) {}
-
   // Waits up to 3 s for a survey that is under way. Null until one has ended.
-  Task<std::shared_ptr<const PoolMap>> latest(std::vector<control::Heads> heads);
+  Task<std::shared_ptr<const PoolMap>> latest(std::shared_ptr<control::PoolView> view,
+                                              std::vector<control::Heads> heads);
 
  private:
-  Task<> survey(std::vector<control::Heads> heads);
+  Task<> survey(std::shared_ptr<control::PoolView> view, std::vector<control::Heads> heads);
 
-  control::Operator& pool_;
-  const cluster::Config& config_;
   std::shared_ptr<const PoolMap> latest_;
   Instant next_;
   Task<> task_;

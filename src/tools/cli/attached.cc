@@ -9,9 +9,8 @@ namespace {
 
 // Empty if nothing is.
 std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
-  for (size_t device = 0; device < status.devices.size(); ++device) {
+  for (const unsigned device : in_pool(config.devices)) {
     const control::Heads& heads = status.devices[device].heads;
-    if (heads.is_removed()) continue;
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {
@@ -27,10 +26,10 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
 }  // namespace
 
 Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
-  control::Operator pool(runtime, config);
+  control::PoolView view(runtime, config, config.managers_key());
   const Instant deadline = runtime.now() + patience;
   for (;;) {
-    const control::PoolStatus status = co_await pool.status();
+    const control::PoolStatus status = co_await view.pool.status();
     const std::string missing = what_is_missing(config, status);
     if (missing.empty()) co_return;
     if (runtime.now() >= deadline) {

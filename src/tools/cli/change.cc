@@ -9,9 +9,7 @@
 namespace tenure::cli {
 
 Console::Console(const Common& common)
-    : config(cluster::load_config(common.dir)),
-      pool(loop, config),
-      services(loop, control::operator_credential(config.managers_key()), control::sites_of(config)) {}
+    : view(control::PoolClient(loop, cluster::load_config(common.dir)).view()) {}
 
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
@@ -20,7 +18,7 @@ control::PoolStatus Console::status(Duration timeout) {
 }
 
 void Console::require_a_device(const control::PoolStatus& status) const {
-  if (status.total > 0) return;
+  if (status.reached_any()) return;
   const Status why = status.unreached[0].why;
   throw std::runtime_error(fmt::format(
       "cannot reach any device; at {}, {}", config.devices[raw(status.unreached[0].device)].address,
@@ -62,7 +60,7 @@ std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome o
   if (outcome.saved || !outcome.recorded) return outcome.shortfall();
   Console console({.dir = dir});
   const std::vector<control::DeviceReport> reports =
-      console.loop.run(control::read_reports(console.services));
+      console.loop.run(control::read_reports(console.view->services));
   std::string causes;
   for (size_t index = 0; index < console.config.managers.size(); ++index) {
     const std::string problem = control::last_heard(reports, Role::kManager, Head{} + index).problem;

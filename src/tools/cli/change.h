@@ -21,10 +21,10 @@ struct Console {
   // Throws if `status` reached no device.
   void require_a_device(const control::PoolStatus& status) const;
 
-  const cluster::Config config;
   net::Loop loop;
-  control::Operator pool;
-  control::ServiceLinks services;
+  const std::shared_ptr<control::PoolView> view;
+  const cluster::Config& config = view->config;
+  control::Operator& pool = view->pool;
 };
 
 struct ChangeOptions {

@@ -23,8 +23,7 @@ bool is_any_manager_unknown(const Json& status) {
 
 Json lasting_problems(Console& console) {
   for (const Instant began = Instant::clock::now();; std::this_thread::sleep_for(200ms)) {
-    const Json status =
-        console.loop.run(control::read_summary(console.config, console.pool, console.services));
+    const Json status = console.loop.run(control::read_summary(*console.view));
     Json problems = control::find_problems(status);
     const Duration waited = Instant::clock::now() - began;
     const bool known = !is_any_manager_unknown(status) || waited > control::kStalledAfter + kSettling;

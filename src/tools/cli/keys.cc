@@ -30,11 +30,9 @@ constexpr std::string_view kFirstRelease = "0.1.0";
 struct PoolUnderRoot {
   PoolUnderRoot(const Config& config, const Key& root) {
     net::Loop loop;
-    control::Operator pool(loop, control::sites_of(config), managers_key(root));
-    control::ServiceLinks services(loop, control::operator_credential(managers_key(root)),
-                                   control::sites_of(config));
-    status = loop.run(pool.status());
-    reports = loop.run(control::read_reports(services));
+    control::PoolView view(loop, config, managers_key(root));
+    status = loop.run(view.pool.status());
+    reports = loop.run(control::read_reports(view.services));
   }
 
   control::PoolStatus status;

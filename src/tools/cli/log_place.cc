@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "control/pool/service_links.h"
+#include "control/pool/pool_client.h"
 #include "core/net/loop.h"
 #include "device/log/reader.h"
 
@@ -12,8 +12,7 @@ namespace {
 class ServedLog final : public log::RemoteFile {
  public:
   ServedLog(const cluster::Config& config, DeviceIndex device, Duration patience)
-      : services_(loop_, control::operator_credential(config.managers_key()), control::sites_of(config)),
-        device_(device) {
+      : view_(loop_, config, config.managers_key()), device_(device) {
     fetch(0, 0);
     patience_ = patience;
   }
@@ -43,13 +42,13 @@ class ServedLog final : public log::RemoteFile {
 
   Task<Reply> call(ServiceRequest request) {
     for (const Instant deadline = loop_.now() + patience_;;) {
-      Reply reply = co_await services_.call(device_, request);
+      Reply reply = co_await view_.services.call(device_, request);
       if (reply.status != Status::kBroken || loop_.now() >= deadline) co_return reply;
     }
   }
 
   net::Loop loop_;
-  control::ServiceLinks services_;
+  control::PoolView view_;
   const DeviceIndex device_;
   Duration patience_{};
   std::optional<LogPiece> file_;

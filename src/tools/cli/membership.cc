@@ -32,11 +32,9 @@ struct MembershipFlags {
 // One head, as the running pool sees it.
 class HostOnPool {
  public:
-  HostOnPool(const Config& config, Head head) : dir_(config.dir), head_(head), pool_(loop_, config) {
-    look();
-  }
+  HostOnPool(const Config& config, Head head) : head_(head), console_({.dir = config.dir}) { look(); }
 
-  void look() { status_ = loop_.run(pool_.status()); }
+  void look() { status_ = console_.loop.run(console_.pool.status()); }
   bool all_reached() const { return status_.unreached.empty(); }
   control::HeadPolicy policy() { return status_.policy.heads[head_]; }
 
@@ -52,12 +50,12 @@ class HostOnPool {
   // Each throws if no device took the change. One that only some took is noted in shortfall().
   uint32_t revoke(uint32_t generation) {
     const uint32_t next = std::max(generation, policy().key_floor.value()) + 1;
-    change(pool_.revoke_keys(head_, next));
+    change(console_.pool.revoke_keys(head_, next));
     return next;
   }
-  void lift_quota() { change(pool_.set_quota(head_, std::nullopt)); }
-  void set_drained(bool drained) { change(pool_.set_drained(head_, drained)); }
-  void unban() { change(pool_.unban(head_)); }
+  void lift_quota() { change(console_.pool.set_quota(head_, std::nullopt)); }
+  void set_drained(bool drained) { change(console_.pool.set_drained(head_, drained)); }
+  void unban() { change(console_.pool.unban(head_)); }
 
   // The command's exit code.
   int conclude() const {
@@ -68,15 +66,13 @@ class HostOnPool {
 
  private:
   void change(Task<control::ChangeOutcome> task) {
-    const control::ChangeOutcome outcome = loop_.run(std::move(task));
-    if (!outcome.complete()) shortfall_ = explain_shortfall(dir_, outcome);
+    const control::ChangeOutcome outcome = console_.loop.run(std::move(task));
+    if (!outcome.complete()) shortfall_ = explain_shortfall(console_.config.dir, outcome);
     if (!outcome.recorded) conclude();
   }
 
-  cluster::Path dir_;
   Head head_;
-  net::Loop loop_;
-  control::Operator pool_;
+  Console console_;
   control::PoolStatus status_;
   std::string shortfall_;
 };

@@ -102,8 +102,7 @@ void print(const Json& status) {
 
 Json read(Console& console) {
   control::PoolStatus pool;
-  Json status = console.loop.run(control::read_summary(console.config, console.pool, console.services,
-                                                       control::Operator::kTimeout, &pool));
+  Json status = console.loop.run(control::read_summary(*console.view, control::Operator::kTimeout, &pool));
   console.require_a_device(pool);
   return status;
 }

@@ -38,9 +38,7 @@ constexpr std::array<Spelling, 4> kSpellings = {{{"supervisor"},
 
 std::set<DaemonId> daemons_of(const cluster::Config& config) {
   std::set<DaemonId> daemons;
-  for (unsigned i = 0; i < config.devices.size(); ++i) {
-    if (!config.devices[i].removed) daemons.insert({Kind::kDevice, i});
-  }
+  for (const unsigned i : in_pool(config.devices)) daemons.insert({Kind::kDevice, i});
   for (unsigned i = 0; i < config.managers.size(); ++i) daemons.insert({Kind::kManager, i});
   for (const cluster::HostConfig& host : config.hosts) daemons.insert({Kind::kAgent, raw(host.head)});
   return daemons;
