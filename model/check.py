@@ -19,6 +19,9 @@ QUICK = {
     "offers": ["OFFERS=1 ACCEPTS=2 FAULTS=2", "OFFERS=2 ACCEPTS=1 FAULTS=1"],
     "handover": ["FAULTS=5"],
     "reserve": ["OPS=6"],
+    "renew": ["WAY=CONFIRMED"],
+    "twins": ["DIALS=5", "DIALS=4 AGENT=1"],
+    "rollback": ["MARKS=6"],
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
@@ -29,6 +32,9 @@ LONG = {
     ],
     "handover": ["FAULTS=9"],
     "reserve": ["OPS=12"],
+    "renew": ["WAY=ONCE", "WAY=TWICE", "WAY=IMPLICIT"],
+    "twins": ["DIALS=6", "DIALS=5 AGENT=1"],
+    "rollback": ["MARKS=7"],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {
@@ -45,6 +51,15 @@ BOUNDS = {
     "acceptor_frees_won": "OFFERS=1 ACCEPTS=1",
     "one_cas_a_word": "BLOCKS=1 FAULTS=2",
     "withdraw_record_first": "OFFERS=1 ACCEPTS=1",
+    # The library's way of renewing needs these rules. The others are shown on a way that needs them all.
+    "own_slot_only": "WAY=CONFIRMED",
+    "live_only": "WAY=CONFIRMED",
+    "renewal_blanks": "WAY=CONFIRMED",
+    "redo_compares": "WAY=CONFIRMED",
+    "victim_drained": "WAY=CONFIRMED",
+    "renewal_resent": "WAY=CONFIRMED",
+    "miss_is_success": "WAY=CONFIRMED",
+    "permits_end": "WAY=CONFIRMED",
 }
 
 
@@ -73,7 +88,9 @@ def check(run: Run, *, trail: bool) -> tuple[bool, str]:
         Path(folder, f"{run.model}.pml").symlink_to(HERE / f"{run.model}.pml")
         output_of(run.spin("-a"))
         speed = "-O0" if run.off else "-O1"  # a violation is found sooner than pan.c is optimised
-        output_of(["cc", speed, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000", "-o", "pan", "pan.c"])
+        order = ["-DBFS"] if run.model == "renew" else []  # its calls are unbounded, so its paths are long
+        options = [speed, *order, "-w", "-DSAFETY", "-DNOREDUCE", "-DMEMLIM=16000"]
+        output_of(["cc", *options, "-o", "pan", "pan.c"])
         report = output_of(["./pan", "-m2000", "-w24", "-n"])
         violation = re.search(r"assertion violated +!\((\w+)\)", report)
         steps = output_of(run.spin("-t", "-T")).split("spin:")[0] if trail and violation else ""
