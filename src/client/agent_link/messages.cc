@@ -82,6 +82,7 @@ Grant decode_grant(const Json& fields) {
                   .obstacle = device.at("obstacle"),
                   .cause = device.at("cause"),
                   .removed = device.value("removed", false)};
+    ticket.endpoint.range = {ticket.first_block, ticket.blocks};
     if (device.contains("credential")) {
       const Json& credential = device.at("credential");
       ticket.credential = Credential{{.device = credential.at("device"),

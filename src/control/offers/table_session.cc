@@ -22,6 +22,7 @@ bool TableSession::should_retry(Status status, FenceCause cause) {
     // None of these proves a fence, and giving up a live tenancy would leak its blocks.
     case Status::kBroken:
     case Status::kBadVersion:
+    case Status::kMisplaced:
     case Status::kNotReady:
     case Status::kReplaced:
       obstacle_ = status;

@@ -14,7 +14,7 @@ struct Site {
   BlockCount blocks = 0;
   bool removed = false;
 
-  Endpoint tcp() const { return {endpoint.address}; }  // as daemons and commands do
+  Endpoint tcp() const { return {endpoint.address, "", endpoint.range}; }  // as daemons and commands do
 };
 
 // By DeviceIndex.
@@ -22,8 +22,10 @@ inline std::vector<Site> sites_of(const cluster::Config& config) {
   std::vector<Site> sites;
   sites.reserve(config.devices.size());
   for (const cluster::DeviceConfig& device : config.devices) {
-    sites.push_back(
-        {{device.address, device.ring_socket}, device.first_block, device.blocks, device.removed});
+    sites.push_back({{device.address, device.ring_socket, {device.first_block, device.blocks}},
+                     device.first_block,
+                     device.blocks,
+                     device.removed});
   }
   return sites;
 }

@@ -8,12 +8,13 @@ constexpr Duration kHeadStart = 50ms;  // of each address over the next
 }  // namespace
 
 Dialler::Dialler(Runtime& runtime, Poller& poller, Resolver& resolver, Endpoint endpoint,
-                 const Credential& credential, Done done)
+                 const Credential& credential, const Greeting& greeting, Done done)
     : runtime_(runtime),
       poller_(poller),
       resolver_(resolver),
       endpoint_(std::move(endpoint)),
       credential_(credential),
+      greeting_(greeting),
       done_(std::move(done)),
       timer_(runtime.after(0s, [this] { attempt([this] { begin(); }); })) {}
 
@@ -32,7 +33,8 @@ void Dialler::attempt(const std::function<void()>& step) {
   entry_.reset();
   connecting_.clear();
   timer_ = {};
-  std::exchange(done_, {})(*outcome_, std::move(pipe_));
+  const Welcome welcome = pipe_ ? handshake_->welcome() : Welcome();
+  std::exchange(done_, {})(*outcome_, welcome, std::move(pipe_));
 }
 
 void Dialler::await(const Fd& fd, uint32_t events, void (Dialler::*step)()) {
@@ -99,6 +101,7 @@ void Dialler::connected(std::list<Candidate>::iterator candidate) {
 // False if the connection failed.
 bool Dialler::say_hello() {
   handshake_.emplace(credential_, !is_local(socket_));
+  handshake_->greet(greeting_);
   if (send_some(socket_, handshake_->hello(), {}) < 0) return false;
   await(socket_, EPOLLIN, &Dialler::shake_hands);
   return true;

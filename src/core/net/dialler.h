@@ -18,10 +18,10 @@ class Dialler {
  public:
   // Called once, and never from the constructor. The pipe is null unless the status is kOk.
   // It may destroy the dialler.
-  using Done = std::function<void(HandshakeOutcome, std::unique_ptr<Pipe>)>;
+  using Done = std::function<void(HandshakeOutcome, Welcome, std::unique_ptr<Pipe>)>;
 
   Dialler(Runtime& runtime, Poller& poller, Resolver& resolver, Endpoint endpoint,
-          const Credential& credential, Done done);
+          const Credential& credential, const Greeting& greeting, Done done);
   ~Dialler();
 
   bool looking_up() const { return static_cast<bool>(end_of_lookup_); }
@@ -50,6 +50,7 @@ class Dialler {
   Resolver& resolver_;
   const Endpoint endpoint_;
   const Credential credential_;
+  const Greeting greeting_;
   Done done_;
 
   uint64_t progress_ = 0;

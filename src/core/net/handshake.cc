@@ -3,6 +3,24 @@
 #include <sodium.h>
 
 namespace tenure::net {
+namespace {
+
+bool greets(const SessionTerms& terms) {
+  return std::memcmp(terms.nonce.data(), kGreets.data(), kGreets.size()) == 0;
+}
+void offer_to_greet(SessionTerms& terms) { std::ranges::copy(kGreets, terms.nonce.begin()); }
+
+}  // namespace
+
+bool Handshake::greeted() const { return greets(hello_.terms) && greets(challenge_.terms); }
+
+std::span<std::byte> Handshake::proof_bytes() {
+  return greeted() ? room_of(client_proof_) : room_of(client_proof_.proof);
+}
+
+std::span<std::byte> Handshake::last_word_bytes() {
+  return greeted() ? room_of(last_word_) : room_of(last_word_.verdict);
+}
 
 ByteView Handshake::received(size_t size) {
   room_ = room_.subspan(size);
@@ -15,21 +33,24 @@ std::optional<Cipher> Handshake::cipher() const {
 }
 
 // The input's length differs from that of the Identity which keys are derived from, so no result is a key.
-Key Handshake::derive(Use use, const HandshakeOutcome& outcome) const {
+Key Handshake::derive(Use use) const {
   crypto_generichash_state state;
   Key result;
   crypto_generichash_init(&state, key_.data(), key_.size(), result.size());
-  for (const ByteView part : {bytes_of(use), bytes_of(hello_), bytes_of(challenge_),
-                              use == Use::kDeviceProof ? bytes_of(outcome) : ByteView()}) {
+  for (const ByteView part :
+       {bytes_of(use), bytes_of(hello_), bytes_of(challenge_),
+        use == Use::kClientProof && greeted() ? bytes_of(client_proof_.greeting) : ByteView(),
+        use == Use::kDeviceProof ? bytes_of(last_word_.verdict.outcome) : ByteView(),
+        use == Use::kDeviceProof && greeted() ? bytes_of(last_word_.welcome) : ByteView()}) {
     crypto_generichash_update(&state, reinterpret_cast<const unsigned char*>(part.data()), part.size());
   }
   crypto_generichash_final(&state, result.data(), result.size());
   return result;
 }
 
-bool Handshake::check(const Key& proof, Use use, const HandshakeOutcome& outcome) {
-  proved_ = crypto_verify_32(proof.data(), derive(use, outcome).data()) == 0;
-  if (!proved_) verdict_ = {.outcome = {.status = Status::kBadKey}};
+bool Handshake::check(const Key& proof, Use use) {
+  proved_ = crypto_verify_32(proof.data(), derive(use).data()) == 0;
+  if (!proved_) last_word_ = {.verdict = {.outcome = {.status = Status::kBadKey}}};
   return proved_;
 }
 
@@ -37,7 +58,12 @@ ClientHandshake::ClientHandshake(const Credential& credential, bool encrypt, con
     : Handshake(Use::kToDevice) {
   key_ = credential.key;
   hello_ = {.terms = {nonce, encrypt ? 1U : 0U}, .identity = credential.identity};
-  expect(challenge_.preamble);
+  expect(room_of(challenge_.preamble));
+}
+
+void ClientHandshake::greet(const Greeting& greeting) {
+  offer_to_greet(hello_.terms);
+  client_proof_.greeting = greeting;
 }
 
 ByteView ClientHandshake::advance() {
@@ -45,21 +71,21 @@ ByteView ClientHandshake::advance() {
     case Stage::kPreamble:
       if (challenge_.preamble == Preamble{}) {
         stage_ = Stage::kTerms;
-        expect(challenge_.terms);
+        expect(room_of(challenge_.terms));
       } else if (challenge_.preamble.magic == Preamble{}.magic) {
-        verdict_.outcome.status = Status::kBadVersion;
+        last_word_.verdict.outcome.status = Status::kBadVersion;
       }
       return {};
     case Stage::kTerms:
       // With nothing listening, TCP may connect a socket to itself. That must not look like a wrong key.
       if (challenge_.terms.nonce == hello_.terms.nonce) return {};
       stage_ = Stage::kProof;
-      expect(verdict_);
-      client_proof_ = derive(Use::kClientProof);
-      return bytes_of(client_proof_);
+      expect(last_word_bytes());
+      client_proof_.proof = derive(Use::kClientProof);
+      return proof_bytes();
     case Stage::kProof:
       // A refusal needs proof too: a forged kWrongDevice would make a worker give up its claims.
-      check(verdict_.proof, Use::kDeviceProof, verdict_.outcome);
+      check(last_word_.verdict.proof, Use::kDeviceProof);
   }
   return {};
 }
@@ -68,7 +94,7 @@ DeviceHandshake::DeviceHandshake(const Key& root, bool encrypt, const Key& nonce
     : Handshake(Use::kToClient) {
   key_ = root;
   challenge_.terms = {nonce, encrypt ? 1U : 0U};
-  expect(hello_.preamble);
+  expect(room_of(hello_.preamble));
 }
 
 ByteView DeviceHandshake::advance() {
@@ -76,25 +102,28 @@ ByteView DeviceHandshake::advance() {
     case Stage::kPreamble:
       if (hello_.preamble != Preamble{}) return bytes_of(challenge_.preamble);
       stage_ = Stage::kTerms;
-      expect(hello_, sizeof(Preamble));
+      expect(room_of(hello_).subspan(sizeof(Preamble)));
       return {};
     case Stage::kTerms:
       stage_ = Stage::kProof;
       key_ = key_of(key_, hello_.identity);
-      expect(client_proof_);
+      if (greets(hello_.terms)) offer_to_greet(challenge_.terms);
+      expect(proof_bytes());
       return bytes_of(challenge_);
     case Stage::kProof:
-      if (!check(client_proof_, Use::kClientProof) && next_root_) {
+      if (!check(client_proof_.proof, Use::kClientProof) && next_root_) {
         key_ = key_of(*next_root_, hello_.identity);
-        used_next_root_ = check(client_proof_, Use::kClientProof);
+        used_next_root_ = check(client_proof_.proof, Use::kClientProof);
       }
-      if (!proved_) return bytes_of(verdict_);
+      if (!proved_) return last_word_bytes();
   }
   return {};
 }
 
-Verdict DeviceHandshake::conclude(const HandshakeOutcome& outcome) const {
-  return {outcome, derive(Use::kDeviceProof, outcome)};
+ByteView DeviceHandshake::conclude(const HandshakeOutcome& outcome, const Welcome& welcome) {
+  last_word_ = {{outcome}, welcome};
+  last_word_.verdict.proof = derive(Use::kDeviceProof);
+  return last_word_bytes();
 }
 
 }  // namespace tenure::net

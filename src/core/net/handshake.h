@@ -1,7 +1,9 @@
 // How a client and a device prove to each other that they hold an identity's key, with no sockets in sight.
 //
-//   client: Hello            Proof
-//   device:       Challenge        Verdict
+//   client: Hello            Proof, Greeting
+//   device:       Challenge                  Verdict, Welcome
+//
+// Version 0.2 has no Greeting or Welcome, so they pass only if both nonces begin with kGreets.
 //
 // Both proofs and the session's keys are keyed hashes of Hello and Challenge, so whoever changes a byte of
 // either, such as a wish for encryption, makes the handshake fail.
@@ -10,6 +12,7 @@
 #include <optional>
 
 #include "core/net/cipher.h"
+#include "core/protocol/greeting.h"
 #include "core/protocol/wire.h"
 
 namespace tenure::net {
@@ -20,6 +23,8 @@ struct Preamble {
   uint32_t version = kProtocolVersion;
   bool operator==(const Preamble&) const = default;
 };
+
+inline constexpr std::string_view kGreets = "TNREmore";
 
 // What each side puts into the session.
 struct SessionTerms {
@@ -62,7 +67,8 @@ class Handshake {
   ByteView received(size_t size);
   bool failed() const { return room_.empty() && !proved_; }
   // kBroken until the end, since nothing proves a part of a verdict.
-  HandshakeOutcome outcome() const { return room_.empty() ? verdict_.outcome : HandshakeOutcome{}; }
+  HandshakeOutcome outcome() const { return room_.empty() ? last_word_.verdict.outcome : HandshakeOutcome{}; }
+  bool greeted() const;  // once both nonces are known
   // REQUIRES: the peer has proved its key.
   std::optional<Cipher> cipher() const;
 
@@ -78,17 +84,27 @@ class Handshake {
   virtual ByteView advance() = 0;
 
   template <typename T>
-  void expect(T& message, size_t from = 0) {
-    room_ = std::as_writable_bytes(std::span(&message, 1)).subspan(from);
+  static std::span<std::byte> room_of(T& message) {
+    return std::as_writable_bytes(std::span(&message, 1));
   }
-  Key derive(Use use, const HandshakeOutcome& outcome = {}) const;
-  bool check(const Key& proof, Use use, const HandshakeOutcome& outcome = {});
+  void expect(std::span<std::byte> room) { room_ = room; }
+  // The last two messages, as far as this peer has them.
+  std::span<std::byte> proof_bytes();
+  std::span<std::byte> last_word_bytes();
+  Key derive(Use use) const;
+  bool check(const Key& proof, Use use);
 
   Key key_{};
   Hello hello_;
   Challenge challenge_;
-  Key client_proof_{};
-  Verdict verdict_;
+  struct {
+    Key proof{};
+    Greeting greeting;
+  } client_proof_;
+  struct {
+    Verdict verdict;
+    Welcome welcome;
+  } last_word_;
   Stage stage_ = Stage::kPreamble;
   bool proved_ = false;
 
@@ -101,7 +117,9 @@ class Handshake {
 class ClientHandshake : public Handshake {
  public:
   ClientHandshake(const Credential& credential, bool encrypt, const Key& nonce = random_key());
+  void greet(const Greeting& greeting);  // before hello()
   ByteView hello() const { return bytes_of(hello_); }
+  const Welcome& welcome() const { return last_word_.welcome; }
 
  private:
   ByteView advance() override;
@@ -117,7 +135,8 @@ class DeviceHandshake : public Handshake {
 
   // Who the peer says it is, once it has.
   const Identity* identity() const { return stage_ >= Stage::kProof ? &hello_.identity : nullptr; }
-  Verdict conclude(const HandshakeOutcome& outcome) const;
+  const Greeting& greeting() const { return client_proof_.greeting; }
+  ByteView conclude(const HandshakeOutcome& outcome, const Welcome& welcome = {});
 
  private:
   ByteView advance() override;

@@ -17,6 +17,8 @@ constexpr Identity kWorker{.device = DeviceId{0x1122334455667788},
                            .slot = Slot{1}};
 constexpr HandshakeOutcome kWelcome{.status = Status::kOk, .device = {kWorker.device, 0, 1024}};
 
+constexpr DeviceTime kToken{7s};
+
 Key filled(unsigned char byte) {
   Key key;
   key.fill(byte);
@@ -49,10 +51,7 @@ struct Talk {
       return passed;
     };
     Bytes last = feed(device, pass(feed(client, pass(feed(device, pass(client.hello()))))));
-    if (device.room().empty() && !device.failed()) {
-      const Verdict verdict = device.conclude(kWelcome);
-      last.assign(bytes_of(verdict).begin(), bytes_of(verdict).end());
-    }
+    if (device.room().empty() && !device.failed()) last = copy_of(device.conclude(kWelcome, {kToken}));
     feed(client, pass(last));
   }
   bool opened() const { return client.room().empty() && client.outcome().status == Status::kOk; }
@@ -98,6 +97,27 @@ TEST(Handshake, NoByteCanBeChangedOnTheWay) {
     EXPECT_FALSE(talk.opened()) << position;
     EXPECT_EQ(talk.device.room().empty() && !talk.device.failed(), position >= kToDevice) << position;
   }
+}
+
+TEST(Handshake, CarriesAGreetingAndAWelcomeThatCannotBeChangedEither) {
+  constexpr size_t kAll =
+      sizeof(Hello) + sizeof(Challenge) + sizeof(Key) + sizeof(Greeting) + sizeof(Verdict) + sizeof(Welcome);
+  for (size_t position = 0; position <= kAll; ++position) {
+    Talk talk(false, false);
+    talk.client.greet({.last = {kToken, 3}});
+    talk.run(position);
+    ASSERT_EQ(talk.opened(), position == kAll) << position;
+    if (position < kAll) continue;
+    EXPECT_EQ(talk.device.greeting().last, (LastLink{kToken, 3}));
+    EXPECT_EQ(talk.client.welcome().token, kToken);
+  }
+}
+
+TEST(Handshake, AnOlderDeviceIsSentNoGreeting) {
+  ClientHandshake client({kWorker, filled(1)}, false);
+  client.greet({});
+  EXPECT_EQ(feed(client, bytes_of(Challenge{.terms = {filled(3)}})).size(), sizeof(Key));
+  EXPECT_EQ(client.room().size(), sizeof(Verdict));
 }
 
 TEST(Handshake, ARecordingProvesNothingToEitherSide) {

@@ -14,14 +14,13 @@ constexpr size_t kWorthAPacket = 16 << 10;
 
 PipeLink::PipeLink(Hub& hub, const Endpoint& endpoint, const Credential& credential, Observer& observer)
     : hub_(hub), observer_(observer), urgent_(credential.identity.purpose < Purpose::kWatch) {
-  dialler_.emplace(
-      hub.runtime, hub.poller, hub.resolver, endpoint, credential,
-      [this](HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe) { dialled(outcome, std::move(pipe)); });
+  dialler_.emplace(hub.runtime, hub.poller, hub.resolver, endpoint, credential, observer.greeting(),
+                   std::bind_front(&PipeLink::dialled, this));
 }
 
 PipeLink::~PipeLink() { close(); }
 
-void PipeLink::dialled(HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe) {
+void PipeLink::dialled(HandshakeOutcome outcome, const Welcome& welcome, std::unique_ptr<Pipe> pipe) {
   dialler_.reset();
   if (!pipe) return observer_.on_close(outcome.status, outcome.cause);
   pipe_ = std::move(pipe);
@@ -30,6 +29,7 @@ void PipeLink::dialled(HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe) {
     serve();
   });
   if (pipe_->ring() != nullptr) hub_.rings.push_back(this);
+  observer_.on_welcome(welcome);
   observer_.on_open(outcome.device);
 }
 

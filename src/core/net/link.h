@@ -39,7 +39,7 @@ class PipeLink : public Link {
   void serve();
 
  private:
-  void dialled(HandshakeOutcome outcome, std::unique_ptr<Pipe> pipe);
+  void dialled(HandshakeOutcome outcome, const Welcome& welcome, std::unique_ptr<Pipe> pipe);
   void queue();
   void write();
   void count_reply();

@@ -81,10 +81,18 @@ struct DeviceInfo {
   bool operator==(const DeviceInfo&) const = default;
 };
 
+// A device's part of the pool's block numbers.
+struct BlockSpan {
+  PoolBlock first = 0;
+  BlockCount blocks = 0;
+  bool operator==(const BlockSpan&) const = default;
+};
+
 // Where a device listens.
 struct Endpoint {
   std::string address;      // "host:port"
   std::string ring_socket;  // not empty: use shared-memory rings, by way of this Unix socket
+  BlockSpan range{};        // if given, a device that has another refuses the connection
   bool operator==(const Endpoint&) const = default;
 };
 

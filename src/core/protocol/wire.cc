@@ -44,6 +44,10 @@ constexpr auto kStatuses = std::to_array<Wording>({
     {"head-taken",
      "another agent has attached with this head's number; stop it, or give each machine a head"},
     {"removed", "the device has been removed from the pool"},
+    {"misplaced",
+     "the device at that address has another index or other block numbers; give every machine the same "
+     "cluster.toml, and restart the devices whose part of it has changed"},
+    {"draining", "the device is being drained"},
 });
 
 constexpr auto kCauses = std::to_array<Wording>({
@@ -56,10 +60,10 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"worker-gone", "its agent found the worker's process gone"},
     {"key-revoked", "its key was revoked"},
     {"device-lost", "the device came back with other memory, or was removed from the pool"},
+    {"copied", "another machine used its head, as when a host is cloned"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kRemoved) + 1 &&
-              kCauses.size() == raw(FenceCause::kDeviceLost) + 1);
+static_assert(kStatuses.size() == raw(Status::kDraining) + 1 && kCauses.size() == raw(kCopiedCause) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.
 Wording wording(std::span<const Wording> table, size_t value) {

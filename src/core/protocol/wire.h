@@ -17,9 +17,12 @@ inline constexpr uint32_t kMaxAccessBytes = 8 << 20;  // of one store, or of all
 inline constexpr uint32_t kMaxFrameBytes = kMaxAccessBytes + 4096;
 inline constexpr uint32_t kMaxBatch = 4096;  // CASes, or ranges, in one request
 
+inline constexpr FenceCause kCopiedCause{9};  // two machines spoke for one head
+
 enum class Op : uint8_t {
   kLoad = 1,   // Range[] -> their bytes, end to end. If any range is refused, all are
-  kStore,      // Range, then its bytes -> nothing. If any byte is refused, none lands
+  kStore,      // Range, then its bytes -> nothing, or for a beat a ProgressMark. If any byte is refused, none
+               // lands
   kCas,        // Cas[] -> Miss[]. Each stands alone, and they run in order. One malformed entry refuses all
   kAttach,     // Attach -> the new Tenancy<Incarnation>
   kFence,      // Fence -> nothing, once that incarnation is fenced, whether now or earlier
@@ -51,6 +54,8 @@ enum class Status : uint8_t {
   kRung,         // not a reply but an event, which may be lost. To an agent: kRing. To a manager: a fence
   kHeadTaken,    // never sent by a device: an agent waits for a rival that has its head
   kRemoved,      // never sent by a device: cluster.toml says that it has left the pool
+  kMisplaced,    // the device at that address has another index, or other block numbers
+  kDraining,     // never sent by a device: the log's name for a CAS that a drain refused
 };
 
 std::string_view name_of(Op op);

@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "core/base/recycler.h"
-#include "core/protocol/identity.h"
+#include "core/protocol/greeting.h"
 #include "core/protocol/wire.h"
 
 namespace tenure {
@@ -31,6 +31,8 @@ class Link {
   class Observer {
    public:
     virtual ~Observer() = default;
+    virtual Greeting greeting() const { return {}; }        // asked for as the link is dialled
+    virtual void on_welcome(const Welcome& /*welcome*/) {}  // just before on_open
     virtual void on_open(const DeviceInfo& device) = 0;
     virtual void on_reply(const ReplyView& reply) = 0;  // kRung too
     // The last call: kBroken, or why the device refused the handshake.

@@ -2,6 +2,7 @@
 
 #include "device/memory/latency.h"
 #include "device/memory/mailbox.h"
+#include "device/memory/progress.h"
 #include "device/memory/request.h"
 #include "device/memory/table.h"
 #include "device/memory/upgrade.h"
@@ -14,10 +15,14 @@ const Memory& upgraded(const Memory& memory) {
   return memory;
 }
 
+bool is_beat(const Session& session, Op op) {
+  return op == Op::kStore && session.link != nullptr && session.identity.role == Role::kAgent;
+}
+
 }  // namespace
 
 struct Device::Parts {
-  explicit Parts(DeviceOptions options)
+  Parts(DeviceOptions options, DeviceTime now)
       : latency(options.latency, checked_layout(options)),
         memory(options),
         staging(memory, lanes),
@@ -29,6 +34,7 @@ struct Device::Parts {
         table(memory, staging, census, summaries, data),
         control(memory, staging, census, bodies),
         gate(memory, lanes),
+        progress(memory, options.mark_key, now),
         mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
                 std::move(options.clock)) {}
 
@@ -40,6 +46,7 @@ struct Device::Parts {
   Status swap(const Call& call, ByteView batch, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
+  void fence_twins(Lane lane, const Identity& twin, DeviceTime now);
   GateVerdict refuse_malformed(const Call& call, Op op);
   bool is_summary(const Range& range) const { return range.address >= memory.layout().room.start; }
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
@@ -55,6 +62,7 @@ struct Device::Parts {
   Table table;
   ControlArea control;
   Gate gate;
+  Progress progress;
   Mailbox mailbox;
 };
 
@@ -87,6 +95,10 @@ GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, Byt
       lanes, call.lane, op == Op::kCas ? Lanes::Concern::kEveryone : Lanes::concern_of(call.caller.head));
   const GateVerdict verdict = gate.check(session, op);
   call.standing = verdict.status;
+  if (session.link != nullptr && verdict.status == Status::kOk) {
+    put(session.link->requests, session.link->requests + 1);
+    if (is_beat(session, op)) answer.append(progress.mark_beat(call.now));
+  }
   if (op == Op::kCas) return {swap(call, payload, answer), verdict.cause};
   return {op == Op::kLoad ? load(call, payload, answer) : store(call, payload), verdict.cause};
 }
@@ -166,7 +178,18 @@ GateVerdict Device::Parts::refuse_malformed(const Call& call, Op op) {
   return {Status::kBadRequest};
 }
 
-Device::Device(DeviceOptions options, DeviceTime now) : parts_(std::make_unique<Parts>(std::move(options))) {
+// Whatever copied one process has copied its host, so the whole incarnation ends. The log has it as the doing
+// of the host's agent, which may fence its own head.
+void Device::Parts::fence_twins(Lane lane, const Identity& twin, DeviceTime now) {
+  const Session agent{{.key_generation = twin.key_generation, .head = twin.head, .role = Role::kAgent}};
+  const Fence fence{.incarnation = twin.incarnation, .head = twin.head, .cause = kCopiedCause};
+  staging.await_room(lane, needs_of(memory.layout(), Op::kFence, bytes_of(fence)).value_or(Needs{}).records);
+  Answer none({});
+  mailbox.run({lane, Caller::of(agent.identity), now}, agent, Op::kFence, bytes_of(fence), none);
+}
+
+Device::Device(DeviceOptions options, DeviceTime now)
+    : parts_(std::make_unique<Parts>(std::move(options), now)) {
   if (!parts_->memory.is_new()) parts_->recover(now);
   parts_->publish_backing();
 }
@@ -175,9 +198,18 @@ Device::~Device() = default;
 
 const DeviceInfo& Device::info() const { return parts_->memory.superblock().info; }
 
-Admission Device::admit(Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) {
-  return parts_->gate.admit(identity);
+Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, const Hail& hail) {
+  Parts& parts = *parts_;
+  parts.progress.judge(hail.greeting.mark, identity.role == Role::kAgent && hail.greeting.exclusive != 0);
+  const bool uses_blocks = identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
+  if (uses_blocks && parts.progress.is_in_doubt(now)) return {Status::kBroken};
+  Admission admission = parts.gate.admit(identity, hail);
+  if (admission.cause == kCopiedCause) parts.fence_twins(lane, identity, now);
+  if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);
+  return admission;
 }
+
+bool Device::is_rolled_back() const { return parts_->gate.device_id() == DeviceId{}; }
 
 DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
                            DeviceTime now) {
@@ -186,7 +218,8 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
   if (chained) payload = entries_of(payload);
   const std::optional<Needs> needs = needs_of(parts.memory.layout(), op, payload);
   const auto [records, reply_bytes] = needs.value_or(Needs{});
-  const std::span frame = reply.prepare(sizeof(ReplyHeader) + reply_bytes);
+  const std::span frame =
+      reply.prepare(sizeof(ReplyHeader) + (is_beat(session, op) ? sizeof(ProgressMark) : reply_bytes));
   parts.staging.await_room(lane, records);
 
   Call call{lane, Caller::of(session.identity), now, Status::kOk, chained};

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 
+#include "core/protocol/greeting.h"
 #include "device/log/record.h"
 
 namespace tenure::device {
@@ -26,6 +27,7 @@ struct DeviceOptions {
   uint64_t chunk_from = 256 << 10;   // the least store that takes a chunk; tests lower it
   unsigned lanes = 1;
   DeviceId id_if_new{};  // random, from the caller
+  Key mark_key{};        // signs its marks; no host may have it
   // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
   DeviceTime logged_through{};
   DeviceTime clock_origin{};  // the memory keeps it for the next server
@@ -45,13 +47,22 @@ KeptClock kept_clock(const std::filesystem::path& memory);
 // An admitted connection.
 struct Session {
   Identity identity;
-  uint64_t serial = 0;  // tells it from those that it replaced
+  uint64_t serial = 0;       // tells it from those that it replaced
+  LastLink* link = nullptr;  // where its requests are counted, if it is exclusive
 };
 
 struct Admission {
   Status status = Status::kOk;
   FenceCause cause = FenceCause::kNone;
   Session session;
+  Welcome welcome{};
+};
+
+// What a connection brings besides its identity.
+struct Hail {
+  Greeting greeting;
+  DeviceTime
+      began{};  // no earlier than its client dialled, and no later than the client can have dialled again
 };
 
 // Where a reply goes, so that a load is read straight into the connection's buffer.
@@ -73,7 +84,13 @@ class Device {
 
   // For a party that has proved its key. Returns once the sessions that it replaces are drained.
   // A fenced party is admitted, so that its late requests are rejected one by one, and logged.
-  Admission admit(Lane lane, const Identity& identity, DeviceTime now);
+  // A twin's incarnation is fenced here, which needs room in the log as `execute` does.
+  // kBroken: the device cannot yet be sure that it has not been rolled back, so ask again soon.
+  Admission admit(Lane lane, const Identity& identity, DeviceTime now, const Hail& hail = {});
+
+  // A peer has shown that the memory is an older copy. It serves nothing more, and opens again as a new
+  // device.
+  bool is_rolled_back() const;
 
   // Runs one wholly received request, and commits one reply frame. `payload` must not change meanwhile.
   // Returns when the modelled hardware would have answered: hold the reply until then.

@@ -3,26 +3,63 @@
 #include "device/memory/request.h"
 
 namespace tenure::device {
+namespace {
 
-Admission Gate::admit(const Identity& identity) {
+// Whether the one who shows `shown` has sent every request that the seat has seen run. An agent that has been
+// restarted has nothing to show, and relies on nothing. If its predecessor lives, that one is found out.
+bool accounts_for(const HeadTokens::Seat& seat, const LastLink& shown, Role role) {
+  if (role == Role::kAgent && shown == LastLink{}) return true;
+  if (shown.token == seat.latest.token) return shown.requests >= seat.latest.requests;
+  return shown == seat.previous && seat.latest.requests == 0;  // the last welcome was lost
+}
+
+}  // namespace
+
+// Null for a purpose that has none. REQUIRES: the tenancy is live, and admitting_ is held.
+HeadTokens::Seat* Gate::seat_of(const Identity& who) const {
+  const bool worker = who.role == Role::kWorker;
+  if (worker ? who.purpose > Purpose::kBulk : who.purpose != Purpose::kWatch) return nullptr;
+  HeadTokens& tokens = memory_.tokens(who.head);
+  HeadTokens::Seat& seat = worker ? tokens.workers[raw(who.slot)][raw(who.purpose)] : tokens.agent;
+  if (seat.incarnation != who.incarnation || seat.epoch != who.epoch) {
+    seat.latest = seat.previous = {};
+    put(seat.incarnation, who.incarnation);
+    put(seat.epoch, who.epoch);
+  }
+  return &seat;
+}
+
+Admission Gate::admit(const Identity& identity, const Hail& hail) {
   if (!is_well_formed(identity)) return {Status::kBadRequest};
   const bool any_device = identity.device == DeviceId{} && identity.incarnation == Incarnation{};
-  if (!any_device && identity.device != memory_.superblock().info.id) {
-    return {Status::kWrongDevice, FenceCause::kDeviceLost};
-  }
-  if (identity.role != Role::kManager && is_revoked(identity)) {
-    return {Status::kBadKey, FenceCause::kKeyRevoked};
-  }
+  if (!any_device && identity.device != device_id()) return {Status::kWrongDevice, FenceCause::kDeviceLost};
+  if (identity.role == Role::kManager) return {.session = {identity}};
+  if (is_revoked(identity)) return {Status::kBadKey, FenceCause::kKeyRevoked};
 
-  std::unique_lock lock(admitting_);
-  const Session session{identity, ++sessions_};
+  const std::lock_guard lock(admitting_);
+  Session session{identity, ++sessions_};
   // A fenced worker's new connection must not replace that of the worker which has its slot now.
-  if (identity.role == Role::kWorker && check_tenancy(identity).status == Status::kOk) {
-    const uint64_t replaced = std::atomic_ref(newest_serial(identity)).exchange(session.serial);
-    lock.unlock();
-    if (replaced != 0) lanes_.drain(Lanes::concern_of(identity.head));
+  if (check_tenancy(identity).status != Status::kOk) return {.session = session};
+  HeadTokens::Seat* seat = hail.greeting.exclusive != 0 ? seat_of(identity) : nullptr;
+  if (seat == nullptr && identity.role == Role::kAgent) return {.session = session};
+
+  // A token is the time at which its dial began, so one that its client gave up long ago can be told.
+  const LastLink& shown = hail.greeting.last;
+  if (seat != nullptr && shown.token != seat->latest.token && hail.began < seat->latest.token) {
+    return {Status::kReplaced};
   }
-  return {.session = session};
+  if (std::atomic_ref(newest_serial(identity)).exchange(session.serial) != 0) {
+    lanes_.drain(Lanes::concern_of(identity.head));
+  }
+  if (seat == nullptr) return {.session = session};
+  if (!accounts_for(*seat, shown, identity.role)) return {Status::kFenced, kCopiedCause};
+
+  // In this order, what was shown stays good after a kill at any step.
+  seat->previous = shown;
+  put(seat->latest.requests, 0);
+  put(seat->latest.token, std::max(hail.began, seat->latest.token + 1ns));
+  session.link = &seat->latest;
+  return {.session = session, .welcome = {seat->latest.token}};
 }
 
 GateVerdict Gate::check_tenancy(const Identity& identity) const {
@@ -41,12 +78,13 @@ GateVerdict Gate::check_tenancy(const Identity& identity) const {
 
 GateVerdict Gate::check(const Session& session, Op op) const {
   const Identity& identity = session.identity;
+  if (device_id() == DeviceId{}) return {Status::kWrongDevice, FenceCause::kDeviceLost};
   if (identity.role == Role::kManager) return {};
   if (is_revoked(identity)) return {Status::kBadKey, FenceCause::kKeyRevoked};
   if (identity.role == Role::kAgent) {
     if (op == Op::kAttach || op == Op::kFence) return {};  // these rest on the head's key alone
     if (identity.incarnation == Incarnation{}) return {op == Op::kLoad ? Status::kOk : Status::kDenied};
-    return check_tenancy(identity);
+    if (session.link == nullptr) return check_tenancy(identity);
   }
   const GateVerdict verdict = check_tenancy(identity);
   if (verdict.status == Status::kOk && get(newest_serial(identity)) != session.serial) {

@@ -15,7 +15,9 @@ class Gate {
  public:
   Gate(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) {}
 
-  Admission admit(const Identity& identity);
+  // kFenced for kCopied: it is a twin, and the caller must fence its incarnation.
+  Admission admit(const Identity& identity, const Hail& hail);
+  DeviceId device_id() const { return get(memory_.superblock().info.id); }
 
   // kOk stays true to the end of the caller's section, as far as any fence or newer session can tell.
   GateVerdict check(const Session& session, Op op) const;
@@ -28,13 +30,16 @@ class Gate {
 
  private:
   static constexpr size_t kPurposes = raw(Purpose::kService) + 1;
-  uint64_t& newest_serial(const Identity& worker) const {
-    return serials_[Layout::slot_index(worker.head, worker.slot) * kPurposes + raw(worker.purpose)];
+  static constexpr size_t kParties = kMaxSlots + 1;  // of a head: its workers, and then its agent
+  uint64_t& newest_serial(const Identity& who) const {
+    const size_t party = raw(who.head) * kParties + (who.role == Role::kWorker ? raw(who.slot) : kMaxSlots);
+    return serials_[party * kPurposes + raw(who.purpose)];
   }
+  HeadTokens::Seat* seat_of(const Identity& who) const;
 
   Memory& memory_;
   Lanes& lanes_;
-  SparseArray<uint64_t> serials_{size_t{kMaxHeads} * kMaxSlots * kPurposes};
+  SparseArray<uint64_t> serials_{kMaxHeads * kParties * kPurposes};
   alignas(kLineBytes) std::mutex admitting_;
   uint64_t sessions_ = 0;
 };

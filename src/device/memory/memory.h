@@ -33,6 +33,12 @@ struct Format {
   bool operator==(const Format&) const = default;
 };
 
+// No server ran between these two times.
+struct Pause {
+  DeviceTime after{};
+  DeviceTime before{};
+};
+
 struct Superblock {
   Format format;
   DeviceInfo info;  // its id is 0 until the memory is whole
@@ -43,6 +49,11 @@ struct Superblock {
   DeviceTime floor{};         // every later record has a higher stamp
   DeviceTime clock_origin{};
   uint64_t upgrade_next = 0;  // not 0: layout 1 still has the contents from root `upgrade_next` - 1 on
+  uint64_t arena_extent = 0;  // no chunk of the blocks' arena from this one on has memory; 0: unknown
+  DeviceTime marked{};        // see progress.h
+  uint64_t has_marked_beats = 0;
+  uint64_t starts = 0;
+  std::array<Pause, 64> pauses{};  // the latest, by the number of the start that ended each
 };
 
 // What only the device knows of a head.
@@ -53,7 +64,16 @@ struct HeadNotes {
 };
 
 // What a head's agent and workers must show to carry on. No host can load it.
-struct alignas(kPageBytes) HeadTokens {};
+struct alignas(kPageBytes) HeadTokens {
+  struct Seat {
+    Incarnation incarnation{};  // whose the rest is
+    Epoch epoch{};
+    LastLink latest;    // with the requests that the device has run
+    LastLink previous;  // what was shown to get `latest`
+  };
+  std::array<std::array<Seat, 2>, kMaxSlots> workers;  // for claims, and for bulk
+  Seat agent;
+};
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
 struct StagingRing {
@@ -67,7 +87,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 152 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 1208 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);

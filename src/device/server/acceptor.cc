@@ -95,7 +95,8 @@ Duration Acceptor::tidy() {
     }
   }
   if (callers_.empty()) return now < resume_at_ ? kAcceptPause : kRestoreInterval;
-  return cuts_ != nullptr ? kCutInterval : kTidyInterval;
+  const bool some_wait = std::ranges::any_of(callers_, [](const Caller& caller) { return !caller.entry; });
+  return some_wait ? kCutInterval : kTidyInterval;
 }
 
 void Acceptor::accept(Listener& listener) {
@@ -122,8 +123,8 @@ void Acceptor::advance(Place caller) {
     caller->entry.reset();
     if (caller->handshake.failed() || !caller->handshake.room().empty()) {
       ++failures_;
-    } else {
-      conclude(*caller);
+    } else if (!conclude(*caller)) {
+      return;
     }
   } catch (const std::system_error& error) {
     spdlog::warn("dropped a new connection: {}", error.what());
@@ -155,22 +156,33 @@ bool Acceptor::shake_hands(Place caller) {
   return false;
 }
 
-device::Admission Acceptor::admit(const Identity& who) {
+device::Admission Acceptor::admit(const Caller& caller) {
+  const Identity& who = *caller.handshake.identity();
   if (!is_in_range(who)) return {.status = Status::kBadRequest};
-  if (who.device_index != options_.index) return {.status = Status::kDenied};
-  return backend_.admit(lane_, who, device_now());
+  const Greeting& greeting = caller.handshake.greeting();
+  const DeviceInfo info = backend_.info();
+  const bool ranges_differ = greeting.range.blocks != 0 && info.blocks != 0 &&
+                             greeting.range != BlockSpan{info.first_block, info.blocks};
+  if (who.device_index != options_.index || ranges_differ) {
+    // A worker of version 0.2 keeps its claims and tries again only for a status that it knows.
+    return {.status = caller.handshake.greeted() ? Status::kMisplaced : Status::kBadKey};
+  }
+  return backend_.admit(lane_, who, device_now(), {greeting, caller.began});
 }
 
-void Acceptor::conclude(Caller& caller) {
+// False if the device cannot answer yet.
+bool Acceptor::conclude(Caller& caller) {
   const Identity& who = *caller.handshake.identity();
-  const device::Admission admission = admit(who);
+  const device::Admission admission = admit(caller);
+  if (admission.status == Status::kBroken) return false;
   const net::HandshakeOutcome outcome{
       .status = admission.status, .cause = admission.cause, .device = backend_.info()};
-  Arrival arrival{.session = admission.session, .verdict = caller.handshake.conclude(outcome)};
+  Arrival arrival{.session = admission.session,
+                  .verdict = copy_of(caller.handshake.conclude(outcome, admission.welcome))};
   if (admission.status != Status::kOk) {
     ++failures_;
-    net::send_some(caller.socket, bytes_of(arrival.verdict), {});
-    return;
+    net::send_some(caller.socket, arrival.verdict, {});
+    return true;
   }
   if (caller.handshake.used_next_root() && options_.on_next_key) options_.on_next_key(who);
   std::optional<net::Ring> ring;
@@ -181,6 +193,7 @@ void Acceptor::conclude(Caller& caller) {
   arrival.pipe =
       std::make_unique<net::Pipe>(std::move(caller.socket), caller.handshake.cipher(), std::move(ring));
   admitted_(std::move(arrival));
+  return true;
 }
 
 }  // namespace tenure::server

@@ -36,8 +36,9 @@ class Acceptor {
     bool wants_ring;
     net::DeviceHandshake handshake;
     Instant deadline;
+    DeviceTime began = device_now();
     ByteView unsent;
-    std::optional<net::Poller::Entry> entry;  // none while it is cut off
+    std::optional<net::Poller::Entry> entry;  // none while it is cut off, or the device cannot answer yet
   };
   using Place = std::list<Caller>::iterator;
 
@@ -48,8 +49,8 @@ class Acceptor {
   void accept(Listener& listener);
   void advance(Place caller);
   bool shake_hands(Place caller);
-  device::Admission admit(const Identity& who);
-  void conclude(Caller& caller);
+  device::Admission admit(const Caller& caller);
+  bool conclude(Caller& caller);
 
   const ServerOptions& options_;
   Backend& backend_;

@@ -10,7 +10,8 @@ class Backend {
  public:
   virtual ~Backend() = default;
   virtual DeviceInfo info() const = 0;
-  virtual device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now) = 0;
+  virtual device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now,
+                                  const device::Hail& hail) = 0;
   virtual DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
                              device::ReplyBuffer& reply, DeviceTime now) = 0;
 };
@@ -19,7 +20,8 @@ class Backend {
 class Echo : public Backend {
  public:
   DeviceInfo info() const override { return {.id = DeviceId{1}}; }
-  device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) override {
+  device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/,
+                          const device::Hail& /*hail*/) override {
     return {.session = {identity}};
   }
   DeviceTime execute(device::Lane /*lane*/, const device::Session& /*session*/, Op /*op*/,

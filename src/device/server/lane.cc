@@ -129,7 +129,7 @@ void Lane::open_mail() {
   }
 
   for (Arrival& arrival : mail.arrivals) {
-    net::send_some(arrival.pipe->socket(), bytes_of(arrival.verdict), arrival.ring_memory);
+    net::send_some(arrival.pipe->socket(), arrival.verdict, arrival.ring_memory);
     Client& client = clients_.emplace_front(arrival, *this);
     client.place = clients_.begin();
     watch(client);

@@ -6,7 +6,6 @@
 
 #include "core/base/mutex.h"
 #include "core/net/cuts.h"
-#include "core/net/handshake.h"
 #include "core/net/spinner.h"
 #include "device/server/connection.h"
 #include "device/server/fair_queue.h"
@@ -22,7 +21,7 @@ inline constexpr Duration kCutInterval = 2ms;
 struct Arrival {
   std::unique_ptr<net::Pipe> pipe;
   device::Session session;
-  net::Verdict verdict;
+  Bytes verdict;
   Fd ring_memory;
   std::unique_ptr<Roster::Entry> place;
 };

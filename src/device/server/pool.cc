@@ -70,7 +70,8 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
     return device_.execute(lane, session, op, payload, reply, now);
   }
   // An agent's key may have been revoked since it connected.
-  const Status standing = caller.role == Role::kWorker ? Status::kDenied : admit(lane, caller, now).status;
+  const Status standing =
+      caller.role == Role::kWorker ? Status::kDenied : device_.admit(lane, caller, now).status;
   service_.execute(caller, standing, op, payload, reply, now);
   return now;
 }
@@ -104,6 +105,7 @@ device::DeviceOptions Pool::complete(const PoolOptions& options) {
   device.id_if_new = DeviceId{std::max<uint64_t>(1, read_as<uint64_t>(bytes_of(random_key())))};
   device.ring = [this](std::optional<Head> head) { server_.ring(head); };
   device.memory_ready = std::min(kMostReadyBytes, device.blocks * kBlockBytes / 256);
+  device.mark_key = options.server.root_key;
   device.clock = device_now;
   device.clock_origin = clock_.origin;
   if (last_writer_ && last_writer_->this_boot) device.logged_through = last_writer_->through;

@@ -25,11 +25,14 @@ class Pool : private Backend {
   ~Pool() override;
 
   DeviceInfo info() const override { return device_.info(); }
+  DeviceId id() const { return id_; }  // as it opened
+  bool is_rolled_back() const { return device_.is_rolled_back(); }
   const Server& server() const { return server_; }
 
  private:
-  device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now) override {
-    return device_.admit(lane, identity, now);
+  device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now,
+                          const device::Hail& hail) override {
+    return device_.admit(lane, identity, now, hail);
   }
   DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
                      device::ReplyBuffer& reply, DeviceTime now) override;
@@ -44,6 +47,7 @@ class Pool : private Backend {
   const log::DeviceClock clock_;
   Server server_;
   device::Device device_;
+  const DeviceId id_ = device_.info().id;
   const std::unique_ptr<log::Sink> log_;
   const std::filesystem::path memory_path_;
   const std::filesystem::path ring_path_;

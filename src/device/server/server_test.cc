@@ -19,7 +19,8 @@ struct Order {
 
 class Scripted : public Echo {
  public:
-  device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/) override {
+  device::Admission admit(device::Lane /*lane*/, const Identity& identity, DeviceTime /*now*/,
+                          const device::Hail& /*hail*/) override {
     ++admissions;
     if (identity.head == kBanned) return {.status = Status::kBanned, .cause = FenceCause::kBan};
     return {.session = {identity}};

@@ -6,6 +6,7 @@
 
 #include "core/config/config.h"
 #include "core/net/loop.h"
+#include "core/runtime/every.h"
 #include "daemons/monitor/monitor.h"
 #include "device/server/configure.h"
 #include "tools/cli/command.h"
@@ -13,6 +14,8 @@
 
 namespace tenure::cli {
 namespace {
+
+constexpr Duration kLookInterval = 250ms;
 
 struct PoolArguments {
   std::optional<unsigned> index;
@@ -39,6 +42,19 @@ Task<> keep_socket_folder(Runtime& runtime, const cluster::Config& config, clust
   }
 }
 
+// A device that is open, and its page.
+struct Running {
+  Running(const cluster::Config& config, unsigned index, const server::PoolOptions& options)
+      : pool(options), monitor(monitor::monitor_device(config, index, pool.server())) {
+    spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", index, raw(pool.id()),
+                 cluster::format_blocks(options.device.blocks), pool.server().endpoint().address,
+                 options.server.lanes.claims);
+  }
+
+  const server::Pool pool;
+  const monitor::Monitor monitor;
+};
+
 int run(const Common& common, const PoolArguments& arguments) {
   prepare_process();
   const unsigned index = arguments.index.value_or(0);
@@ -51,12 +67,13 @@ int run(const Common& common, const PoolArguments& arguments) {
     if (!folder.empty()) std::filesystem::create_directories(folder);
   }
 
-  const server::Pool pool(options);
-  const monitor::Monitor monitor = monitor::monitor_device(config, index, pool.server());
-  spdlog::info("device {} ({:016x}, {}) serves on {} with {} threads for claims", index, raw(pool.info().id),
-               cluster::format_blocks(pool.info().blocks), pool.server().endpoint().address,
-               options.server.lanes.claims);
+  std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
+  const Task<> tending = every(loop, kLookInterval, [&] {
+    if (!running->pool.is_rolled_back()) return;
+    spdlog::error("a peer has shown that its memory was put back to an older state; it starts again, empty");
+    running.emplace(config, index, options);
+  });
   const Task<> keeping = keep_socket_folder(loop, config, options.server.ring_socket).in_background();
   loop.run_until_stopped();
   spdlog::info("device {} stops; its memory stays", index);

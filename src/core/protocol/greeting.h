@@ -1,0 +1,43 @@
+// What a client and a device tell each other of their past, so that each can find out that the other is a
+// copy.
+//
+// Neither a machine that was copied with its memory nor one that was put back to an older state can tell by
+// itself. model/twins.pml and model/rollback.pml check the rules.
+#pragma once
+
+#include "core/protocol/identity.h"
+
+namespace tenure {
+
+// How far a device has got. It is signed, so no host can make one up. All zeros is none.
+struct ProgressMark {
+  DeviceId device{};
+  DeviceTime at{};
+  std::array<unsigned char, 16> signature{};
+};
+
+// A channel's latest link. All zeros before its first.
+struct LastLink {
+  DeviceTime token{};
+  uint64_t requests = 0;  // sent on it
+  bool operator==(const LastLink&) const = default;
+};
+
+// All zeros from a client of version 0.2, which has none to send.
+struct Greeting {
+  BlockSpan range;  // as the client has it
+  ProgressMark mark;
+  LastLink last;
+  // Not 0: no other channel speaks for this tenancy and purpose, so a link that `last` does not account for
+  // was a twin's.
+  uint64_t exclusive = 0;
+};
+
+struct Welcome {
+  DeviceTime token{};
+  ProgressMark mark;
+};
+
+static_assert(sizeof(Greeting) == 72 && sizeof(Welcome) == 40);
+
+}  // namespace tenure

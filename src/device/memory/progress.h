@@ -1,0 +1,35 @@
+// Gives peers marks of how far the device has got, and learns from theirs that it has been rolled back.
+//
+// A mark is a time. The memory keeps the latest that was given, and the pauses in which none was. So a true
+// mark that lies after the first or inside the second comes from a past that this memory has lost.
+#pragma once
+
+#include "device/memory/memory.h"
+#include "device/memory/sync.h"
+
+namespace tenure::device {
+
+class Progress {
+ public:
+  Progress(Memory& memory, const Key& key, DeviceTime now);
+
+  ProgressMark mark(DeviceTime now);
+  // Agents get one with each beat, so theirs are the recent ones.
+  ProgressMark mark_beat(DeviceTime now);
+
+  // If the device is behind the mark, its memory loses its identity, and nothing more is served from it.
+  void judge(const ProgressMark& shown, bool of_a_beat);
+  // Whether the device has only just started, and no agent has yet shown a mark.
+  bool is_in_doubt(DeviceTime now) const { return now < get(in_doubt_until_); }
+
+ private:
+  ProgressMark sign(DeviceTime at) const;
+
+  Superblock& superblock_;
+  const Key key_;
+  const DeviceId id_;
+  const DeviceTime started_;
+  DeviceTime in_doubt_until_{};
+};
+
+}  // namespace tenure::device
