@@ -156,7 +156,8 @@ TEST_P(ServerTest, AKeyDoesNotExcuseAnImpossibleIdentity) {
   EXPECT_EQ(status_with(credential(worker(kMaxHeads))), Status::kBadRequest);
   EXPECT_EQ(status_with(credential(worker(1, Purpose{9}))), Status::kBadRequest);
   EXPECT_EQ(status_with(credential(watcher(Role::kManager, kMaxManagers + 1))), Status::kBadRequest);
-  EXPECT_EQ(status_with(credential({.role = Role::kAgent, .device_index = DeviceIndex{1}})), Status::kDenied);
+  EXPECT_EQ(status_with(credential({.role = Role::kAgent, .device_index = DeviceIndex{1}})),
+            Status::kMisplaced);
   EXPECT_EQ(backend_.admissions, 0);
 }
 
