@@ -41,6 +41,7 @@ enum class FenceCause : uint8_t {
   kWorkerGone,  // a slot: its process ended
   kKeyRevoked,
   kDeviceLost,  // the device came back with other memory
+  kCopied,      // two machines spoke for one head
 };
 
 // One value of the policy. The counter and the author lie above the value, so merging is taking the larger.

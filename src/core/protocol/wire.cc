@@ -63,7 +63,8 @@ constexpr auto kCauses = std::to_array<Wording>({
     {"copied", "another machine used its head, as when a host is cloned"},
 });
 
-static_assert(kStatuses.size() == raw(Status::kDraining) + 1 && kCauses.size() == raw(kCopiedCause) + 1);
+static_assert(kStatuses.size() == raw(Status::kDraining) + 1 &&
+              kCauses.size() == raw(FenceCause::kCopied) + 1);
 
 // The values come off the wire and out of logs, so any may turn up.
 Wording wording(std::span<const Wording> table, size_t value) {

@@ -17,8 +17,6 @@ inline constexpr uint32_t kMaxAccessBytes = 8 << 20;  // of one store, or of all
 inline constexpr uint32_t kMaxFrameBytes = kMaxAccessBytes + 4096;
 inline constexpr uint32_t kMaxBatch = 4096;  // CASes, or ranges, in one request
 
-inline constexpr FenceCause kCopiedCause{9};  // two machines spoke for one head
-
 enum class Op : uint8_t {
   kLoad = 1,   // Range[] -> their bytes, end to end. If any range is refused, all are
   kStore,      // Range, then its bytes -> nothing, or for a beat a ProgressMark. If any byte is refused, none

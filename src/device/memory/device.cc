@@ -182,7 +182,7 @@ GateVerdict Device::Parts::refuse_malformed(const Call& call, Op op) {
 // of the host's agent, which may fence its own head.
 void Device::Parts::fence_twins(Lane lane, const Identity& twin, DeviceTime now) {
   const Session agent{{.key_generation = twin.key_generation, .head = twin.head, .role = Role::kAgent}};
-  const Fence fence{.incarnation = twin.incarnation, .head = twin.head, .cause = kCopiedCause};
+  const Fence fence{.incarnation = twin.incarnation, .head = twin.head, .cause = FenceCause::kCopied};
   staging.await_room(lane, needs_of(memory.layout(), Op::kFence, bytes_of(fence)).value_or(Needs{}).records);
   Answer none({});
   mailbox.run({lane, Caller::of(agent.identity), now}, agent, Op::kFence, bytes_of(fence), none);
@@ -204,7 +204,7 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
   const bool uses_blocks = identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
   if (uses_blocks && parts.progress.is_in_doubt(now)) return {Status::kBroken};
   Admission admission = parts.gate.admit(identity, hail);
-  if (admission.cause == kCopiedCause) parts.fence_twins(lane, identity, now);
+  if (admission.cause == FenceCause::kCopied) parts.fence_twins(lane, identity, now);
   if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);
   return admission;
 }

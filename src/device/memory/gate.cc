@@ -52,7 +52,7 @@ Admission Gate::admit(const Identity& identity, const Hail& hail) {
     lanes_.drain(Lanes::concern_of(identity.head));
   }
   if (seat == nullptr) return {.session = session};
-  if (!accounts_for(*seat, shown, identity.role)) return {Status::kFenced, kCopiedCause};
+  if (!accounts_for(*seat, shown, identity.role)) return {Status::kFenced, FenceCause::kCopied};
 
   // In this order, what was shown stays good after a kill at any step.
   seat->previous = shown;

@@ -82,8 +82,8 @@ bool is_well_formed(const Attach&) { return true; }
 bool is_well_formed(Head head) { return raw(head) < kMaxHeads; }
 
 bool is_well_formed(const Fence& fence) {
-  return is_well_formed(fence.head) && fence.cause != FenceCause::kNone && fence.cause <= kCopiedCause &&
-         is_zero(fence.zero);
+  return is_well_formed(fence.head) && fence.cause != FenceCause::kNone &&
+         fence.cause <= FenceCause::kCopied && is_zero(fence.zero);
 }
 
 bool is_well_formed(const SlotCommand& command) {
