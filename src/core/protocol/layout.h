@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <string_view>
 
+#include "core/protocol/fair_records.h"
 #include "core/protocol/records.h"
 #include "core/protocol/summaries.h"
 #include "core/protocol/word.h"
@@ -50,10 +51,13 @@ struct Layout {
     for (auto& view : free_blocks) place(view, blocks);
     for (auto& view : gaps) place(view, segments());
     place(marks, uint64_t{segments()} * kSegmentBlocks / Mark::kBlocks);
+    place(records, uint64_t{kMaxHeads} * kMaxSlots);
+    place(figures, kMaxHeads);
   }
 
   // What earlier layouts lack lies from here on, so that no address moves.
-  constexpr Address annex() const { return Address{(raw(marks.end()) + 4095) / 4096 * 4096}; }
+  constexpr Address annex() const { return records.start; }
+  constexpr bool is_summary(Address address) const { return address >= room.start && address < annex(); }
   constexpr uint32_t segments() const { return (blocks + kSegmentBlocks - 1) / kSegmentBlocks; }
   // Only the last segment can be short.
   constexpr uint32_t blocks_in(Segment segment) const {
@@ -89,6 +93,8 @@ struct Layout {
     in("unmarked-gaps", gaps[raw(View::kUnmarked)]);
     in("gaps", gaps[raw(View::kAll)]);
     in("marks", marks);
+    in("records", records);
+    in("figures", figures);
   }
 
   BlockCount blocks = 0;
@@ -110,6 +116,10 @@ struct Layout {
   std::array<Region<FreeBlock>, 2> free_blocks;  // by View
   std::array<Region<Gaps>, 2> gaps;              // by View, and then by segment
   Region<Mark> marks;                            // by group of blocks
+
+  // The annex, which is stored like the control area.
+  Region<WorkerRecord> records;  // by slot_index
+  Region<Figures> figures;       // by head
 };
 
 }  // namespace tenure

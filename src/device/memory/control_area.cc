@@ -91,6 +91,14 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
     put(memory_.head(call.caller.head).heard_at, call.now);
   }
+  if (memory_.layout().records.contains(range.address)) {
+    const Address record =
+        memory_.layout().records.at(Layout::slot_index(call.caller.head, call.caller.slot));
+    put(memory_.at<WorkerRecord>(record).stored, call.now);
+    WorkerRecord told;
+    copy_out(record, std::as_writable_bytes(std::span(&told, 1)));
+    if (told.has(WorkerRecord::kDenied)) put(memory_.head(call.caller.head).wanted_at, call.now);
+  }
   return status;
 }
 

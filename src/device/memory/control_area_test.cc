@@ -71,6 +71,31 @@ TEST_F(ControlAreaTest, RegionsHaveTheirOwnWriters) {
   EXPECT_EQ(writers(layout.occupancy.at(0)), "/");
 }
 
+TEST_F(ControlAreaTest, AWorkerStoresOnlyItsOwnRecordAndTheDeviceDatesIt) {
+  const auto own = [](const WorkerRecord& record) {
+    return std::string(reinterpret_cast<const char*>(&record.held), sizeof record - sizeof record.stored);
+  };
+  const Address mine = layout.records.at(0) + offsetof(WorkerRecord, held);
+  for (const Client& other : {manager, agent, sibling, giver}) EXPECT_EQ(other.store(mine, own({})), kDenied);
+  EXPECT_EQ(alice.send_store(layout.records.at(0), bytes_of(DeviceTime::max())).status(), kDenied);
+  EXPECT_EQ(alice.store(mine, own({}) + "x"), kDenied);
+
+  ASSERT_EQ(alice.at(kStart + 1s).store(mine, own({.held = 7, .flags = WorkerRecord::kDenied})), kOk);
+  ASSERT_EQ(alice.at(kStart + 2s).store(mine, own({.held = 8})), kOk);
+  const auto stored = manager.read<WorkerRecord>(layout.records.at(0));
+  EXPECT_EQ(std::tuple(stored.held, stored.stored, record(0).wanted_at),
+            std::tuple(8, kStart + 2s, kStart + 1s));
+}
+
+TEST_F(ControlAreaTest, OnlyManagersStoreFigures) {
+  const Address last = layout.figures.at(kMaxHeads - 1);
+  EXPECT_EQ(alice.read<Figures>(last).leave, 0);
+  EXPECT_EQ(alice.send_store(layout.figures.at(0), bytes_of(Figures{})).status(), kDenied);
+  EXPECT_EQ(manager.send_store(last + 8, bytes_of(Figures{})).status(), kBadRequest);
+  ASSERT_EQ(manager.send_store(last, bytes_of(Figures{.leave = 5})).status(), kOk);
+  EXPECT_EQ(alice.read<Figures>(last).leave, 5);
+}
+
 TEST_F(ControlAreaTest, StoreThatStraysPastItsOwnFieldsLandsNoByte) {
   const Address beat = layout.heads.at(0) + offsetof(HeadRecord, beat);
   EXPECT_EQ(agent.store(beat, std::string(17, 'x')), kDenied);

@@ -48,7 +48,7 @@ struct Device::Parts {
   void await_older_requests(ByteView batch) const;
   void fence_twins(Lane lane, const Identity& twin, DeviceTime now);
   GateVerdict refuse_malformed(const Call& call, Op op);
-  bool is_summary(const Range& range) const { return range.address >= memory.layout().room.start; }
+  bool is_summary(const Range& range) const { return memory.layout().is_summary(range.address); }
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
 
   Lanes lanes;

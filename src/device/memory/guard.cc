@@ -75,12 +75,15 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (within(layout.homes.start, layout.homes.end())) return true;
   if (caller.is_manager()) {
     return in_header(offsetof(ControlHeader, wanted), sizeof(ControlHeader)) ||
-           within(layout.requests.start, layout.requests.end());
+           within(layout.requests.start, layout.requests.end()) ||
+           within(layout.figures.start, layout.figures.end());
   }
   if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers))) return true;
   const Address record = layout.heads.at(raw(caller.head));
   const uint64_t first_label = Layout::slot_index(caller.head, Slot{0});
   if (caller.role == Role::kWorker) {
+    const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
+    if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
     const Address want = want_at(layout, caller.head, caller.slot);
     const Address wanted_at = record + offsetof(HeadRecord, wanted_at);
     if (within(want, want + sizeof(DatedCount)) || within(wanted_at, wanted_at + sizeof(DeviceTime)))

@@ -21,12 +21,13 @@ bool is_whole_records(const Layout& layout, const Range& range) {
   return whole;
 }
 
-// A range lies wholly in the data, in the control area and table, or in the offers' bodies.
+// A range lies wholly in the data, in the control area and table, in the offers' bodies, or in the annex.
 bool is_well_formed(const Layout& layout, const Range& range) {
-  if (range.length == 0 || range.length > kMaxAccessBytes || range.address >= layout.offer_bodies.end()) {
+  if (range.length == 0 || range.length > kMaxAccessBytes || range.address >= layout.figures.end()) {
     return false;
   }
   const Address end = range.address + range.length;
+  if (range.address >= layout.annex()) return range.expect == Word() && end <= layout.figures.end();
   if (range.address < layout.header.start) {
     return end <= (range.expect == Word() ? layout.header.start : address_of(block_at(range.address) + 1));
   }
@@ -46,7 +47,7 @@ std::optional<Needs> needs_of_load(const Layout& layout, ByteView payload) {
   size_t bytes = 0;
   for (uint32_t i = 0; i < *ranges; ++i) {
     const auto range = read_as<Range>(payload, i);
-    const bool is_summary = range.address >= layout.room.start;
+    const bool is_summary = layout.is_summary(range.address);
     if (!(is_summary ? is_whole_records(layout, range) : is_well_formed(layout, range))) return std::nullopt;
     if (range.address >= layout.header.start && range.expect != Word()) return std::nullopt;
     bytes += range.length;

@@ -1,0 +1,69 @@
+// The records by which a full pool is shared fairly. None of them bears on safety, and each lapses by itself,
+// so a pool with no manager limits nobody.
+//
+//  1. Each worker stores a WorkerRecord on one device: the first that answers, counting from home_of() its
+//     head.
+//  2. Any manager works out every share from those records, and stores each head's Figures beside them.
+//  3. Each worker loads its head's Figures. It claims up to its share, and gives back what lies above it.
+#pragma once
+
+#include <array>
+
+#include "core/base/units.h"
+
+namespace tenure {
+
+inline constexpr Duration kLookInterval = 100ms;  // of workers and managers, while room is short
+inline constexpr Duration kFiguresLast = 500ms;   // and so do records
+
+constexpr size_t home_of(Head head, size_t devices) { return raw(head) % devices; }
+
+// That slot's worker stores it, from `held` on. Counts are in blocks.
+struct WorkerRecord {
+  enum Flag : uint16_t {
+    kCache = 1,     // it connected as one, and so yields to all other workers of its host
+    kEvicts = 2,    // it has used `evict`
+    kListens = 4,   // for release requests
+    kFirm = 8,      // it cannot be counted on to give blocks back
+    kDenied = 16,   // a claim has found no room since its last record
+    kPressed = 32,  // one has found none lately, or did before the worker went on claiming
+    kActive = 64,   // it has claimed since its last record
+    kReserves = 128,
+    kWaits = 256,     // the claim does
+    kForQuota = 512,  // the claim fits its host's quota, but no device's part of it
+    kInPlace = 1024,  // the claim needs its room on `device`, and nowhere else
+  };
+  bool has(unsigned any) const { return (flags & any) != 0; }
+
+  DeviceTime stored{};  // device
+  uint32_t held = 0;    // on the devices that Figures::counted names
+  uint32_t want = 0;    // how many more it would soon take
+  uint32_t claim = 0;   // the size of a claim that waits, or was just refused
+  uint32_t offer = 0;   // the size of a hand-over that was just refused for its receiver's quota
+  Head offer_to{};
+  uint16_t flags = 0;
+  DeviceIndex offer_on{};
+  DeviceIndex device{};  // where to start looking for the claim's room
+  uint16_t zero = 0;
+};
+
+// Managers store these while room is short, for each head.
+struct Figures {
+  static constexpr uint32_t kNoShare = UINT32_MAX;
+  // What keeps the host's share down.
+  enum class Cause : uint8_t { kHosts, kQuota, kMemory };
+
+  DeviceTime polled{};         // when the manager read the records
+  uint32_t most_reserved = 0;  // in each of the head's reserves
+  uint32_t leave = 0;          // smaller claims leave this many free on `place`, for one that needs them
+  float move = 0;              // the part of its blocks there that each worker should move elsewhere
+  uint16_t counted = 0;        // a bit for each device whose blocks count in a share
+  DeviceIndex place{};
+  Cause cause{};
+  std::array<uint32_t, kMaxDevices> free{};  // that the device could grant and back
+  std::array<uint32_t, kMaxSlots> shares{};
+};
+
+static_assert(sizeof(WorkerRecord) == 32 && sizeof(Figures) == 216);
+
+}  // namespace tenure
