@@ -152,7 +152,7 @@ def test_whole_claims_are_written_and_read_back(bench, workload):
 
 @pytest.mark.parametrize("when_refused", ["give-up", "retry", "evict"])
 def test_a_refused_worker_does_as_its_kind_says(bench, workload, when_refused):
-    # The pool is first filled evenly. A worker that got three quarters of it would be at its target, and release.
+    # It is first filled evenly. A worker with three quarters of it would be at its target, and release.
     file = workload(mix(f'when_refused = "{when_refused}"', "rate = 0\nfill = 1", "rate = 50\nfill = 3"))
     total = bench(file)["total"]
     claims = total["kinds"]["kv"]
