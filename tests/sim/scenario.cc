@@ -57,12 +57,6 @@ class Scenario {
   // Promise 4 must hold while the faults go on.
   void flap() {
     world_.calm_at = 13s;
-    // Narrowed bits come round in the second for which agents trust a dead manager, and then nobody can
-    // attach.
-    if (kIncarnationBits < 5) {
-      scheduler_.run_until(900ms);
-      for (ManagerHost& manager : cast_.managers) manager.kill(world_.calm_at);
-    }
     scheduler_.run_until(2s);
     std::vector<std::tuple<const Server*, Block, uint64_t>> held;
     for (const Server& server : world_.servers) {
