@@ -22,7 +22,9 @@ struct Options {
   uint64_t seeds = 1000;
   unsigned jobs = std::min(8U, std::thread::hardware_concurrency());
   uint64_t most_failures = 10;
+  std::vector<uint64_t> also;
   std::vector<std::string> until;
+  std::string control;
   bool twice = false;
   bool counts = false;
 };
@@ -73,12 +75,15 @@ class Child {
 };
 
 // Passes each seed's outcome to `take`, and starts no more once that has returned false.
-void run_each(const Options& options, const std::function<bool(const Outcome&)>& take) {
+void run_each(const Options& options, const std::function<bool(uint64_t, const Outcome&)>& take) {
   std::map<pid_t, Child> children;
   uint64_t started = 0;
   for (bool more = true;;) {
-    while (more && children.size() < options.jobs && started < options.seeds) {
-      Child child(options.first + started++, options.twice);
+    while (more && children.size() < options.jobs && started < options.also.size() + options.seeds) {
+      const bool listed = started < options.also.size();
+      Child child(listed ? options.also[started] : options.first + started - options.also.size(),
+                  options.twice);
+      ++started;
       children.emplace(child.pid, std::move(child));
     }
     if (children.empty()) return;
@@ -86,7 +91,7 @@ void run_each(const Options& options, const std::function<bool(const Outcome&)>&
     const auto ended = children.extract(checked(wait(&status), "wait"));
     const Outcome outcome = ended.mapped().outcome(status);
     if (!outcome.failure.empty()) fmt::print("seed {}: {}\n", ended.mapped().seed, outcome.failure);
-    more &= take(outcome);
+    more &= take(ended.mapped().seed, outcome);
   }
 }
 
@@ -95,7 +100,7 @@ int expect_none_to_fail(const Options& options) {
   uint64_t seeds = 0;
   uint64_t failures = 0;
   uint64_t hash = 0;
-  run_each(options, [&](const Outcome& outcome) {
+  run_each(options, [&](uint64_t /*seed*/, const Outcome& outcome) {
     ++seeds;
     hash += outcome.hash;
     for (const auto& [what, count] : outcome.counts) counts[what] += count;
@@ -110,12 +115,26 @@ int expect_none_to_fail(const Options& options) {
   return failures > 0 ? 1 : 0;
 }
 
+bool passes_in(const std::string& program, uint64_t seed) {
+  const std::string first = std::to_string(seed);
+  const pid_t pid = checked(fork(), "fork");
+  if (pid == 0) {
+    execl(program.c_str(), program.c_str(), "--first", first.c_str(), "--seeds", "1", nullptr);
+    _exit(127);
+  }
+  int status = 0;
+  checked(waitpid(pid, &status, 0), "waitpid");
+  return status == 0;
+}
+
+// A seed that fails without the bug as well says nothing about it.
 int expect_one_to_fail(const Options& options) {
   bool caught = false;
-  run_each(options, [&](const Outcome& outcome) {
-    for (const std::string& expected : options.until) {
-      caught |= outcome.failure.find(expected) != std::string::npos;
-    }
+  run_each(options, [&](uint64_t seed, const Outcome& outcome) {
+    const auto is_found = [&](const std::string& text) {
+      return outcome.failure.find(text) != std::string::npos;
+    };
+    caught = caught || (std::ranges::any_of(options.until, is_found) && passes_in(options.control, seed));
     return !caught;
   });
   if (!caught) fmt::print("No seed failed with: {}\n", fmt::join(options.until, " or "));
@@ -140,11 +159,16 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.option_defaults()->always_capture_default();
   app.add_option("--seeds", options.seeds, "How many seeds to run");
   app.add_option("--first", options.first, "The first of them");
+  app.add_option("--also", options.also, "Other seeds, to run before those")->delimiter(',');
   app.add_option("--jobs", options.jobs, "How many to run at once")->check(CLI::Range(1, 256));
   app.add_option("--most-failures", options.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber);
+  auto* control = app.add_option("--control", options.control,
+                                 "With --until: the build without the bug, in which that seed must pass")
+                      ->check(CLI::ExistingFile);
   app.add_option("--until", options.until, "For a planted bug: succeed once a failure has one of these texts")
-      ->delimiter('|');
+      ->delimiter('|')
+      ->needs(control);
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
   app.add_option("--replay", seed, "Run this one seed, and print its trace");
