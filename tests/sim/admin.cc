@@ -26,7 +26,7 @@ Admin::Command::Command(World& world, Machine machine)
 
 Admin::Admin(World& world, const std::deque<ManagerHost>& managers)
     : world_(world), managers_(managers), machine_(world.new_machine()) {
-  world.on_gain = [this](DeviceIndex device, Head head, bool grew) { judge_gain(device, head, grew); };
+  world.on_gain = [this](DeviceIndex device, Head head, Gain gain) { judge_gain(device, head, gain); };
 }
 
 void Admin::run(const std::function<Task<>(Command&)>& body) {
@@ -56,7 +56,9 @@ Task<> Admin::order_fence(control::Operator& op, Head head) {
   if (!outcome.complete()) co_return;
   world_.scheduler.count("commands completed");
   for (const std::optional<Identity>& agent : before) {
-    if (!agent || world_.servers[raw(agent->device_index)].witness.is_fenced(*agent)) continue;
+    if (!agent) continue;
+    const Witness& witness = world_.servers[raw(agent->device_index)].witness;
+    if (witness.removed || witness.is_fenced(*agent)) continue;
     world_.scheduler.fail("a fence was reported complete, but {} lives on d{}", describe(*agent),
                           raw(agent->device_index));
   }
@@ -99,9 +101,9 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
 
   world_.scheduler.count("commands completed");
   decision = {.limit = limit, .commands = number, .lost = decision.lost};
-  for (const Server& server : world_.servers) {
-    decision.setting = std::max(decision.setting, setting_on(server, head, topic));
-    if (server.witness.live(head)) judge_gain(server.index, head, false);
+  for (const Server* server : world_.in_pool()) {
+    decision.setting = std::max(decision.setting, setting_on(*server, head, topic));
+    if (server->witness.live(head)) judge_gain(server->index, head, Gain::kIncarnation);
   }
 }
 
@@ -112,6 +114,9 @@ uint64_t Admin::setting_on(const Server& server, Head head, Topic topic) const {
 }
 
 void Admin::count_copies() {
+  const bool disks_whole = std::ranges::all_of(managers_, &ManagerHost::disk_is_whole);
+  for (const auto& [device, drain] : drains_)
+    drains_lost_ |= drain.open > 0 || (!disks_whole && world_.devices_changed);
   for (auto& [subject, decision] : decisions_) {
     const Head head = subject.first;
     const Topic topic = subject.second;
@@ -123,7 +128,7 @@ void Admin::count_copies() {
       return std::array{saved.banned, saved.quota, saved.key_floor}[raw(topic)].bits() >= setting;
     });
     const bool on_every_device = std::ranges::all_of(
-        world_.servers, [&](const Server& server) { return setting_on(server, head, topic) >= setting; });
+        world_.in_pool(), [&](const Server* server) { return setting_on(*server, head, topic) >= setting; });
     decision.lost |= decision.open > 0 || (!on_a_disk && !on_every_device);
   }
 }
@@ -146,21 +151,25 @@ std::optional<BlockCount> Admin::sure_quota(Head head) const {
 }
 
 // Lowering a quota takes nothing away, so the total is judged only when it grows.
-void Admin::judge_gain(DeviceIndex device, Head head, bool grew) {
+void Admin::judge_gain(DeviceIndex device, Head head, Gain gain) {
+  const Server& server = world_.servers[raw(device)];
+  if (server.witness.removed) return;
+  if ((gain == Gain::kFreeBlock || gain == Gain::kRenewal) && is_draining(server) == true) {
+    return world_.scheduler.fail("d{} is drained, but granted a block to head {}", raw(device), raw(head));
+  }
   for (const auto& [subject, decision] : decisions_) {
     if (subject.first != head || !decision.sure() || !decision.limit) continue;
     if (subject.second == Topic::kBan) {
       return world_.scheduler.fail("head {} is banned, but is live on d{}", raw(head), raw(device));
     }
     if (subject.second == Topic::kKey) {
-      if (world_.servers[raw(device)].witness.live(head).value_or(Identity()).key_generation >=
-          *decision.limit) {
+      if (server.witness.live(head).value_or(Identity()).key_generation >= *decision.limit) {
         continue;
       }
       return world_.scheduler.fail("head {}'s key is revoked, but is live on d{}", raw(head), raw(device));
     }
     const BlockCount blocks = world_.blocks_of(head);
-    if (grew && blocks > *decision.limit) {
+    if ((gain == Gain::kFreeBlock || gain == Gain::kGift) && blocks > *decision.limit) {
       world_.scheduler.fail("head {} grew to {} blocks, past its quota of {}", raw(head), blocks,
                             *decision.limit);
     }

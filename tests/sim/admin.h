@@ -17,6 +17,10 @@ class Admin {
   void ban(Head head, bool banned);
   void set_quota(Head head, std::optional<BlockCount> blocks);
   void revoke_keys(Head head, uint32_t below);
+  // A drain also asks for the device's blocks.
+  void drain(Server& server, bool draining);
+  // As `tenure device remove --force` does. `announce` tells the daemons.
+  void remove(Server& server, Runtime::Callback announce);
   // Until the calm: adds, release requests, listings and, if `by_force`, reclaims.
   void deal_in_extents(bool by_force);
   // What an OfferCleaner does after seconds, at once: withdraws the head's offers that are being written or
@@ -27,6 +31,8 @@ class Admin {
 
   // After a wipe, a new device or a lost disk: forgets the decisions that no disk has and some device lacks.
   void count_copies();
+  // Whether the device is known to grant claims.
+  bool grants(const Server& server) const;
   // Whether the head is known to have neither a ban nor a quota.
   bool unrestricted(Head head) const;
   // Its quota, if it is known to have one and no ban.
@@ -44,6 +50,12 @@ class Admin {
 
     bool sure() const { return open == 0 && !lost; }
   };
+  // The same for one device.
+  struct Drain {
+    bool draining = false;
+    unsigned open = 0;
+    uint64_t commands = 0;
+  };
   struct Command {
     Command(World& world, Machine machine);
     Process process;
@@ -58,13 +70,19 @@ class Admin {
   void request_release(Head head);
   Task<> order_fence(control::Operator& op, Head head);
   Task<> decide(control::Operator& op, Head head, Topic topic, std::optional<BlockCount> limit);
-  void judge_gain(DeviceIndex device, Head head, bool grew);
+  Task<bool> set_draining(control::Operator& op, Server& server, bool draining);
+  Task<> empty(control::Operator& op, Server& server, bool draining);
+  Task<> take_out(control::Operator& op, Server& server, Runtime::Callback announce);
+  std::optional<bool> is_draining(const Server& server) const;
+  void judge_gain(DeviceIndex device, Head head, Gain gain);
   uint64_t setting_on(const Server& server, Head head, Topic topic) const;
 
   World& world_;
   const std::deque<ManagerHost>& managers_;
   const Machine machine_;
   std::map<std::pair<Head, Topic>, Decision> decisions_;
+  std::map<DeviceIndex, Drain> drains_;
+  bool drains_lost_ = false;  // as Decision::lost
   std::list<Command> commands_;
 };
 

@@ -134,6 +134,15 @@ std::vector<Faults::Blow> Faults::pool_blows() {
       {"fault: manager's disk unwritable",
        [this] { chance_.pick(cast_.managers).fail_saves_until(outage_end()); }},
       {"fault: device added", [this] { add_device(); }},
+      {"fault: device drained or undrained",
+       [this] {
+         Server& server = any_server();
+         cast_.admin.drain(server, cast_.admin.grants(server) || chance_.one_in(4));
+       }},
+      {"fault: device removed",
+       [this] {
+         if (world_.in_pool().size() > 1) cast_.admin.remove(any_server(), [this] { reconfigure(); });
+       }},
       {"fault: host replaced, its key revoked",
        [this] {
          if (cast_.hosts.size() > world_.heads) return;
@@ -246,7 +255,12 @@ void Faults::cut(Machine machine, DeviceIndex device, uint64_t ways, Time end) {
 void Faults::add_device() {
   if (world_.servers.size() == World::kMostDevices) return;
   world_.add_device();
+  world_.devices_changed = true;
   cast_.admin.count_copies();
+  reconfigure();
+}
+
+void Faults::reconfigure() {
   for (Host& host : cast_.hosts) host.reconfigure(outage_end() - world_.now());
   for (ManagerHost& manager : cast_.managers) manager.reconfigure(outage_end() - world_.now());
 }

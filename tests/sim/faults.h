@@ -43,7 +43,10 @@ class Faults {
 
   Time outage_end() { return world_.end_of(world_.outage()); }
   Host& any_host() { return chance_.pick(cast_.hosts); }
-  Server& any_server() { return chance_.pick(world_.servers); }
+  Server& any_server() {
+    const std::vector<Server*> servers = world_.in_pool();
+    return *chance_.pick(servers);
+  }
   Host* host_of(Machine machine);
   void with_any_worker(void (Host::*action)(agent::Use));
   void pause(Process& process, Time end);
@@ -55,6 +58,7 @@ class Faults {
   // Just after the request has run, unless it is held up.
   void then(const Connection& connection, std::function<void(Process&)> action);
   void add_device();
+  void reconfigure();
   void scribble_on_hints(Server& server);
 
   World& world_;

@@ -26,6 +26,7 @@ void ManagerHost::kill(std::optional<Time> restart_at) {
 
 void ManagerHost::lose_disk(Time restart_at) {
   kill(restart_at);
+  disk_is_whole_ = false;
   disks_.resize(world_.chance.between(1, disks_.size()));
 }
 

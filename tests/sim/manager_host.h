@@ -18,6 +18,7 @@ class ManagerHost final : private manager::ManagerEnvironment {
   // It reads the list of devices again, after `delay`.
   void reconfigure(Duration delay);
   bool running() const { return manager_.has_value(); }
+  bool disk_is_whole() const { return disk_is_whole_; }
   const control::Policy& disk() const { return disks_.back(); }
 
  private:
@@ -30,6 +31,7 @@ class ManagerHost final : private manager::ManagerEnvironment {
   manager::ManagerOptions options_;
   Time saves_fail_until_{};
   std::vector<control::Policy> disks_{1};  // every state that it has had
+  bool disk_is_whole_ = true;
   uint64_t deaths_ = 0;
   std::optional<Process> process_;
   std::optional<manager::Manager> manager_;

@@ -82,8 +82,8 @@ class Scenario {
 
   void await_fence(Head head, Duration limit) {
     const auto fenced = [&] {
-      return std::ranges::none_of(world_.servers,
-                                  [&](auto& server) { return server.witness.live(head).has_value(); });
+      return std::ranges::none_of(
+          world_.in_pool(), [&](const Server* server) { return server->witness.live(head).has_value(); });
     };
     scheduler_.run_until(world_.now() + limit, fenced);
     if (!fenced()) scheduler_.fail("promise 5: dead head {} was not fenced", raw(head));
@@ -111,10 +111,6 @@ class Scenario {
 
   // What nobody accepts goes back only after a minute, which would take most of each run.
   void clear_offers() {
-    const auto on_offer = [this] {
-      return std::ranges::any_of(world_.servers,
-                                 [](const Server& server) { return server.witness.any_offered(); });
-    };
     const bool accepting = !chance_.one_in(16);
     const Time end = world_.now() + offers::kDefaultLifetime;
     do {
@@ -147,7 +143,7 @@ class Scenario {
   // offer for each id.
   void trade() {
     const std::vector<User*> able = able_users();
-    if (!world_.trading || able.empty()) return;
+    if (!world_.trading || able.empty() || !all_grant()) return;
     User& receiver = *chance_.pick(able);
     if (const std::optional<std::string> tag = chance_.pick(able)->give_surely(receiver.head)) {
       if (chance_.one_in(2)) {
@@ -197,7 +193,7 @@ class Scenario {
 
   // The largest claim that fits the quota and some device must be granted.
   void claim_within_quota() {
-    if (std::ranges::none_of(cast_.managers, &ManagerHost::running)) return;
+    if (std::ranges::none_of(cast_.managers, &ManagerHost::running) || !all_grant()) return;
     for (User* user : users()) {
       const std::optional<BlockCount> quota = cast_.admin.sure_quota(user->head);
       if (!quota) continue;
@@ -215,15 +211,13 @@ class Scenario {
   void share_a_full_pool() {
     const std::vector<User*> able = able_users();
     const bool managed = std::ranges::any_of(cast_.managers, &ManagerHost::running);
-    if (able.empty() || !managed || world_.blocks < 100 || !chance_.one_in(3)) return;
+    if (able.empty() || !managed || !all_grant() || world_.blocks < 100 || !chance_.one_in(3)) return;
     User& first = *chance_.pick(able);
     User& late = *chance_.pick(able);
     if (first.head == late.head) return;
     for (User* user : users()) user->release_all();
     await_calls();
-    if (std::ranges::any_of(world_.servers,
-                            [](const Server& server) { return server.witness.any_offered(); }))
-      return;
+    if (on_offer()) return;
 
     const BlockCount size = chance_.between((world_.blocks + 399) / 400, world_.blocks / 100);
     const Time joins = world_.now() + 1s;
@@ -259,19 +253,19 @@ class Scenario {
   }
 
   void census(unsigned promise) {
-    for (Server& server : world_.servers) {
-      if (const std::optional<Block> block = server.witness.first_leak()) {
+    for (Server* server : world_.in_pool()) {
+      if (const std::optional<Block> block = server->witness.first_leak()) {
         scheduler_.fail("promise {}: block {} of d{} is {}, and no live worker holds it", promise,
-                        raw(*block), raw(server.index), describe(server.witness.word(*block)));
+                        raw(*block), raw(server->index), describe(server->witness.word(*block)));
       }
-      if (!scheduler_.failed()) server.audit();
+      if (!scheduler_.failed()) server->audit();
     }
   }
 
   void await_reclaim(Duration limit) {
-    const auto leaks = [](const Server& server) { return server.witness.first_leak().has_value(); };
+    const auto leaks = [](const Server* server) { return server->witness.first_leak().has_value(); };
     const Time end = world_.now() + limit;
-    while (!scheduler_.failed() && world_.now() < end && std::ranges::any_of(world_.servers, leaks)) {
+    while (!scheduler_.failed() && world_.now() < end && std::ranges::any_of(world_.in_pool(), leaks)) {
       scheduler_.run_until(world_.now() + 100ms);
     }
   }
@@ -285,15 +279,28 @@ class Scenario {
 
   // Whether an agent that was stopped has asked for time.
   bool in_grace(Head head) {
-    return std::ranges::any_of(world_.servers, [head](Server& server) {
-      return server.load(server.layout.heads, raw(head) + 1).back().grace_until != DeviceTime();
+    return std::ranges::any_of(world_.in_pool(), [head](Server* server) {
+      return server->load(server->layout.heads, raw(head) + 1).back().grace_until != DeviceTime();
     });
+  }
+
+  bool on_offer() {
+    return std::ranges::any_of(world_.in_pool(),
+                               [](const Server* server) { return server->witness.any_offered(); });
+  }
+
+  // A drained device also refuses hand-overs.
+  bool all_grant() {
+    return std::ranges::all_of(world_.in_pool(),
+                               [this](const Server* server) { return cast_.admin.grants(*server); });
   }
 
   // The largest claim that one device could grant.
   BlockCount room(bool contiguous) const {
     BlockCount most = 0;
-    for (const Server& server : world_.servers) most = std::max(most, room_on(server, contiguous));
+    for (const Server& server : world_.servers) {
+      if (cast_.admin.grants(server)) most = std::max(most, room_on(server, contiguous));
+    }
     return most;
   }
 

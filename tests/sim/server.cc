@@ -38,7 +38,7 @@ Server::Server(Scheduler& scheduler, Alibis& alibis, const Key& root, DeviceInde
       memory_budget_(scheduler.chance.one_in(8) ? scheduler.chance.spread(1, 16) * 4096 : 0) {}
 
 void Server::start() {
-  if (running()) return;
+  if (running() || retired_) return;
   const bool fresh = !memory_;
   // A file with no name, so that a run which crashes leaves nothing behind.
   if (fresh) memory_ = Fd(checked(memfd_create("tenure-sim", MFD_CLOEXEC), "memfd_create"));

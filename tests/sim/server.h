@@ -18,6 +18,11 @@ class Server final : private log::Sink {
   void start();
   void pause_until(Time end) { paused_until = std::max(paused_until, end); }
   void kill();
+  // Kills it for good.
+  void retire() {
+    kill();
+    retired_ = true;
+  }
   // Kills it, and loses its memory.
   void wipe();
 
@@ -54,6 +59,7 @@ class Server final : private log::Sink {
   const Key root_;
   const DeviceTime epoch_;
   const uint64_t memory_budget_;
+  bool retired_ = false;
   Fd memory_;
   DeviceInfo info_;
   std::optional<device::Device> device_;

@@ -132,8 +132,8 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
   if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
   if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
   Tenancy* loser = tenancy_named(before.owner());
-  if (cell.promised && after.is_free() && loser != nullptr && loser->offers_spoilt < cell.promised->since &&
-      scheduler_.now() < cell.promised->until) {
+  if (cell.promised && after.is_free() && !removed && loser != nullptr &&
+      loser->offers_spoilt < cell.promised->since && scheduler_.now() < cell.promised->until) {
     scheduler_.fail("promise 11: {} freed block {} of a hand-over before its time", describe(who),
                     raw(block));
   }
@@ -145,11 +145,15 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
     wins_[key_of(caller.pid, block)] = {who, block, changes_, scheduler_.now()};
   }
   Tenancy* gainer = tenancy_named(after.owner());
+  if (after.owner() == before.owner()) {
+    scheduler_.count("blocks renewed");
+    on_gain(who.head, Gain::kRenewal);
+  }
   if (loser == gainer) return;
   if (loser != nullptr) --loser->blocks;
   if (gainer != nullptr) {
     ++gainer->blocks;
-    on_gain(after.owner().head(), true);
+    on_gain(after.owner().head(), before.is_free() ? Gain::kFreeBlock : Gain::kGift);
   }
 }
 
@@ -167,7 +171,7 @@ void Witness::attach(const Identity& agent, Incarnation incarnation) {
   if (Owner::low_bits(incarnation) != raw(incarnation)) {
     scheduler_.count("incarnations past the field's width");
   }
-  on_gain(head, false);
+  on_gain(head, Gain::kIncarnation);
 }
 
 void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
@@ -256,7 +260,7 @@ bool Witness::is_fenced(const Identity& who) const {
 
 bool Witness::is_shut_out(const Identity& who) const {
   const uint64_t floor = value_at(layout_.policy.at(raw(who.head)) + offsetof(PolicyRecord, key_floor));
-  return is_fenced(who) || who.key_generation < static_cast<uint32_t>(floor);
+  return removed || is_fenced(who) || who.key_generation < static_cast<uint32_t>(floor);
 }
 
 std::optional<Identity> Witness::live(Head head) const {

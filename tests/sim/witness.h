@@ -22,6 +22,8 @@ struct Win {
   Time when{};
 };
 
+enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal };
+
 class Witness {
  public:
   Witness(Scheduler& scheduler, Alibis& alibis, BlockCount blocks)
@@ -42,7 +44,7 @@ class Witness {
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
 
   bool is_fenced(const Identity& who) const;
-  // Fenced, or as good as: its key is revoked, which a fence follows.
+  // Fenced, or as good as: its key is revoked, which a fence follows, or the device is removed.
   bool is_shut_out(const Identity& who) const;
   // The head's live incarnation, as its agent.
   std::optional<Identity> live(Head head) const;
@@ -56,8 +58,9 @@ class Witness {
   bool any_offered() const;
   uint64_t accesses_rejected() const { return accesses_rejected_; }
 
-  // A live incarnation began, or (`grew`) gained a block.
-  std::function<void(Head head, bool grew)> on_gain;
+  // A live incarnation began, or a block became its own.
+  std::function<void(Head, Gain)> on_gain;
+  bool removed = false;  // from the pool
 
  private:
   struct Promise {

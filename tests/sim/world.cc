@@ -28,13 +28,34 @@ World::World(Scheduler& on, unsigned head_count)
 
 void World::add_device() {
   const auto index = static_cast<DeviceIndex>(sites.size());
-  sites.push_back({{std::to_string(raw(index))}, blocks, device_size(chance)});
+  const PoolBlock first = sites.empty() ? 0 : sites.back().first_block + sites.back().blocks;
+  sites.push_back({{std::to_string(raw(index))}, first, device_size(chance)});
   blocks += sites.back().blocks;
   Server& server = servers.emplace_back(scheduler, alibis, root, index, sites.back());
-  server.witness.on_gain = [this, index](Head head, bool grew) { on_gain(index, head, grew); };
+  server.witness.on_gain = [this, index](Head head, Gain gain) { on_gain(index, head, gain); };
   network.add(server);
   scheduler.trace("d{} has {} blocks", raw(index), server.site.blocks);
   server.start();
+}
+
+void World::remove(Server& server) {
+  scheduler.trace("d{} is removed", raw(server.index));
+  sites[raw(server.index)].removed = server.witness.removed = true;
+  blocks -= server.site.blocks;
+  devices_changed = true;
+  for (Head head{}; raw(head) < heads; head = head + 1) alibis.impair(head, server.index, Time::max());
+  scheduler.at(end_of(outage()), [this, &server] {
+    server.retire();
+    network.drop_all(server, chance.one_in(2));
+  });
+}
+
+std::vector<Server*> World::in_pool() {
+  std::vector<Server*> all;
+  for (Server& server : servers) {
+    if (!server.witness.removed) all.push_back(&server);
+  }
+  return all;
 }
 
 Duration World::outage() {
@@ -50,7 +71,7 @@ Server& World::server_of(PoolBlock block) {
 
 BlockCount World::blocks_of(Head head) const {
   BlockCount held = 0;
-  for (const Server& server : servers) held += server.witness.blocks_of(head);
+  for (const Server& server : servers) held += server.witness.removed ? 0 : server.witness.blocks_of(head);
   return held;
 }
 
@@ -61,6 +82,7 @@ std::string World::post(Parcel parcel) {
 void World::kill(Server& server, Time end, bool wipe) {
   scheduler.trace("d{} is {}", raw(server.index), wipe ? "wiped" : "killed");
   if (wipe) {
+    devices_changed = true;
     server.wipe();
     server.start();  // so that the witness and the oracles have the new memory at once
   }

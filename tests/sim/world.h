@@ -36,11 +36,14 @@ class World {
   Duration outage();
   Head any_head() { return Head{} + chance.below(heads); }
   Machine new_machine() { return Machine{machines_++}; }
+  std::vector<Server*> in_pool();  // the devices that have not been removed
   Server& server_of(PoolBlock block);
-  BlockCount blocks_of(Head head) const;  // on all devices
+  BlockCount blocks_of(Head head) const;  // on all devices of the pool
   // Returns its tag.
   std::string post(Parcel parcel);
   void add_device();
+  // From now on its claims may be lost, and nothing is promised of it but that no block has two holders.
+  void remove(Server& server);
   // Kills the device's server, and starts it again at `end`.
   void kill(Server& server, Time end, bool wipe);
 
@@ -53,10 +56,11 @@ class World {
   std::deque<Server> servers;
   std::vector<control::Site> sites;
   BlockCount blocks = 0;
+  bool devices_changed = false;  // one was wiped, added or removed, so not all may have had each order
   const unsigned heads;
   const bool trading;  // whether there are hand-overs and extents
   std::map<std::string, Parcel> parcels;
-  std::function<void(DeviceIndex, Head, bool grew)> on_gain;  // as Witness::on_gain
+  std::function<void(DeviceIndex, Head, Gain)> on_gain;  // as Witness::on_gain
 
  private:
   uint8_t machines_ = 0;
