@@ -7,11 +7,13 @@ import struct
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, TENURE, is_running, wait_until
+from wiretap import *  # noqa: F403
 
 # Offsets in the index, as docs/formats/cache-keeper.md says.
 OFFERS, ENTRY, SIZE, PIECE, NEXT = 40, 0x1008000 + 64, 40, 48, 56
@@ -73,6 +75,15 @@ def test_values_outlast_a_restart_of_the_keeper_in_an_outage(one_cluster, open_c
     finally:
         keeper.kill()
         keeper.wait()
+
+
+def test_gets_that_share_a_slow_link_hit_as_long_as_it_moves(tapped, open_cache):
+    cluster, tap = tapped()
+    value = value_of("key", BLOCK)
+    assert open_cache(cluster).set("key", value)
+    cache = open_cache(cluster, timeout=1)
+    with tap.condition("slow", "worker"), ThreadPoolExecutor(32) as threads:
+        assert all(threads.map(lambda _: cache.get("key") == value, range(32)))
 
 
 def test_a_keeper_releases_what_an_earlier_one_left_under_its_tag(one_cluster, open_cache):

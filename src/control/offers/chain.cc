@@ -9,7 +9,6 @@ Task<Stop> run_chain(TableSession& session, Chain chain) {
     if (session.lost()) co_return Stop{batch.first, Status::kBroken};
     const Reply reply =
         co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(batch.items));
-    if (reply.status == Status::kBadRequest) co_return Stop{batch.first, reply.status};
     if (!reply.ok()) {
       session.should_retry(reply.status, reply.cause);
       co_return Stop{batch.first, Status::kBroken};

@@ -33,9 +33,10 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
   for (;;) {
     const std::optional<Inbox> inbox =
         co_await read_inbox(session.claims(), session.layout(), proposal.to, false);
+    if (!proposal.wanted()) co_return Published::kCalledOff;
     if (!inbox) {
-      const bool alive = co_await session.reachable();
-      if (alive) continue;
+      const Reply reply = co_await session.claims().load(session.layout().header.start, sizeof(uint64_t));
+      if (session.should_retry(reply.status, reply.cause) || (reply.ok() && !session.lost())) continue;
       co_return Published::kLost;
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
@@ -72,29 +73,34 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
   }
 }
 
-Published refusal_for(Status status) {
-  if (status == Status::kQuota) return Published::kQuota;
-  return status == Status::kBadRequest ? Published::kOldDevice : Published::kNoReceiver;
-}
-
 // Offers the words and marks the record ready. `entries` are left with their words as last known.
-Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offer) {
+Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offer, bool blanks) {
   const bool giver = session.identity().role == Role::kWorker;
   const Owner to = offer.terms.offeree;
-  const Entries before = entries;
+  // A step for each CAS. The device runs a block's adjacent CASes under one lock, so no store comes between.
+  Entries before;
+  for (const TableEntry& entry : entries) {
+    before.push_back(entry);
+    if (blanks) before.push_back({entry.block, entry.word.passed_to(session.owner())});
+  }
+  const auto owner_after = [&](size_t step) { return blanks && step % 2 == 0 ? session.owner() : to; };
+  size_t done = 0;
+  const auto step_done = [&] {
+    entries[blanks ? done / 2 : done].word = before[done].word.passed_to(owner_after(done));
+    ++done;
+  };
   const Cas readying = offer.moved_to(session.layout(), OfferStage::kReady, offer.state.party());
-  for (size_t done = 0;;) {
+  for (;;) {
     Chain chain;
-    for (const TableEntry& entry : std::span(before).subspan(done))
-      chain.push_back(passing(session, entry, to));
+    for (size_t step = done; step < before.size(); ++step)
+      chain.push_back(passing(session, before[step], owner_after(step)));
     chain.push_back(readying);
     const Stop stop = co_await run_chain(session, std::move(chain));
-    for (const size_t end = std::min(done + stop.index, before.size()); done < end; ++done) {
-      entries[done].word = before[done].word.passed_to(to);
-    }
+    for (const size_t end = std::min(done + stop.index, before.size()); done < end;) step_done();
     if (stop.status == Status::kOk) co_return Published::kReady;
     if (stop.status == Status::kMismatch) co_return Published::kBeaten;
-    if (stop.status != Status::kBroken && done == 0) co_return refusal_for(stop.status);
+    if (stop.status != Status::kBroken && done == 0)
+      co_return stop.status == Status::kQuota ? Published::kQuota : Published::kNoReceiver;
     // An offered word cannot go back to the giver, so the giver waits until there is room for the rest.
     const bool awaits_room = giver && stop.status == Status::kQuota;
     if (stop.status != Status::kBroken && !awaits_room) co_return Published::kBeaten;
@@ -107,15 +113,14 @@ Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offe
       const Word seen = now->entries[index].word;
       return giver ? seen != before[index].word : seen == before[index].word.passed_to(to);
     };
-    for (; done < before.size() && has_passed(done); ++done)
-      entries[done].word = before[done].word.passed_to(to);
+    while (done < before.size() && has_passed(done)) step_done();
     if (now->state == offer.state) continue;
 
     // A record that is in use again, or long over, was ready only if all of a giver's words have passed.
     const uint64_t steps = now->state.serial() - offer.state.serial();
     const bool stands = raw(now->state.stage()) == raw(OfferStage::kWriting) + steps;
     if (stands || (giver && steps > 1 && done == before.size())) {
-      for (; done < before.size(); ++done) entries[done].word = before[done].word.passed_to(to);
+      while (done < before.size()) step_done();
       co_return Published::kReady;
     }
     co_return giver&& done == 0 ? Published::kCalledOff : Published::kBeaten;
@@ -137,8 +142,6 @@ std::string_view explain(Published outcome) {
       return "the receiving host is at its quota";
     case Published::kNoMemory:
       return explain(Status::kNoMemory);
-    case Published::kOldDevice:
-      return "the device is older than this library; upgrade the devices first";
     case Published::kLost:
       return explain(Status::kBroken);
     default:
@@ -155,7 +158,9 @@ Task<Published> publish(TableSession& session, Entries& entries, Proposal propos
   const auto party =
       giver ? session.owner().bits() : static_cast<OfferState::Party>(session.runtime().random() << 2);
   std::vector<Item> items;
-  for (const TableEntry& entry : entries) items.push_back({entry.block, entry.word.freed().generation()});
+  for (const auto& [block, word] : entries) {
+    items.push_back({block, (proposal.blanks ? word.freed() : word).freed().generation()});
+  }
   Offer offer;
   Published outcome = co_await write_record(session, std::move(items), proposal, party, offer);
   if (outcome != Published::kReady) co_return outcome;
@@ -163,7 +168,7 @@ Task<Published> publish(TableSession& session, Entries& entries, Proposal propos
   bool confirmed = true;
   if (proposal.confirm) confirmed = co_await proposal.confirm();
   outcome = Published::kCalledOff;
-  if (confirmed) outcome = co_await commit_offer(session, entries, offer);
+  if (confirmed) outcome = co_await commit_offer(session, entries, offer, proposal.blanks);
   if (outcome == Published::kReady) {
     session.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
     co_return outcome;

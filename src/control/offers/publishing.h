@@ -17,6 +17,10 @@ struct Proposal {
   std::function<Task<bool>()> confirm;
   std::optional<DeviceTime> deadline;  // in place of `lifetime`
   std::vector<Gap> gaps;
+  // A giver's blocks are renewed, and so blanked, just before each is offered.
+  bool blanks = false;
+  // Asked while there is no record yet. False calls the offer off, and nothing more is sent.
+  std::function<bool()> wanted = [] { return true; };
 };
 
 enum class Published : uint8_t {
@@ -26,7 +30,6 @@ enum class Published : uint8_t {
   kInboxFull,
   kQuota,
   kNoMemory,
-  kOldDevice,
   kCalledOff,
   // After each of these they are not.
   kBeaten,  // a rival took a block first, or the receiver or the record ended part of the way through

@@ -13,12 +13,18 @@ constexpr Duration kAcceptPoll = 250ms;
 constexpr Duration kLookAgain = 25ms;
 // Two clocks' rates differ by less than one part in this many.
 constexpr int kClockDrift = 2000;
+// A give commits only with this long left, or half its timeout, so that it usually learns the outcome.
+constexpr Duration kCommitTime = 100ms;
 constexpr std::string_view kOutcomeUnknown =
     "timed out during a hand-over: once the device answers, the blocks are either on offer or the claim's "
     "again";
 
-// The caller's last chance to call a give off.
-Task<bool> commit_unless_answered(const OpenCall<>& call, bool& committing) {
+// The caller's last chance to call a give off. One that is too near its deadline lets that come.
+Task<bool> commit_in_time(Runtime& runtime, const OpenCall<>& call, Instant last_chance, Instant deadline,
+                          bool& committing) {
+  while (!call.answered() && runtime.now() > last_chance) {
+    co_await sleep(runtime, std::max<Duration>(deadline - runtime.now(), 1us));
+  }
   committing = !call.answered();
   co_return committing;
 }
@@ -44,7 +50,8 @@ Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, const
     if (!gaps[index]) entries[index] = *next++;
   }
   Handle handle = ledger.add(std::move(tenancy), std::move(entries));
-  handle->need_extras().origin = std::make_shared<Origin>(Origin{offer, offer.terms.is_extent()});
+  const Origin::Part whole{offer.terms.tag, 0, static_cast<uint32_t>(gaps.size()), offer.terms.is_extent()};
+  handle->need_extras().origin = std::make_shared<Origin>(Origin{{whole}, offer});
   if (!taken.gaps.empty()) handle->extras->gaps = std::move(gaps);
   return handle;
 }
@@ -81,18 +88,20 @@ Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, D
   constexpr std::string_view kStays = "stays with the giver";
 
   bool committing = false;
-  Runtime::Timer deadline;
-  deadline = runtime_.after(timeout, [&] {
-    if (committing) {
-      deadline = runtime_.after(kOfferGrace, [&call] { call.answer(unavailable(kOutcomeUnknown)); });
-    } else {
-      take_back(handle);
-      call.answer(unavailable(failed(kStays, "timed out")));
-    }
+  const Instant end = runtime_.now() + timeout;
+  const Runtime::Timer deadline = runtime_.after(timeout, [&] {
+    if (!committing) take_back(handle);
+    call.answer(committing ? unavailable(kOutcomeUnknown) : unavailable(failed(kStays, "timed out")));
   });
   proposal.gaps = gaps_of(*handle);
-  proposal.confirm = [&] { return commit_unless_answered(call, committing); };
+  proposal.wanted = [&call] { return !call.answered(); };
+  proposal.confirm = [&] {
+    return commit_in_time(runtime_, call, end - std::min(kCommitTime, timeout / 2), end, committing);
+  };
   co_await handle->drained();
+  // In an outage it queues no request, which would outlast the call.
+  while (session.claims().seems_down() && !call.answered()) co_await sleep(runtime_, kLookAgain);
+  if (call.answered()) co_return;
   const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
   if (call.answered() && !committing) co_return;  // the claim is the caller's again
 
@@ -100,7 +109,9 @@ Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, D
   if (outcome == Published::kReady) call.answer(std::monostate());
   if (session.lost()) call.answer(why_lost(session));
   const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
-  call.answer(outcome == Published::kQuota ? Error(Failure::kQuota, why, "quota") : unavailable(why));
+  if (outcome == Published::kQuota) call.answer(Error(Failure::kQuota, why, "quota"));
+  if (outcome == Published::kInboxFull) call.answer(Error(Failure::kQuota, why, "inbox"));
+  call.answer(unavailable(why));
 }
 
 void ExtentCalls::take_back(const Handle& handle) {
@@ -121,22 +132,23 @@ Job ExtentCalls::discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries
 }
 
 void ExtentCalls::put_back(const Handle& handle) {
-  if (!handle->extras || !handle->extras->origin) {
+  if (!handle->extras || !handle->extras->origin || handle->extras->origin->joined) {
     throw std::invalid_argument("only a claim that was accepted can be put back");
   }
   if (ledger_.remove(*handle)) offer_again(handle);
 }
 
 // The accept has changed the words, so they no longer match the old record. The worker therefore makes a new
-// offer, to its own host.
+// offer, to its own host. An extent must read as zeros, and a stray store of this host may have reached it.
 Job ExtentCalls::offer_again(Handle handle) {
-  DeviceSession& session = handle->tenancy->session;
   const offers::Offer old = handle->extras->origin->offer;
+  DeviceSession& session = handle->tenancy->session;
   const Proposal proposal{.to = session.identity().head,
                           .id = old.terms.id,
                           .tag = old.terms.tag,
                           .deadline = old.terms.deadline,
-                          .gaps = gaps_of(*handle)};
+                          .gaps = gaps_of(*handle),
+                          .blanks = old.terms.is_extent()};
   std::multiset<std::string>& returning = devices_[raw(session.identity().device_index)].returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
@@ -144,7 +156,7 @@ Job ExtentCalls::offer_again(Handle handle) {
     const Published outcome = co_await publish(*handle->tenancy, handle->held(), proposal);
     if (!leaves_blocks(outcome)) break;
     // With no room in the inbox, the blocks wait here.
-    if (pass_to_waiting_accept(handle)) break;
+    if (pass_to_waiting_accept(handle, old)) break;
     if (closed_ || session.claims().device_time() >= old.terms.deadline) {
       discard(handle);
       break;
@@ -157,33 +169,30 @@ Job ExtentCalls::offer_again(Handle handle) {
   ring_all();
 }
 
-bool ExtentCalls::pass_to_waiting_accept(const Handle& handle) {
-  Origin& origin = *handle->extras->origin;
+bool ExtentCalls::pass_to_waiting_accept(const Handle& handle, const offers::Offer& offer) {
   const auto waiting = std::ranges::find_if(accepting_, [&](const std::shared_ptr<Accepting>& accepting) {
-    return accepting->waits() && accepting->tag == origin.offer.terms.tag.view() &&
+    return accepting->waits() && accepting->tag == offer.terms.tag.view() &&
            accepting->most >= handle->held().size();
   });
   if (waiting == accepting_.end()) return false;
-  Handle again =
-      hold(ledger_, handle->tenancy, {Status::kOk, handle->held(), gaps_of(*handle)}, origin.offer);
-  again->extras->origin->listed = false;
+  Handle again = hold(ledger_, handle->tenancy, {handle->held(), gaps_of(*handle)}, offer);
+  again->extras->origin->parts[0].listed = false;
   (*waiting)->call.answer(std::move(again));
   return true;
 }
 
 void ExtentCalls::Accepting::time_out() {
-  call.answer(unavailable(fmt::format("timed out: no offer was taken under the tag \"{}\"", tag)));
+  call.answer(unavailable(fmt::format("timed out{}: no offer was taken under the tag \"{}\"",
+                                      committing ? " in its last step" : "", tag)));
 }
 
 Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
   offers::Tag::of(tag, "a tag");
   if (closed_) return fail(done, worker_closed());
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
-  accepting->deadline = runtime_.after(timeout, [this, self = accepting.get()] {
-    self->overdue = true;
-    self->deadline = runtime_.after(kOfferGrace, [self] { self->time_out(); });
-    match_offers();
-  });
+  accepting->looks_once = timeout == 0s;
+  accepting->deadline =
+      runtime_.after(timeout == 0s ? kOneLook : timeout, [self = accepting.get()] { self->time_out(); });
   accepting_.push_back(accepting);
   ring_all();
   return accepting;
@@ -286,7 +295,7 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
     }
   }
   if (first == nullptr) {
-    if (accepting->overdue && all_read) accepting->time_out();
+    if (accepting->looks_once && all_read) accepting->time_out();
     return false;
   }
   if (!all_read || devices_[place].taking) return true;
@@ -306,19 +315,18 @@ Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offer
   PerDevice& here = devices_[device];
   const OfferState listed_as = offer.state;
   accepting->taking = here.taking = true;
-  const std::function<bool()> wanted = [&accepting] { return !accepting->call.answered(); };
-  Taken taken = co_await take_offer(*tenancy, offer, wanted);
-  accepting->taking = here.taking = false;
+  const auto wanted = [&accepting] { return !accepting->call.answered(); };
+  const std::function<bool()> commits = [&] { return accepting->committing = wanted(); };
+  Taken taken = co_await take_offer(*tenancy, offer, commits);
+  accepting->committing = accepting->taking = here.taking = false;
 
   // An offer that could not be taken is tried again only after another read.
-  if (taken.status == Status::kOk || wanted()) {
+  if (!taken.entries.empty() || wanted()) {
     std::erase_if(here.ready.offers, [&](const offers::Offer& listed) {
       return listed.index == offer.index && listed.state == listed_as;
     });
   }
-  if (taken.status == Status::kBadRequest)
-    accepting->call.answer(unavailable(explain(Published::kOldDevice)));
-  if (taken.status == Status::kOk) {
+  if (!taken.entries.empty()) {
     was_given_any_ |= !offer.terms.is_extent();
     if (wanted() && taken.entries.size() > accepting->most) {
       discard(tenancy,

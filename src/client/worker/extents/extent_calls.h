@@ -11,9 +11,8 @@
 
 namespace tenure::worker {
 
-// How far a give or an accept may outlast its timeout: to learn the outcome of a commit that it has sent, or
-// for an accept to look once at what is on offer.
-inline constexpr Duration kOfferGrace = 100ms;
+// How long an accept with a timeout of 0 may take to look once at what is on offer.
+inline constexpr Duration kOneLook = 100ms;
 
 class ExtentCalls {
  public:
@@ -51,8 +50,9 @@ class ExtentCalls {
     const BlockCount most;
     OpenCall<Handle> call;
     Runtime::Timer deadline;
-    bool overdue = false;
+    bool looks_once = false;
     bool taking = false;
+    bool committing = false;
   };
 
   // One device's ready offers, as last read. A read that failed shows none.
@@ -82,7 +82,7 @@ class ExtentCalls {
   Job discard(Handle handle);
   Job discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
   Job offer_again(Handle handle);
-  bool pass_to_waiting_accept(const Handle& handle);
+  bool pass_to_waiting_accept(const Handle& handle, const offers::Offer& offer);
 
   bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   void ring_all();

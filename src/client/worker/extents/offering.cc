@@ -39,8 +39,8 @@ Task<bool> make_mine(DeviceTenancy& tenancy, const Entries& entries) {
 }
 
 // Wins the record, owns the words and closes the record. `entries` are left with their words as last known.
-Task<Status> commit_accept(DeviceSession& session, Offer& offer, Entries& entries,
-                           const std::function<bool()>& wanted) {
+Task<bool> commit_accept(DeviceSession& session, Offer& offer, Entries& entries,
+                         const std::function<bool()>& wanted) {
   const Entries offered = entries;
   Entries owned = entries;
   for (TableEntry& entry : owned) entry.word = entry.word.passed_to(session.owner());
@@ -62,12 +62,12 @@ Task<Status> commit_accept(DeviceSession& session, Offer& offer, Entries& entrie
     const offers::Stop stop = co_await run_chain(session, std::move(chain));
     if (stop.status == Status::kOk) {
       entries = std::move(owned);
-      co_return Status::kOk;
+      co_return true;
     }
-    if (state == ready && stop.index == 0 && stop.status != Status::kBroken) co_return stop.status;
+    if (state == ready && stop.index == 0 && stop.status != Status::kBroken) co_return false;
 
     std::optional<offers::Snapshot> now = co_await look_again(session, offer.index, offered);
-    if (!now) co_return Status::kFenced;
+    if (!now) co_return false;
     entries = std::move(now->entries);
     state = now->state;
     if (state == taken.state && stop.status != Status::kBroken) {
@@ -75,8 +75,7 @@ Task<Status> commit_accept(DeviceSession& session, Offer& offer, Entries& entrie
       break;
     }
   }
-  co_return std::ranges::equal(entries, owned, {}, &TableEntry::word, &TableEntry::word) ? Status::kOk
-                                                                                         : Status::kMismatch;
+  co_return std::ranges::equal(entries, owned, {}, &TableEntry::word, &TableEntry::word);
 }
 
 }  // namespace
@@ -89,6 +88,24 @@ Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal propos
     for (const TableEntry& entry : entries) tenancy.session.set_mine(entry.block, false);
   }
   co_return outcome;
+}
+
+void inherit_tags(Holding& joined, std::span<Holding* const> claims) {
+  Origin inherited{.joined = true};
+  uint32_t place = 0;
+  for (const Holding* claim : claims) {
+    uint32_t index = 0;
+    const auto place_of = [&](size_t end) {
+      while (index < end) place += claim->holds(index++) ? 1 : 0;
+      return place;
+    };
+    if (claim->extras && claim->extras->origin) {
+      for (const Origin::Part& part : claim->extras->origin->parts)
+        inherited.parts.push_back({part.tag, place_of(part.first), place_of(part.end), part.listed});
+    }
+    place_of(claim->entries.size());
+  }
+  if (!inherited.parts.empty()) joined.need_extras().origin = std::make_shared<Origin>(std::move(inherited));
 }
 
 Task<Taken> take_offer(DeviceTenancy& tenancy, Offer& offer, std::function<bool()> wanted) {
@@ -108,12 +125,12 @@ Task<Taken> take_offer(DeviceTenancy& tenancy, Offer& offer, std::function<bool(
   const bool mine = co_await make_mine(tenancy, entries);
   if (!mine) co_return Taken{};
 
-  const Status status = co_await commit_accept(session, offer, entries, wanted);
-  if (status != Status::kOk) {
+  const bool taken = co_await commit_accept(session, offer, entries, wanted);
+  if (!taken) {
     co_await let_go(tenancy, std::move(entries), session.owner());
-    co_return Taken{status};
+    co_return Taken{};
   }
-  co_return Taken{status, std::move(entries), std::move(*gaps)};
+  co_return Taken{std::move(entries), std::move(*gaps)};
 }
 
 }  // namespace tenure::worker

@@ -13,15 +13,24 @@ using offers::Published;
 // Offers blocks that this slot holds.
 Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal proposal);
 
-// What a claim remembers of the offer that it came from.
+// What a claim remembers of the offers that its blocks came from.
 struct Origin {
-  offers::Offer offer;
-  bool listed = false;  // an `accepted` record has its blocks
+  struct Part {
+    offers::Tag tag;
+    uint32_t first = 0;  // among the claim's entries
+    uint32_t end = 0;
+    bool listed = false;  // an `accepted` record has its blocks
+  };
+  std::vector<Part> parts;
+  offers::Offer offer;  // unless the claim is `joined` from others
+  bool joined = false;
 };
 
+// So that a release by tag still finds the blocks. REQUIRES: `joined` has what `claims` held, in order.
+void inherit_tags(Holding& joined, std::span<Holding* const> claims);
+
 struct Taken {
-  Status status = Status::kMismatch;  // kOk, or kBadRequest from a device that is too old
-  Entries entries;
+  Entries entries;  // none if it was not taken
   std::vector<offers::Gap> gaps;
 };
 

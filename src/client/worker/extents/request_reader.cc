@@ -10,9 +10,16 @@ namespace {
 using offers::Request;
 using offers::Wish;
 
-Origin* origin_under(const offers::Tag& tag, const Holding& holding) {
-  Origin* origin = holding.extras ? holding.extras->origin.get() : nullptr;
-  return origin != nullptr && origin->offer.terms.tag.view() == tag.view() ? origin : nullptr;
+// Visits each entry that is held and came under that tag, with its part of the claim.
+template <typename Visit>
+void for_each_under(const offers::Tag& tag, const Holding& holding, Visit visit) {
+  if (!holding.extras || !holding.extras->origin) return;
+  for (Origin::Part& part : holding.extras->origin->parts) {
+    if (part.tag.view() != tag.view()) continue;
+    for (uint32_t index = part.first; index < part.end; ++index) {
+      if (holding.holds(index)) visit(holding.entries[index], part);
+    }
+  }
 }
 
 // Whether the request is only for other workers, or is about a shortage and has been replaced by a later one.
@@ -34,22 +41,23 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
   ReleaseRequest asked{.tag = std::string(request.tag.view()),
                        .to_defragment = request.wish == Wish::kDefragment,
                        .shortage = request.shortage};
+  const auto ask_for = [&](const TableEntry& entry, auto&... /*part*/) {
+    asked.blocks.push_back(tenancy.session.pool_block(entry.block));
+  };
   const uint64_t told = newest;
   BlockCount held = 0;
   BlockCount untold = 0;
   for (const Handle& handle : ledger.handles()) {
     if (handle->tenancy.get() != &tenancy) continue;
     newest = std::max(newest, handle->id);
-    const bool by_tag = request.wish == Wish::kTag && origin_under(request.tag, *handle) != nullptr;
     const size_t before = asked.blocks.size();
     handle->for_each_held([&](const TableEntry& entry) {
       ++held;
       if (handle->id <= told) return;
       ++untold;
-      if (by_tag || (by_place && in_range(entry.block))) {
-        asked.blocks.push_back(tenancy.session.pool_block(entry.block));
-      }
+      if (by_place && in_range(entry.block)) ask_for(entry);
     });
+    if (request.wish == Wish::kTag && handle->id > told) for_each_under(request.tag, *handle, ask_for);
     if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
   }
   const BlockCount excess =
@@ -62,12 +70,16 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
 // asked for by its tag, the worker writes one, from which the operator learns what is outstanding.
 Task<> list_hand_overs(DeviceTenancy& tenancy, const HoldingLedger& ledger, Request request) {
   Entries entries;
+  std::set<Origin::Part*> parts;
   for (const Handle& handle : ledger.handles()) {
-    Origin* origin = origin_under(request.tag, *handle);
-    if (handle->tenancy.get() != &tenancy || origin == nullptr || std::exchange(origin->listed, true))
-      continue;
-    handle->for_each_held([&entries](const TableEntry& entry) { entries.push_back(entry); });
+    if (handle->tenancy.get() != &tenancy) continue;
+    for_each_under(request.tag, *handle, [&](const TableEntry& entry, Origin::Part& part) {
+      if (part.listed) return;
+      entries.push_back(entry);
+      parts.insert(&part);
+    });
   }
+  for (Origin::Part* part : parts) part->listed = true;
   const Proposal proposal{
       .to = tenancy.session.identity().head, .tag = request.tag, .deadline = request.until};
   for (size_t first = 0; first < entries.size(); first += kMaxClaimBlocks) {

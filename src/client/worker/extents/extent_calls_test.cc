@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+#include "client/worker/worker_core.h"
+
+namespace tenure::worker {
+namespace {
+
+class Offers : public testing::Test {
+ protected:
+  Offers() { core.update(grant_on_new_devices(pool, 1, kSegmentBlocks)); }
+
+  auto keep(Handle& handle) {
+    return [&handle](Result<Handle> result) { handle = result.ok() ? result.value() : nullptr; };
+  }
+  Handle claim(BlockCount blocks) {
+    Handle handle;
+    core.claim({blocks}, 1s, keep(handle));
+    pool.pass(10ms);
+    return handle;
+  }
+  Handle accept(std::string_view tag) {
+    Handle handle;
+    core.extents().accept(tag, kMaxClaimBlocks, 1s, keep(handle));
+    pool.pass(100ms);
+    return handle;
+  }
+
+  control::TestPool pool;
+  WorkerCore core{pool};
+};
+
+TEST_F(Offers, AGiveAndAnAcceptEndByTheirTimeoutsAtWhicheverStepThoseCome) {
+  Handle handle = claim(3);
+  for (unsigned step = 1; step < 30; ++step) {
+    SCOPED_TRACE(step);
+    const Duration timeout = step * control::TestPool::kRoundTrip / 4;
+    std::optional<Instant> ended;
+    Instant deadline = pool.now() + timeout;
+    core.extents().give(handle, 0, "tag", 60s, timeout, [&](const Result<>&) { ended = pool.now(); });
+    pool.pass(200ms);
+    EXPECT_LE(ended.value_or(Instant::max()), deadline);
+    if (!handle->let_go) core.extents().give(handle, 0, "tag", 60s, 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+
+    ended.reset();
+    deadline = pool.now() + timeout;
+    core.extents().accept("tag", 3, timeout, [&](Result<Handle> result) {
+      ended = pool.now();
+      keep(handle)(std::move(result));
+    });
+    pool.pass(200ms);
+    EXPECT_LE(ended.value_or(Instant::max()), deadline);
+    if (!handle) handle = accept("tag");
+    ASSERT_TRUE(handle);
+  }
+}
+
+TEST_F(Offers, GivesThatTimeOutInAnOutageDoNotPileUp) {
+  const Handle handle = claim(1);
+  pool.down[0] = true;
+  for (int count = 0; count < 2000; ++count) {
+    core.extents().give(handle, 0, "tag", 60s, 1ms,
+                        [](const Result<>& result) { EXPECT_FALSE(result.ok()); });
+    pool.pass(2ms);
+  }
+  EXPECT_LT(core.calls_in_progress(), 200);
+  pool.pass(5s);
+  EXPECT_EQ(core.calls_in_progress(), 0);
+  pool.down[0] = false;
+  core.extents().give(handle, 0, "tag", 60s, 10s, [](const Result<>& result) { EXPECT_TRUE(result.ok()); });
+  pool.pass(5s);
+  EXPECT_TRUE(accept("tag"));
+}
+
+}  // namespace
+}  // namespace tenure::worker
