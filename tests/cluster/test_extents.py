@@ -448,6 +448,48 @@ def test_an_accept_that_times_out_leaves_its_extent_blank_whatever_its_host_stor
     cluster.audit()
 
 
+def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
+    fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
+    dice = random.Random(1)
+
+    def scribble(address, over):
+        while not over.is_set():
+            with contextlib.suppress(tenure.NotOwner):
+                stray.store(address, b"stray")
+
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        for _ in range(100):
+            [blocks] = fabric.add(1, "t", 1500 if dice.random() < 0.1 else 3, contiguous=True).ranges
+            over = threading.Event()
+            scribbling = thread.submit(scribble, blocks[-1] * BLOCK, over)
+            try:
+                claim = receiver.accept("t", 10 ** dice.uniform(-4.5, -3))
+            except tenure.Unavailable:
+                time.sleep(0.005)
+                claim = None
+            over.set()
+            scribbling.result()
+            if not claim:
+                claim = receiver.accept("t")
+                assert claim.read(claim.size - BLOCK, 5) == bytes(5)
+            assert claim.blocks == list(blocks)
+            assert claim.release()
+    cluster.audit()
+
+
+def test_an_offer_is_put_back_into_an_inbox_that_is_full(cluster):
+    giver, receiver = cluster.connect(0), cluster.connect(1)
+    for _ in range(255):
+        giver.claim().give(1, "other")
+    dice = random.Random(1)
+    for _ in range(50):
+        wait_until(lambda: len(listed(cluster)["extents"]) == 255)
+        giver.claim().give(1, "kv")
+        with pytest.raises(tenure.Refused, match="has 256 offers"):
+            giver.claim().give(1, "kv")
+        assert poll_for(receiver, "kv", dice).release()
+
+
 @contextlib.contextmanager
 def polling(worker, tag, seed):
     """Keeps accepting, with timeouts shorter than that takes. Yields the claims that it gets."""

@@ -68,8 +68,7 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
     claim->let_go = world_.parcels.at(tag).gaps;
     held_.push_back(claim);
   };
-  core_.extents().give(claim->handle, raw(to), tag, lifetime, timeout,
-                       answer("give", timeout, judge, worker::kOfferGrace));
+  core_.extents().give(claim->handle, raw(to), tag, lifetime, timeout, answer("give", timeout, judge));
   if (abandons) abandon(claim);
   return tag;
 }
@@ -109,8 +108,7 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
       world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     }
   };
-  return core_.extents().accept(tag, most, timeout,
-                                answer<worker::Handle>("accept", timeout, judge, worker::kOfferGrace));
+  return core_.extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {
