@@ -9,7 +9,7 @@ from spans import Spans
 
 GIFT_TAGS = ("gift", "hasty")
 GIFT_LIFETIME = 60.0
-GRACE = 0.1  # how long an accept that has timed out waits for the answer to its last step
+COMMIT_TIME = 0.1  # what a give leaves for the answer to its last step, if its timeout is twice that
 LONG_WAIT = 0.5  # an accept that waits this long in vain shows that nothing was on offer
 Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
 # For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
@@ -115,8 +115,7 @@ def given_up(case):
     """By head and tag: the accepts that ended without waiting to learn whether they had won an offer."""
 
     def gave_up(accept):
-        overran = accept.timeout is not None and accept.end - accept.start >= accept.timeout + GRACE
-        return accept.cancelled or (accept.error == "Unavailable" and overran)
+        return accept.cancelled or "in its last step" in (accept.message or "")
 
     pairs = case.derive(accepts_by_tag).items()
     return defaultdict(list, {key: list(filter(gave_up, each)) for key, each in pairs})
@@ -213,7 +212,8 @@ def refused_give_keeps(case):
             yield None  # `holder-keeps` and `writes-stay` judge what becomes of it
         elif give.error in ("Refused", "Unavailable") and not give.cancelled:
             cut_short = excuses.host_disturbed(give.head) | excuses.host_disturbed(give.to) | excuses.stalls()
-            if give.error == "Refused" or not cut_short.touches(give.earliest, give.latest):
+            hasty = "timed out during" in (give.message or "") and give.timeout < 2 * COMMIT_TIME
+            if give.error == "Refused" or not (hasty or cut_short.touches(give.earliest, give.latest)):
                 yield verdict(False, "it does not say that the claim stays", give)
 
 
