@@ -21,7 +21,7 @@ The cure was to give the blocks to the worker's own host again. That worked, and
 
 A request of CASes can now be a *chain*, which stops at its first miss. An accept is one chain: win the record, own the words, close the
 record. A give is one too, and the device weighs all its words against the quota first. So a refused give has moved nothing, and an accept
-has one moment of doubt, a round trip long. A timeout in that moment waits up to 100 ms for the answer.
+has one moment of doubt, a round trip long. A timeout in that moment puts the offer back.
 
 | Option | Why not, or why |
 |---|---|
@@ -33,9 +33,13 @@ has one moment of doubt, a round trip long. A timeout in that moment waits up to
 | Return the first N blocks of a hand-over and leave the rest on offer | The rest would have other offsets, and the next accept of the tag would get it in place of a whole claim. The accept fails instead |
 
 **A wrong guess: that put-back could go altogether.** asyncio can cancel a task after its future has a result, so no protocol can
-keep an accept from being undone. What remains is a plain give to the worker's own host, with no twin, reserved records or blanking.
-Two costs remain with it. Another worker can pass the offer over for four round trips. And a stray raw store by the same host in that
-time stays in the block, as it would in any block that the host holds.
+keep an accept from being undone. What remains is a plain give to the worker's own host, with no twin or reserved records.
+An extent's blocks are renewed in the same chain, which blanks them. One cost remains: another worker can pass the offer over for four round trips.
+
+**A wrong turn: 100 ms of grace.** In 0.2.0 a give or an accept that timed out during its commit waited up to 100 ms for the answer. That made
+put-backs and open outcomes rare, but broke the rule that every call ends by its timeout. No call can both end on time and always know its outcome.
+Now a give commits only while 100 ms, or half its timeout, is left, so with 0.2 s or more it knows as much as before. An accept keeps no such margin,
+since that would delay every offer that arrives late in a poll, and a put-back loses nothing. A timeout of 0 still means one look.
 
 **Stalls.** A janitor used to end any record that was unfinished for 3 s. It now waits for the deadline if the record names a live slot.
 A record does not name the slot's epoch, so a dead worker's record also waits if its slot is reused at once. A record without terms has no

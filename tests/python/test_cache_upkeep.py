@@ -58,19 +58,21 @@ def test_values_outlast_a_long_silence_of_their_device(configure, open_cache):
 
 
 @pytest.mark.parametrize("during", ["give", "accept"])
-def test_values_outlast_a_restart_of_the_keeper_in_an_outage(one_cluster, open_cache, during):
-    cache, device = open_cache(one_cluster), one_cluster.devices[0]
+def test_values_outlast_a_restart_of_the_keeper_in_an_outage(configure, open_cache, during):
+    cluster = configure(hosts=1, devices=2, size="64MiB", transport="tcp").start()
+    cache = open_cache(cluster)
     assert cache.set("key", b"value")
+    device = cluster.devices[fullest_device(cluster)]
     if during == "accept":
         stop_keeper(cache)()
     device.pause()
     if during == "give":
         stop_keeper(cache)
-    keeper = subprocess.Popen([TENURE, "cache", "--dir", one_cluster.dir, "--head", "0"])
+    keeper = subprocess.Popen([TENURE, "cache", "--dir", cluster.dir, "--head", "0"])
     try:
         time.sleep(4.5)
         device.resume()
-        cache = open_cache(one_cluster)
+        cache = open_cache(cluster)
         wait_until(lambda: cache.get("key") == b"value")
     finally:
         keeper.kill()

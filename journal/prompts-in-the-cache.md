@@ -1,0 +1,37 @@
+# Prompts, ranks and switches in the plug-ins
+
+No serving stack was run for any of this. What they do was read in their source, at the versions that `docs/cache.md` lists.
+
+## Evicting from the tail
+
+A stack uses a prompt's pages from the first to the last, so the first was the least recently used, and without it the rest is useless.
+A prompt of 90 pages that must lose two now keeps a usable prefix of 88.
+
+| Option | Why not, or why |
+|---|---|
+| Let the cache itself treat the first key of a batch as the newest | It changes the order of eviction for every user, and a prompt comes in several batches |
+| Parent links in the index | Exact, but a new format, and only some stacks say what a page's parent is |
+| The plug-ins use a batch backwards, and then the pages before it | Chosen. It costs a touch for each earlier page in each batch |
+
+LMCache and vLLM look a whole prompt up before they move parts of it, so the plug-ins remember the latest 65,536 keys of their lookups.
+SGLang looks up in batches too, and names the earlier pages only with `hicache_storage_pass_prefix_keys`.
+
+## One namespace
+
+The plug-ins hashed the rank and the layout into the namespace. Eight ranks then held eight times `capacity`, and no `Cache` could name
+the namespace to clear it. Those facts now begin each key. Pages stored under the old names miss, and are evicted in their turn.
+
+## A load that fails in vLLM
+
+vLLM repeats a load for as long as the lookup hits. Deleting the key would end that, but would turn one timeout into a loss for every server
+on the host. The tier instead misses that key for 10 s.
+
+## An MLA model with an ordinary draft model
+
+For such a model SGLang lets only rank 0 store the draft pool in a dynamic backend, though each rank has its own heads. Sharing rank 0's pages
+would give wrong bytes, and the other ranks never hand theirs over. The plug-in refuses the pair.
+
+## `interface_v1`
+
+It was off unless the launch line set it, only because that is SGLang's default. It spares each page a copy through a tensor, and the other pools
+already move that way. SGLang reads it from the same dictionary after it has made the backend, so the plug-in turns it on there. Its gain inside SGLang is not measured.
