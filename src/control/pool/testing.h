@@ -78,7 +78,8 @@ class TestPool : public Runtime {
 
    private:
     void later(const std::function<void(device::Rig&)>& step) {
-      timers_.push_back(pool_.after(pool_.round_trip, [this, step] {
+      last_due_ = std::max(last_due_, pool_.now() + pool_.round_trip);  // a link keeps its order
+      timers_.push_back(pool_.at(last_due_, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];
         if (!broken_) step(pool_.rigs[device_]);
@@ -90,6 +91,7 @@ class TestPool : public Runtime {
     Observer& observer_;
     device::Session session_;
     bool broken_ = false;
+    Instant last_due_;
     std::deque<Timer> timers_;
   };
 
