@@ -30,9 +30,9 @@ namespace tenure {
 
 namespace library {
 class Engine;
-}
+class Eviction;
+}  // namespace library
 namespace worker {
-class ReservedBlocks;
 struct Holding;
 }  // namespace worker
 
@@ -63,6 +63,8 @@ class Claim {
   Permit permit(size_t index) const;
   size_t block_count() const;
   uint64_t size() const { return block_count() * kBlockSize; }
+  // Whether its device is overdue. Evicting it then gives no usable block, so an Evict should pass over it.
+  bool late() const;
 
   void write(uint64_t offset, std::span<const std::byte> data, Timeout timeout = kDefaultTimeout);
   void read(uint64_t offset, std::span<std::byte> into, Timeout timeout = kDefaultTimeout);
@@ -104,6 +106,8 @@ class Claim {
 
  private:
   friend class library::Engine;
+  friend class library::Eviction;
+  friend class Reserve;
   friend class Worker;
   Claim(std::shared_ptr<library::Engine> engine, worker::Holding* holding);
   library::Engine& engine() const;
@@ -111,6 +115,30 @@ class Claim {
   std::shared_ptr<library::Engine> engine_;
   worker::Holding* holding_ = nullptr;
 };
+
+// The claim to give up next, or none. It is dead at once, whatever becomes of the call that asked for it.
+class Victim {
+ public:
+  // NOLINTBEGIN(google-explicit-constructor)
+  Victim(std::nullopt_t /*none*/ = std::nullopt) {}
+  Victim(Claim&& claim) : owned_(std::move(claim)) {}
+  Victim(std::optional<Claim>&& claim) : owned_(claim ? std::move(*claim) : Claim()) {}
+  // The claim ends as if released, and its owner keeps the object. Null is none.
+  Victim(Claim* claim) : borrowed_(claim) {}
+  // NOLINTEND(google-explicit-constructor)
+
+ private:
+  friend class library::Eviction;
+  Claim owned_;
+  Claim* borrowed_ = nullptr;
+};
+
+// How a cache makes room for a claim. It is called only when the worker may not grow or a refill is late, and
+// only as often as it must be. It runs on the caller's thread, with no lock held. For an `_async` call it
+// runs inside that call, and if the devices then refuse, again as a callback does.
+using Evict = std::function<Victim()>;
+
+class Worker;
 
 // Names some claims for one call, without owning them. It is made from any range of Claim, of Claim* or of
 // Result<Claim>, and passes over null pointers and errors.
@@ -133,9 +161,10 @@ class ClaimList {
   std::vector<const Claim*> claims_;
 };
 
-// Blocks that a worker holds ahead of need, so that small claims cost no round trip. It refills in the
-// background, and shrinks when it is little used, when an operator asks for blocks and when the pool runs
-// short. Its blocks count as held. Dropping it releases them in the background.
+// Blocks that a worker holds ahead of need, so that small claims cost no round trip. It sizes itself, and is
+// refilled in the background: by claims while the worker may grow, and otherwise by renewing the claims that
+// it drops and evicts. Its blocks count as held. A worker's reserves share one stock. Dropping the last one
+// releases that in the background.
 class Reserve {
  public:
   Reserve();  // holds nothing
@@ -145,10 +174,16 @@ class Reserve {
 
   // An ordinary claim of scattered blocks. If they are not in hand, this is Worker::claim. If they are, the
   // device is not asked, so a fence that the worker has not yet heard of shows only when the claim is used.
-  Claim take(uint64_t blocks = 1, Timeout timeout = kDefaultTimeout);
-  void take_async(uint64_t blocks, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
-  // Nothing, unless they are in hand. It never waits for a device.
-  std::optional<Claim> try_take(uint64_t blocks = 1);
+  Claim take(uint64_t blocks, const Evict& evict, Timeout timeout = kDefaultTimeout);
+  Claim take(uint64_t blocks = 1, Timeout timeout = kDefaultTimeout) {
+    return take(blocks, nullptr, timeout);
+  }
+  void take_async(uint64_t blocks, Evict evict, Callback<Claim> done, Timeout timeout = kDefaultTimeout);
+  void take_async(uint64_t blocks, Callback<Claim> done, Timeout timeout = kDefaultTimeout) {
+    take_async(blocks, nullptr, std::move(done), timeout);
+  }
+  // Nothing, unless they are in hand. It never waits for a device, nor for a thread that does.
+  std::optional<Claim> try_take(uint64_t blocks = 1, const Evict& evict = nullptr);
   uint64_t block_count() const;  // in hand
 
   // Releases the blocks in hand, and holds no more. Claims that were taken stay as they are.
@@ -156,11 +191,10 @@ class Reserve {
 
  private:
   friend class Worker;
-  explicit Reserve(std::shared_ptr<library::Engine> engine);
-  library::Engine& engine() const;
+  struct Opening;
+  Worker& worker() const;
 
-  std::shared_ptr<library::Engine> engine_;
-  std::unique_ptr<worker::ReservedBlocks> reserve_;
+  std::unique_ptr<Opening> opening_;
 };
 
 struct AcceptRequest {
@@ -208,16 +242,28 @@ class Worker {
   Counters counters() const;
 
   Claim claim(ClaimRequest request, Timeout timeout = kDefaultTimeout);
+  Claim claim(ClaimRequest request, const Evict& evict, Timeout timeout = kDefaultTimeout);
   // `stop`, if given, is set to a function that ends the call at once, as for a claim that waits for room.
   void claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout = kDefaultTimeout,
+                   std::function<void()>* stop = nullptr);
+  void claim_async(ClaimRequest request, Evict evict, Callback<Claim> done, Timeout timeout = kDefaultTimeout,
                    std::function<void()>* stop = nullptr);
 
   // Up to 65,536 claims, whose CASes share a request. Each is granted or fails on its own, and has its result
   // at its own index. The call returns when all have one.
-  std::vector<Result<Claim>> claim_many(std::span<const ClaimRequest> requests,
+  std::vector<Result<Claim>> claim_many(std::span<const ClaimRequest> requests, const Evict& evict,
                                         Timeout timeout = kDefaultTimeout);
+  std::vector<Result<Claim>> claim_many(std::span<const ClaimRequest> requests,
+                                        Timeout timeout = kDefaultTimeout) {
+    return claim_many(requests, nullptr, timeout);
+  }
+  void claim_many_async(std::span<const ClaimRequest> requests, Evict evict,
+                        Callback<std::vector<Result<Claim>>> done, Timeout timeout = kDefaultTimeout,
+                        std::function<void()>* stop = nullptr);
   void claim_many_async(std::span<const ClaimRequest> requests, Callback<std::vector<Result<Claim>>> done,
-                        Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr);
+                        Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr) {
+    claim_many_async(requests, nullptr, std::move(done), timeout, stop);
+  }
   // Releases claims of this worker together, and returns for how many of them release() would have been true.
   uint64_t release_many(const ClaimList& claims, Timeout timeout = kDefaultTimeout);
   void release_many_async(const ClaimList& claims, Callback<uint64_t> done,
@@ -227,9 +273,9 @@ class Worker {
   // released, but their permits still work. They must lie on one device and hold at most 65,536 blocks.
   Claim join(const ClaimList& claims);
 
-  // A reserve of at most `blocks`, from 1 to 65,536. Returns once it has those that the pool can spare, or at
-  // `timeout`, and it then goes on filling.
-  Reserve reserve(uint64_t blocks, Timeout timeout = kDefaultTimeout);
+  // A reserve that sizes itself. With `most`, from 1 to 65,536, it starts at that size and never exceeds it.
+  // Returns once it has the blocks that the pool can spare, or at `timeout`, and it then goes on filling.
+  Reserve reserve(std::optional<uint64_t> most = std::nullopt, Timeout timeout = kDefaultTimeout);
 
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
   // However short its timeout, it takes an offer that is waiting, and it may run 100 ms late to do so.
@@ -288,6 +334,7 @@ class Worker {
   void close(Timeout timeout = kDefaultTimeout);
 
  private:
+  friend class Reserve;
   friend Worker connect(const ConnectOptions& options);
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
   std::vector<worker::Holding*> holdings_of(const ClaimList& claims) const;

@@ -154,9 +154,8 @@ TEST(Library, AnInterruptedReleaseGoesOnInTheBackground) {
 // A caller may look in between a timer's ending its call and the turning thread's marking it done.
 TEST(Library, ACallThatATimerHasEndedStaysDone) {
   struct Parts {
-    library::SharedLoop driver{dropped};
+    library::SharedLoop driver{client};
     worker::WorkerCore client{driver.loop};
-    library::DroppedClaims dropped{client};
   } parts;
   library::SharedLoop& driver = parts.driver;
   for (unsigned round = 0; round < 10; ++round) {

@@ -101,8 +101,8 @@ void User::claim(BlockCount blocks, bool contiguous, Duration timeout, bool sure
     acquired(result.value(), since, std::make_shared<Stamps>());
   };
   worker::Done<worker::Handle> done = answer<worker::Handle>("claim", timeout, judge);
-  perhaps_cancel(takes ? reserve_->take(blocks, timeout, std::move(done))
-                       : core_.claim({blocks, contiguous}, timeout, std::move(done)));
+  const worker::Handle taken = takes ? core_.take(blocks) : nullptr;
+  taken ? done(taken) : perhaps_cancel(core_.claim({blocks, contiguous}, timeout, std::move(done)));
 }
 
 // A reserve that is open when the storm ends must empty by itself, or the census finds its blocks.
@@ -110,12 +110,15 @@ void User::change_reserve() {
   world_.scheduler.trace("{} changes its reserve", process.name);
   const Duration timeout = some_timeout();
   if (!reserve_) {
-    reserve_.emplace(core_, chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4)), timeout,
-                     answer("reserve", timeout, [](Result<>&) {}));
+    reserve_ = chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4));
+    core_.refill().open(*reserve_, true, timeout, answer("reserve", timeout, [](Result<>&) {}));
     return;
   }
-  if (chance_.one_in(2))
-    reserve_->close(timeout, answer<uint64_t>("close", timeout, [](Result<uint64_t>&) {}));
+  if (chance_.one_in(2)) {
+    core_.refill().close(*reserve_, timeout, answer("close", timeout, [](Result<>&) {}));
+  } else {
+    core_.refill().close(*reserve_, 0s, [](const Result<>&) {});
+  }
   reserve_.reset();
 }
 

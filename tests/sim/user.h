@@ -1,7 +1,7 @@
 // A worker process: the real library, under a program that makes calls at random and judges every answer.
 #pragma once
 
-#include "client/worker/middle/reserved_blocks.h"
+#include "client/worker/worker_core.h"
 #include "world.h"
 
 namespace tenure::sim {
@@ -98,7 +98,7 @@ class User {
   bool dying_ = false;
   worker::WorkerCore core_;
   const bool reserving_;
-  std::optional<worker::ReservedBlocks> reserve_;
+  std::optional<BlockCount> reserve_;  // its `most`, while it is open
 };
 
 template <typename T, typename Then>

@@ -5,7 +5,7 @@
 #include <fmt/core.h>
 
 #include "bench/demand.h"
-#include "client/worker/middle/claimer.h"
+#include "client/worker/testing.h"
 #include "control/pool/testing.h"
 
 namespace tenure::worker {
@@ -38,9 +38,8 @@ class SimulatedWorker {
         targets_(run.workload, *run.demand, index),
         random_(index),
         kinds_(run.workload.kinds.size()),
-        router_(run.pool) {
-    router_.update(grant);
-    claimer_.regranted();
+        core_(run.pool) {
+    core_.update(grant);
   }
 
   // Makes one claim towards the first phase's targets, of the kind that is furthest behind.
@@ -50,7 +49,7 @@ class SimulatedWorker {
     };
     size_t next = 0;
     for (size_t kind = 0; kind < kinds_.size(); ++kind) next = progress(kind) < progress(next) ? kind : next;
-    if (kinds_[next].filled) return jobs_.size() > 0;
+    if (kinds_[next].filled) return core_.calls_in_progress() > 0;
     const BlockCount blocks = draw_size(next);
     kinds_[next].filled = static_cast<double>(kinds_[next].blocks + blocks) > targets_.at(0s, 0, next);
     if (!kinds_[next].filled) claim(next, blocks, run_.pool.now());
@@ -66,7 +65,7 @@ class SimulatedWorker {
     });
   }
 
-  Traffic traffic() const { return router_.traffic(); }
+  Traffic traffic() const { return core_.router().traffic(); }
   Jobs& jobs() { return jobs_; }
 
  private:
@@ -107,8 +106,8 @@ class SimulatedWorker {
     const Instant now = run_.pool.now();
     ++run_.operations;
     kinds_[kind].blocks += blocks;
-    const ClaimOrder order{blocks, shape.contiguous && blocks > 1, false, now, now + 10s};
-    claimer_.carry_on(order, [=, this, &shape](Result<WonBlocks> won) {
+    const Order order{blocks, shape.contiguous && blocks > 1, false, now, now + 10s};
+    claim_blocks(core_, {blocks, order.contiguous}, 10s, [=, this, &shape](Result<WonBlocks> won) {
       if (is_retry) kinds_[kind].retrying = false;
       if (!won.ok()) return on_refused(kind, order, first_asked);
       run_.kinds[kind].grants.push_back(run_.pool.now() - first_asked);
@@ -122,7 +121,7 @@ class SimulatedWorker {
     claim(kind, blocks, run_.pool.now(), true);
   }
 
-  void on_refused(size_t kind, const ClaimOrder& order, Instant first_asked) {
+  void on_refused(size_t kind, const Order& order, Instant first_asked) {
     HeldKind& held = kinds_[kind];
     const bench::WhenRefused next = run_.workload.kinds[kind].when_refused;
     const BlockCount margin = run_.workload.blocks / (order.contiguous ? 10 : 100);
@@ -157,8 +156,7 @@ class SimulatedWorker {
   bench::Targets targets_;
   bench::Random random_;
   std::vector<HeldKind> kinds_;
-  Router router_;
-  Claimer claimer_{run_.pool, router_, jobs_};
+  WorkerCore core_;
   Runtime::Timer next_call_;
   Jobs jobs_;
 };

@@ -60,7 +60,7 @@ Claim& Claim::operator=(Claim&& other) noexcept {
 }
 
 Claim::~Claim() {
-  if (holding_) engine_->drop(holding_);
+  if (holding_) engine_->drop({holding_});
 }
 
 library::Engine& Claim::engine() const {
@@ -71,6 +71,7 @@ library::Engine& Claim::engine() const {
 // A holding's blocks never change, so these need no lock.
 uint64_t Claim::id() const { return holding_ ? holding_->id : 0; }
 size_t Claim::block_count() const { return holding_ ? holding_->entries.size() : 0; }
+bool Claim::late() const { return holding_ && holding_->tenancy->session.late(); }
 
 uint64_t Claim::block(size_t index) const {
   const Block block = entry_at(holding_, index).block;

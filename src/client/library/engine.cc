@@ -68,6 +68,7 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
   };
   events.asked = [this](const std::string& topic) {
     shared_loop_.mutex.assume_held();
+    core_.collect();
     return report(topic, core_, counts_);
   };
 
@@ -159,8 +160,10 @@ void Engine::cancel(const worker::Cancel& cancel) {
   shared_loop_.dispatch();
 }
 
-void Engine::drop(worker::Holding* detached) {
-  if (!inert()) shared_loop_.drop(detached);
+std::function<void()> Engine::stopping(const worker::Cancel& cancel) {
+  return [weak = weak_from_this(), cancel] {
+    if (const auto alive = weak.lock()) alive->cancel(cancel);
+  };
 }
 
 void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {

@@ -57,7 +57,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     const Timeout left = lock_within(timeout);
     const MutexLock lock(shared_loop_.mutex, std::adopt_lock);
     if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
-    dropped_.release();
+    core_.attend();
     worker::Cancel cancel = begin(core_, left, [this, started = owned.get()](Result<T> result) {
       shared_loop_.mutex.assume_held();
       started->result.emplace(std::move(result));
@@ -70,22 +70,36 @@ class Engine : public std::enable_shared_from_this<Engine> {
     return cancel;
   }
   void cancel(const worker::Cancel& cancel);
+  std::function<void()> stopping(const worker::Cancel& cancel);
 
   // Runs `use(core)` under the lock, for what needs no answer from a device.
   template <typename Use>
   auto with_core(Use use) {
     check_process();
     const MutexLock lock(shared_loop_.mutex);
+    if (core_.attend()) shared_loop_.dispatch_now();
     return use(core_);
   }
 
-  // The same, for a `use` that returns whether it has left the loop work that should not wait.
+  // The same, for a `use` that leaves the loop work that should not wait.
   template <typename Use>
   void prompt(Use use) {
     check_process();
     const MutexLock lock(shared_loop_.mutex);
-    if (use(core_)) shared_loop_.dispatch_now();
+    core_.attend();
+    use(core_);
+    shared_loop_.dispatch_now();
   }
+
+  // These three do not take the lock.
+  worker::Stock::Taken take(BlockCount blocks) {
+    check_process();
+    return stock_.take(blocks, shared_loop_.loop.uptime());
+  }
+  void drop(worker::Stock::Drop drop) {
+    if (!inert() && stock_.drop(drop)) wake();
+  }
+  void wake() { shared_loop_.wake(); }
 
   // Outside the lock, a Handle may only be moved, and must end up here.
   Result<Claim> to_claim(Result<worker::Handle> result);
@@ -94,7 +108,6 @@ class Engine : public std::enable_shared_from_this<Engine> {
         [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
   }
   Result<std::vector<Result<Claim>>> to_claims(Result<worker::Outcomes> result);
-  void drop(worker::Holding* detached);
   void listen(std::function<void(const ReleaseRequest&)> listener);
   void poll(Instant until);
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until);
@@ -152,9 +165,9 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
   const unsigned forks_at_birth_;
   const std::function<bool()> interrupted_;
-  SharedLoop shared_loop_{dropped_};
+  SharedLoop shared_loop_{core_};
   worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
-  DroppedClaims dropped_{core_};
+  worker::Stock& stock_ = core_.stock();
   std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;

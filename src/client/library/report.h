@@ -14,7 +14,7 @@ namespace tenure::library {
 // "metrics": {"counts": {NAME: N}, "claims", "releases", "refusals": {REASON: N},
 //     "claim_seconds": {"sum", "buckets": [[upper bound, N in this bucket alone], ...]}}; the last bound is
 //     null.
-nlohmann::json report(const std::string& topic, const worker::WorkerCore& core,
+nlohmann::json report(const std::string& topic, worker::WorkerCore& core,
                       const std::map<std::string, uint64_t>& counts);
 
 }  // namespace tenure::library

@@ -1,23 +1,36 @@
-#include "client/library/engine.h"
-#include "client/worker/middle/reserved_blocks.h"
+#include <absl/cleanup/cleanup.h>
+
+#include "client/library/eviction.h"
 
 namespace tenure {
-namespace {
 
 using worker::WorkerCore;
 
-auto taking(worker::ReservedBlocks& reserve, uint64_t blocks) {
-  return [&reserve, blocks](WorkerCore& /*core*/, Timeout left, worker::Done<worker::Handle> done) {
-    return reserve.take(blocks, left, std::move(done));
-  };
-}
+// The stock is the worker's. A Reserve adds to its cap for as long as it is open.
+struct Reserve::Opening {
+  Worker worker;  // for the takes that are plain claims. It does not close the engine
+  const uint64_t most;
+  std::atomic<bool> open = false;
 
-}  // namespace
+  Opening(std::shared_ptr<library::Engine> engine, uint64_t cap) : worker(std::move(engine)), most(cap) {}
+  Opening(const Opening&) = delete;
+  Opening& operator=(const Opening&) = delete;
+  ~Opening() {
+    const std::shared_ptr<library::Engine> engine = std::move(worker.engine_);
+    if (!open || engine->inert()) return;
+    engine->prompt([this](WorkerCore& core) { core.refill().close(most, 0s, [](const Result<>&) {}); });
+  }
+};
 
-Reserve Worker::reserve(uint64_t blocks, Timeout timeout) {
-  Reserve made(engine_);
-  const auto begin = [&made, blocks](WorkerCore& core, Timeout left, worker::Done<> filled) {
-    made.reserve_ = std::make_unique<worker::ReservedBlocks>(core, blocks, left, std::move(filled));
+Reserve Worker::reserve(std::optional<uint64_t> most, Timeout timeout) {
+  if (most) worker::check_blocks(*most, "reserve");
+  Reserve made;
+  made.opening_ = std::make_unique<Reserve::Opening>(engine_, most.value_or(kMaxClaimBlocks));
+  const auto begin = [&opening = *made.opening_, most](WorkerCore& core, Timeout left,
+                                                       worker::Done<> filled) {
+    if (core.closed()) return worker::fail(filled, worker::worker_closed());
+    opening.open = true;
+    core.refill().open(opening.most, most.has_value(), left, std::move(filled));
     return worker::Cancel();
   };
   engine_->block<std::monostate>(timeout, begin).value();
@@ -25,65 +38,63 @@ Reserve Worker::reserve(uint64_t blocks, Timeout timeout) {
 }
 
 Reserve::Reserve() = default;
-Reserve::Reserve(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
 Reserve::Reserve(Reserve&& other) noexcept = default;
+Reserve& Reserve::operator=(Reserve&& other) noexcept = default;
+Reserve::~Reserve() = default;
 
-Reserve& Reserve::operator=(Reserve&& other) noexcept {
-  Reserve taken(std::move(other));
-  std::swap(engine_, taken.engine_);
-  std::swap(reserve_, taken.reserve_);
-  return *this;
+Worker& Reserve::worker() const {
+  if (!opening_) throw std::invalid_argument("this Reserve is empty, or was moved from");
+  return opening_->worker;
 }
 
-Reserve::~Reserve() {
-  if (!reserve_) return;
-  if (engine_->inert()) {
-    std::ignore = reserve_.release();
-    return;
-  }
-  engine_->prompt([this](WorkerCore& /*core*/) {
-    reserve_.reset();
-    return true;
-  });
+std::optional<Claim> Reserve::try_take(uint64_t blocks, const Evict& evict) {
+  const std::shared_ptr<library::Engine>& engine = worker().engine_;
+  worker::check_blocks(blocks, "claim");
+  if (!opening_->open.load(std::memory_order_relaxed)) return std::nullopt;
+  const worker::Stock::Taken taken = engine->take(blocks);
+  std::optional<Claim> claim;
+  if (taken.holding != nullptr) claim = Claim(engine, taken.holding);
+  // The victims come first, so that the refill which this take begins can renew them.
+  const absl::Cleanup wake = [&] {
+    if (taken.wake) engine->wake();
+  };
+  if (taken.lack > 0 && evict) library::Eviction(*engine, evict).end_victims(taken.lack);
+  return claim;
 }
 
-library::Engine& Reserve::engine() const {
-  if (!reserve_) throw std::invalid_argument("this Reserve is empty, or was moved from");
-  return *engine_;
-}
-
-std::optional<Claim> Reserve::try_take(uint64_t blocks) {
-  worker::Handle taken;
-  engine().prompt([&](WorkerCore& /*core*/) {
-    taken = reserve_->try_take(blocks);
-    return reserve_->wants_turn();
-  });
-  if (!taken) return std::nullopt;
-  return std::move(engine_->to_claim(std::move(taken)).value());
-}
-
-Claim Reserve::take(uint64_t blocks, Timeout timeout) {
+Claim Reserve::take(uint64_t blocks, const Evict& evict, Timeout timeout) {
   checked_timeout(timeout);
-  if (std::optional<Claim> taken = try_take(blocks)) return std::move(*taken);
-  return std::move(
-      engine_->to_claim(engine_->block<worker::Handle>(timeout, taking(*reserve_, blocks))).value());
+  if (std::optional<Claim> taken = try_take(blocks, evict)) return std::move(*taken);
+  return worker().claim({blocks}, evict, timeout);
 }
 
-void Reserve::take_async(uint64_t blocks, Callback<Claim> done, Timeout timeout) {
-  library::Engine& on = engine();
-  on.start<worker::Handle>(timeout, taking(*reserve_, blocks), on.wrapping_claim(std::move(done)));
+void Reserve::take_async(uint64_t blocks, Evict evict, Callback<Claim> done, Timeout timeout) {
+  checked_timeout(timeout);
+  std::optional<Claim> taken = try_take(blocks, evict);
+  if (!taken) return worker().claim_async({blocks}, std::move(evict), std::move(done), timeout);
+  const auto begin = [](WorkerCore& /*core*/, Timeout /*left*/, worker::Done<> at_once) {
+    at_once(std::monostate());
+    return worker::Cancel();
+  };
+  worker().engine_->start<std::monostate>(
+      timeout, begin, [claim = std::move(*taken), done = std::move(done)](const Result<>&) mutable {
+        done(std::move(claim));
+      });
 }
 
 uint64_t Reserve::block_count() const {
-  return engine().with_core([this](WorkerCore& /*core*/) { return reserve_->size(); });
+  return worker().engine_->with_core(
+      [this](WorkerCore& core) { return opening_->open ? core.refill().size() : 0; });
 }
 
 void Reserve::close(Timeout timeout) {
-  if (!reserve_ || engine_->inert()) return;
-  engine_->block<uint64_t>(timeout, [this](WorkerCore& /*core*/, Timeout left, worker::Done<uint64_t> done) {
-    reserve_->close(left, std::move(done));
+  if (!opening_ || worker().engine_->inert()) return;
+  const auto begin = [this](WorkerCore& core, Timeout left, worker::Done<> done) {
+    opening_->open.exchange(false) ? void(core.refill().close(opening_->most, left, std::move(done)))
+                                   : done(std::monostate());
     return worker::Cancel();
-  });
+  };
+  worker().engine_->block<std::monostate>(timeout, begin).value();
 }
 
 }  // namespace tenure

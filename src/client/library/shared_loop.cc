@@ -170,7 +170,7 @@ void SharedLoop::begin_posted() {
   }
   // The calls begin only now, so that a claim which a thread dropped before its call is released before that
   // call begins.
-  dropped_.release();
+  core_.attend();
   if (calls.empty()) return;
   const Instant now = loop.now();
   caller_expected_ = true;
@@ -201,17 +201,6 @@ void SharedLoop::mark_finished_done() {
   // This read-modify-write changes nothing. Unlike a plain load, it cannot be ordered before those stores.
   if (sleepers_.fetch_add(0) > 0) std::ranges::for_each(finished_, CallerFlag::wake);
   finished_.clear();
-}
-
-void SharedLoop::drop(worker::Holding* holding) {
-  const DroppedClaims::Duty duty = dropped_.add(holding);
-  if (duty == DroppedClaims::Duty::kNone) return;
-  const MutexLock lock(mutex);
-  dropped_.release();
-  if (!background_.joinable()) return;
-  send_drops_at_ = Instant();
-  background_woken_.notify_one();
-  if (turner_.load() == background_.get_id()) loop.wake();
 }
 
 void SharedLoop::dispatch() {
@@ -327,22 +316,21 @@ void SharedLoop::maybe_give_memory_back() {
 void SharedLoop::run_background() {
   const MutexLock lock(mutex);
   for (; !stopped_; maybe_give_memory_back()) {
-    if (send_drops_at_ != Instant::max() && loop.now() >= send_drops_at_) {
-      send_drops_at_ = dropped_.send() ? loop.now() + dropped_.hold() : Instant::max();
-    }
+    if (core_.attend()) caller_expected_ = false;
     if (may_turn() && background_should_turn()) {
       if (crowded() && !loop.awaits_replies()) await_posted();
       begin_posted();
-      turn(send_drops_at_);
+      turn(Instant::max());
       continue;
     }
+    if (may_turn() && core_.next_tick() <= loop.now()) turn(Instant());
     run_callbacks();
     step_aside();
     if (stopped_ || !callbacks_.empty()) continue;
     const uint64_t turns_before = turns_;
     const Instant lull_ends = loop.now() + (callbacks_expected_ > 0 ? kLullWithCallbacks : kLull);
-    mutex.wait(background_woken_, std::min(lull_ends, send_drops_at_));
-    if (turns_ == turns_before) caller_expected_ = false;
+    mutex.wait(background_woken_, may_turn() ? std::min(lull_ends, core_.next_tick()) : lull_ends);
+    if (turns_ == turns_before && loop.now() >= lull_ends) caller_expected_ = false;
   }
   step_aside();
 }

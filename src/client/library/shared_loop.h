@@ -11,7 +11,7 @@
 
 #include "client/library/callbacks.h"
 #include "client/library/caller_flag.h"
-#include "client/library/dropped_claims.h"
+#include "client/worker/worker_core.h"
 #include "core/base/mutex.h"
 #include "core/net/loop.h"
 
@@ -34,7 +34,7 @@ class SharedLoop {
     Instant posted_at_;
   };
 
-  explicit SharedLoop(DroppedClaims& dropped) : dropped_(dropped) {}
+  explicit SharedLoop(worker::WorkerCore& core) : core_(core) {}
 
   // `owner` is kept alive until the thread has ended.
   void start_background(std::shared_ptr<void> owner) ABSL_LOCKS_EXCLUDED(mutex);
@@ -48,8 +48,12 @@ class SharedLoop {
   // Runs `begin`, and then turns the loop for the asynchronous calls that it made, until `done` or `until`.
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until)
       ABSL_LOCKS_EXCLUDED(mutex);
-  // Takes over a detached Handle, and releases it in the background.
-  void drop(worker::Holding* holding) ABSL_LOCKS_EXCLUDED(mutex);
+  // Has the core attend to its stock soon. It takes no lock, so the background thread may just miss it, and
+  // then attends at the end of its lull.
+  void wake() {
+    loop.wake();
+    background_woken_.notify_one();
+  }
 
   // The call may be destroyed as soon as this has marked it done.
   void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
@@ -100,7 +104,7 @@ class SharedLoop {
   void maybe_give_memory_back() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
-  DroppedClaims& dropped_;
+  worker::WorkerCore& core_;
   std::vector<CallerFlag*> followers_ ABSL_GUARDED_BY(mutex);  // begun, and left to another thread
   std::vector<CallerFlag*> finished_ ABSL_GUARDED_BY(mutex);   // and not yet marked done
   bool in_turn_ ABSL_GUARDED_BY(mutex) = false;
@@ -113,7 +117,6 @@ class SharedLoop {
   std::condition_variable background_woken_;
   uint64_t turns_ ABSL_GUARDED_BY(mutex) = 0;
   bool caller_expected_ ABSL_GUARDED_BY(mutex) = false;  // the latest call blocked, so another soon may
-  Instant send_drops_at_ ABSL_GUARDED_BY(mutex) = Instant::max();
   Instant crowded_until_ ABSL_GUARDED_BY(mutex);
   bool stopped_ ABSL_GUARDED_BY(mutex) = false;
 

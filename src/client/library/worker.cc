@@ -12,18 +12,6 @@ auto accessing(uint64_t address, worker::Buffer buffer) {
   };
 }
 
-auto claiming(ClaimRequest request) {
-  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
-    return core.claim(request, left, std::move(done));
-  };
-}
-
-auto claiming(std::span<const ClaimRequest> requests) {
-  return [=](WorkerCore& core, Timeout left, worker::Done<worker::Outcomes> done) {
-    return core.claim_many(requests, left, std::move(done));
-  };
-}
-
 auto releasing(std::span<worker::Holding* const> holdings) {
   return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
     core.release_many(holdings, left, std::move(done));
@@ -34,12 +22,6 @@ auto releasing(std::span<worker::Holding* const> holdings) {
 auto accepting(const AcceptRequest& request) {
   return [&request](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
     return core.extents().accept(request.tag, request.blocks, left, std::move(done));
-  };
-}
-
-std::function<void()> stopping(const std::shared_ptr<library::Engine>& engine, const worker::Cancel& cancel) {
-  return [weak = std::weak_ptr(engine), cancel] {
-    if (const auto alive = weak.lock()) alive->cancel(cancel);
   };
 }
 
@@ -101,32 +83,6 @@ Counters Worker::counters() const {
   return {traffic.requests, traffic.cases.sent, traffic.cases.missed};
 }
 
-Claim Worker::claim(ClaimRequest request, Timeout timeout) {
-  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, claiming(request))).value());
-}
-
-void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout,
-                         std::function<void()>* stop) {
-  const worker::Cancel cancel =
-      engine_->start<worker::Handle>(timeout, claiming(request), engine_->wrapping_claim(std::move(done)));
-  if (stop != nullptr) *stop = stopping(engine_, cancel);
-}
-
-std::vector<Result<Claim>> Worker::claim_many(std::span<const ClaimRequest> requests, Timeout timeout) {
-  return std::move(engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests))).value());
-}
-
-void Worker::claim_many_async(std::span<const ClaimRequest> requests,
-                              Callback<std::vector<Result<Claim>>> done, Timeout timeout,
-                              std::function<void()>* stop) {
-  auto finish = [engine = engine_.get(), done = std::move(done)](Result<worker::Outcomes> outcomes) {
-    done(engine->to_claims(std::move(outcomes)));
-  };
-  const worker::Cancel cancel =
-      engine_->start<worker::Outcomes>(timeout, claiming(requests), std::move(finish));
-  if (stop != nullptr) *stop = stopping(engine_, cancel);
-}
-
 std::vector<worker::Holding*> Worker::holdings_of(const ClaimList& claims) const {
   std::vector<worker::Holding*> holdings;
   holdings.reserve(claims.claims_.size());
@@ -164,7 +120,7 @@ std::function<void()> Worker::accept_async(const AcceptRequest& request, Callbac
                                            Timeout timeout) {
   const worker::Cancel cancel =
       engine_->start<worker::Handle>(timeout, accepting(request), engine_->wrapping_claim(std::move(done)));
-  return stopping(engine_, cancel);
+  return engine_->stopping(cancel);
 }
 
 void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {

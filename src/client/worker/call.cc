@@ -12,6 +12,13 @@ Error fenced(FenceCause cause) {
 Error not_held() { return {Failure::kNotOwner, "those blocks were released or given away"}; }
 Error worker_closed() { return unavailable("the worker is closed"); }
 Error interrupted() { return unavailable("interrupted"); }
+Error timed_out(Status obstacle) { return unavailable(fmt::format("timed out: {}", explain(obstacle))); }
+
+void check_blocks(BlockCount blocks, std::string_view what) {
+  if (blocks >= 1 && blocks <= kMaxClaimBlocks) return;
+  throw std::invalid_argument(
+      fmt::format("a {} is of 1 to {} blocks, not {}", what, kMaxClaimBlocks, blocks));
+}
 
 Error error_for(Status status, FenceCause cause) {
   switch (status) {

@@ -16,7 +16,10 @@ Error fenced(FenceCause cause);
 Error not_held();
 Error worker_closed();
 Error interrupted();
+Error timed_out(Status obstacle);
 Error error_for(Status status, FenceCause cause);
+// Throws std::invalid_argument unless a claim could be of that size.
+void check_blocks(BlockCount blocks, std::string_view what);
 
 class Cancellable {
  public:
@@ -43,8 +46,6 @@ class OpenCall final : public Cancellable, private Runtime::Alarm {
     obstacle_ = &obstacle;
     set(runtime, deadline);
   }
-  // For a call whose deadline something else now keeps.
-  void lift_limit() { unset(); }
 
   void cancel() override { answer(interrupted()); }
 
@@ -55,7 +56,7 @@ class OpenCall final : public Cancellable, private Runtime::Alarm {
   }
 
  private:
-  void ring() override { answer(unavailable(std::string("timed out: ").append(explain(*obstacle_)))); }
+  void ring() override { answer(timed_out(*obstacle_)); }
 
   Done<T> done_;
   const Status* obstacle_ = nullptr;

@@ -34,45 +34,51 @@ bool DeviceSession::must_resend(const ReplyView& reply) {
   return unknown && !lost();
 }
 
-void DeviceSession::TableChange::begin(DeviceSession& session, std::span<TableEntry> entries, Owner next) {
-  session_ = &session;
-  entries_ = entries;
-  next_ = next;
-  send();
+void DeviceSession::watch_lateness(Runtime::Callback changed) {
+  lateness_changed_ = std::move(changed);
+  claims().on_silence([this] {
+    if (late_.exchange(true)) return;
+    late_since_ = runtime().now();
+    probe();
+    lateness_changed_();
+  });
 }
 
-void DeviceSession::TableChange::send() {
-  session_->send_cases(entries_, next_, [this](const ReplyView& reply) { settle(reply); });
+void DeviceSession::probe() {
+  const Range anything{layout().header.start, sizeof(uint64_t)};
+  claims().send(Op::kLoad, bytes_of(anything), {}, [this](const ReplyView& reply) {
+    if (should_retry(reply.status, reply.cause)) return probe();
+    late_ = false;
+    lateness_changed_();
+  });
 }
 
-void DeviceSession::TableChange::settle(const ReplyView& reply) {
-  if (session_->must_resend(reply)) {
+DeviceSession::AwaitedChange::AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next)
+    : session_(session), entries_(session.lost() ? entries.first(0) : entries), next_(next) {
+  if (!entries_.empty()) send();
+}
+
+void DeviceSession::AwaitedChange::send() {
+  session_.send_cases(entries_, next_, [this](const ReplyView& reply) { settle(reply); });
+}
+
+void DeviceSession::AwaitedChange::settle(const ReplyView& reply) {
+  if (session_.must_resend(reply)) {
     resent_ = true;
     return send();
   }
-  std::vector<Miss> misses;
-  const bool outcome_matters = reply.status == Status::kOk || !session_->lost();
+  const bool outcome_matters = reply.status == Status::kOk || !session_.lost();
   for (Miss miss : read_all<Miss>(outcome_matters ? reply.payload : ByteView())) {
     const Word expected = entries_[miss.index].word;
     if (miss.status == reply.status) miss.seen = expected.bits();  // the device did not look
     // Two managers that offer one block to one head write the same word, so a first sending that sees its own
     // word has lost to a rival.
     const bool won_earlier = resent_ && Word(miss.seen) == expected.passed_to(next_);
-    if (!won_earlier) misses.push_back(miss);
+    if (!won_earlier) misses_.push_back(miss);
   }
   for (TableEntry& entry : entries_) entry.word = entry.word.passed_to(next_);
-  for (const Miss& miss : misses) entries_[miss.index].word = Word(miss.seen);
-  session_->cas_counts_.missed += misses.size();
-  finished(std::move(misses));
-}
-
-DeviceSession::AwaitedChange::AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next)
-    : sent_(!session.lost() && !entries.empty()) {
-  if (sent_) begin(session, entries, next);
-}
-
-void DeviceSession::AwaitedChange::finished(std::vector<Miss> misses) {
-  misses_ = std::move(misses);
+  for (const Miss& miss : misses_) entries_[miss.index].word = Word(miss.seen);
+  session_.cas_counts_.missed += misses_.size();
   waiter_.resume();
 }
 

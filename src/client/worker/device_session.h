@@ -26,51 +26,35 @@ class DeviceSession : public offers::TableSession {
   // REQUIRES: the ticket has a credential.
   DeviceSession(Runtime& runtime, const Ticket& ticket);
 
-  // CASes each entry's word on to `next`, until every outcome is known or the session is lost. Each entry
-  // then holds the word that it won or saw. If the device rejects a whole request, each CAS in it is a miss
-  // with that status.
-  class TableChange {
+  // Awaitable. CASes each entry's word on to `next`, until every outcome is known or the session is lost, and
+  // resumes with the misses, in order. Each entry then holds the word that it won or saw. If the device
+  // rejects a whole request, each CAS in it is a miss with that status.
+  //
+  // It is sent at once, and must be awaited before anything else is.
+  class AwaitedChange {
    public:
-    TableChange() = default;
-    TableChange(const TableChange&) = delete;
-    TableChange& operator=(const TableChange&) = delete;
-    virtual ~TableChange() = default;
+    AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next);
+    AwaitedChange(const AwaitedChange&) = delete;
+    AwaitedChange& operator=(const AwaitedChange&) = delete;
 
-   protected:
-    // REQUIRES: there are entries, and they and this object last until `finished`.
-    void begin(DeviceSession& session, std::span<TableEntry> entries, Owner next);
-    // The misses are in order. This may destroy the object.
-    virtual void finished(std::vector<Miss> misses) = 0;
+    bool await_ready() const { return entries_.empty(); }
+    void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
+    std::vector<Miss> await_resume() { return std::move(misses_); }
 
    private:
     void send();
     void settle(const ReplyView& reply);
 
-    DeviceSession* session_ = nullptr;
-    std::span<TableEntry> entries_;
-    Owner next_;
+    DeviceSession& session_;
+    const std::span<TableEntry> entries_;
+    const Owner next_;
     bool resent_ = false;
-  };
-
-  // A TableChange to await, which resumes with the misses. It is sent at once, and must be awaited before
-  // anything else is.
-  class AwaitedChange final : private TableChange {
-   public:
-    AwaitedChange(DeviceSession& session, std::span<TableEntry> entries, Owner next);
-    bool await_ready() const { return !sent_; }
-    void await_suspend(std::coroutine_handle<> waiter) { waiter_ = waiter; }
-    std::vector<Miss> await_resume() { return std::move(misses_); }
-
-   private:
-    void finished(std::vector<Miss> misses) override;
-
-    const bool sent_;
     std::vector<Miss> misses_;
     std::coroutine_handle<> waiter_;
   };
   AwaitedChange pass(std::span<TableEntry> entries, Owner next) { return {*this, entries, next}; }
 
-  // Sends those CASes once. TableChange and ReleaseQueue see them through.
+  // Sends those CASes once. AwaitedChange and Outbox see them through.
   void send_cases(std::span<const TableEntry> entries, Owner next, Channel::Handler handler);
   // Whether CASes with that reply have an unknown outcome, and must be sent again.
   bool must_resend(const ReplyView& reply);
@@ -81,10 +65,19 @@ class DeviceSession : public offers::TableSession {
 
   bool is_mine(Block block) const { return (mine_.as<uint8_t>()[raw(block) / 8] >> raw(block) % 8 & 1) != 0; }
   void prefetch_mine(Block block) const { __builtin_prefetch(mine_.as<uint8_t>() + raw(block) / 8, 1); }
+  BlockCount mine() const { return mine_count_; }
   void set_mine(Block block, bool mine) {
+    mine_count_ += static_cast<int>(mine) - static_cast<int>(is_mine(block));
     uint8_t& bits = mine_.as<uint8_t>()[raw(block) / 8];
     bits = (bits & ~(1 << raw(block) % 8)) | static_cast<int>(mine) << raw(block) % 8;
   }
+
+  // The worker's one detector of silence. The device is late from when a reply is overdue until it answers a
+  // request that was sent after that. `changed` runs at both moments.
+  void watch_lateness(Runtime::Callback changed);
+  bool late() const { return late_.load(std::memory_order_relaxed); }  // any thread may ask
+  Duration late_for() const { return late() ? runtime().now() - late_since_ : 0s; }
+  bool was_late_since(Instant time) const { return late() || late_since_ >= time; }
 
   Channel& bulk() { return bulk_; }
   // Tells apart the incarnations, and the lives of the device, in which one word can recur.
@@ -92,9 +85,15 @@ class DeviceSession : public offers::TableSession {
   const CasCounts& cas_counts() const { return cas_counts_; }
 
  private:
+  void probe();
+
   Channel bulk_;
   Mapping mine_;  // a bit for each block
+  BlockCount mine_count_ = 0;
   bool closed_ = false;
+  std::atomic<bool> late_ = false;
+  Instant late_since_ = Instant::min();
+  Runtime::Callback lateness_changed_;
   CasCounts cas_counts_;
 };
 

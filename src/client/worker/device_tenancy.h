@@ -1,26 +1,31 @@
 // All that a worker has on one device, for one tenancy.
 #pragma once
 
-#include "client/worker/middle/release_queue.h"
+#include "client/worker/device_set.h"
+#include "client/worker/middle/vouching.h"
 
 namespace tenure::worker {
 
 struct DeviceTenancy {
-  DeviceTenancy(Runtime& runtime, const Ticket& ticket) : session(runtime, ticket), search(session) {}
+  DeviceTenancy(Runtime& runtime, const Ticket& ticket, size_t index = 0)
+      : device(index), session(runtime, ticket) {}
+
+  const size_t device;
   DeviceSession session;
-  Placement search;
-  ReleaseQueue releases{session, search};
+  Search search{session};
+  Outbox outbox{session, search};
+  Vouching vouching{session, outbox};
 };
 
 inline Error why_lost(const DeviceSession& session) {
   return session.closed() ? worker_closed() : fenced(session.cause());
 }
 
-// Awaitable. Frees blocks that are mine, and resumes with ReleaseQueue's answer.
+// Awaitable. Frees blocks that are mine, and resumes with the outbox's answer.
 class AwaitedRelease {
  public:
   AwaitedRelease(DeviceTenancy& tenancy, std::span<const TableEntry> entries) {
-    tenancy.releases.release(entries, Instant::max(), [this](Result<bool> result) {
+    tenancy.outbox.release(entries, Instant::max(), [this](Result<bool> result) {
       result_.emplace(std::move(result));
       waiter_.resume();
     });

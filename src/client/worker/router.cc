@@ -15,9 +15,13 @@ void Router::update(const Grant& grant) {
   std::erase_if(retired_, [](const auto& tenancy) { return tenancy.use_count() == 1; });
   tenancies_.resize(std::max(tenancies_.size(), grant.devices.size()));
   grant_ = grant;
+  const auto blocked = std::ranges::find_if(
+      grant.devices, [](auto& each) { return !each.removed && each.obstacle != Status::kOk; });
+  obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
   for (size_t device = 0; device < grant.devices.size(); ++device) {
     const Ticket& ticket = grant.devices[device];
     std::shared_ptr<DeviceTenancy>& tenancy = tenancies_[device];
+    serving_[device] = !ticket.removed;
     if (ticket.removed && tenancy) retire(std::exchange(tenancy, nullptr), FenceCause::kDeviceLost);
     if (!ticket.credential) continue;
     if (tenancy && tenancy->session.identity().same_tenancy(ticket.credential->identity)) {
@@ -25,10 +29,11 @@ void Router::update(const Grant& grant) {
       tenancy->session.bulk().rekey(*ticket.credential);
       continue;
     }
-    if (auto old = std::exchange(tenancy, std::make_shared<DeviceTenancy>(runtime_, ticket))) {
+    if (auto old = std::exchange(tenancy, std::make_shared<DeviceTenancy>(runtime_, ticket, device))) {
       const bool same_memory = old->session.identity().device == tenancy->session.identity().device;
       retire(std::move(old), same_memory ? ticket.cause : FenceCause::kDeviceLost);
     }
+    tenancy->session.watch_lateness(changed_);
   }
 }
 
@@ -48,14 +53,20 @@ void Router::retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause) {
   session.bulk().shut(Status::kFenced, session.cause());
 }
 
-bool Router::answers(size_t device) const {
-  return is_live(device) && !tenancies_[device]->session.claims().seems_down();
+BlockCount Router::held() const {
+  BlockCount blocks = 0;
+  for (const size_t device : members(serving_)) blocks += held(device);
+  return blocks;
 }
 
-DeviceSet Router::answering() const {
-  DeviceSet found;
-  for (size_t device = 0; device < devices(); ++device) found[device] = answers(device);
-  return found;
+BlockCount Router::most_free() const {
+  BlockCount most = 0;
+  for (const size_t device : members(answering())) most = std::max(most, tenancies_[device]->search.free());
+  return most;
+}
+
+void Router::send_releases() {
+  for (const size_t device : members(live())) tenancies_[device]->outbox.send();
 }
 
 Traffic Router::traffic() const {

@@ -1,13 +1,9 @@
 // A worker's tenancies over all the devices.
 #pragma once
 
-#include <bitset>
-
 #include "client/worker/front/holding.h"
 
 namespace tenure::worker {
-
-using DeviceSet = std::bitset<kMaxDevices>;
 
 struct Traffic {
   uint64_t requests = 0;
@@ -16,13 +12,16 @@ struct Traffic {
 
 class Router {
  public:
-  explicit Router(Runtime& runtime) : runtime_(runtime) {}
+  // `changed` runs when a device becomes late, and when it answers again.
+  Router(Runtime& runtime, Runtime::Callback changed) : runtime_(runtime), changed_(std::move(changed)) {}
 
   // Begins a tenancy for each new credential, and ends the one before it.
   void update(const Grant& grant);
   // Ends every tenancy, and so every request.
   void end_all(FenceCause cause);
 
+  Runtime& runtime() const { return runtime_; }
+  Status obstacle() const { return obstacle_; }  // why some device has given no tenancy
   const Grant& grant() const { return grant_; }
   size_t devices() const { return tenancies_.size(); }
   // The latest on that device, which may be lost. Null before the first, and once the device is removed.
@@ -31,20 +30,47 @@ class Router {
   bool is_removed(size_t device) const {
     return device < grant_.devices.size() && grant_.devices[device].removed;
   }
-  bool answers(size_t device) const;
-  DeviceSet answering() const;
-  // Stricter, and may be a false alarm: so it only decides which device is tried first.
-  bool is_prompt(size_t device) const {
-    return answers(device) && !tenancies_[device]->session.claims().overdue();
+  bool answers(size_t device) const {
+    return is_live(device) && !tenancies_[device]->session.claims().seems_down();
   }
+  // Stricter, and may be a false alarm: so it only decides which device is used first.
+  bool is_prompt(size_t device) const { return answers(device) && !tenancies_[device]->session.late(); }
+
+  // Each of these sets lies within the one before it.
+  DeviceSet serving() const { return serving_; }
+  DeviceSet live() const { return where<&Router::is_live>(); }
+  DeviceSet answering() const { return where<&Router::answers>(); }
+  DeviceSet prompt() const { return where<&Router::is_prompt>(); }
+  // The prompt ones. If there is none, the late ones are better than nothing.
+  DeviceSet usable() const {
+    const DeviceSet found = prompt();
+    return found.any() ? found : answering();
+  }
+
+  // The blocks that are mine, but for those that are leaving.
+  BlockCount held(size_t device) const {
+    return is_live(device) ? tenancies_[device]->session.mine() - tenancies_[device]->outbox.leaving() : 0;
+  }
+  BlockCount held() const;
+  BlockCount most_free() const;  // on one device, as last seen
+  void send_releases();
 
   Traffic traffic() const;
 
  private:
+  template <bool (Router::*kTest)(size_t) const>
+  DeviceSet where() const {
+    DeviceSet found;
+    for (const size_t device : members(serving_)) found[device] = (this->*kTest)(device);
+    return found;
+  }
   void retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause);
 
   Runtime& runtime_;
+  const Runtime::Callback changed_;
   Grant grant_;
+  DeviceSet serving_;
+  Status obstacle_ = Status::kBroken;
   std::vector<std::shared_ptr<DeviceTenancy>> tenancies_;
   // Kept until nothing else refers to them, so that none is destroyed from inside its own handler.
   std::vector<std::shared_ptr<DeviceTenancy>> retired_;

@@ -22,6 +22,10 @@ struct WorkerTally {
     ++claim_times[std::min<size_t>(std::bit_width(static_cast<uint64_t>(took / 1us)),
                                    claim_times.size() - 1)];
   }
+  void taken(uint64_t takes) {
+    claims += takes;
+    claim_times[0] += takes;
+  }
   void failed(const Error& error) {
     if (error.failure() < Failure::kFenced) ++refusals[Refused(error).reason()];
   }

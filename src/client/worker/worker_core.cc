@@ -10,12 +10,15 @@ namespace {
 
 constexpr Duration kClosePoll = 200us;
 
-ClaimOrder order_for(const ClaimRequest& request, Instant now, Duration timeout) {
-  if (request.blocks < 1 || request.blocks > kMaxClaimBlocks) {
-    throw std::invalid_argument(
-        fmt::format("a claim is of 1 to {} blocks, not {}", kMaxClaimBlocks, request.blocks));
-  }
-  return {request.blocks, request.contiguous && request.blocks > 1, request.wait, now, now + timeout};
+constexpr size_t kPrefetched = 8;
+
+Order order_for(const ClaimRequest& request, Instant now, Duration timeout, Customer customer) {
+  return {request.blocks,
+          request.contiguous && request.blocks > 1,
+          request.wait && customer == Customer::kCaller,
+          now,
+          now + timeout,
+          customer};
 }
 
 // The claims of one claim_many. It keeps itself until the last of them has its answer.
@@ -55,35 +58,101 @@ struct ManyReleases {
 // A transfer keeps its tenancy alive from inside the tenancy's channel, so the channels must be emptied.
 WorkerCore::~WorkerCore() {
   closed_ = true;
-  direct_claims_.close();
   claimer_.close();
   extents_.close();
+  room_.close();
+  collect();
   router_.end_all(FenceCause::kWorkerGone);
 }
 
 void WorkerCore::update(const Grant& grant) {
   if (closed_) return;
   router_.update(grant);
-  for (size_t device = 0; device < router_.devices(); ++device) {
-    if (!router_.is_live(device)) continue;
-    router_.tenancy(device)->session.claims().on_silence(
-        [this, device] { direct_claims_.try_elsewhere(device); });
+  room_.regranted();
+  when(devices_changed_)();
+  for (const size_t device : members(router_.serving())) extents_.ring(device);
+}
+
+Runtime::Callback WorkerCore::when(bool& flag) {
+  return [this, &flag] {
+    flag = true;
+    if (!reaction_) reaction_ = runtime_.at(Runtime::kBeforeWaiting, [this] { react(); });
+  };
+}
+
+void WorkerCore::react() {
+  reaction_.reset();
+  collect();
+  refill_.tend();
+  if (std::exchange(devices_changed_, false)) claimer_.devices_changed();
+  if (std::exchange(room_changed_, false)) claimer_.room_changed();
+  if (std::exchange(refill_changed_, false)) tick_within(hold());
+}
+
+bool WorkerCore::collect() {
+  const Stock::News news = stock_.collect(drops_);
+  for (size_t index = 0; index < drops_.size(); ++index) {
+    if (index + kPrefetched < drops_.size()) __builtin_prefetch(drops_[index + kPrefetched].holding, 1);
+    const auto [holding, keeps_handle, evicted] = drops_[index];
+    const Handle handle = keeps_handle ? Handle(holding) : Handle::adopt(holding);
+    if (evicted) room_.set_gives_back();
+    if (!evicted && !handle->let_go) room_.let_go(handle->entries.size());
+    free_later(handle);
   }
-  claimer_.regranted();
-  for (size_t device = 0; device < router_.devices(); ++device) extents_.ring(device);
+  if (!drops_.empty() || news.asked > 0) busy_ = true, tick_within(hold());
+  drops_.clear();
+  tally_.taken(news.takes);
+  if (news.served > 0) room_.asked(news.served, news.largest);
+  refill_.count(news);
+  if (news.low) refill_.tend();
+  return news.low;
 }
 
-Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
-  return direct_claims_.claim(order_for(request, runtime_.now(), timeout), std::move(done));
+void WorkerCore::tick_within(Duration delay) {
+  // Reading the clock would cost as much as the drop that asks.
+  if (closed_ || (next_tick_ != Instant::max() && delay >= tick_delay_)) return;
+  tick_delay_ = delay;
+  next_tick_ = std::min(next_tick_, runtime_.now() + delay);
+  ticker_ = runtime_.at(next_tick_, [this] { tick(); });
 }
 
-Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done) {
+// The worker's one timer for held releases and for its reserve. It stops when there are neither.
+void WorkerCore::tick() {
+  next_tick_ = Instant::max();
+  if (!std::exchange(busy_, false))
+    stock_.stop_watching();
+  else
+    tick_within(hold());
+  collect();
+  refill_.tend();
+  router_.send_releases();
+  ledger_.trim();
+  if (refill_.active()) tick_within(Vouching::kInterval);
+}
+
+std::optional<BlockCount> WorkerCore::lack(BlockCount blocks, bool contiguous) {
+  room_.set_gives_back();
+  return closed_ ? std::nullopt : claimer_.lack(blocks, contiguous && blocks > 1);
+}
+
+Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done, Customer customer) {
+  check_blocks(request.blocks, "claim");
+  room_.asked(request.blocks, request.blocks);
+  return claimer_.order(order_for(request, runtime_.now(), timeout, customer), std::move(done));
+}
+
+void WorkerCore::check(std::span<const ClaimRequest> requests) {
   if (requests.size() > kMostClaimsAtOnce) {
     throw std::invalid_argument(
         fmt::format("one call makes at most {} claims, not {}", kMostClaimsAtOnce, requests.size()));
   }
+  for (const ClaimRequest& request : requests) check_blocks(request.blocks, "claim");
+}
+
+Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
+                              Customer customer) {
+  check(requests);
   const Instant now = runtime_.now();
-  for (const ClaimRequest& request : requests) order_for(request, now, timeout);  // all are checked first
   const auto many = std::make_shared<ManyClaims>();
   many->self = many;
   many->done = std::move(done);
@@ -95,7 +164,8 @@ Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration t
       all->outcomes[index] = std::move(outcome);
       all->count_answer();
     };
-    many->claims.push_back(direct_claims_.claim(order_for(requests[index], now, timeout), keep));
+    room_.asked(requests[index].blocks, requests[index].blocks);
+    many->claims.push_back(claimer_.order(order_for(requests[index], now, timeout, customer), keep));
   }
   many->count_answer();
   return many;
@@ -107,12 +177,13 @@ void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done
 
 void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
   if (!ledger_.remove(*handle)) return done(false);
+  room_.let_go(handle->entries.size());
   if (handle->accesses > 0 || handle->extras) {
     free_when_drained(handle, handle->held(), deadline, std::move(done));
     return;
   }
   ++tally_.releases;
-  handle->tenancy->releases.release(handle->entries, deadline, std::move(done));
+  handle->tenancy->outbox.release(handle->entries, deadline, std::move(done));
 }
 
 void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
@@ -126,17 +197,20 @@ void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeo
   many->count_answer(false);
 }
 
-void WorkerCore::release_later(const Handle& handle) {
-  if (handle->accesses > 0 || handle->extras) return release_by(handle, Instant::max(), [](const auto&) {});
+void WorkerCore::free_later(const Handle& handle) {
   if (!ledger_.remove(*handle)) return;
   ++tally_.releases;
-  handle->tenancy->releases.release_later(handle->entries, release_hold_);
+  if (handle->accesses > 0 || handle->extras) {
+    hold_when_drained(handle);
+  } else {
+    handle->tenancy->outbox.hold(handle->entries);
+  }
 }
 
-void WorkerCore::send_releases() {
-  for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device)) router_.tenancy(device)->releases.send();
-  }
+Job WorkerCore::hold_when_drained(Handle handle) {
+  co_await handle->drained();
+  handle->tenancy->outbox.hold(handle->held());
+  closed_ ? router_.send_releases() : tick_within(hold());
 }
 
 // Answers with how many it freed, or with whether it freed any.
@@ -153,9 +227,10 @@ Job WorkerCore::free_when_drained(Handle handle, Entries entries, Instant deadli
 }
 
 size_t WorkerCore::calls_in_progress() const {
-  size_t calls = jobs_.size() + direct_claims_.in_flight();
-  for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device) && router_.tenancy(device)->releases.pending_blocks() > 0) ++calls;
+  size_t calls = jobs_.size();
+  for (const size_t device : members(router_.live())) {
+    const Outbox& outbox = router_.tenancy(device)->outbox;
+    if (outbox.leaving() > 0 || !outbox.held().empty()) ++calls;
   }
   return calls;
 }
@@ -278,11 +353,13 @@ Job WorkerCore::inherit_accesses(Handle joined, Handle part) {
 
 Job WorkerCore::close(Duration timeout, Done<> done) {
   closed_ = true;
-  direct_claims_.close();
+  refill_.close_all();
   claimer_.close();
   extents_.close();
-  for (const Handle& handle : ledger_.handles()) release_later(handle);
-  send_releases();
+  room_.close();
+  collect();
+  for (const Handle& handle : ledger_.handles()) free_later(handle);
+  router_.send_releases();
   const Instant deadline = runtime_.now() + timeout;
   while (calls_in_progress() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
   router_.end_all(FenceCause::kWorkerGone);

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "client/worker/extents/extent_calls.h"
-#include "client/worker/middle/direct_claims.h"
+#include "client/worker/middle/refill.h"
 #include "client/worker/middle/transfer.h"
 #include "client/worker/router.h"
 #include "client/worker/tally.h"
@@ -21,17 +21,25 @@ using Outcomes = std::vector<Result<Handle>>;
 
 class WorkerCore {
  public:
+  // The longest that a release which nobody waits for is held, in the hope of a request to travel with or of
+  // a claim that renews it. Requests are rare with a reserve, so it is then about until the next refill.
+  static constexpr Duration kHold = 5ms;
+  static constexpr Duration kHoldWithReserve = 25ms;
+
   explicit WorkerCore(Runtime& runtime, bool is_cache = false)
-      : runtime_(runtime), router_(runtime), claimer_(runtime_, router_, jobs_, is_cache) {}
+      : runtime_(runtime), room_(router_, is_cache, when(room_changed_)) {}
   ~WorkerCore();
 
   // The agent's latest word. Claims wait for the first.
   void update(const Grant& grant);
 
   // These throw std::invalid_argument, and then drop `done`.
-  Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done);
+  static void check(std::span<const ClaimRequest> requests);
+  Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done,
+               Customer customer = Customer::kCaller);
   // Each is granted or refused on its own, and the answer comes when all have been.
-  Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done);
+  Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
+                    Customer customer = Customer::kCaller);
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
   Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done);
   Cancel access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout, Done<> done);
@@ -42,15 +50,30 @@ class WorkerCore {
   void release(const Handle& handle, Duration timeout, Done<bool> done);
   // Answers how many of them this call freed, or with the first error. Null ones are passed over.
   void release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done);
-  // For a release that nobody waits for. It leaves with the next request to its device, or after the hold.
-  void release_later(const Handle& handle);
-  Duration release_hold() const { return release_hold_; }
-  void set_release_hold(Duration hold) { release_hold_ = hold; }
-  // Sends those now.
-  void send_releases();
   // Releases those of `blocks` that the handle holds, and answers how many. The others keep their offsets.
   void release_part(const Handle& handle, std::span<const PoolBlock> blocks, Duration timeout,
                     Done<BlockCount> done);
+
+  // Any thread may take from the stock and drop into it. When it asks to wake the middle, and before any
+  // other call, `attend` must run. True if that began a refill which should not wait.
+  Stock& stock() { return stock_; }
+  bool attend() { return stock_.has_news() && collect(); }
+  bool collect();  // the same, and also counts the takes that had no need to tell
+  // When held releases are next due to leave.
+  Instant next_tick() const { return next_tick_; }
+  // How many blocks of victims a claim needs first. None if no number would do.
+  std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
+  // A take and a drop by the thread that runs the middle.
+  Handle take(BlockCount blocks) {
+    Handle taken = Handle::adopt(stock_.take(blocks, runtime_.uptime()).holding);
+    attend();
+    return taken;
+  }
+  void drop(Handle handle) {
+    stock_.drop({handle.detach()});
+    attend();
+  }
+  Refill& refill() { return refill_; }
 
   ExtentCalls& extents() { return extents_; }
 
@@ -63,11 +86,8 @@ class WorkerCore {
   const HoldingLedger& ledger() const { return ledger_; }
   bool closed() const { return closed_; }
   Runtime& runtime() const { return runtime_; }
-  Claimer& claimer() { return claimer_; }
-  DirectClaims& direct_claims() { return direct_claims_; }
-  WorkerTally& tally() { return tally_; }
   const WorkerTally& tally() const { return tally_; }
-  Status obstacle() const { return claimer_.obstacle(); }  // why some device has given no tenancy
+  Status obstacle() const { return router_.obstacle(); }  // why some device has given no tenancy
   // Not 0 while the table and the ledger may differ.
   size_t calls_in_progress() const;
   Jobs& jobs() { return jobs_; }
@@ -75,20 +95,39 @@ class WorkerCore {
  private:
   // Throws unless those bytes of the pool lie within one device.
   size_t device_at(uint64_t pool_address, uint64_t length) const;
+  // A callback that sets `flag`, and has `react` run before the runtime next waits.
+  Runtime::Callback when(bool& flag);
+  void react();
+  void tick_within(Duration delay);
+  void tick();
+  Duration hold() const { return refill_.active() ? kHoldWithReserve : kHold; }
+  void free_later(const Handle& handle);
+  Job hold_when_drained(Handle handle);
   void release_by(const Handle& handle, Instant deadline, Done<bool> done);
   Job inherit_accesses(Handle joined, Handle part);
   template <typename Freed>
   Job free_when_drained(Handle handle, Entries entries, Instant deadline, Done<Freed> done);
 
   Runtime& runtime_;
-  Router router_;
+  bool closed_ = false;
+  bool devices_changed_ = false;
+  bool room_changed_ = false;
+  bool refill_changed_ = false;
+  bool busy_ = false;  // something was taken or dropped since the last tick
+  std::optional<Runtime::Timer> reaction_;
+  Runtime::Timer ticker_;
+  Instant next_tick_ = Instant::max();
+  Duration tick_delay_{};           // that it was set with
+  std::vector<Stock::Drop> drops_;  // only its room is kept
+
+  Router router_{runtime_, when(devices_changed_)};
   HoldingLedger ledger_;
   WorkerTally tally_;
-  Duration release_hold_ = ReleaseQueue::kLongestHold;
-  bool closed_ = false;
-  Claimer claimer_;
-  DirectClaims direct_claims_{router_, claimer_, ledger_, tally_, runtime_};
+  Room room_;
+  Stock stock_{ledger_};
   ExtentCalls extents_{runtime_, router_, ledger_, jobs_};
+  Refill refill_{router_, room_, stock_, claimer_, extents_, ledger_, jobs_, when(refill_changed_)};
+  Claimer claimer_{router_, room_, refill_, ledger_, tally_, jobs_};
   Jobs jobs_;
 };
 

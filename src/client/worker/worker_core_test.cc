@@ -182,23 +182,5 @@ TEST_F(RemovedDevice, AClaimThatOnlyItCouldHoldDoesNotWait) {
   EXPECT_EQ(error.failure(), Failure::kFull);
 }
 
-struct Waiting {
-  OpenCall<> call{[](const Result<>&) {}};
-};
-
-TEST(Backlog, DropsAnsweredClaimsFromBehindAnOpenOne) {
-  Backlog<Waiting> backlog;
-  const auto patient = std::make_shared<Waiting>();
-  backlog.push(patient);
-  for (int count = 0; count < 100'000; ++count) {
-    const auto quick = std::make_shared<Waiting>();
-    backlog.push(quick);
-    quick->call.cancel();
-  }
-  const auto left = backlog.take();
-  EXPECT_LT(left.size(), 2000);
-  EXPECT_EQ(left.front(), patient);
-}
-
 }  // namespace
 }  // namespace tenure::worker

@@ -187,16 +187,10 @@ Task<std::optional<Batches>> Placement::find_runs(Reach reach, bool ahead) {
   co_return found;
 }
 
-void Placement::count_release(BlockCount blocks) {
-  space_.count_release(blocks);
-  // A cache may ask again without waiting for the release's answer.
-  if (space_.lean(std::min(blocks, small_.largest))) evicted_until_ = session_.runtime().now() + kBriefMark;
-}
-
 // In a lean device a search may end in a refusal, so a worker that evicts to make room keeps what it freed.
-void Placement::pass_on(std::span<const TableEntry> freed) {
+void Placement::freed(std::span<const TableEntry> freed) {
+  space_.count_release(freed.size());
   space_.count_freed(freed.size());
-  for (const TableEntry& entry : freed) session_.set_mine(entry.block, false);
   if (!space_.lean(std::min<BlockCount>(freed.size(), small_.largest)) || session_.lost()) return;
   small_.found.drop_lapsing(session_.runtime().now());
   Batches kept(1);

@@ -38,18 +38,26 @@ class Placement {
     std::optional<Failure> failure{};
     std::coroutine_handle<> waiter{};
   };
-  void drop_candidates(const Need& need) { search_for(need).found.clear(); }
-  void note_lost_run() { finder_.note_lost_race(); }
+  Gather find(const Need& need, Entries& out, absl::FunctionRef<bool()> wanted) {
+    return {*this, need, out, wanted};
+  }
+  void sent(Instant now) { look_ahead(now); }
+  void missed(const Need& need, BlockCount blocks) {
+    if (need.contiguous) finder_.note_lost_race();
+    if (blocks == need.blocks && std::exchange(missed_since_, need.since) == need.since)
+      search_for(need).found.clear();
+  }
 
-  // Call the first as a release is queued, and the second when it has been answered.
-  void count_release(BlockCount blocks);
-  void pass_on(std::span<const TableEntry> freed);
+  void freed(std::span<const TableEntry> freed);
   // Whether it has just freed blocks of a scarce device. The next claim may then add to them from the last
   // blocks.
   bool has_evicted(const Need& need) const { return need.since < evicted_until_; }
   // The worker has been asked to give these back, so until then it claims them only if nothing else is free.
   void avoid(std::span<const PoolBlock> blocks, Instant until) { finder_.avoid(blocks, until); }
 
+  bool avoids(Block block) const { return finder_.avoids(block); }
+
+  BlockCount free() const { return space_.free(); }
   // Asks the device how much is free.
   void probe();
   const FreeSpace& space() const { return space_; }
@@ -90,6 +98,7 @@ class Placement {
   Instant counted_at_;
   BlockCount last_run_ = 0;  // not yet looked ahead for
   Instant evicted_until_;
+  Instant missed_since_;
   Search small_{{session_, space_, false}};
   Search large_{.found{session_, space_, false}, .life = Mark::kLongest / 8};
   Search runs_{{session_, space_, true}};

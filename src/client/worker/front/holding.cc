@@ -4,6 +4,8 @@
 
 namespace tenure::worker {
 
+constexpr size_t kEntriesKept = 16;
+
 // Room for some thousands of holdings, taken from the kernel and given back to it whole.
 struct HoldingSlab {
   static constexpr size_t kCapacity = 2048;
@@ -23,7 +25,8 @@ struct HoldingSlab {
 
 void HoldingLedger::recycle(Holding& holding) {
   HoldingSlab* const slab = holding.slab;
-  holding.entries.clear();
+  // A small claim's room is kept, so that the next take allocates nothing.
+  holding.entries.capacity() > kEntriesKept ? holding.entries.clear() : holding.entries.resize(0);
   holding.tenancy.reset();
   holding.extras.reset();
   const bool emptied = --slab->in_use == 0;
@@ -45,28 +48,36 @@ HoldingLedger::~HoldingLedger() {
 }
 
 Holding& HoldingLedger::take_spare() {
-  if (!spare_.empty()) {
-    Holding& holding = *spare_.back();
-    spare_.pop_back();
-    return holding;
+  if (spare_.empty()) {
+    if (slabs_.empty() || slabs_.back()->made == HoldingSlab::kCapacity) {
+      slabs_.push_back(std::make_unique<HoldingSlab>(*this));
+      ++empty_slabs_;
+    }
+    HoldingSlab& slab = *slabs_.back();
+    spare_.push_back(new (slab.memory.as<Holding>() + slab.made++) Holding{.slab = &slab});
   }
-  if (slabs_.empty() || slabs_.back()->made == HoldingSlab::kCapacity) {
-    slabs_.push_back(std::make_unique<HoldingSlab>(*this));
-    ++empty_slabs_;
-  }
-  HoldingSlab& slab = *slabs_.back();
-  return *new (slab.memory.as<Holding>() + slab.made++) Holding{.slab = &slab};
+  Holding& holding = *spare_.back();
+  spare_.pop_back();
+  if (holding.slab->in_use++ == 0) --empty_slabs_;
+  return holding;
 }
 
 Handle HoldingLedger::add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries) {
   Holding& holding = take_spare();
-  if (holding.slab->in_use++ == 0) --empty_slabs_;
-  holding.id = ++ids_;
   holding.tenancy = std::move(tenancy);
   holding.entries = std::move(entries);
-  Handle handle(&holding);
-  restore(handle);
-  return handle;
+  publish(holding);
+  return &holding;
+}
+
+std::vector<Holding*> HoldingLedger::lend_blanks(size_t count) {
+  std::vector<Holding*> blanks(count);
+  for (Holding*& blank : blanks) blank = &take_spare();
+  return blanks;
+}
+
+void HoldingLedger::return_blanks(std::span<Holding* const> blanks) {
+  for (Holding* blank : blanks) recycle(*blank);
 }
 
 void HoldingLedger::free_empty_slabs() {

@@ -32,8 +32,9 @@ struct Holding {
   uint64_t id = 0;
   HoldingSlab* slab = nullptr;
   uint32_t handles = 0;
-  uint32_t accesses : 31 = 0;
-  uint32_t let_go : 1 = 0;
+  uint32_t accesses = 0;
+  // A take fills in a blank holding on its own thread, and clears this last.
+  std::atomic<bool> let_go = true;
 
   Extras& need_extras() { return extras ? *extras : *(extras = std::make_unique<Extras>()); }
   bool holds(size_t index) const { return !extras || extras->gaps.empty() || !extras->gaps[index]; }
@@ -122,20 +123,27 @@ class HoldingLedger {
 
   Handle add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
 
+  // Blank holdings for takes, which `fill` makes into detached Handles. It alone is for any thread.
+  std::vector<Holding*> lend_blanks(size_t count);
+  void return_blanks(std::span<Holding* const> blanks);
+  void fill(Holding& blank, const std::shared_ptr<DeviceTenancy>& tenancy,
+            std::span<const TableEntry> entries) {
+    blank.entries.assign(entries.begin(), entries.end());
+    blank.tenancy = tenancy;
+    blank.handles = 1;
+    publish(blank);
+  }
+
   // False if it was let go before. REQUIRES: the caller has a Handle to it.
   bool remove(Holding& holding) {
     if (holding.let_go && holding.extras) holding.extras->let_go_twice = true;
     if (holding.let_go) return false;
-    holding.let_go = true;
-    --size_;
+    holding.let_go.store(true, std::memory_order_relaxed);
     return true;
   }
 
   // Undoes remove(), for a give that was refused.
-  void restore(const Handle& handle) {
-    handle->let_go = false;
-    ++size_;
-  }
+  void restore(const Handle& handle) { handle->let_go = false; }
 
   // Gives back the memory of empty slabs, if they are many. Not during a walk over handles().
   void trim() {
@@ -157,7 +165,6 @@ class HoldingLedger {
   struct Handles {
     Iterator begin() const { return Iterator(ledger); }
     static std::default_sentinel_t end() { return {}; }
-    size_t size() const { return ledger.size_; }
     const HoldingLedger& ledger;
   };
   // Those that have not been let go, in no order. They may be let go during the walk.
@@ -166,14 +173,17 @@ class HoldingLedger {
  private:
   friend class Handle;
   static void recycle(Holding& holding);
+  void publish(Holding& holding) {
+    holding.id = ids_.fetch_add(1, std::memory_order_relaxed) + 1;
+    holding.let_go.store(false, std::memory_order_release);
+  }
   Holding& take_spare();
   void free_empty_slabs();
 
   std::vector<std::unique_ptr<HoldingSlab>> slabs_;
   std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
   size_t empty_slabs_ = 0;
-  size_t size_ = 0;
-  uint64_t ids_ = 0;
+  alignas(64) std::atomic<uint64_t> ids_ = 0;
 };
 
 inline Handle::~Handle() {

@@ -55,7 +55,7 @@ TEST_F(Batching, AReleaseThatNobodyWaitsForTravelsWithTheNextRequestOrLeavesSoon
   join();
   const size_t before = held.size();
   const uint64_t requests = traffic().requests;
-  core.release_later(held[0]);
+  core.drop(held[0]);
   pool.pass(1ms);
   EXPECT_EQ(traffic().requests, requests);
   EXPECT_GT(core.calls_in_progress(), 0);
@@ -64,8 +64,8 @@ TEST_F(Batching, AReleaseThatNobodyWaitsForTravelsWithTheNextRequestOrLeavesSoon
   EXPECT_EQ(owned(), before);
   EXPECT_EQ(traffic().requests, requests + 1);
 
-  core.release_later(held[1]);
-  pool.pass(ReleaseQueue::kLongestHold + kTrip + 1us);
+  core.drop(held[1]);
+  pool.pass(WorkerCore::kHold + kTrip + 1us);
   EXPECT_EQ(owned(), before - 1);
 }
 

@@ -5,18 +5,17 @@
 namespace tenure::worker {
 namespace {
 
-constexpr Duration kSecondThoughts = 25ms;
-// An attempt outlives its claim's timeout, for as long as its device is away.
-constexpr size_t kMostJobsInAnOutage = 4096;
-// The pause between a worker's tries for its waiting claims doubles, between these.
-constexpr Duration kShortestPause = 1ms;
-constexpr Duration kLongestPause = 32ms;
-// For this long after a worker has met a rival in a lean device, one look is enough to refuse a claim.
-constexpr Duration kContestLasts = 50ms;
+// Late is not full: for this long, a device's silence is no ground for a refusal.
+constexpr Duration kPatience = 500ms;
+constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
+constexpr Duration kCeilingLasts = 250ms;
+constexpr Duration kRefillPoll = 500us;
+// Victims beyond a claim's size, at most, so that one device has enough of them to renew.
+constexpr int64_t kMostSpareVictims = 64;
 
-// Drops the entries from `first` on that missed. Returns why the device will grant no more, if it has said
-// so.
-std::optional<Failure> drop_misses(DeviceSession& session, Entries& entries, size_t first,
+// Drops the entries from `first` on that missed. The first `renewals` of all entries are this slot's either
+// way. Returns why the device will grant no more, if it has said so.
+std::optional<Failure> drop_misses(DeviceTenancy& tenancy, Entries& entries, size_t first, size_t renewals,
                                    std::span<const Miss> misses) {
   std::optional<Failure> failure;
   auto miss = misses.begin();
@@ -26,284 +25,275 @@ std::optional<Failure> drop_misses(DeviceSession& session, Entries& entries, siz
       entries[kept++] = entries[index];
       continue;
     }
-    session.set_mine(entries[index].block, false);
-    if (miss->status == Status::kQuota) failure = miss->over_share ? Failure::kFull : Failure::kQuota;
-    if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
+    if (index < renewals) {
+      tenancy.outbox.stop_renewing();
+      tenancy.outbox.hold({&entries[index], 1});
+    } else {
+      tenancy.session.set_mine(entries[index].block, false);
+      if (miss->status == Status::kQuota) failure = miss->over_share ? Failure::kFull : Failure::kQuota;
+      if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
+    }
     ++miss;
   }
   entries.resize(kept);
+  if (misses.front().index + first < renewals) tenancy.outbox.send();
   return failure;
 }
 
 }  // namespace
 
-std::optional<size_t> Claimer::take_candidates(const ClaimOrder& order, Entries& out) {
-  const Need need{order.blocks, order.contiguous, order.began};
-  const std::optional<size_t> device = closed_ ? std::nullopt : choice_.choose(need, {}, false);
-  return device && router_.tenancy(*device)->search.take(need, out) ? device : std::nullopt;
+Cancel Claimer::order(const Order& order, Done<Handle> done) {
+  if (closed_) return fail(done, worker_closed());
+  const auto open = make_recycled<OpenOrder>(static_cast<Book&>(*this), order, std::move(done));
+  open->place = open_.insert(open_.end(), open);
+  if (order.renews_on) open->tried = ~DeviceSet().set(*order.renews_on);
+  if (order.deadline != Instant::max()) open->set(runtime_, order.deadline);
+  serve(open);
+  return open;
 }
 
-Cancel Claimer::carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first) {
-  const auto claiming = make_recycled<Claiming>(order, std::move(done));
-  if (order.wait) {
-    claiming->end_of_wait = runtime_.at(order.deadline, [this, &waiter = *claiming] {
-      waiter.call.answer(std::exchange(waiter.waited_out, {})
-                             .value_or(unavailable(std::string("timed out: ").append(explain(obstacle_)))));
-    });
-  } else {
-    claiming->call.limit(runtime_, order.deadline, obstacle_);
+// It ends when the order is answered, or has to wait. Whatever it waits for starts it again.
+Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
+  const Order& order = open->order;
+  open->paused = false;
+  bool emptied_reserve = false;
+  while (!open->answered() && !open->paused && (open->under_way & router_.prompt()).none()) {
+    if (const std::optional<Source> source = choose(*open)) {
+      co_await attempt(*open, *source);
+      continue;
+    }
+    if (waits_for_a_device(*open)) break;
+
+    // There is no room. The worker's own idle blocks, or a move of its quota, may still make some.
+    note_ceiling(*open);
+    open->paused = true;
+    if (own_blocks_would_do(*open)) {
+      open->tried_own = emptied_reserve = true;
+      ++needing_reserve_;
+      while (reserve_.coming() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
+      reserve_.give_way();
+    } else if (open->refusal == Failure::kQuota && order.customer != Customer::kStock &&
+               open->quota_moves_left > 0) {
+      const bool moved = co_await room_.await_quota(order.blocks);
+      open->quota_moves_left = moved ? open->quota_moves_left - 1 : 0;
+      if (!moved) refuse(open);
+      if (!moved) break;
+    } else {
+      refuse(open);
+      break;
+    }
+    open->paused = false;
+    open->start_over(runtime_.now());
   }
-  if (first) {
-    attempt(claiming, std::move(*first));
-    if (router_.devices() > 1) watch(claiming);
-  } else {
-    route(claiming);
-  }
-  return std::shared_ptr<Cancellable>(claiming, &claiming->call);
+  if (emptied_reserve) --needing_reserve_;
 }
 
-void Claimer::regranted() {
-  const std::vector<Ticket>& tickets = router_.grant().devices;
-  const auto blocked = std::ranges::find_if(tickets, [](auto& each) { return each.obstacle != Status::kOk; });
-  obstacle_ = blocked == tickets.end() ? Status::kBroken : blocked->obstacle;
-  for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.is_live(device)) want_.introduce(router_.tenancy(device)->session);
+std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
+  const Order& order = open.order;
+  const auto blocks = static_cast<int64_t>(order.blocks);
+  const int64_t may_grow = growth(order.blocks);
+  Source source;
+  if (may_grow < blocks || order.renews_on || open.tried_own) {
+    const bool may_renew = order.customer != Customer::kStock || order.renews_on;
+    if (allowance(order.blocks) + (may_renew ? held_back() : 0) < blocks) return std::nullopt;
+    if (may_renew) source = most_renewable(order, router_.usable() & ~open.tried);
   }
-  for (const auto& claiming : parked_.take()) route(claiming);
+  if (source.renewed > 0) return source;
+  const std::optional<size_t> device = room_.choose(open.need(), open.tried, may_grow >= blocks);
+  return device ? std::optional(Source{*device}) : std::nullopt;
+}
+
+Claimer::Source Claimer::most_renewable(const Order& order, DeviceSet devices) const {
+  Source best;
+  for (const size_t device : members(devices)) {
+    const BlockCount blocks = renewable(device, order.blocks, order.contiguous);
+    if (blocks > best.renewed) best = {device, blocks};
+  }
+  return best;
+}
+
+Task<> Claimer::attempt(OpenOrder& open, Source source) {
+  const Order& order = open.order;
+  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(source.device);
+  DeviceSession& session = tenancy->session;
+  open.tried[source.device] = open.under_way[source.device] = true;
+
+  Entries won = tenancy->outbox.take(source.renewed);
+  Need need = open.need();
+  need.blocks -= won.size();
+  // The releases that make room for the rest go first.
+  if ((need.blocks > 0 && open.tried_own) || growth(order.blocks) < static_cast<int64_t>(need.blocks)) {
+    router_.send_releases();
+  }
+  const std::optional<uint32_t> in_step = tenancy->outbox.step();
+
+  std::optional<Failure> failure;
+  const auto wanted = [&] { return !failure && !session.lost() && !open.answered(); };
+  for (size_t first = 0; first < order.blocks && wanted(); first = won.size()) {
+    need.blocks = order.blocks - won.size();
+    if (need.blocks > 0) {
+      won.reserve(order.blocks);
+      searched_for_ += static_cast<int64_t>(need.blocks);
+      Search::Gather finding = tenancy->search.find(need, won, wanted);
+      failure = co_await finding;
+      searched_for_ -= static_cast<int64_t>(need.blocks);
+      if (failure) break;
+    }
+    DeviceSession::AwaitedChange taking = session.pass(std::span(won).subspan(first), session.owner());
+    if (need.blocks > 0) tenancy->search.sent(need.since);
+    const std::vector<Miss> misses = co_await taking;
+    const size_t renewals = std::exchange(source.renewed, 0);
+    if (misses.empty()) continue;
+    failure = drop_misses(*tenancy, won, first, renewals, misses);
+    if (!failure && misses.back().index >= renewals) tenancy->search.missed(need, misses.size());
+    if (order.contiguous) co_await give_back(*tenancy, std::exchange(won, {}));
+  }
+
+  if (wanted()) {
+    if (need.blocks > 0) room_.granted(source.device, open.need());
+    end(open, ledger_.add(tenancy, std::move(won)));
+    if (open.waited_out) waiting_.pass_on();
+    co_return;
+  }
+  const bool behind = !in_step || in_step != tenancy->outbox.step();
+  co_await give_back(*tenancy, std::move(won));
+  while (behind && !tenancy->outbox.step() && !session.lost()) co_await session.reachable();
+  open.under_way[source.device] = false;
+  if (session.lost() || behind) {
+    open.tried[source.device] = false;  // the next tenancy may grant it, or the room that those releases made
+    open.since = runtime_.now();
+  } else if (failure && !open.answered()) {
+    open.refusal = std::max(open.refusal.value_or(*failure), *failure);
+    room_.refused_by(source.device, open.need(), *failure);
+  }
+}
+
+// For an order that has no device to try now.
+bool Claimer::waits_for_a_device(const OpenOrder& open) {
+  const DeviceSet answering = router_.answering();
+  const bool over_share =
+      allowance(open.order.blocks) + held_back() < static_cast<int64_t>(open.order.blocks);
+  const bool no_room = open.refusal || over_share || (answering & ~open.tried).any();
+  if (!no_room && open.under_way.none() && router_.obstacle() == Status::kBanned) return false;
+  if (open.order.renews_on) return open.under_way.any();
+
+  // A caller with victims on a prompt device has a quicker way than to wait for a late one.
+  const bool evicts = open.order.customer == Customer::kEvictor;
+  bool waits = !no_room || answering.none() || (evicts && router_.prompt().none());
+  for (const size_t device :
+       members(router_.live() & (over_share ? open.under_way : open.under_way | ~open.tried))) {
+    const bool may_grant =
+        answering[device] ? open.under_way[device] : router_.tenancy(device)->session.late_for() < kPatience;
+    waits |= may_grant && !evicts;
+  }
+  if (waits && !next_look_) next_look_ = runtime_.after(kLookAgain, [this] { devices_changed(); });
+  return waits;
+}
+
+void Claimer::devices_changed() {
+  next_look_.reset();
+  if (open_.empty()) return;
+  // A backlog that was looked at again and again would use up the time that is needed to clear it.
+  if (router_.answering().none() && router_.obstacle() != Status::kBanned) {
+    next_look_ = runtime_.after(kLookAgain, [this] { devices_changed(); });
+    return;
+  }
+  for (const std::shared_ptr<OpenOrder>& open : std::vector(open_.begin(), open_.end())) {
+    if (!open->paused) serve(open);
+  }
+}
+
+bool Claimer::own_blocks_would_do(const OpenOrder& open) {
+  if (open.order.customer != Customer::kCaller || open.tried_own) return false;
+  const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.coming());
+  int64_t others = allowance(open.order.blocks);
+  if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.most_free());
+  const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
+  return own > 0 && helps && own + others >= static_cast<int64_t>(open.order.blocks);
+}
+
+void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
+  const Order& order = open->order;
+  if (open->refusal == Failure::kUnavailable) return end(*open, unavailable(explain(Status::kBadRequest)));
+  if (router_.answering().none() && router_.obstacle() == Status::kBanned) {
+    return end(*open, fenced(FenceCause::kBan));
+  }
+  const Error error = room_.refusal(open->need(), open->refusal);
+  if (order.customer == Customer::kCaller) room_.denied(open->need(), order.wait);
+  const auto could_hold = [&](size_t device) {
+    return router_.grant().devices[device].blocks >= order.blocks;
+  };
+  if (!order.wait || open->answered() || std::ranges::none_of(members(router_.serving()), could_hold)) {
+    return end(*open, error);
+  }
+  open->waited_out = error;
+  open->quota_moves_left = 1;
+  open->tried_own = false;
+  waiting_.add(open);
+}
+
+void Claimer::end(OpenOrder& open, Result<Handle> outcome) {
+  if (open.answered()) return;
+  const std::shared_ptr<OpenOrder> kept = std::move(*open.place);
+  open_.erase(open.place);
+  open.unset();
+  const Customer customer = open.order.customer;
+  if (outcome.ok() && customer != Customer::kStock) {
+    tally_.granted(outcome.value()->tenancy->session.claims().heard_at() - open.order.began);
+  } else if (!outcome.ok() && customer == Customer::kCaller) {
+    tally_.failed(outcome.error());
+  }
+  std::exchange(open.done, nullptr)(std::move(outcome));
+}
+
+void Claimer::time_out(OpenOrder& open) {
+  Status obstacle = router_.obstacle();
+  for (const size_t device : members(open.under_way & router_.live())) {
+    obstacle = router_.tenancy(device)->session.obstacle();
+  }
+  end(open, open.waited_out ? *open.waited_out : timed_out(obstacle));
 }
 
 void Claimer::close() {
   closed_ = true;
-  while (!waiting_.empty()) retry(waiting_.extract(waiting_.begin()).mapped());
-  for (const auto& claiming : parked_.take()) route(claiming);
+  while (!open_.empty()) end(*open_.front(), worker_closed());
 }
 
-void Claimer::route(const std::shared_ptr<Claiming>& claiming) {
-  if (closed_) claiming->call.answer(worker_closed());
-  if (claiming->call.answered()) return;
-
-  const Need need = claiming->need();
-  if (claiming->gave_way && claiming->refusal) claiming->tried |= choice_.known_scarce(need);
-  const bool hopeless = claiming->under_way.none() && !claiming->refusal;
-  std::optional<size_t> device = choice_.choose(need, claiming->tried, false);
-  if (!device && hopeless && jobs_.size() < kMostJobsInAnOutage) {
-    device = choice_.choose(need, claiming->tried, true);
-  }
-  const bool weighs = router_.devices() > 1 && need.blocks > kLargestSmall;
-  if (device && weighs && !std::exchange(claiming->weighed, true)) {
-    weigh_devices(claiming, *device);
-  } else if (device) {
-    attempt(claiming, {*device, router_.tenancy(*device), {}, {}});
-  }
-
-  // A device that is only late may yet grant what the others have refused.
-  if (device || (claiming->refusal ? claiming->under_way & router_.answering() : claiming->under_way).any()) {
-    if (router_.devices() > 1) watch(claiming);
-  } else if (claiming->refusal) {
-    refuse(claiming);
-  } else if (obstacle_ == Status::kBanned) {
-    claiming->call.answer(fenced(FenceCause::kBan));
-  } else {
-    parked_.push(claiming);
-    look_soon();
-  }
+int64_t Claimer::growth(BlockCount blocks) {
+  if (ceiling_until_ != Instant::min() && runtime_.now() >= ceiling_until_) ceiling_until_ = Instant::min();
+  if (ceiling_until_ == Instant::min()) return allowance(blocks);
+  const int64_t below = ceiling_ - static_cast<int64_t>(router_.held()) - searched_for_;
+  return std::min(allowance(blocks), std::max<int64_t>(below, 0));
 }
 
-// Every device that answers has refused the claim.
-void Claimer::refuse(const std::shared_ptr<Claiming>& claiming) {
-  const ClaimOrder& order = claiming->order;
-  Failure failure = claiming->refusal.value_or(Failure::kFull);
-  if (order.for_reserve && failure != Failure::kUnavailable) {
-    return claiming->call.answer(refused(failure, order.blocks));
-  }
-  if (claiming->moving_quota) return;
-  if (failure == Failure::kQuota && router_.devices() > 1 && claiming->quota_moves_left > 0) {
-    move_quota(claiming);
-    return;
-  }
-  claiming->quota_moves_left = 1;  // for its next try, if it waits
-  if (failure != Failure::kUnavailable && router_.is_live(claiming->refused_by)) {
-    want_.post(router_.tenancy(claiming->refused_by)->session, order.blocks,
-               order.wait ? DatedCount::kWaits : 0);
-  }
-  if (failure == Failure::kFull && !claiming->gave_way && choice_.is_spread(claiming->need()))
-    failure = Failure::kFragmented;
-  const Error error = failure == Failure::kUnavailable ? unavailable(explain(Status::kBadRequest))
-                                                       : refused(failure, order.blocks);
-  const auto could_hold = [&](const Ticket& device) {
-    return !device.removed && device.blocks >= order.blocks;
-  };
-  if (!order.wait || failure == Failure::kUnavailable ||
-      std::ranges::none_of(router_.grant().devices, could_hold)) {
-    return claiming->call.answer(error);
-  }
-  claiming->waited_out = error;
-  if (!std::exchange(claiming->queued, true)) waiting_.emplace(order.began, claiming);
-  if (!next_retry_) retry_later();
+void Claimer::note_ceiling(const OpenOrder& open) {
+  if (open.refusal != Failure::kFull && open.refusal != Failure::kQuota) return;
+  ceiling_ = static_cast<int64_t>(router_.held() + std::min(open.order.blocks / 2, router_.most_free()));
+  ceiling_until_ = runtime_.now() + kCeilingLasts;
 }
 
-// The parts of a quota move only while every device answers.
-Job Claimer::move_quota(std::shared_ptr<Claiming> claiming) {
-  std::vector<std::shared_ptr<DeviceTenancy>> tenants;
-  std::vector<DeviceSession*> ports;
-  bool all_answer = true;
-  for (size_t device = 0; device < router_.devices(); ++device) {
-    if (router_.answers(device)) ports.push_back(&tenants.emplace_back(router_.tenancy(device))->session);
-    all_answer &= router_.answers(device) || router_.is_removed(device);
+std::optional<BlockCount> Claimer::lack(BlockCount blocks, bool contiguous) {
+  const auto size = static_cast<int64_t>(blocks);
+  const int64_t may_grow = growth(blocks);
+  if (may_grow >= size || router_.prompt().none()) return 0;
+  if (may_grow + static_cast<int64_t>(router_.held()) < size) return std::nullopt;
+  const int64_t held = held_back();
+  int64_t lack = size - may_grow - held;
+  if (!contiguous && held < size + std::min(3 * size, kMostSpareVictims)) {
+    lack = std::max<int64_t>(lack, blocks - most_renewable({.blocks = blocks}, router_.usable()).renewed);
   }
-  bool moved = false;
-  claiming->moving_quota = true;
-  if (all_answer && !ports.empty()) moved = co_await want_.await_quota(ports, claiming->order.blocks);
-  claiming->moving_quota = false;
-  claiming->quota_moves_left = moved ? claiming->quota_moves_left - 1 : 0;
-  moved ? retry(claiming) : route(claiming);
+  return std::max<int64_t>(lack, 0);
 }
 
-void Claimer::retry_later() {
-  pause_ = std::clamp(2 * pause_, kShortestPause, kLongestPause);
-  const Duration chance(runtime_.random() % pause_.count());
-  next_retry_ = runtime_.after(pause_ / 2 + chance, [this] { retry_waiting(); });
+BlockCount Claimer::renewable(size_t device, BlockCount blocks, bool contiguous) const {
+  return room_.should_free(device) ? 0 : router_.tenancy(device)->outbox.renewable(blocks, contiguous);
 }
 
-// However many claims wait, at most three try: the oldest, and the smallest of each kind, which neither a
-// large claim nor a run that has no place must hold up.
-void Claimer::retry_waiting() {
-  next_retry_.reset();
-  std::erase_if(waiting_, [](const auto& each) { return each.second->call.answered(); });
-  if (waiting_.empty()) {
-    pause_ = {};
-    return;
-  }
-  retry_later();
-  std::vector<std::shared_ptr<Claiming>> trying{waiting_.extract(waiting_.begin()).mapped()};
-  for (const bool contiguous : {false, true}) {
-    const auto size = [contiguous](const Claiming& each) {
-      return each.order.contiguous == contiguous ? each.order.blocks : kMaxClaimBlocks + 1;
-    };
-    const auto smallest =
-        std::ranges::min_element(waiting_, {}, [&](auto& each) { return size(*each.second); });
-    if (smallest != waiting_.end() && size(*smallest->second) < size(*trying.front())) {
-      trying.push_back(waiting_.extract(smallest).mapped());
-    }
-  }
-  for (const std::shared_ptr<Claiming>& claiming : trying) retry(claiming);
-}
-
-void Claimer::retry(const std::shared_ptr<Claiming>& claiming) {
-  claiming->since = runtime_.now();
-  claiming->tried = claiming->under_way;
-  claiming->refusal.reset();
-  claiming->gave_way = claiming->queued = false;
-  route(claiming);
-}
-
-// A claim does not wait for a silent device while another may answer.
-void Claimer::watch(const std::shared_ptr<Claiming>& claiming) {
-  if (!std::exchange(claiming->watched, true)) watched_.push(claiming);
-  relied_on_ |= claiming->under_way;
-  look_soon();
-}
-
-void Claimer::look_soon() {
-  if (!next_look_) next_look_ = runtime_.after(kSecondThoughts, [this] { look_for_silence(); });
-}
-
-// Waiting claims are not retried until a device changes. Otherwise a backlog would use up the time that is
-// needed to clear it.
-void Claimer::look_for_silence() {
-  const DeviceSet answering = router_.answering();
-  DeviceSet prompt;
-  for (size_t device = 0; device < router_.devices(); ++device) prompt[device] = router_.is_prompt(device);
-  if (std::exchange(answered_, answering) != answering || prompt != relied_on_) {
-    for (const auto& claiming : watched_.take()) {
-      if (claiming->call.answered()) continue;
-      claiming->watched = false;
-      (claiming->under_way & (claiming->weighed ? answering : prompt)).any() ? watch(claiming)
-                                                                             : route(claiming);
-    }
-    relied_on_ = prompt;
-  }
-  if (answering.any()) {
-    for (const auto& claiming : parked_.take()) route(claiming);
-  }
-  next_look_.reset();
-  if (watched_.any_open() || parked_.any_open()) look_soon();
-}
-
-// A large claim can take much of a device's room, so it first asks every device how much it has.
-Job Claimer::weigh_devices(std::shared_ptr<Claiming> claiming, size_t device) {
-  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
-  claiming->under_way[device] = true;
-  choice_.probe(DeviceSet().set());
-  co_await tenancy->session.reachable();
-  claiming->under_way[device] = false;
-  if (claiming->under_way.none() && !claiming->queued) route(claiming);
-}
-
-Job Claimer::attempt(std::shared_ptr<Claiming> claiming, FirstPass pass) {
-  const ClaimOrder& order = claiming->order;
-  const size_t device = pass.device;
-  DeviceSession& session = pass.tenancy->session;
-  Placement& placement = pass.tenancy->search;
-  Entries& won = pass.entries;
-  Need need = claiming->need();
-  claiming->tried[device] = claiming->under_way[device] = true;
-
-  std::optional<Failure> failure;
-  const auto wanted = [&] { return !failure && !session.lost() && !closed_ && !claiming->call.answered(); };
-  bool searched = false;
-  unsigned lost_races = 0;
-  for (size_t first = 0;;) {
-    if (!pass.misses.empty()) {
-      failure = drop_misses(session, won, first, pass.misses);
-      // One miss may be chance. Two mean that another worker has had to take this one's candidates.
-      if (!failure && ++lost_races > 1) placement.drop_candidates(need);
-      // In a lean device a second search would most likely meet the same rivals.
-      if (!failure && searched && placement.space().lean() && placement.space().has_rival(need)) {
-        failure = Failure::kFull;
-      }
-      if (order.contiguous && !failure) placement.note_lost_run();
-      if (order.contiguous) co_await give_back(*pass.tenancy, std::exchange(won, {}));
-      need.blocks = order.blocks - won.size();
-    }
-    if (won.size() == order.blocks || !wanted()) break;
-
-    first = won.size();
-    searched = !placement.has_at_hand(need);
-    won.reserve(order.blocks);
-    Placement::Gather gathering{placement, need, won, wanted};
-    failure = co_await gathering;
-    if (failure) break;
-    DeviceSession::AwaitedChange taking = session.pass(std::span(won).subspan(first), session.owner());
-    sent(device, runtime_.now());
-    pass.misses = co_await taking;
-  }
-
-  if (wanted()) {
-    if (searched) choice_.prefer(claiming->need(), device);
-    claiming->call.answer(WonBlocks{pass.tenancy, std::move(won)});
-    // There is room again, so two more of the waiting claims try, and for each of those two more.
-    for (int more = claiming->waited_out ? 2 : 0; more > 0 && !waiting_.empty(); --more) {
-      pause_ = {};
-      retry(waiting_.extract(waiting_.begin()).mapped());
-    }
-    co_return;
-  }
-  if (failure == Failure::kFull && placement.space().lean() && placement.space().has_rival(need)) {
-    contested_until_ = runtime_.now() + kContestLasts;
-  }
-  claiming->gave_way |=
-      failure == Failure::kFull && placement.space().lean() && runtime_.now() < contested_until_;
-  if (failure && !claiming->gave_way) choice_.probe(~claiming->tried);
-  co_await give_back(*pass.tenancy, std::move(won));
-  claiming->under_way[device] = false;
-  if (session.lost()) {
-    claiming->tried[device] = false;  // the next tenancy may grant it
-  } else if (failure) {
-    claiming->refused_by = device;
-    claiming->refusal = std::max(claiming->refusal.value_or(*failure), *failure);
-  }
-  route(claiming);
+int64_t Claimer::held_back() const {
+  int64_t blocks = 0;
+  for (const size_t device : members(router_.usable()))
+    blocks += std::ssize(router_.tenancy(device)->outbox.held());
+  return blocks;
 }
 
 }  // namespace tenure::worker

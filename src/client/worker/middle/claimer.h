@@ -1,123 +1,97 @@
-// Finds blocks for claims: chooses a device, searches it, retries after lost races, and refuses.
+// Serves orders, all in one way:
 //
-// A claim that finds its candidates at hand needs only `take_candidates`, one pass of CASes and `sent`.
-// Every other claim goes to `carry_on`.
+//  1. Take entries. If the worker may not grow, they come first from the blocks that its outbox holds.
+//     Otherwise, and after those, they come from the search.
+//  2. Send `word.passed_to(me)` for each. That is the same CAS for a renewal and for a claim.
+//  3. Keep what won, and repeat for what missed. If the device has no more, give it all back and try the
+//  next.
+//
+// An order never waits for a late device while another may serve it: a second attempt starts there, the first
+// to succeed answers, and the other gives back what it wins.
 #pragma once
 
-#include <map>
-
-#include "client/worker/back/device_choice.h"
-#include "client/worker/back/want.h"
-#include "client/worker/call.h"
-#include "client/worker/middle/backlog.h"
-#include "client/worker/router.h"
+#include "client/worker/back/room.h"
+#include "client/worker/middle/waiting.h"
+#include "client/worker/tally.h"
 #include "core/runtime/job.h"
 
 namespace tenure::worker {
 
-struct ClaimOrder {
-  BlockCount blocks = 0;
-  bool contiguous = false;  // never for a single block
-  bool wait = false;        // for room, instead of being refused
-  Instant began;
-  Instant deadline;
-  bool for_reserve = false;    // so if it is refused, nobody is asked to make room for it
-  bool counts_refusal = true;  // false if its caller may try again, and so does the counting
+// The worker's reserve, as the claimer sees it.
+class IdleBlocks {
+ public:
+  virtual ~IdleBlocks() = default;
+  virtual BlockCount size() const = 0;  // in hand, on devices that can be used
+  virtual BlockCount coming() const = 0;
+  // Moves what is in hand to the outboxes.
+  virtual void give_way() = 0;
 };
 
-// Blocks of one device that are mine, as `DeviceSession` uses the word.
-struct WonBlocks {
-  std::shared_ptr<DeviceTenancy> tenancy;
-  Entries entries;
-};
-
-// A pass over a claim's candidates that has been answered, and has missed some or found the session lost.
-struct FirstPass {
-  size_t device = 0;
-  std::shared_ptr<DeviceTenancy> tenancy;
-  Entries entries;  // each with the word that it won or saw
-  std::vector<Miss> misses;
-};
-
-class Claimer {
+class Claimer final : private OpenOrder::Book {
  public:
   // Its work counts among `jobs`, which must be destroyed before it is.
-  Claimer(Runtime& runtime, Router& router, Jobs& jobs, bool is_cache = false)
-      : runtime_(runtime), router_(router), jobs_(jobs), want_(is_cache) {}
+  Claimer(Router& router, Room& room, IdleBlocks& reserve, HoldingLedger& ledger, WorkerTally& tally,
+          Jobs& jobs)
+      : router_(router), room_(room), reserve_(reserve), ledger_(ledger), tally_(tally), jobs_(jobs) {}
 
-  // Appends all of the order's candidates to `out`, makes them mine, and returns their device. If they are
-  // not at hand, it does nothing. The caller sends their CASes at once, and then calls `sent`.
-  std::optional<size_t> take_candidates(const ClaimOrder& order, Entries& out);
-  // Lets the search for later claims' candidates travel behind those CASes.
-  void sent(size_t device, Instant now) {
-    if (choice_.is_current(device)) router_.tenancy(device)->search.look_ahead(now);
-  }
+  // Answers by the order's deadline, perhaps at once.
+  Cancel order(const Order& order, Done<Handle> done);
 
-  // Answers by the order's deadline. It keeps or gives back whatever `first` won. A claim whose first pass is
-  // stuck on a silent device comes here without it, and its caller gives back what that pass wins.
-  Cancel carry_on(const ClaimOrder& order, Done<WonBlocks> done, std::optional<FirstPass> first = {});
+  // By how many blocks the worker may grow, as far as it knows. Negative while it owes.
+  int64_t growth(BlockCount blocks);
+  // How many blocks of victims a claim needs before it can be served. None if no number would do.
+  std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
+  BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
+  // Whether an order is waiting for the reserve's room, so that no refill may take it again.
+  bool needs_reserve() const { return needing_reserve_ > 0; }
 
-  // Call it after the router has had a new grant.
-  void regranted();
-  // Lets the claims that wait for a late device try the others as well.
-  void look_for_silence();
-  // Ends the claims that are not under way, and lets no other be granted.
+  // A device has a new tenancy, has become late, or has answered again.
+  void devices_changed();
+  void room_changed() { waiting_.retry_some(); }
+  // Ends every order.
   void close();
 
-  const Status& obstacle() const { return obstacle_; }  // why some device has given no tenancy
   Jobs& jobs() { return jobs_; }
 
  private:
-  // One claim, which may come to have attempts under way on several devices. The first to succeed answers it.
-  struct Claiming {
-    Claiming(const ClaimOrder& asked, Done<WonBlocks> done) : order(asked), call(std::move(done)) {}
-    Need need() const { return {order.blocks, order.contiguous, since}; }
-
-    const ClaimOrder order;
-    Instant since = order.began;  // of this round of the devices
-    OpenCall<WonBlocks> call;
-    DeviceSet tried;
-    DeviceSet under_way;
-    std::optional<Failure> refusal;
-    std::optional<Error> waited_out;  // the latest refusal of a claim that waits
-    Runtime::Timer end_of_wait;
-    bool gave_way = false;
-    bool watched = false;
-    size_t refused_by = 0;          // the last device that did
-    unsigned quota_moves_left = 3;  // another of the host's workers may take what was moved
-    bool moving_quota = false;
-    bool weighed = false;
-    bool queued = false;  // among the waiting
+  struct Source {
+    size_t device = 0;
+    BlockCount renewed = 0;
   };
 
-  using Waiting = std::multimap<Instant, std::shared_ptr<Claiming>>;  // by when they began
+  Job serve(std::shared_ptr<OpenOrder> open);
+  std::optional<Source> choose(const OpenOrder& open);
+  Source most_renewable(const Order& order, DeviceSet devices) const;
+  Task<> attempt(OpenOrder& open, Source source);
+  bool waits_for_a_device(const OpenOrder& open);
+  bool own_blocks_would_do(const OpenOrder& open);
+  void refuse(const std::shared_ptr<OpenOrder>& open);
+  void end(OpenOrder& open, Result<Handle> outcome) override;
+  void time_out(OpenOrder& open) override;
 
-  Job weigh_devices(std::shared_ptr<Claiming> claiming, size_t device);
-  void route(const std::shared_ptr<Claiming>& claiming);
-  void refuse(const std::shared_ptr<Claiming>& claiming);
-  Job move_quota(std::shared_ptr<Claiming> claiming);
-  void retry_waiting();
-  void retry_later();
-  void retry(const std::shared_ptr<Claiming>& claiming);
-  void watch(const std::shared_ptr<Claiming>& claiming);
-  void look_soon();
-  Job attempt(std::shared_ptr<Claiming> claiming, FirstPass pass);
+  int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }
+  int64_t held_back() const;
+  void note_ceiling(const OpenOrder& open);
 
-  Runtime& runtime_;
   Router& router_;
+  Runtime& runtime_ = router_.runtime();
+  Room& room_;
+  IdleBlocks& reserve_;
+  HoldingLedger& ledger_;
+  WorkerTally& tally_;
   Jobs& jobs_;
-  WantSignal want_;
-  DeviceChoice choice_{router_};
-  Waiting waiting_;  // for room
-  Duration pause_{};
-  Instant contested_until_;
-  std::optional<Runtime::Timer> next_retry_;
-  Backlog<Claiming> parked_;   // until there is a tenancy, or a device answers
-  Backlog<Claiming> watched_;  // under way, in case their device falls silent
-  DeviceSet answered_;         // at the last look
-  DeviceSet relied_on_;        // the devices that were prompt at the last look, or have had a claim since
+  OpenOrder::List open_;
+  Waiting waiting_{runtime_, [this](const std::shared_ptr<OpenOrder>& open) {
+                     open->start_over(runtime_.now());
+                     serve(open);
+                   }};
   std::optional<Runtime::Timer> next_look_;
-  Status obstacle_ = Status::kBroken;
+  int64_t searched_for_ = 0;  // blocks that attempts will hold once their searches end
+  size_t needing_reserve_ = 0;
+  // What the worker could hold when the devices last refused it. With no share, this alone says when to
+  // renew. It is never the ground for a refusal.
+  int64_t ceiling_ = 0;
+  Instant ceiling_until_ = Instant::min();
   bool closed_ = false;
 };
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "control/pool/testing.h"
+#include "client/worker/testing.h"
 
 namespace tenure::worker {
 namespace {
@@ -23,7 +23,7 @@ struct Outcome {
 
 class TestWorker {
  public:
-  TestWorker(control::TestPool& pool, uint16_t head) : pool_(pool), router_(pool) {
+  TestWorker(control::TestPool& pool, uint16_t head) : pool_(pool), core_(pool) {
     Grant grant;
     grant.head = Head{head};
     for (size_t device = 0; device < pool.rigs.size(); ++device) {
@@ -31,16 +31,13 @@ class TestWorker {
       const Credential credential{pool.rigs[device].worker(head).identity()};
       grant.devices.push_back({pool.sites[device].endpoint, device * blocks, blocks, credential});
     }
-    router_.update(grant);
-    claimer_.regranted();
+    core_.update(grant);
   }
 
-  Outcome& begin(ClaimOrder order, Duration timeout = 10s) {
+  Outcome& begin(ClaimRequest request, Duration timeout = 10s) {
     Outcome& outcome = outcomes_.emplace_back();
-    order.began = pool_.now();
-    order.deadline = order.began + timeout;
-    claimer_.carry_on(order, [&outcome, this, order](Result<WonBlocks> result) {
-      outcome = {std::move(result), pool_.now() - order.began};
+    claim_blocks(core_, request, timeout, [&outcome, this, began = pool_.now()](Result<WonBlocks> result) {
+      outcome = {std::move(result), pool_.now() - began};
     });
     return outcome;
   }
@@ -50,17 +47,15 @@ class TestWorker {
     return outcome;
   }
   Task<> release(Entries entries, size_t device = 0) {
-    return give_back(*router_.tenancy(device), std::move(entries));
+    return give_back(*core_.router().tenancy(device), std::move(entries));
   }
-  Placement& placement() { return router_.tenancy(0)->search; }
-  Traffic traffic() const { return router_.traffic(); }
+  Placement& placement() { return core_.router().tenancy(0)->search; }
+  Traffic traffic() const { return core_.router().traffic(); }
 
  private:
   control::TestPool& pool_;
   std::deque<Outcome> outcomes_;
-  Router router_;
-  Claimer claimer_{pool_, router_, jobs_};
-  Jobs jobs_;
+  WorkerCore core_;
 };
 
 // The first parameter is how many round trips to a slow device the claims make before they time out.

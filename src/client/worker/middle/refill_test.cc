@@ -1,9 +1,9 @@
-#include "client/worker/middle/reserved_blocks.h"
+#include "client/worker/middle/refill.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "control/pool/testing.h"
+#include "client/worker/testing.h"
 
 namespace tenure::worker {
 namespace {
@@ -16,15 +16,19 @@ class ReserveOnOneDevice : public testing::Test {
     Grant grant;
     grant.devices.push_back({pool.sites[0].endpoint, 0, kBlocks, Credential{rig.worker(0).identity()}});
     core.update(grant);
-    reserve.emplace(core, most, 1s, [](const Result<>&) {});
+    close();
+    core.refill().open(*(opened = most), true, 1s, [](const Result<>&) {});
     pool.pass(10ms);
+  }
+  void close() {
+    if (opened) core.refill().close(*std::exchange(opened, {}), 0s, [](const Result<>&) {});
   }
   // Takes and releases 4 blocks at that interval. Returns how many takes found nothing.
   unsigned churn(Duration interval, Duration time) {
     unsigned misses = 0;
     for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(interval)) {
-      const Handle claim = reserve->try_take(4);
-      claim ? core.release_later(claim) : void(++misses);
+      const Handle claim = core.take(4);
+      claim ? core.drop(claim) : void(++misses);
     }
     return misses;
   }
@@ -32,12 +36,13 @@ class ReserveOnOneDevice : public testing::Test {
   control::TestPool pool;
   device::Rig& rig = pool.add(kBlocks);
   WorkerCore core{pool};
-  std::optional<ReservedBlocks> reserve;
+  std::optional<BlockCount> opened;
+  Task<> beating = keep_beating(pool, 0);
 };
 
 TEST_F(ReserveOnOneDevice, ServesASteadyLoadWithNoMissAndFewRequests) {
   open(1024);
-  EXPECT_EQ(reserve->size(), 1024);
+  EXPECT_EQ(core.refill().size(), 1024);
   EXPECT_EQ(churn(500us, 2s), 0);
   EXPECT_LT(core.router().traffic().requests, 0.1 * 2 * 4000);
 }
@@ -45,7 +50,7 @@ TEST_F(ReserveOnOneDevice, ServesASteadyLoadWithNoMissAndFewRequests) {
 TEST_F(ReserveOnOneDevice, FollowsTheLoadDownAndUp) {
   open(4096);
   EXPECT_EQ(churn(10ms, 10s), 0);
-  EXPECT_LE(reserve->size(), 40);
+  EXPECT_LE(core.refill().size(), 40);
   EXPECT_LT(churn(20us, 50ms), 100);
   EXPECT_EQ(churn(20us, 50ms), 0);
   pool.pass(7s);
@@ -65,14 +70,14 @@ TEST_F(ReserveOnOneDevice, EmptiesWhileThePoolIsShortAlthoughItIsInUse) {
   EXPECT_EQ(rig.record(0).owned, 0);
   for (const uint32_t block : std::span(taken).first(2000)) rig.release(rival, block);
   churn(100ms, 3s);
-  EXPECT_GT(reserve->size(), 0);
+  EXPECT_GT(core.refill().size(), 0);
 }
 
 TEST_F(ReserveOnOneDevice, CountsATakeThatItRetriesOnceAndByItsAnswer) {
   open(256);
   std::vector<Result<Handle>> answers;
   const auto take = [&](BlockCount blocks) {
-    reserve->take(blocks, 1s, [&](Result<Handle> answer) { answers.push_back(std::move(answer)); });
+    core.claim({blocks}, 1s, [&](Result<Handle> answer) { answers.push_back(std::move(answer)); });
     pool.pass(1s);
   };
   take(kBlocks + 1);
@@ -91,9 +96,10 @@ TEST_F(ReserveOnOneDevice, CountsATakeThatItRetriesOnceAndByItsAnswer) {
 TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {
   open(1);
   for (int step = 0; step < 12; ++step) {
-    reserve.emplace(core, 3000, 1s, [](const Result<>&) {});
+    close();
+    core.refill().open(*(opened = 3000), true, 1s, [](const Result<>&) {});
     pool.pass(step * control::TestPool::kRoundTrip / 2);
-    reserve.reset();
+    close();
     pool.pass(100ms);
     EXPECT_EQ(rig.header().free, kBlocks) << step;
   }

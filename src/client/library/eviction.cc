@@ -1,0 +1,50 @@
+#include "client/library/eviction.h"
+
+namespace tenure::library {
+namespace {
+
+// Victims on a late device give no usable block, so an outage must not cost a cache many.
+constexpr unsigned kMostLateVictims = 4;
+// Fenced and released ones cost nothing. This only stops an `evict` that never gives any other.
+constexpr unsigned kMostDeadVictims = 1 << 22;
+constexpr BlockCount kSpareBlocks = 64;
+
+}  // namespace
+
+BlockCount Eviction::end_victims(BlockCount blocks) {
+  BlockCount given = 0;
+  while (given < blocks && !exhausted_) {
+    Victim victim = evict_();
+    Claim& claim = victim.borrowed_ != nullptr ? *victim.borrowed_ : victim.owned_;
+    worker::Holding* const holding = claim.holding_;
+    exhausted_ = holding == nullptr;
+    if (exhausted_) break;
+    if (claim.engine_.get() != &engine_) throw std::invalid_argument("evict gave a claim of another worker");
+
+    if (holding->let_go || holding->tenancy->session.lost()) {
+      exhausted_ = ++dead_victims_ == kMostDeadVictims;
+    } else if (claim.late()) {
+      exhausted_ = ++late_victims_ == kMostLateVictims;
+    } else {
+      given += holding->entries.size();
+    }
+    if (victim.borrowed_ == nullptr) claim.holding_ = nullptr;
+    engine_.drop({holding, victim.borrowed_ != nullptr, true});
+  }
+  return given;
+}
+
+bool Eviction::make_room(BlockCount blocks, bool contiguous) {
+  const auto ask = [&] {
+    return engine_.with_core([&](worker::WorkerCore& core) { return core.lack(blocks, contiguous); });
+  };
+  std::optional<BlockCount> lack = ask();
+  // A victim that is still being written gives its blocks only later, so the lack alone might never end.
+  const BlockCount most = lack.value_or(0) + blocks + kSpareBlocks;
+  for (BlockCount given = 0; lack.value_or(0) > 0 && given < most && !exhausted_; lack = ask()) {
+    given += end_victims(*lack);
+  }
+  return lack && !exhausted_;
+}
+
+}  // namespace tenure::library

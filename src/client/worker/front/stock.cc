@@ -1,0 +1,125 @@
+#include "client/worker/front/stock.h"
+
+namespace tenure::worker {
+
+Stock::~Stock() { ledger_.return_blanks(blanks_); }
+
+Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
+  const SpinLock::Hold hold(lock_);
+  if (blocks > terms_.largest_take) return {};
+  Shelf* fullest = nullptr;
+  size_t most = blocks - 1;
+  for (Shelf& shelf : shelves_) {
+    const bool serves = uptime < terms_.serves_until[shelf.device] && !shelf.tenancy->session.lost();
+    if (serves && shelf.entries.size() > most)
+      std::tie(fullest, most) = std::pair(&shelf, shelf.entries.size());
+  }
+
+  Taken taken;
+  if (fullest != nullptr) {
+    taken.holding = blanks_.back();
+    blanks_.pop_back();
+    ledger_.fill(*taken.holding, fullest->tenancy, fullest->entries.pop(blocks));
+    ++news_.takes;
+    news_.served += blocks;
+    slack_ -= static_cast<int64_t>(blocks);
+    above_mark_ -= static_cast<int64_t>(blocks);
+  }
+  news_.asked += blocks;
+  news_.largest = std::max(news_.largest, blocks);
+  taken.lack = std::max<int64_t>(-slack_, 0);
+  taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
+  if (taken.wake) has_news_.store(news_.low = true, std::memory_order_relaxed);
+  return taken;
+}
+
+bool Stock::drop(Drop drop) {
+  const Holding& holding = *drop.holding;
+  const bool gives_blocks = !holding.let_go && !holding.tenancy->session.lost();
+  const SpinLock::Hold hold(lock_);
+  if (gives_blocks && terms_.counted[holding.tenancy->device]) {
+    slack_ += std::ssize(holding.entries);
+    dropped_blocks_ += std::ssize(holding.entries);
+  }
+  drops_.push_back(drop);
+  has_news_.store(true, std::memory_order_relaxed);
+  return !std::exchange(watched_, true) || drops_.size() == kMostDrops;
+}
+
+Stock::News Stock::collect(std::vector<Drop>& drops) {
+  const SpinLock::Hold hold(lock_);
+  has_news_.store(false, std::memory_order_relaxed);
+  dropped_blocks_ = 0;
+  std::swap(drops, drops_);
+  return std::exchange(news_, {});
+}
+
+void Stock::stop_watching() {
+  const SpinLock::Hold hold(lock_);
+  watched_ = !drops_.empty();
+}
+
+void Stock::set_terms(const Terms& terms) {
+  std::vector<Holding*> surplus;
+  {
+    const SpinLock::Hold hold(lock_);
+    terms_ = terms;
+    woken_ = false;
+    const auto in_stock = static_cast<int64_t>(blocks_on(terms.counted));
+    above_mark_ = in_stock - static_cast<int64_t>(terms.low_mark);
+    slack_ = in_stock + dropped_blocks_ + terms.credit;
+    if (blocks_on(~DeviceSet()) == 0 && terms.low_mark == 0) std::swap(surplus, blanks_);
+  }
+  ledger_.return_blanks(surplus);
+}
+
+void Stock::put(const std::shared_ptr<DeviceTenancy>& tenancy, std::span<const TableEntry> entries) {
+  size_t lacking = 0;
+  {
+    const SpinLock::Hold hold(lock_);
+    const size_t needed = blocks_on(~DeviceSet()) + entries.size();
+    lacking = needed - std::min(needed, blanks_.size());
+  }
+  // Outside the lock, since a new slab comes from the kernel. Takes meanwhile use no more blanks than blocks.
+  const std::vector<Holding*> blanks = ledger_.lend_blanks(lacking);
+
+  const SpinLock::Hold hold(lock_);
+  blanks_.insert(blanks_.end(), blanks.begin(), blanks.end());
+  auto shelf = std::ranges::find(shelves_, tenancy->device, &Shelf::device);
+  if (shelf == shelves_.end()) shelf = shelves_.insert(shelf, {tenancy->device, tenancy});
+  if (shelf->tenancy != tenancy) *shelf = {tenancy->device, tenancy};
+  shelf->entries.push(entries);
+}
+
+Entries Stock::remove(const DeviceTenancy& tenancy, BlockCount most) {
+  const SpinLock::Hold hold(lock_);
+  for (Shelf& shelf : shelves_) {
+    if (shelf.tenancy.get() != &tenancy) continue;
+    const std::span<const TableEntry> oldest = shelf.entries.pop(std::min(most, shelf.entries.size()));
+    return {oldest.begin(), oldest.end()};
+  }
+  return {};
+}
+
+Entries Stock::list(const DeviceTenancy& tenancy) const {
+  const SpinLock::Hold hold(lock_);
+  for (const Shelf& shelf : shelves_) {
+    if (shelf.tenancy.get() == &tenancy) return {shelf.entries.all().begin(), shelf.entries.all().end()};
+  }
+  return {};
+}
+
+BlockCount Stock::size(DeviceSet devices) const {
+  const SpinLock::Hold hold(lock_);
+  return blocks_on(devices);
+}
+
+BlockCount Stock::blocks_on(DeviceSet devices) const {
+  BlockCount blocks = 0;
+  for (const Shelf& shelf : shelves_) {
+    if (devices[shelf.device] && !shelf.tenancy->session.lost()) blocks += shelf.entries.size();
+  }
+  return blocks;
+}
+
+}  // namespace tenure::worker

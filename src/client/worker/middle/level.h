@@ -1,0 +1,57 @@
+// How many blocks a reserve aims to hold. It rises at once and falls by half each second.
+// journal/reserves.md has the rules that lost.
+#pragma once
+
+#include <algorithm>
+
+#include "core/base/units.h"
+
+namespace tenure::worker {
+
+class Level {
+ public:
+  static constexpr Duration kPeriod = 1s;
+
+  BlockCount blocks() const { return std::min(level_, cap_); }
+  BlockCount cap() const { return cap_; }
+  void limit(BlockCount cap) { cap_ = cap; }
+  void raise(BlockCount blocks) {
+    level_ = std::max(level_, std::min(blocks, cap_));
+    idle_periods_ = 0;
+  }
+
+  void count(BlockCount asked, BlockCount largest) {
+    asked_ += asked;
+    count_drawn(largest);
+  }
+  // That many were taken while one refill was awaited. A refill begins by half of the level.
+  void count_drawn(BlockCount blocks) {
+    if (blocks == 0) return;
+    most_drawn_ = std::max(most_drawn_, blocks);
+    raise(kHeadroom * blocks);
+  }
+
+  // Once in each period.
+  void review() {
+    if (asked_ > 0) needed_ = std::max<BlockCount>(asked_ * kCover / kPeriod, kHeadroom * most_drawn_);
+    idle_periods_ = asked_ > 0 ? 0 : idle_periods_ + 1;
+    level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(blocks() / 2, needed_);
+    asked_ = most_drawn_ = 0;
+  }
+
+ private:
+  // Half of it lasts for longer than the middle's tick, so a steady load wakes nobody.
+  static constexpr Duration kCover = 60ms;
+  static constexpr BlockCount kHeadroom = 4;
+  // Promise 9 needs idle reserves to be empty well within 10 s.
+  static constexpr unsigned kIdlePeriods = 5;
+
+  BlockCount cap_ = 0;
+  BlockCount level_ = 0;
+  BlockCount needed_ = 0;  // in the last period that had a take
+  BlockCount asked_ = 0;
+  BlockCount most_drawn_ = 0;
+  unsigned idle_periods_ = 0;
+};
+
+}  // namespace tenure::worker

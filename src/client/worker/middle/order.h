@@ -1,0 +1,65 @@
+// An order is the one way to get blocks: a claim is an order for its caller, and a refill one for the stock.
+#pragma once
+
+#include <list>
+
+#include "client/worker/call.h"
+#include "client/worker/front/holding.h"
+
+namespace tenure::worker {
+
+enum class Customer : uint8_t {
+  kCaller,
+  kEvictor,  // a caller that evicts if there is no room. Its refusal is not counted, and asks nobody for room
+  kStock,    // likewise, and it renews only if it names a device
+};
+
+struct Order {
+  BlockCount blocks = 0;
+  bool contiguous = false;  // never for a single block
+  bool wait = false;        // for room, instead of being refused
+  Instant began;
+  Instant deadline;
+  Customer customer = Customer::kCaller;
+  std::optional<size_t> renews_on{};  // the only device that it tries
+};
+
+// An order that has begun, and how far it has got. It may come to have attempts under way on several devices.
+struct OpenOrder final : Cancellable, Runtime::Alarm {
+  using List = std::list<std::shared_ptr<OpenOrder>, Recycling<std::shared_ptr<OpenOrder>>>;
+  class Book {
+   public:
+    virtual ~Book() = default;
+    virtual void end(OpenOrder& open, Result<Handle> outcome) = 0;
+    virtual void time_out(OpenOrder& open) = 0;
+  };
+
+  OpenOrder(Book& keeper, const Order& asked, Done<Handle> answer)
+      : book(keeper), order(asked), done(std::move(answer)) {}
+  void cancel() override { book.end(*this, interrupted()); }
+  void ring() override { book.time_out(*this); }
+
+  bool answered() const { return !done; }
+  Need need() const { return {order.blocks, order.contiguous, since}; }
+  // Forgets what the devices have said.
+  void start_over(Instant now) {
+    since = now;
+    tried = under_way;
+    refusal.reset();
+  }
+
+  Book& book;
+  const Order order;
+  Done<Handle> done;
+  List::iterator place;         // among the unanswered
+  Instant since = order.began;  // of this round of the devices
+  DeviceSet tried;
+  DeviceSet under_way;
+  std::optional<Failure> refusal;   // the gravest of this round
+  std::optional<Error> waited_out;  // the latest refusal of an order that waits for room
+  unsigned quota_moves_left = 3;    // another of the host's workers may take what was moved
+  bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
+  bool tried_own = false;           // the reserve and the outbox have given way to it
+};
+
+}  // namespace tenure::worker

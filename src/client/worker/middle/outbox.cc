@@ -1,0 +1,114 @@
+#include "client/worker/middle/outbox.h"
+
+#include <algorithm>
+
+namespace tenure::worker {
+namespace {
+
+constexpr BlockCount kSmallestWindow = 16;
+// For this long the worker remembers that it renews, or that it must not.
+constexpr Duration kMemory = 1s;
+
+}  // namespace
+
+void Outbox::release(std::span<const TableEntry> entries, Instant deadline, Done<bool> done) {
+  if (entries.empty() || session_.lost()) return done(false);
+  leaving_.push(entries);
+  session_.prefetch_mine(entries.front().block);  // the answer will clear it, and it is seldom in cache
+  // Those at the front time out first, so an outage keeps only the calls that still wait.
+  while (!calls_.empty() && calls_.front().call.answered()) calls_.pop_front();
+  OpenCall<bool>& call = calls_.emplace_back(resolved_ + leaving_.size(), std::move(done)).call;
+  if (deadline != Instant::max()) call.limit(session_.runtime(), deadline, session_.obstacle());
+  fill_window();
+}
+
+void Outbox::hold(std::span<const TableEntry> entries) {
+  if (session_.lost()) return;
+  if (std::ranges::any_of(entries, [this](const TableEntry& entry) { return search_.avoids(entry.block); })) {
+    return release(entries, Instant::max(), [](const Result<bool>&) {});
+  }
+  if (held_.size() == 0) {
+    session_.claims().before_next_request([this] {
+      if (held_.size() > 0 && session_.runtime().now() > renewed_at_ + kMemory) send();
+    });
+  }
+  held_.push(entries);
+}
+
+BlockCount Outbox::send(BlockCount most) {
+  const BlockCount blocks = std::min(most, held_.size());
+  leaving_.push(held_.pop(blocks));
+  session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
+  return blocks;
+}
+
+BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
+  if (held_.size() == 0 || session_.runtime().now() < frees_until_) return 0;
+  const std::span<const TableEntry> oldest = held_.all().first(std::min(blocks, held_.size()));
+  const auto apart = [](const TableEntry& one, const TableEntry& next) {
+    return one.block + 1 != next.block;
+  };
+  const bool fits =
+      !contiguous || (oldest.size() == blocks && std::ranges::adjacent_find(oldest, apart) == oldest.end());
+  return fits ? oldest.size() : 0;
+}
+
+Entries Outbox::take(BlockCount blocks) {
+  if (blocks > 0) renewed_at_ = session_.runtime().now();
+  const std::span<const TableEntry> oldest = held_.pop(blocks);
+  return {oldest.begin(), oldest.end()};
+}
+
+void Outbox::stop_renewing() { frees_until_ = session_.runtime().now() + kMemory; }
+
+void Outbox::fill_window() {
+  if (session_.claims().seems_down()) window_ = kSmallestWindow;
+  const BlockCount end = std::min(leaving_.size(), window_);
+  if (end <= in_flight_) return;
+  const std::span<const TableEntry> batch = leaving_.all().first(end).subspan(std::exchange(in_flight_, end));
+  session_.send_cases(
+      batch, Owner(),
+      [this, blocks = static_cast<uint32_t>(batch.size()), restarts = restarts_](const ReplyView& reply) {
+        if (restarts == restarts_) settle(blocks, reply);
+      });
+}
+
+// A miss can only mean that an earlier sending of the same CAS won.
+void Outbox::settle(uint32_t blocks, const ReplyView& reply) {
+  if (session_.must_resend(reply)) {
+    ++restarts_;
+    in_flight_ = 0;
+    window_ = kSmallestWindow;
+  } else if (!session_.lost()) {
+    window_ = std::min(2 * window_, kLargestWindow);
+    resolve(blocks, reply.status);
+  }
+  session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
+}
+
+void Outbox::resolve(BlockCount blocks, Status status) {
+  if (session_.lost()) ++restarts_;
+  // A copy, because whoever hears of them may add more.
+  const std::span<const TableEntry> batch = leaving_.pop(blocks);
+  absl::InlinedVector<TableEntry, 16> freed(batch.begin(), batch.end());
+  in_flight_ -= std::min(in_flight_, blocks);
+  resolved_ += blocks;
+  for (TableEntry& entry : freed) {
+    session_.set_mine(entry.block, false);
+    entry.word = entry.word.freed();
+  }
+  if (status == Status::kOk) search_.freed(freed);
+
+  for (const uint64_t end = resolved_; !calls_.empty() && calls_.front().end <= end;) {
+    OpenCall<bool>& call = calls_.front().call;
+    if (call.answered()) {
+      calls_.pop_front();
+    } else if (status == Status::kOk || session_.lost()) {
+      call.answer(!session_.lost());
+    } else {
+      call.answer(unavailable(explain(status)));
+    }
+  }
+}
+
+}  // namespace tenure::worker

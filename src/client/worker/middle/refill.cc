@@ -1,0 +1,227 @@
+#include "client/worker/middle/refill.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace tenure::worker {
+namespace {
+
+constexpr BlockCount kFirstLevel = 32;  // of a reserve that sizes itself
+constexpr BlockCount kLargestBatch = 2 * kSegmentBlocks;
+constexpr Duration kBatchTimeout = 10s;
+constexpr Duration kLateBatch = 5ms;  // victims stand in for a batch that takes longer, once the stock is low
+constexpr Duration kHurryLasts = 25ms;
+constexpr Duration kDebtPatience =
+    100ms;  // inserts have this long to pay with victims, before the stock does
+constexpr Duration kAfterFailure = 100ms;
+constexpr Duration kPoll = 200us;
+
+BlockCount less(BlockCount blocks, BlockCount taken) { return blocks - std::min(blocks, taken); }
+
+}  // namespace
+
+void Refill::open(BlockCount most, bool starts_full, Duration timeout, Done<> filled) {
+  open_.insert(most);
+  if (!watching_) {
+    watching_ = extents_.watch_requests(
+        [this](const DeviceTenancy& tenancy, const offers::Request& request) { hear(tenancy, request); });
+  }
+  const Instant now = runtime_.now();
+  next_review_ = now + Level::kPeriod;
+  review(now);
+  level_.raise(level_.blocks() + (starts_full ? most : kFirstLevel));
+  await_filling(now + timeout, std::move(filled));
+}
+
+Job Refill::await_filling(Instant deadline, Done<> filled) {
+  const auto asking = [this](size_t device) { return router_.tenancy(device)->vouching.asking(); };
+  ++opening_;
+  changed_();
+  for (tend(); (coming() > 0 || std::ranges::any_of(members(router_.usable()), asking)) && !open_.empty() &&
+               runtime_.now() < deadline;
+       tend()) {
+    co_await sleep(runtime_, kPoll);
+  }
+  --opening_;
+  filled(std::monostate());
+}
+
+Job Refill::close(BlockCount most, Duration timeout, Done<> done) {
+  if (const auto found = open_.find(most); found != open_.end()) open_.erase(found);
+  if (open_.empty()) close_all();
+  tend();
+  router_.send_releases();
+  const auto freeing = [this](size_t device) {
+    return renewing_[device] > 0 || router_.tenancy(device)->outbox.leaving() > 0;
+  };
+  for (const Instant deadline = runtime_.now() + timeout;
+       open_.empty() && (claiming_ > 0 || std::ranges::any_of(members(router_.live()), freeing));) {
+    if (runtime_.now() >= deadline) co_return done(timed_out(router_.obstacle()));
+    co_await sleep(runtime_, kPoll);
+  }
+  done(std::monostate());
+}
+
+void Refill::close_all() {
+  open_.clear();
+  level_ = {};
+  give_way();
+  set_terms(0);
+  if (watching_) extents_.unwatch_requests(*std::exchange(watching_, {}));
+}
+
+void Refill::count(const Stock::News& news) {
+  asked_ += news.asked;
+  level_.count(news.asked, news.largest);
+}
+
+void Refill::tend() {
+  if (open_.empty()) return;
+  const Instant now = runtime_.now();
+  review(now);
+  const BlockCount level = level_.blocks();
+  int64_t growth = pay(claimer_.growth(1), now);
+  const bool may_refill = now >= resting_until_ && growth >= 0 && !claimer_.needs_reserve();
+  if (size() <= level / 4 && opening_ == 0) hurried_until_ = now + kHurryLasts;
+
+  // The last few blocks of a share are not worth a search.
+  if (growth > 0 && growth < static_cast<int64_t>(level / 8) && opening_ == 0) growth = 0;
+  const auto wanted = [&] { return less(level, size() + coming()); };
+  if (may_refill &&
+      (growth < static_cast<int64_t>(std::max<BlockCount>(wanted(), 1)) || now < hurried_until_)) {
+    // A little more than the level, since the rest of a victim would be freed only to be claimed again.
+    const BlockCount most = std::min(level + level / 2, level_.cap());
+    for (const size_t device : members(router_.usable())) {
+      order(claimer_.renewable(device, std::min(less(most, size() + coming()), kMaxClaimBlocks)), device);
+    }
+  }
+  const bool worth_a_batch = wanted() >= level / 4 || opening_ > 0;
+  if (may_refill && worth_a_batch && claiming_ == 0 && now >= failed_until_) {
+    order(std::min({wanted(), static_cast<BlockCount>(growth), kLargestBatch}), std::nullopt);
+    growth = less(growth, claiming_);
+  }
+
+  const bool late = claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + kLateBatch;
+  set_terms(late ? std::min<int64_t>(growth, 0) - static_cast<int64_t>(claiming_) : growth);
+}
+
+// Keeps the stock within its cap, and off the devices that do not want it.
+void Refill::review(Instant now) {
+  level_.limit(std::min({std::reduce(open_.begin(), open_.end()), room_.most_reserved(), kMaxClaimBlocks}));
+  BlockCount most = level_.cap();
+  if (now >= next_review_) {
+    next_review_ = now + Level::kPeriod;
+    level_.review();
+    most = std::min(most, level_.blocks() + level_.blocks() / 2);
+  }
+  shrink_to(most, most == 0 ? router_.live() : router_.usable());
+  for (const size_t device : members(router_.live())) {
+    Vouching& vouching = router_.tenancy(device)->vouching;
+    const DeviceSet only = DeviceSet().set(device);
+    if (stock_.size(only) == 0) continue;
+    vouching.unwelcome() ? shrink_to(0, only) : vouching.ask(Vouching::kInterval, changed_);
+  }
+}
+
+// Frees what the worker owes, as far as it can, and returns its growth after that.
+int64_t Refill::pay(int64_t growth, Instant now) {
+  if (growth < 0 && now >= owing_since_.value_or(now) + kDebtPatience) {
+    shrink_to(less(size(), -growth), router_.usable());
+  }
+  for (const size_t device : members(router_.usable())) {
+    if (growth < 0) growth += static_cast<int64_t>(router_.tenancy(device)->outbox.send(-growth));
+  }
+  owing_since_ = growth < 0 ? std::optional(owing_since_.value_or(now)) : std::nullopt;
+  return growth;
+}
+
+void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
+  if (blocks == 0) return;
+  const Instant now = runtime_.now();
+  BlockCount& under_way = renews_on ? renewing_[*renews_on] : claiming_;
+  under_way += blocks;
+  if (!renews_on) claiming_since_ = now;
+  const Order order{.blocks = blocks,
+                    .began = now,
+                    .deadline = now + kBatchTimeout,
+                    .customer = Customer::kStock,
+                    .renews_on = renews_on};
+  claimer_.order(order, [this, order, &under_way, asked = asked_,
+                         growth = claimer_.growth(1)](Result<Handle> batch) {
+    under_way -= order.blocks;
+    if (batch.ok()) keep(*batch.value(), order, asked);
+    // A refusal lowers the worker's growth, so the next batch is smaller. Any other failure would only
+    // repeat.
+    if (!batch.ok() && !order.renews_on && claimer_.growth(1) >= std::min<int64_t>(growth, order.blocks)) {
+      failed_until_ = runtime_.now() + kAfterFailure;
+    }
+    changed_();
+  });
+}
+
+void Refill::keep(Holding& batch, const Order& order, BlockCount asked_before) {
+  DeviceTenancy& tenancy = *batch.tenancy;
+  ledger_.remove(batch);
+  if (open_.empty() || runtime_.now() < resting_until_) {
+    tenancy.outbox.hold(batch.entries);
+    tenancy.outbox.send();
+    return;
+  }
+  stock_.put(batch.tenancy, batch.entries);
+  tenancy.vouching.ask(Vouching::kInterval / 2, changed_);
+  // The takes of an outage say nothing about the next refill.
+  if (!tenancy.session.was_late_since(order.began)) level_.count_drawn(asked_ - asked_before);
+}
+
+// With no prompt device no victim would help, so none is asked for.
+void Refill::set_terms(int64_t growth) {
+  const DeviceSet usable = router_.usable();
+  const BlockCount level = level_.blocks();
+  Stock::Terms terms{.counted = usable, .largest_take = open_.empty() ? 0 : level_.cap()};
+  // While a refill is awaited, the middle need only hear that the stock is nearly gone.
+  const BlockCount in_stock = size();
+  terms.low_mark = in_stock > level / 2 ? level / 2 : in_stock > level / 4 ? level / 4 : 0;
+  auto credit = growth + static_cast<int64_t>(coming());
+  for (const size_t device : members(usable)) {
+    const DeviceTenancy& tenancy = *router_.tenancy(device);
+    if (!tenancy.vouching.unwelcome()) terms.serves_until[device] = tenancy.vouching.until();
+    credit += std::ssize(tenancy.outbox.held());
+  }
+  if (router_.prompt().any() && !open_.empty()) {
+    const bool resting = runtime_.now() < resting_until_;
+    terms.credit = std::min<int64_t>(credit - (resting ? 0 : static_cast<int64_t>(level)), terms.credit);
+  }
+  stock_.set_terms(terms);
+}
+
+BlockCount Refill::coming() const {
+  BlockCount blocks = claiming_;
+  for (const size_t device : members(router_.usable())) blocks += renewing_[device];
+  return blocks;
+}
+
+void Refill::shrink_to(BlockCount blocks, DeviceSet devices) {
+  const BlockCount in_stock = stock_.size(devices);
+  if (in_stock <= blocks) return;
+  for (const size_t device : members(devices)) {
+    DeviceTenancy& tenancy = *router_.tenancy(device);
+    const BlockCount here = stock_.size(DeviceSet().set(device));
+    tenancy.outbox.hold(stock_.remove(tenancy, here - here * blocks / in_stock));
+  }
+  changed_();
+}
+
+// Each poll reads the request again, so the reserve stays empty for as long as the request stands.
+void Refill::hear(const DeviceTenancy& tenancy, const offers::Request& request) {
+  const auto is_named = [&](const TableEntry& entry) {
+    return raw(entry.block) - raw(request.first) < request.count;
+  };
+  const bool by_amount = request.wish == offers::Wish::kAmount &&
+                         request.keep[raw(tenancy.session.identity().slot)] != UINT32_MAX;
+  if (!by_amount && std::ranges::none_of(stock_.list(tenancy), is_named)) return;
+  resting_until_ = runtime_.now() + 2 * offers::kRequestPoll;
+  give_way();
+  router_.send_releases();
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,38 @@
+// Until when one device's stock may serve takes with no request.
+//
+// Safety needs none of this: a take that follows a fence gives a claim that is fenced. But a host that was
+// fenced for silence should get no take when it wakes. So a take is local only within a second of a request
+// that the device answered, and within the silence limit of a beat that is known to have arrived.
+#pragma once
+
+#include "client/worker/middle/outbox.h"
+
+namespace tenure::worker {
+
+class Vouching {
+ public:
+  static constexpr Duration kInterval = 250ms;
+
+  Vouching(DeviceSession& session, Outbox& outbox) : session_(session), outbox_(outbox) {}
+
+  // Asks the device, unless it has been asked within `age`. `heard` runs when the answer changes what may be
+  // taken now.
+  void ask(Duration age, const Runtime::Callback& heard);
+  bool asking() const { return asking_; }
+
+  Instant until() const { return until_; }  // on Runtime::uptime()
+  // The device drains, or the host is over its quota there: the stock should go.
+  bool unwelcome() const { return unwelcome_; }
+
+ private:
+  void hear(Instant sent, const ReplyView& reply);
+
+  DeviceSession& session_;
+  Outbox& outbox_;
+  Instant sent_ = Instant::min();
+  Instant until_;
+  bool asking_ = false;
+  bool unwelcome_ = false;
+};
+
+}  // namespace tenure::worker
