@@ -58,19 +58,18 @@ TEST_F(ReserveOnOneDevice, FollowsTheLoadDownAndUp) {
   EXPECT_EQ(churn(10ms, 1s), 1);
 }
 
-TEST_F(ReserveOnOneDevice, EmptiesWhileThePoolIsShortAlthoughItIsInUse) {
-  open(256);
+TEST_F(ReserveOnOneDevice, HoldsAtMostTwoPercentOfAShortPoolAndStillServes) {
+  open(4096);
   const device::Client rival = rig.worker(1);
-  std::vector<uint32_t> taken;
-  for (uint32_t block = 0; block < kBlocks && rig.header().free > 100; ++block) {
-    if (rig.word(block).is_free() && rig.claim(rival, block) == Status::kOk) taken.push_back(block);
-    rig.drain();
+  for (int round = 0; round < 8; ++round) {
+    for (uint32_t block = 0; block < kBlocks && rig.header().free > 100; ++block) {
+      if (rig.word(block).is_free()) rig.claim(rival, block);
+      rig.drain();
+    }
+    churn(1ms, 500ms);
   }
-  churn(100ms, 3s);
-  EXPECT_EQ(rig.record(0).owned, 0);
-  for (const uint32_t block : std::span(taken).first(2000)) rig.release(rival, block);
-  churn(100ms, 3s);
-  EXPECT_GT(core.refill().size(), 0);
+  EXPECT_LE(rig.record(0).owned, kBlocks / 50);
+  EXPECT_EQ(churn(1ms, 1s), 0);
 }
 
 TEST_F(ReserveOnOneDevice, CountsATakeThatItRetriesOnceAndByItsAnswer) {
@@ -85,7 +84,6 @@ TEST_F(ReserveOnOneDevice, CountsATakeThatItRetriesOnceAndByItsAnswer) {
   EXPECT_FALSE(answers[0].ok());
   EXPECT_THAT(core.tally().refusals, testing::ElementsAre(testing::Pair("full", 1)));
 
-  open(256);
   take(kBlocks);  // which fits only once the reserve has emptied
   ASSERT_EQ(answers.size(), 2);
   EXPECT_TRUE(answers[1].ok());
