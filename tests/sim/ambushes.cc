@@ -70,17 +70,24 @@ std::vector<Faults::Ambush> Faults::ambushes() {
          const uint64_t inbox = on.server->layout.offers.index_of(address) / kOffersPerHead;
          cast_.admin.cut_offers_short(on.server->index, Head{} + inbox);
        }},
-      {"fault: device killed in mid-batch",
+      {"fault: chain cut short, and its sender stalled",
        [this](Connection& on, Message& request) {
-         reset(on);
-         if (request.op == Op::kCas) {
-           request.payload.resize(chance_.between(1, request.payload.size() / sizeof(Cas)) * sizeof(Cas));
-         }
-         on.pipe(Way::kUp).messages.resize(1);
-         world_.scheduler.after(0s,
-                                [this, server = on.server] { world_.kill(*server, outage_end(), false); });
+         if (request.op != Op::kCas || !is_chain(request.payload)) return;
+         kill_in_mid_batch(on, request, world_.end_of(1ms));
+         then(on, [this](Process& sender) { pause(sender, world_.end_of(3s + chance_.up_to(4s))); });
        }},
+      {"fault: device killed in mid-batch",
+       [this](Connection& on, Message& request) { kill_in_mid_batch(on, request, outage_end()); }},
   };
+}
+
+void Faults::kill_in_mid_batch(Connection& connection, Message& request, Time end) {
+  reset(connection);
+  if (request.op == Op::kCas) {
+    request.payload.resize(chance_.between(1, request.payload.size() / sizeof(Cas)) * sizeof(Cas));
+  }
+  connection.pipe(Way::kUp).messages.resize(1);
+  world_.scheduler.after(0s, [this, end, server = connection.server] { world_.kill(*server, end, false); });
 }
 
 void Faults::hold(Connection& connection, Way way) {

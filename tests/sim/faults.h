@@ -54,6 +54,7 @@ class Faults {
   void cut(Machine machine, DeviceIndex device, uint64_t ways, Time end);
   void hold(Connection& connection, Way way);
   void reset(Connection& connection);
+  void kill_in_mid_batch(Connection& connection, Message& request, Time end);
   void impair(const Connection& connection, Duration length);
   // Just after the request has run, unless it is held up.
   void then(const Connection& connection, std::function<void(Process&)> action);
