@@ -46,10 +46,13 @@ class CrashTest : public testing::Test, public Rig {
       raise(SIGKILL);
     }
     std::set<std::string> outcomes;
-    std::optional<Image> last;
+    Image image;
+    Image last;
     for (int status = 0; waitpid(server, &status, WUNTRACED) == server && WIFSTOPPED(status);) {
-      if (Image image(options.memory); image != last) {
-        recover(last.emplace(std::move(image)));
+      image.read(options.memory);
+      if (image != last) {
+        std::swap(image, last);
+        recover(last);
         outcomes.insert(describe());
       }
       if (ptrace(PTRACE_SINGLESTEP, server, nullptr, nullptr) != 0) {
@@ -155,12 +158,6 @@ class ReusedMemoryTest : public CrashTest {
     device->tend_memory(kStart);
     claim(bob, 4, 2);
   }
-
-#ifdef __SANITIZE_ADDRESS__
-  void SetUp() override {
-    GTEST_SKIP() << "stepping through the sanitizer takes minutes with this much memory";
-  }
-#endif
 
   // Each outcome has every byte of Bob's blocks that is neither zero nor this store's, and how much of it
   // landed.

@@ -19,11 +19,17 @@ inline void write_into(const std::filesystem::path& path, uint64_t offset, ByteV
 
 struct Image {
   Image() = default;
-  explicit Image(const std::filesystem::path& path) : size(std::filesystem::file_size(path)) {
+  explicit Image(const std::filesystem::path& path) { read(path); }
+
+  // It uses its buffers again, since fresh ones are very slow under AddressSanitizer.
+  void read(const std::filesystem::path& path) {
+    size = std::filesystem::file_size(path);
+    std::map<off_t, Bytes> before = std::exchange(pieces, {});
     const Fd file = open_file(path, O_RDONLY);
     for (off_t start = 0, end = 0; (start = lseek(file.get(), end, SEEK_DATA)) >= 0;) {
       end = lseek(file.get(), start, SEEK_HOLE);
-      Bytes& piece = pieces[start] = Bytes(end - start);
+      Bytes& piece = pieces[start] = std::move(before[start]);
+      piece.resize(end - start);
       checked(pread(file.get(), piece.data(), piece.size(), start), "cannot read");
     }
   }
@@ -44,7 +50,12 @@ struct Image {
     for (const auto& [offset, bytes] : pieces) write_into(path, offset, bytes);
   }
 
-  bool operator==(const Image&) const = default;
+  bool operator==(const Image& other) const {
+    return size == other.size && std::ranges::equal(pieces, other.pieces, [](const auto& a, const auto& b) {
+             return a.first == b.first && a.second.size() == b.second.size() &&
+                    std::memcmp(a.second.data(), b.second.data(), a.second.size()) == 0;
+           });
+  }
 
   uint64_t size = 0;
   std::map<off_t, Bytes> pieces;
