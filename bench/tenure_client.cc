@@ -42,7 +42,8 @@ class TenureClient : public TargetClient {
     if (std::ranges::any_of(job.workload.kinds, &Kind::answers_requests)) {
       worker_.on_release_request([this](const ReleaseRequest& request) { hear(request); });
     }
-    if (job.reserve > 0) reserve_ = worker_.reserve(job.reserve);
+    if (job.reserve > 0)
+      reserve_ = job.reserve == kAutoReserve ? worker_.reserve() : worker_.reserve(job.reserve);
   }
   // One close releases all the claims together.
   ~TenureClient() override { worker_.close(); }
@@ -52,6 +53,16 @@ class TenureClient : public TargetClient {
   void claim(ClaimId id, ClaimRequest request) override {
     if (!reserve_ || request.contiguous) return worker_.claim_async(request, on_claim(id));
     if (!kept(id, reserve_->try_take(request.blocks))) reserve_->take_async(request.blocks, on_claim(id));
+  }
+
+  void replace(ClaimId id, ClaimRequest request, const NextVictim& next) override {
+    const Evict evict = [this, &next]() -> tenure::Victim {
+      const std::optional<ClaimId> victim = next();
+      return victim ? tenure::Victim(std::move(claims_[*victim])) : tenure::Victim(std::nullopt);
+    };
+    if (!reserve_ || request.contiguous) return worker_.claim_async(request, evict, on_claim(id));
+    if (!kept(id, reserve_->try_take(request.blocks, evict)))
+      reserve_->take_async(request.blocks, evict, on_claim(id));
   }
 
   void release(ClaimId id, BlockCount /*blocks*/) override {
@@ -84,6 +95,7 @@ class TenureClient : public TargetClient {
     }
   }
 
+  bool is_late(ClaimId id) const override { return claims_[id].late(); }
   bool keeps_data() const override { return true; }
   Slot slot() const override { return static_cast<Slot>(worker_.slot()); }
   std::vector<uint64_t> incarnations() const override { return worker_.incarnations(); }
