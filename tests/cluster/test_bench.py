@@ -18,9 +18,10 @@ from harness import BENCH, ROOT, TROUBLE, is_running, native_env, run, wait_unti
 
 QUICK = ROOT / "workloads" / "quick"
 PERCENTILES = {"p50", "p99", "p999", "max"}
-LATENCIES = {"claim_us", "claim_from_send_us", "release_us", "refusal_us"}
+LATENCIES = {"claim_us", "claim_from_send_us", "release_us", "refusal_us", "written_us"}
 FIGURES = LATENCIES | {"ops_per_s", "blocks_per_s", "worst_second_claim_p99_us", "worst_host_claim_p99_us"}
 FIGURES |= {"unanswered", "round_trips_per_op", "cas_failed_share", "held_share_at_end", "cpu_seconds"}
+FIGURES |= {"at_once_share", "stock_share", "packets_per_op"}
 RACK = '[pool]\nsize = "4GiB"\n[hosts]\ncount = 2\nworkers = 2\n'
 SINGLE = RACK + '[[claim]]\nname = "one"\nblocks = [1, 1]\ntouch_share = 0.2\n'
 
@@ -288,13 +289,16 @@ class TestSeparateMachines:
         assert report["total"]["round_trips_per_op"] > 0
 
     @pytest.mark.release_only
-    def test_the_script_plays_each_machine_and_reports(self, workload, tmp_path):
+    @pytest.mark.parametrize("target", ["tenure", "noop"])
+    def test_the_script_plays_each_machine_and_reports(self, workload, tmp_path, target):
         script = [sys.executable, ROOT / "scripts" / "machines.py", "--bin", BENCH.parent]
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            device = f"127.0.0.1:{free.getsockname()[1]}"
+        with socket.create_server(("127.0.0.1", 0)) as free, socket.create_server(("127.0.0.1", 0)) as other:
+            device, port = f"127.0.0.1:{free.getsockname()[1]}", other.getsockname()[1]
         roles = ["--devices", device, "--managers", "127.0.0.1", "--hosts", "a", "b"]
-        run(*script, "plan", tmp_path / "plan", workload(), *roles)
+        file = workload(mix('when_refused = "evict"\ntouch_share = 1', "rate = 500\nfill = 5"))
+        run(*script, "plan", tmp_path / "plan", file, *roles)
         common = ["run", tmp_path / "plan", "--start", int(time.time()) + 8, "--scratch", tmp_path]
+        common += ["--port", port, "--target", target, "--reserve", "auto", "--replace"]
 
         def play(name):
             return run(*script, *common, "--listen", "127.0.0.1", "--me", name, "--out", tmp_path / name)
@@ -302,10 +306,38 @@ class TestSeparateMachines:
         with ThreadPoolExecutor(3) as machines:
             report, *_ = machines.map(play, ["127.0.0.1", "a", "b"])
         assert "Every promise held" in report.stdout
-        assert "daemons' cores in only" in report.stdout
+        assert "daemons' cores in 0" in report.stdout
+        merged = json.loads((tmp_path / "127.0.0.1" / "report.json").read_text())
+        assert merged["reserves"]["most"] == "auto"
+        assert merged["total"]["evictions_per_s"] > 0
+        assert merged["total"]["written_us"]["max"] > 0
+        assert all(merged["total"]["held_blocks_by_host"])
 
 
 def test_with_reserves_every_promise_holds_while_hosts_fail_and_the_report_says_what_they_hold(bench):
     report = bench(QUICK / "hosts.toml", "--reserve", "32")
     assert 0 < report["reserves"]["mean_share"] <= report["reserves"]["peak_share"] < 0.5
     assert report["fences"]
+
+
+@pytest.mark.parametrize("reserve", [[], ["--reserve", "auto"]], ids=["claims", "takes"])
+def test_caches_that_replace_keep_a_pool_full_through_faults(bench, reserve):
+    report = bench(QUICK / "full.toml", *reserve)
+    full = report["phases"]["full"]
+    assert full["evictions_per_s"] > 0.5 * full["ops_per_s"] > 0
+    assert full["held_share_at_end"] > 0.9
+    assert (full["at_once_share"] > 0) == (full["stock_share"] > 0) == bool(reserve)
+    assert full["packets_per_op"] > 0
+    assert full["written_us"]["p50"] > full["claim_us"]["p50"]
+    assert report["phases"]["faults"]["lost_share"] > 0  # a host is fenced
+    assert report["checks"]["stamps_read"] > 0 < report["checks"]["fresh_claims_read"]
+
+
+@pytest.mark.parametrize("target", ["echo", "noop"])
+def test_the_floors_evict_as_a_cache_would_and_take_at_once(bench, workload, target):
+    file = workload(mix('when_refused = "replace"\ntouch_share = 1', "rate = 500\nfill = 5"))
+    total = bench(file, "--target", target, "--reserve", "auto")["total"]
+    assert total["evictions_per_s"] > 0
+    assert total["at_once_share"] == 1
+    assert total["held_share_at_end"] == pytest.approx(1, abs=0.02)
+    assert (total["packets_per_op"] > 0) == (target == "echo")
