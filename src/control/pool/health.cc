@@ -39,7 +39,7 @@ void judge_device(const Subject& subject, const Json& device) {
     subject.add("device-unreachable",
                 fmt::format("does not answer at {}", device["address"].get<std::string>()),
                 "Start it, or mend the network. Its claims last for as long as its memory does. If it is "
-                "gone for good, run `tenure device remove`.");
+                "gone for good, run `tenure device remove --force`.");
   } else if (device["state"] == "unreachable") {
     subject.add("device-unreachable",
                 fmt::format("refuses this folder as {}", device["why"].get<std::string>()),

@@ -112,8 +112,8 @@ std::string ChangeOutcome::shortfall() const {
   return text;
 }
 
-Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
-    : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key, uint64_t pool_name)
+    : runtime_(runtime), pool_name_(pool_name), replicas_(runtime, managers_key, kOperator) {
   replicas_.extend(sites);
 }
 
@@ -165,10 +165,9 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
   return change(std::move(edit), true, timeout);
 }
 
-Task<ChangeOutcome> Operator::set_draining(DeviceIndex device, bool draining, Duration timeout) {
+Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
   auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    const uint32_t bit = 1U << raw(device);
-    assignment.apply(policy, policy.draining, (policy.draining.value() & ~bit) | (draining ? bit : 0));
+    assignment.apply(policy, policy.devices.at(raw(device)).duty, raw(duty));
   };
   return change(edit, true, timeout);
 }
@@ -187,12 +186,21 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
   if (period < 0s || period > kLongestSilence) {
     throw std::invalid_argument("a suspension lasts at most 24 hours");
   }
-  auto edit = [=, assignment = Assignment(), until = 0U](Policy& policy, const Copies& copies) mutable {
-    if (until == 0 && period > 0s) {
-      const DeviceTime end = std::ranges::find_if(copies, &Replica::serves)->heads.now + period;
-      until = std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+  // The devices' clocks may differ. One that is away gets the end by the first clock that was seen.
+  auto edit = [this, period, ends = runtime_.now() + period, assignment = Assignment(),
+               until = std::optional<uint32_t>()](Policy& policy, const Copies& copies) mutable {
+    const auto end_on = [&](const Replica& copy) -> uint32_t {
+      const DeviceTime end = copy.heads.now + (ends - runtime_.now());
+      return period == 0s ? 0 : std::chrono::ceil<std::chrono::seconds>(end.time_since_epoch()).count();
+    };
+    if (!until) until = end_on(*std::ranges::find_if(copies, &Replica::serves));
+    Setting& order = policy.pool.suspended_until;
+    assignment.apply(policy, order, *until);
+    for (size_t device = 0; device < copies.size(); ++device) {
+      Setting& own = policy.devices[device].suspended_until;
+      if (!copies[device].ok() || own.counter() == order.counter()) continue;
+      own = {order.counter(), order.author(), end_on(copies[device])};
     }
-    assignment.apply(policy, policy.pool.suspended_until, until);
   };
   return change(edit, true, timeout);
 }
@@ -208,7 +216,7 @@ Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeou
 }
 
 Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
-  Policy policy;
+  Policy policy{.pool_name = pool_name_};
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
     if (!policy.pool.fits(copies.size())) {

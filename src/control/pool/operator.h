@@ -43,7 +43,7 @@ struct DeviceStatus {
 
 struct PoolStatus {
   std::vector<DeviceStatus> devices;
-  std::vector<Unreached> unreached;
+  std::vector<Unreached> unreached;  // also those that the pool has, and cluster.toml does not list
   Policy policy;
   // Over the devices that were reached. Blocks that await a sweep count as owned, and again as stale. Of a
   // draining device, only the blocks that are still held count.
@@ -62,9 +62,9 @@ class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
+  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key, uint64_t pool_name = 0);
   Operator(Runtime& runtime, const cluster::Config& config)
-      : Operator(runtime, sites_of(config), config.managers_key()) {}
+      : Operator(runtime, sites_of(config), config.managers_key(), config.pool_name()) {}
 
   // Reads try once, so a device that refuses connections costs no wait.
   Task<PoolStatus> status(Duration timeout = kTimeout);
@@ -84,7 +84,7 @@ class Operator {
   // Refuses the head's keys below `generation` for good, and fences it.
   Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   // A draining device grants no claims. Those that it has stay.
-  Task<ChangeOutcome> set_draining(DeviceIndex device, bool draining, Duration timeout = kTimeout);
+  Task<ChangeOutcome> set_duty(DeviceIndex device, Duty duty, Duration timeout = kTimeout);
   Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
@@ -105,6 +105,7 @@ class Operator {
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;
+  const uint64_t pool_name_;
   Replicas replicas_;
 };
 

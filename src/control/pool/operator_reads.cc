@@ -36,7 +36,7 @@ Task<Loaded<WorkerStatus>> read_workers(ManagerPort& port, const Heads& heads) {
 }
 
 Task<DeviceStatus> read_device(ManagerPort& port, Policy& policy) {
-  Replica copy = co_await read_replica(port.reader, port.layout);
+  Replica copy = co_await read_replica(port.reader, port.layout, policy.pool_name);
   Policy own = copy.ok() ? copy.policy() : Policy();
   policy.merge(own);
   Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
@@ -67,14 +67,15 @@ void add_up(PoolStatus& pool, const Heads& heads, BlockCount blocks) {
 
 Duration PoolStatus::suspension() const {
   Duration left{};
-  for (const DeviceStatus& device : devices) {
-    if (device.heads.ok()) left = std::max(left, policy.pool.suspension_end() - device.heads.now);
+  for (size_t device = 0; device < devices.size(); ++device) {
+    const Heads& heads = devices[device].heads;
+    if (heads.ok()) left = std::max(left, policy.suspension_end(device) - heads.now);
   }
   return left;
 }
 
 Task<PoolStatus> Operator::status(Duration timeout) {
-  PoolStatus pool;
+  PoolStatus pool{.policy = {.pool_name = pool_name_}};
   std::vector<Task<std::optional<DeviceStatus>>> reads;
   for (ManagerPort& port : replicas_.ports()) {
     reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));
@@ -88,6 +89,7 @@ Task<PoolStatus> Operator::status(Duration timeout) {
       pool.unreached.push_back({static_cast<DeviceIndex>(index), heads.status});
     }
   }
+  for (const DeviceIndex device : pool.policy.unlisted(reads.size())) pool.unreached.push_back({device});
   co_return pool;
 }
 

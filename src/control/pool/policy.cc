@@ -25,12 +25,42 @@ constexpr Fields<HeadPolicy> kHeadFields{{{"banned", &HeadPolicy::banned},
                                           {"quota", &HeadPolicy::quota},
                                           {"fence", &HeadPolicy::fence}}};
 
+constexpr Fields<DevicePolicy, 2> kDeviceFields{
+    {{"duty", &DevicePolicy::duty}, {"suspended_until", &DevicePolicy::suspended_until}}};
 constexpr Fields<Policy, 2> kDefaultFields{
     {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
 
+using Rule = Setting (*)(Setting ours, Setting theirs);
+
+Setting larger(Setting ours, Setting theirs) { return std::max(ours, theirs); }
+
+// Against an earlier founding. A setting with no counter only ever rises.
+Setting ours_if_made(Setting ours, Setting theirs) {
+  return ours.counter() != 0 ? ours : larger(ours, theirs);
+}
+
+// The same, for a copy that must be overwritten: a device's settings can only be raised.
+Setting ours_on_top(Setting ours, Setting theirs) {
+  if (ours.counter() == 0 || ours >= theirs || ours.value() == theirs.value()) return larger(ours, theirs);
+  return {std::min(theirs.counter() + 1, kLastCounter), ours.author(), ours.value()};
+}
+
 template <typename Settings, size_t kCount>
-void take_larger(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields) {
-  for (const auto& [name, field] : fields) ours.*field = std::max(ours.*field, theirs.*field);
+void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields, Rule rule) {
+  for (const auto& [name, field] : fields) ours.*field = rule(ours.*field, theirs.*field);
+}
+
+void combine(Policy& ours, const Policy& theirs, Rule rule) {
+  combine(ours, theirs, kDefaultFields, rule);
+  combine(ours.pool, theirs.pool, kPoolFields, rule);
+  for (size_t device = 0; device < kMaxDevices; ++device) {
+    combine(ours.devices[device], theirs.devices[device], kDeviceFields, rule);
+  }
+  for (auto [head, settings] : theirs.heads) {
+    if (theirs.founded != ours.founded) settings.fence = {};
+    if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
+  }
+  ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
 }
 
 template <typename Settings, size_t kCount>
@@ -50,7 +80,7 @@ void put(Json& object, const Settings& settings, const Fields<Settings, kCount>&
   }
 }
 
-uint32_t number_in(const Json& object, const char* name, uint32_t most) {
+uint64_t number_in(const Json& object, const char* name, uint64_t most) {
   const Json& number = object.at(name);
   if (!number.is_number_unsigned() || number.get<uint64_t>() > most) {
     throw std::runtime_error(fmt::format("\"{}\" must be a whole number from 0 to {}", name, most));
@@ -87,15 +117,34 @@ std::vector<Head> Policy::heads_concerned() const {
   return concerned;
 }
 
+bool Policy::drains(size_t device) const {
+  const Setting duty = devices[device].duty;
+  return duty == Setting() ? (draining.value() >> device & 1) != 0 : duty.value() != raw(Duty::kServing);
+}
+
+DeviceTime Policy::suspension_end(size_t device) const {
+  const Setting own = devices[device].suspended_until;
+  return DeviceTime((own.counter() == pool.suspended_until.counter() ? own : pool.suspended_until).value() *
+                    1s);
+}
+
+std::vector<DeviceIndex> Policy::unlisted(size_t listed) const {
+  std::vector<DeviceIndex> lacking;
+  for (size_t device = listed; device < std::min(pool.split.value(), kMaxDevices); ++device) {
+    lacking.push_back(DeviceIndex{} + device);
+  }
+  return lacking;
+}
+
 void Policy::merge(const Policy& other) {
-  take_larger(*this, other, kDefaultFields);
-  take_larger(pool, other.pool, kPoolFields);
-  for (const auto& [head, theirs] : other.heads) take_larger(heads[head], theirs, kHeadFields);
+  if (other.founded > founded) return combine(*this, std::exchange(*this, other), ours_if_made);
+  combine(*this, other, other.founded == founded ? larger : ours_on_top);
 }
 
 uint32_t Policy::highest_counter() const {
   uint32_t highest = std::max(highest_of(pool, kPoolFields), highest_of(*this, kDefaultFields));
   for (const auto& [head, settings] : heads) highest = std::max(highest, highest_of(settings, kHeadFields));
+  for (const DevicePolicy& device : devices) highest = std::max(highest, highest_of(device, kDeviceFields));
   return highest;
 }
 
@@ -132,13 +181,19 @@ std::string format_policy(const Policy& policy) {
   for (const auto& [head, settings] : policy.heads) {
     put(file["heads"].emplace_back(Json{{"head", raw(head)}}), settings, kHeadFields);
   }
+  for (size_t device = 0; device < kMaxDevices; ++device) {
+    if (policy.devices[device] == DevicePolicy()) continue;
+    put(file["devices"].emplace_back(Json{{"index", device}}), policy.devices[device], kDeviceFields);
+  }
+  if (policy.founded != 0) file["founded"] = policy.founded;
+  if (policy.pool_name != 0) file["pool_name"] = policy.pool_name;
   return file.dump(2) + "\n";
 }
 
 Policy parse_policy(std::string_view text) {
   try {
     const Json file = Json::parse(text);
-    if (const uint32_t version = number_in(file, "version", UINT32_MAX); version != kFileVersion) {
+    if (const uint64_t version = number_in(file, "version", UINT32_MAX); version != kFileVersion) {
       throw std::runtime_error(
           fmt::format("it is of version {}, and this program reads version {}", version, kFileVersion));
     }
@@ -146,8 +201,13 @@ Policy parse_policy(std::string_view text) {
     policy.pool = take(file.at("pool"), kPoolFields);
     for (const Json& entry : file.at("heads")) {
       const auto head = static_cast<Head>(number_in(entry, "head", kMaxHeads - 1));
-      take_larger(policy.heads[head], take(entry, kHeadFields), kHeadFields);
+      combine(policy.heads[head], take(entry, kHeadFields), kHeadFields, larger);
     }
+    for (const Json& entry : file.value("devices", Json::array())) {
+      policy.devices[number_in(entry, "index", kMaxDevices - 1)] = take(entry, kDeviceFields);
+    }
+    if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
+    if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);
     return policy;
   } catch (const Json::exception& error) {
     throw std::runtime_error(error.what());

@@ -35,31 +35,51 @@ struct HeadPolicy {
 
 struct PoolPolicy {
   Setting silence_ms;       // 0: kDefaultSilence
-  Setting suspended_until;  // nobody is fenced for silence before this second of a device's clock
+  Setting suspended_until;  // nobody is fenced for silence before this second, unless a device has its own
   Setting counter_floor;    // a change's counter must be higher than this one's
   Setting split;            // among how many devices quotas are split
 
   Duration silence() const { return silence_ms.value() != 0 ? silence_ms.value() * 1ms : kDefaultSilence; }
   // Whether a party that knows of so many devices knows of all.
   bool fits(size_t devices) const { return devices >= split.value(); }
-  DeviceTime suspension_end() const { return DeviceTime(suspended_until.value() * 1s); }
   bool operator==(const PoolPolicy&) const = default;
 };
+
+// A removed device drains too, for the sake of those who have not heard.
+enum class Duty : uint8_t { kServing, kDraining, kRemoved };
+
+struct DevicePolicy {
+  Setting duty;
+  Setting suspended_until;  // the pool's, with the same counter, by this device's clock
+
+  bool operator==(const DevicePolicy&) const = default;
+};
+using DevicePolicies = std::array<DevicePolicy, kMaxDevices>;
 
 struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
   Setting default_quota;  // plus one, for each head that has none of its own; 0 is no limit
-  Setting draining;       // a bit for each device that is to grant no more claims
+  Setting draining;       // as version 0.2 stored drains: a bit for each device, until that has a `duty`
+  DevicePolicies devices{};
+  // When it was begun from nothing, as when every device and disk had lost it; 0 if before version 0.3.
+  // Counters start over then, so those of different foundings cannot be compared.
+  uint64_t founded = 0;
+  uint64_t pool_name = 0;  // 0: not yet stamped
 
-  bool drains(size_t device) const { return (draining.value() >> device & 1) != 0; }
+  bool drains(size_t device) const;
+  bool is_of_another_pool(uint64_t name) const { return pool_name != 0 && name != 0 && pool_name != name; }
+  DeviceTime suspension_end(size_t device) const;
+  // The pool's devices that a cluster.toml lacks if it has only so many.
+  std::vector<DeviceIndex> unlisted(size_t listed) const;
 
   // The head's own quota, or else the default.
   std::optional<BlockCount> limit(Head head) const;
   // Those that have, or once had, a limit or another setting.
   std::vector<Head> heads_concerned() const;
 
-  // Takes the larger of each setting, so the order of merges does not matter.
+  // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
+  // founding gives only the settings that the later one has never made, and orders no fence.
   void merge(const Policy& other);
   uint32_t highest_counter() const;
   // A setting that overrides `current`, and all that a manager's disk may hold in its place.
@@ -77,6 +97,13 @@ struct ManagersBoard {
   Setting default_quota;
   uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
   Setting draining;
+  DevicePolicies devices;
+  uint64_t founded;
+  uint64_t pool_name;
+
+  bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
+  // All of the policy but the heads'.
+  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded, pool_name}; }
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));
@@ -85,6 +112,8 @@ struct ManagersBoard {
     return layout.header.start + offsetof(ControlHeader, managers) + offset;
   }
 };
+
+static_assert(sizeof(ManagersBoard) <= sizeof(ControlHeader::managers));
 
 // The usual parts of `quota`, by device and in proportion to size, that add up to it.
 // No part grows when the quota falls or a device is added.

@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "control/pool/within.h"
-
 namespace tenure::control {
 namespace {
 
 constexpr unsigned kMostRounds = 16;
 constexpr Duration kReadLimit = 10s;
-constexpr Duration kReadLimitIfDown = 150ms;  // so that one dead device does not slow each round
+constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
 
 // A wiped device loses the changes that had reached no other device, though a manager's disk may still have
 // them. Counters then rise by this much, so that such a change cannot override a later one.
@@ -60,11 +58,15 @@ class Settlement {
         sites_(replicas.sites()) {
     copies_.resize(sites_.size(), Replica{.heads = {Status::kOk}});
     known_.resize(sites_.size());
+    for (ManagerPort& port : ports_) {
+      const std::optional<DeviceTime> at = std::exchange(port.passed_over_at, std::nullopt);
+      slow_.push_back(at && at != port.reader.device_time());
+    }
   }
 
   Task<std::vector<Replica>> run() {
     for (unsigned round = 1; round <= kMostRounds; ++round) {
-      co_await on_each(&Settlement::read);
+      co_await read_all();
       review();
       last_round_ = round == kMostRounds;
       unsettled_ = false;
@@ -87,32 +89,66 @@ class Settlement {
 
   void fail(size_t device, Status why) { copies_[device] = {.heads = {why}}; }
 
-  Task<> read(size_t device) {
-    ManagerPort& port = ports_[device];
-    const Duration limit = port.reader.seems_down(1s) ? kReadLimitIfDown : kReadLimit;
-    Task<std::optional<Replica>> reading =
-        within(port.reader.runtime(), limit, read_replica(port.reader, port.layout));
-    std::optional<Replica> copy = co_await reading;
-    known_[device] = copy && copy->heads.id == copies_[device].heads.id;
-    copies_[device] = std::move(copy).value_or(Replica());
+  Task<> read_all() {
+    Signal ended(ports_[0].reader.runtime());
+    std::vector<Task<>> reads(copies_.size());
+    bool answered = false;
+    for (size_t device = 0; device < reads.size(); ++device) {
+      if (copies_[device].ok()) reads[device] = read(device, answered, ended);
+    }
+    bool hurried = false;
+    while (std::ranges::any_of(reads, &Task<>::running)) {
+      const bool hurry = answered && !hurried;
+      const bool news = co_await ended.wait(hurry ? kStragglerLimit : kReadLimit);
+      for (size_t device = 0; !news && device < reads.size(); ++device) {
+        if (!reads[device].running() || (hurry && slow_[device])) continue;
+        reads[device] = {};
+        fail(device, Status::kBroken);
+        ports_[device].passed_over_at = ports_[device].reader.device_time();
+      }
+      hurried |= !news;
+    }
+  }
+
+  Task<> read(size_t device, bool& answered, Signal& ended) {
+    Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout, policy_.pool_name);
+    known_[device] = copy.heads.id == copies_[device].heads.id;
+    answered |= copy.ok();
+    copies_[device] = std::move(copy);
+    ended.notify();
   }
 
   void review() {
     uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
     survivor_ = false;
+    std::vector<Policy> policies;
     for (const Replica& copy : copies_) {
       if (!copy.ok()) continue;
-      policy_.merge(copy.policy());
+      policies.push_back(copy.policy());
       survivor_ |= copy.admitting();
       if (!copy.admitting()) {
         blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
       }
     }
+    // The latest founding first, so that its settings are raised above those of every earlier one.
+    std::ranges::sort(policies, std::greater(), &Policy::founded);
+    for (const Policy& policy : policies) policy_.merge(policy);
     Setting& floor = policy_.pool.counter_floor;
-    if (survivor_ && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
+    const bool has_past = survivor_ || policy_.highest_counter() != 0;
+    if (has_past && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
       floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
     }
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
+    for (const Replica& copy : copies_) {
+      if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
+      policy_.founded = copy.heads.now.time_since_epoch().count();
+    }
+  }
+
+  bool has_every_disk(const Replica& copy) const {
+    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+    const auto merged = std::span(board.merged).first(managers_);
+    return party_ != kOperator && std::ranges::count(merged, 0) == 0;
   }
 
   // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
@@ -145,18 +181,21 @@ class Settlement {
     const Replica& copy = copies_[device];
     std::vector<Cas> writes = shares_too_high(device);
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
-    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, default_quota)), board.default_quota,
-             policy_.default_quota);
-    raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, draining)), board.draining,
-             policy_.draining);
+    const auto raise_words = [&](size_t offset, const auto& wanted) {
+      for (size_t at = 0; at < sizeof wanted; at += sizeof(Setting)) {
+        raise_to(writes, ManagersBoard::at(layout, offset + at),
+                 read_as<Setting>(bytes_of(board).subspan(offset + at)),
+                 read_as<Setting>(bytes_of(wanted).subspan(at)));
+      }
+    };
+    raise_words(offsetof(ManagersBoard, pool_name), policy_.pool_name);
+    raise_words(offsetof(ManagersBoard, default_quota), policy_.default_quota);
+    raise_words(offsetof(ManagersBoard, draining), policy_.draining);
+    raise_words(offsetof(ManagersBoard, devices), policy_.devices);
     if (copy.admitting() && admission(device).desired != copy.heads.header.admitting) {
       writes.push_back(admission(device));
     }
-    for (size_t index = 0; index < sizeof(PoolPolicy) / sizeof(Setting); ++index) {
-      raise_to(writes, ManagersBoard::at(layout, offsetof(ManagersBoard, policy) + index * sizeof(Setting)),
-               read_as<Setting>(bytes_of(board.policy), index),
-               read_as<Setting>(bytes_of(policy_.pool), index));
-    }
+    raise_words(offsetof(ManagersBoard, policy), policy_.pool);
     for (const auto& [head, wanted] : policy_.heads) {
       const PolicyRecord& held = copy.records[raw(head)];
       const Address record = layout.policy.at(raw(head));
@@ -164,6 +203,8 @@ class Settlement {
       raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
       raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
     }
+    // Last, or what is left of an earlier founding would pass for this one's.
+    if (writes.empty()) raise_words(offsetof(ManagersBoard, founded), policy_.founded);
     return writes;
   }
 
@@ -179,8 +220,7 @@ class Settlement {
       return Cas{ManagersBoard::at(layout, offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t)),
                  0, 1};
     }
-    const auto merged = std::span(board.merged).first(managers_);
-    return std::ranges::count(merged, 0) == 0 ? std::optional(admit) : std::nullopt;
+    return has_every_disk(copies_[device]) ? std::optional(admit) : std::nullopt;
   }
 
   // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
@@ -217,6 +257,7 @@ class Settlement {
   const std::vector<Site> sites_;
   std::vector<Replica> copies_;
   std::vector<bool> known_;  // the round before read the same memory
+  std::vector<bool> slow_;   // waited for in full
   bool survivor_ = false;    // some device that was read this round admits hosts
   uint32_t leapt_for_ = 0;
   bool unsettled_ = false;
@@ -231,8 +272,7 @@ Credential for_memory(Credential credential, DeviceId id) {
 }  // namespace
 
 Policy Replica::policy() const {
-  const ManagersBoard board = ManagersBoard::of(heads.header);
-  Policy policy{.pool = board.policy, .default_quota = board.default_quota, .draining = board.draining};
+  Policy policy = ManagersBoard::of(heads.header).pool_policy();
   for (size_t head = 0; head < records.size(); ++head) {
     const PolicyRecord& record = records[head];
     const HeadPolicy settings{record.banned, record.key_floor, record.quota, order_of(record.fence)};
@@ -242,12 +282,15 @@ Policy Replica::policy() const {
 }
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
-Task<Replica> read_replica(Channel& channel, const Layout& layout) {
+Task<Replica> read_replica(Channel& channel, const Layout& layout, uint64_t pool_name) {
   Future<Reply> policy = channel.load(layout.policy.start, kMaxHeads * sizeof(PolicyRecord));
   Replica copy;
   copy.heads = co_await read_heads(channel, layout, kMaxHeads);
   const Reply reply = co_await policy;
   if (!reply.ok()) copy.heads = Heads{reply.status};
+  if (ManagersBoard::of(copy.heads.header).pool_policy().is_of_another_pool(pool_name)) {
+    copy.heads = Heads{Status::kWrongDevice};
+  }
   if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
   co_return copy;
 }

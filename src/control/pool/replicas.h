@@ -20,7 +20,8 @@ struct Replica {
   Policy policy() const;
 };
 
-Task<Replica> read_replica(Channel& channel, const Layout& layout);
+// It is kWrongDevice if the device's memory has another pool's policy.
+Task<Replica> read_replica(Channel& channel, const Layout& layout, uint64_t pool_name = 0);
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
 
@@ -40,6 +41,8 @@ class ManagerPort {
   const Site site;
   const Layout layout;
   Channel reader;  // to whichever memory the device has now
+  // The reader's device_time() when settling last went on without it. A later one shows that it is only slow.
+  std::optional<DeviceTime> passed_over_at;
 
  private:
   const Credential credential_;
@@ -58,7 +61,8 @@ class Replicas {
 
   // Merges `policy` and the devices' copies both ways, lets new devices admit hosts when they may, and
   // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
-  // that serve. It only lowers shares; share_out() raises them. `policy` must outlive the task.
+  // that serve. A device that has stalled delays the others only briefly. It only lowers shares; share_out()
+  // raises them. `policy` must outlive the task.
   Task<std::vector<Replica>> settle(Policy& policy);
 
  private:

@@ -17,8 +17,8 @@ DeviceReport parse_report(const Reply& reply) {
       report.memory_lost_at = DeviceTime(duration(at));
     }
     for (const Json& notice : json.at("notices")) {
-      report.notices.push_back(
-          {notice.at("role"), notice.at("index"), duration(notice.at("age_ns")), notice.at("problem")});
+      report.notices.push_back({notice.at("role"), notice.at("index"), duration(notice.at("age_ns")),
+                                notice.at("problem"), notice.value("config", uint64_t{0})});
     }
     json.at("on_next_key").get_to(report.on_next_key);
     return report;
@@ -57,7 +57,8 @@ LastHeard last_heard(std::span<const DeviceReport> reports, Role role, Head inde
       if (newest == nullptr || notice.age < newest->age) newest = &notice;
     }
   }
-  if (newest != nullptr) return {newest->age, newest->age < kStalledAfter ? newest->problem : ""};
+  if (newest != nullptr && newest->age < kStalledAfter) return {newest->age, newest->problem, newest->config};
+  if (newest != nullptr) return {newest->age};
   return {listened < kStalledAfter ? std::nullopt : std::optional(listened)};
 }
 

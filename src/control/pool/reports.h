@@ -13,6 +13,7 @@ struct DeviceReport {
     Head index{};
     Duration age{};
     std::string problem;
+    uint64_t config = 0;  // its cluster.toml's digest; 0 if it does not say
   };
 
   std::string version;  // empty: the service did not answer, and all else is empty too
@@ -32,6 +33,7 @@ Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links);
 struct LastHeard {
   std::optional<Duration> silence;  // none: no device has listened for long enough to tell
   std::string problem;              // from a recent notice
+  uint64_t config = 0;              // likewise
 };
 LastHeard last_heard(std::span<const DeviceReport> reports, Role role, Head index);
 

@@ -40,7 +40,7 @@ Task<> NoticeSender::run() {
 }
 
 Task<> NoticeSender::send(DeviceIndex device, std::string problem) {
-  const ServiceRequest request{.call = ServiceCall::kNotice};
+  const ServiceRequest request{.id = config_, .call = ServiceCall::kNotice};
   // A device that is only just starting should hear of this daemon at once, and the channel paces its
   // dialling.
   for (const Instant until = links_.runtime().now() + kNoticeInterval; links_.runtime().now() < until;) {
@@ -51,7 +51,6 @@ Task<> NoticeSender::send(DeviceIndex device, std::string problem) {
 
 std::string explain_failed_call(const Reply& reply) {
   if (!reply.payload.empty()) return std::string(text_of(reply.payload));
-  if (reply.status == Status::kBadRequest) return "the device is older than version 0.2.0; upgrade it";
   return std::string(explain(reply.status));
 }
 

@@ -13,7 +13,7 @@ inline Credential operator_credential(const Key& managers_key) {
   return {{.head = kOperator, .role = Role::kManager}, managers_key};
 }
 
-// A connection is made by its first call. A device from before version 0.2.0 answers kBadRequest.
+// A connection is made by its first call.
 class ServiceLinks {
  public:
   ServiceLinks(Runtime& runtime, const Credential& credential, std::span<const Site> sites);
@@ -41,6 +41,9 @@ class NoticeSender {
   // `problem` says what is wrong with the daemon, and is empty if nothing is.
   NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem);
 
+  // From now on the notices say that the daemon acts on a cluster.toml with this digest.
+  void set_config(uint64_t digest) { config_ = digest; }
+
  private:
   Task<> run();
   Task<> send(DeviceIndex device, std::string problem);
@@ -48,6 +51,7 @@ class NoticeSender {
   ServiceLinks& links_;
   const When when_;
   const std::function<std::string()> problem_;
+  uint64_t config_ = 0;
   std::vector<Task<>> sending_;  // by device
   Task<> task_;
 };

@@ -89,6 +89,13 @@ struct Config {
   Key managers_key() const;
   HeadKey head_key(Head head) const;
   std::optional<Key> next_root_key() const;  // only while keys are being rotated
+
+  // What stored policies are stamped with. It follows from the pool's first managers' key, and the files of
+  // later ones carry it. 0 if this folder has no such file.
+  uint32_t pool_name() const;
+  // Differs between two files that would have a manager act differently. Addresses are left out, since
+  // machines may reach a device by different ones.
+  uint64_t digest() const;
 };
 
 inline constexpr std::string_view kConfigFile = "cluster.toml";

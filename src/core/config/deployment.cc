@@ -177,14 +177,18 @@ Editor::Editor(const Path& dir)
   if (!text_.ends_with('\n')) text_ += '\n';
 }
 
-HostConfig Editor::add_host(const std::string& name, std::optional<unsigned> head) {
+Head Editor::choose_head(std::optional<unsigned> head) const {
   unsigned lowest = 0;
   for (const HostConfig& host : config_.hosts) lowest += raw(host.head) == lowest ? 1 : 0;
   if (head.value_or(lowest) >= kMaxHeads) {
     throw std::invalid_argument(fmt::format("a pool has {} heads, from 0 to {}", kMaxHeads, kMaxHeads - 1));
   }
+  return static_cast<Head>(head.value_or(lowest));
+}
+
+HostConfig Editor::add_host(const std::string& name, std::optional<unsigned> head) {
   Places places(config_);
-  const HostConfig host = places.host(static_cast<Head>(head.value_or(lowest)), name);
+  const HostConfig host = places.host(choose_head(head), name);
   // A head that had a host before has a key waiting, above those that were revoked.
   const bool reused = exists(head_key_file(config_.keys, host.head));
   rekey(host, reused ? config_.head_key(host.head).generation : 0, text_ + render(host));

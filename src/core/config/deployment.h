@@ -33,7 +33,8 @@ class Editor {
 
   const Config& config() const { return config_; }
 
-  // With no head, the lowest that is free.
+  // With no head, each takes the lowest that is free.
+  Head choose_head(std::optional<unsigned> head) const;
   HostConfig add_host(const std::string& name, std::optional<unsigned> head);
   DeviceIndex add_device(BlockCount blocks, const std::string& address);
 

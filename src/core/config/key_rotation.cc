@@ -66,7 +66,8 @@ void KeyRotation::switch_keys() const {
     if (!machine.empty()) write_head_key(machine / "keys", next, head, generation);
     write_head_key(config_.keys, next, head, generation);
   }
-  for (const Path& keys : folders_with(kManagersFile)) write_managers_key(keys, next);
+  const uint32_t name = config_.pool_name();
+  for (const Path& keys : folders_with(kManagersFile)) write_managers_key(keys, next, name);
 }
 
 void KeyRotation::retire_old_root() const {

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 #include <sodium.h>
+#include <unistd.h>
 
 #include <sstream>
 
+#include "core/base/bytes.h"
 #include "core/base/system.h"
 
 namespace tenure::cluster {
@@ -13,6 +15,13 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kFormat = "tenure-key-1";
+
+uint64_t hash_of(std::string_view text) {
+  std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+  return read_as<uint64_t>(bytes_of(hash));
+}
 
 }  // namespace
 
@@ -29,9 +38,13 @@ HeadKey read_key(const Path& file, std::string_view whose) {
   if ((status(file).permissions() & fs::perms::others_all) != fs::perms::none) {
     throw refuse("is open to every user of this machine: run chmod 600 on it");
   }
+  if (eaccess(file.c_str(), R_OK) != 0) {
+    throw refuse("cannot be read by this user: give it with chown to the user that runs Tenure");
+  }
   std::string text = read_file(file);
   if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
   std::istringstream words(text);
+  words.imbue(std::locale::classic());  // the program's own may group digits with a space
   std::string format;
   std::string hex;
   std::string more;
@@ -61,14 +74,32 @@ Key Config::managers_key() const {
   return read_key(keys / kManagersFile, "the managers' key, which managers and the admin folder have").key;
 }
 
+uint32_t Config::pool_name() const {
+  if (!exists(keys / kManagersFile)) return 0;
+  const HeadKey stored = read_key(keys / kManagersFile, "the managers' key");
+  if (stored.generation != 0) return stored.generation;
+  return static_cast<uint32_t>(
+             hash_of({reinterpret_cast<const char*>(stored.key.data()), stored.key.size()})) |
+         1;
+}
+
+uint64_t Config::digest() const {
+  std::string facts = fmt::format("{} managers", managers.size());
+  for (const DeviceConfig& device : devices) facts += fmt::format(", {} {}", device.blocks, device.removed);
+  for (const HostConfig& host : hosts) {
+    if (host.weight != 1) facts += fmt::format(", {} weighs {}", raw(host.head), host.weight);
+  }
+  return hash_of(facts) | 1;
+}
+
 HeadKey Config::head_key(Head head) const {
   return read_key(head_key_file(keys, head), "that head's key, which is in its host's folder");
 }
 
 void write_root_key(const Path& keys, const Key& root) { write_key(keys / kRootFile, {.key = root}); }
 
-void write_managers_key(const Path& keys, const Key& root) {
-  write_key(keys / kManagersFile, {.key = managers_key(root)});
+void write_managers_key(const Path& keys, const Key& root, uint32_t pool_name) {
+  write_key(keys / kManagersFile, {pool_name, managers_key(root)});
 }
 
 void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation) {

@@ -1,4 +1,5 @@
-// Key files. Each is one line, "tenure-key-1 GENERATION HEX", that only its owner may read.
+// Key files. Each is one line, "tenure-key-1 GENERATION HEX", that only its owner may read. The managers' key
+// has the pool's name for a generation, once it has been rotated.
 #pragma once
 
 #include "core/config/config.h"
@@ -15,7 +16,7 @@ HeadKey read_key(const Path& file, std::string_view whose);
 // Each makes the folder `keys` if need be.
 void write_key(const Path& file, const HeadKey& key);
 void write_root_key(const Path& keys, const Key& root);
-void write_managers_key(const Path& keys, const Key& root);
+void write_managers_key(const Path& keys, const Key& root, uint32_t pool_name = 0);
 void write_head_key(const Path& keys, const Key& root, Head head, uint32_t generation);
 
 // Every key of a new cluster; returns the root key. Throws if the folder has, or had, a cluster already.

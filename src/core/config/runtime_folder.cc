@@ -22,6 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kTmpfs = "/dev/shm";
 constexpr std::string_view kPrefix = "tenure-";
+constexpr std::string_view kMemoryMagic = "TENUREM\n";
 constexpr std::string_view kPortsFile = "ports";
 constexpr std::string_view kPortsFormat = "tenure-ports-1";
 // Two notes that name each other's folder.
@@ -54,6 +55,13 @@ void refuse_if_running(const Config& config) {
   for (const Path& entry : fs::directory_iterator(default_runtime_folder(config.dir), missing)) {
     refuse_if_locked(entry.extension() == ".memory" ? entry : entry / kAgentLockFile);
   }
+}
+
+// `memory` may name any file, and a device leaves alone one that is not its kind. See docs/formats/memory.md.
+bool is_device_memory(const Path& file) {
+  std::string magic(kMemoryMagic.size(), '\0');
+  if (is_regular_file(file)) std::ifstream(file).read(magic.data(), std::ssize(magic));
+  return magic == kMemoryMagic;
 }
 
 Path hashed(const Path& dir) {
@@ -131,7 +139,7 @@ void make_runtime_folder(const Config& config) {
 void release_memory(const Config& config) {
   refuse_if_running(config);
   for (const DeviceConfig& device : config.devices) {
-    remove(device.memory);
+    if (is_device_memory(device.memory)) remove(device.memory);
     if (is_socket(device.ring_socket)) remove(device.ring_socket);
   }
   for (const HostConfig& host : config.hosts) {

@@ -16,7 +16,7 @@ inline constexpr Op kServiceOp = Op::kLoad;
 // Workers may make none of these calls.
 enum class ServiceCall : uint8_t {
   kReport = 1,  // a manager: nothing -> JSON about the device, with the notices that it has
-  kNotice,      // a manager or an agent: what is wrong with it, or no text -> nothing
+  kNotice,      // a manager or an agent: `id`, its cluster.toml's digest, and what is wrong -> nothing
   kReadLog,     // a manager: `offset`, `length` -> LogPiece, then those bytes of the log's file
   // A manager, or the agent of `head`: `id`, `head`, `offset` -> the answer's length, then its next bytes.
   // The first call opens the question. It is kNotReady until the head's agent has answered.

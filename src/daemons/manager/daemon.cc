@@ -12,24 +12,31 @@ namespace {
 
 class Disk : public ManagerEnvironment {
  public:
-  explicit Disk(const cluster::Path& folder) : file_(folder / "policy.json") {}
-
-  control::Policy load() {
-    if (!std::filesystem::exists(file_)) return {};
-    try {
-      return saved_.emplace(control::parse_policy(read_file(file_)));
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the devices",
-                      file_.string(), error.what()));
+  Disk(const cluster::Path& folder, uint32_t pool_name)
+      : file_(folder / "policy.json"),
+        foreign_(folder / "policy.of-another-pool.json"),
+        policy_{.pool_name = pool_name} {
+    if (!std::filesystem::exists(file_)) return;
+    control::Policy stored = load();
+    if (stored.is_of_another_pool(pool_name)) {
+      std::filesystem::rename(file_, foreign_);
+      spdlog::warn("{}", problem());
+      return;
     }
+    const bool unstamped = stored.pool_name == 0;
+    policy_.merge(stored);
+    has_file_ = true;
+    if (unstamped) Disk::save(policy_);
   }
+
+  const control::Policy& policy() const { return policy_; }
 
   bool save(const control::Policy& policy) override {
     try {
       std::filesystem::create_directories(file_.parent_path());
       replace_file(file_, control::format_policy(policy));
-      saved_ = policy;
+      policy_ = policy;
+      has_file_ = true;
       problem_.clear();
       return true;
     } catch (const std::system_error& error) {
@@ -45,18 +52,75 @@ class Disk : public ManagerEnvironment {
   Task<> keep(Runtime& runtime) {
     for (;;) {
       co_await sleep(runtime, 1s);
-      if (std::error_code unreadable; saved_ && !exists(file_, unreadable)) save(control::Policy(*saved_));
+      if (std::error_code unreadable; has_file_ && !exists(file_, unreadable)) save(policy_);
     }
   }
 
-  const std::string& problem() const { return problem_; }
+  std::string problem() const {
+    if (std::error_code unreadable; !problem_.empty() || !exists(foreign_, unreadable)) return problem_;
+    return fmt::format(
+        "its disk had another pool's policy, which it ignores; check that the machine has this pool's keys, "
+        "and delete {}",
+        foreign_.string());
+  }
 
   void report(const std::string& event) override { spdlog::info("{}", event); }
 
  private:
+  control::Policy load() const {
+    try {
+      return control::parse_policy(read_file(file_));
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the devices",
+                      file_.string(), error.what()));
+    }
+  }
+
   const cluster::Path file_;
-  std::optional<control::Policy> saved_;
+  const cluster::Path foreign_;
+  control::Policy policy_;
+  bool has_file_ = false;
   std::string problem_;
+};
+
+// A manager and its notices, for one list of devices and managers.
+class Running {
+ public:
+  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const Key& key, Disk& disk)
+      : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config)},
+        manager_(runtime, options_, disk, disk.policy()),
+        services_(runtime, {{.head = static_cast<Head>(index), .role = Role::kManager}, key},
+                  options_.devices),
+        notices_(services_, control::NoticeSender::When::kAlways, [&disk] { return disk.problem(); }) {
+    follow(config);
+  }
+
+  // False if more has changed than weights, and devices added or removed. It must then be made anew.
+  bool follow(const cluster::Config& config) {
+    const std::vector<control::Site> sites = control::sites_of(config);
+    const auto stays = [](const control::Site& was, const control::Site& is) {
+      return was.endpoint == is.endpoint && was.blocks == is.blocks && (is.removed || !was.removed);
+    };
+    if (config.managers.size() != options_.managers ||
+        std::ranges::mismatch(options_.devices, sites, stays).in1 != options_.devices.end()) {
+      return false;
+    }
+    options_.devices = sites;
+    manager_.extend(sites);
+    manager_.set_weights(control::Weights(config));
+    services_.extend(sites);
+    notices_.set_config(config.digest());
+    return true;
+  }
+
+  const Manager& manager() const { return manager_; }
+
+ private:
+  ManagerOptions options_;
+  Manager manager_;
+  control::ServiceLinks services_;
+  control::NoticeSender notices_;
 };
 
 }  // namespace
@@ -69,21 +133,16 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   net::Loop loop;
-  Disk disk(config.managers[index].state);
-  const ManagerOptions options{index, static_cast<unsigned>(config.managers.size()), config.managers_key(),
-                               control::sites_of(config)};
-  Manager manager(loop, options, disk, disk.load());
+  const Key key = config.managers_key();
+  Disk disk(config.managers[index].state, config.pool_name());
   const Task<> keeping = disk.keep(loop).in_background();
-  const auto problem = [&disk] { return disk.problem(); };
-  control::ServiceLinks services(
-      loop, {{.head = static_cast<Head>(index), .role = Role::kManager}, options.key}, options.devices);
-  control::NoticeSender notices(services, control::NoticeSender::When::kAlways, problem);
+  std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
-    manager.extend(control::sites_of(now));
-    manager.set_weights(control::Weights(now));
-    services.extend(control::sites_of(now));
+    if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
   });
-  const std::shared_ptr<void> beside = companion(loop, manager, problem);
+  // Each new manager takes the last one's place, so the companion's reference stays good.
+  const std::shared_ptr<void> beside =
+      companion(loop, running->manager(), [&disk] { return disk.problem(); });
   spdlog::info("manager {} of version {} is running", index, TENURE_VERSION);
   loop.run_until_stopped();
 }

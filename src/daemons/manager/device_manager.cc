@@ -27,6 +27,7 @@ DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& env
       polls_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch)),
       chores_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kBulk)),
       offers_(chores_, port.layout),
+      silence_(polls_.identity().device_index),
       sweep_due_(runtime_),
       link_broke_(runtime_) {
   polls_.on_ring([this] { sweep_due_.notify(); });

@@ -15,8 +15,10 @@ void Silence::start_over() {
 }
 
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
-  const control::PoolPolicy policy = control::ManagersBoard::of(poll.header).policy;
-  if (std::exchange(device_, poll.id) != poll.id || poll.now < policy.suspension_end()) heads_.clear();
+  const control::Policy stored = control::ManagersBoard::of(poll.header).pool_policy();
+  const control::PoolPolicy& policy = stored.pool;
+  if (std::exchange(device_, poll.id) != poll.id || poll.now < stored.suspension_end(raw(index_)))
+    heads_.clear();
   const bool counts = !std::exchange(interrupted_, false);
 
   heads_.resize(poll.records.size());

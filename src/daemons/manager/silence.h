@@ -11,6 +11,8 @@ inline constexpr Duration kPollInterval = 100ms;
 
 class Silence {
  public:
+  explicit Silence(DeviceIndex index = {}) : index_(index) {}
+
   // Returns the fences that are due. REQUIRES: `poll` was sent a full interval after the last one's reply.
   std::vector<Fence> observe(const control::Heads& poll);
 
@@ -28,6 +30,7 @@ class Silence {
     int64_t quiet_in_all = 0;  // polls since its last beat
   };
 
+  DeviceIndex index_;
   DeviceId device_{};
   std::vector<Watched> heads_;
   bool interrupted_ = false;  // the next poll may not come a full interval after the last

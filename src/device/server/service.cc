@@ -70,7 +70,8 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
       out = copy_of(bytes_of_all(report(now)));
       break;
     case ServiceCall::kNotice:
-      notices_[{caller.role, caller.head}] = {now, {reinterpret_cast<const char*>(rest.data()), rest.size()}};
+      notices_[{caller.role, caller.head}] = {
+          now, {reinterpret_cast<const char*>(rest.data()), rest.size()}, request.id};
       break;
     case ServiceCall::kReadLog:
       read_log(request, out);
@@ -98,6 +99,7 @@ std::string Service::report(DeviceTime now) {
     notices.push_back({{"role", sender.first},
                        {"index", sender.second},
                        {"age_ns", (now - notice.at).count()},
+                       {"config", notice.config},
                        {"problem", notice.problem}});
   }
   const std::optional<DeviceTime> lost_at = memory_lost_at();

@@ -34,6 +34,7 @@ class Service {
   struct Notice {
     DeviceTime at;
     std::string problem;
+    uint64_t config = 0;
   };
 
   Status serve(const Identity& caller, ByteView payload, DeviceTime now, Bytes& out);

@@ -30,6 +30,12 @@ Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patienc
   const Instant deadline = runtime.now() + patience;
   for (;;) {
     const control::PoolStatus status = co_await view.pool.status();
+    if (!status.policy.pool.fits(config.devices.size())) {
+      throw std::runtime_error(
+          fmt::format("the pool has had {} devices, and cluster.toml lists {}: put back each [[device]] that "
+                      "was deleted, with `removed = true`",
+                      status.policy.pool.split.value(), config.devices.size()));
+    }
     const std::string missing = what_is_missing(config, status);
     if (missing.empty()) co_return;
     if (runtime.now() >= deadline) {

@@ -71,7 +71,10 @@ std::string to_text(const cluster::Config& config, const monitor::Findings& find
                                      : "Start its agent, and see whether the agent reaches the devices.");
   }
   for (const auto& [device, why] : findings.unreached) {
-    text += fmt::format("Could not read device {}: {}\n", raw(device), tenure::explain(why));
+    text += fmt::format("Could not read device {}: {}\n", raw(device),
+                        raw(device) < config.devices.size()
+                            ? tenure::explain(why)
+                            : "cluster.toml does not list it; bring that up to date");
   }
   if (findings.leaks.empty()) text += findings.complete() ? "No leaks.\n" : "The check is incomplete.\n";
   text.pop_back();

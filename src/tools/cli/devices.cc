@@ -12,6 +12,8 @@
 namespace tenure::cli {
 namespace {
 
+using control::Duty;
+
 constexpr Duration kUsualWait = 60s;
 constexpr Duration kLookAgain = 50ms;
 constexpr Duration kStopPatience = 15s;
@@ -33,8 +35,14 @@ class DeviceConsole {
         blocks_(console_.config.device(flags.index.value_or(0)).blocks) {}
 
   unsigned index() const { return raw(index_); }
-  control::ChangeOutcome set_draining(bool draining) {
-    return console_.loop.run(console_.pool.set_draining(index_, draining));
+  control::ChangeOutcome set_duty(Duty duty) {
+    return console_.loop.run(console_.pool.set_duty(index_, duty));
+  }
+  // Throws unless some device has the change.
+  control::ChangeOutcome require(Duty duty) {
+    control::ChangeOutcome outcome = set_duty(duty);
+    if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
+    return outcome;
   }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
@@ -99,13 +107,12 @@ BlockCount held_in(const control::Heads& heads) {
 
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
-  const control::ChangeOutcome outcome = device.set_draining(true);
-  if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
+  const control::ChangeOutcome outcome = device.require(Duty::kDraining);
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
         fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
                     "comes back. If it is "
-                    "gone for good, run `tenure device remove {0}`",
+                    "gone for good, run `tenure device remove {0} --force`",
                     device.index()));
   }
   const Instant deadline = Instant::clock::now() + flags.wait;
@@ -134,11 +141,17 @@ int undrain(const Common& common, const DeviceFlags& flags) {
   if (!device.stop_asking()) {
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(Status::kBroken)));
   }
-  return conclude(common, device.set_draining(false),
+  return conclude(common, device.set_duty(Duty::kServing),
                   fmt::format("Device {} grants claims again.", device.index()), {{"index", device.index()}});
 }
 
 void refuse_if_held(const control::Heads& heads, unsigned index) {
+  if (!heads.ok()) {
+    throw std::runtime_error(
+        fmt::format("device {} does not answer, and may still hold claims: bring it back, or if it is gone "
+                    "for good, remove it with --force",
+                    index));
+  }
   if (held_in(heads) == 0) return;
   throw std::runtime_error(fmt::format(
       "{1} blocks are held on device {0}: run `tenure device drain {0}` first, or take them with --force",
@@ -157,14 +170,16 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   cluster::Editor editor(common.dir);
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
-  if (!flags.force) refuse_if_held(device.look(), device.index());
-
-  // A device that seems dead may come back before every host has the new file, and must then grant nothing.
-  const control::ChangeOutcome outcome = device.set_draining(true);
-  if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
-  const control::Heads heads = device.look();
+  control::Heads heads = device.look();
   if (!flags.force) refuse_if_held(heads, device.index());
-  if (held_in(heads) > 0) device.fence_holders(heads);
+  if (heads.ok()) {
+    device.require(Duty::kDraining);
+    heads = device.look();
+    if (!flags.force) refuse_if_held(heads, device.index());
+    if (held_in(heads) > 0) device.fence_holders(heads);
+  }
+  // A device that seems dead may come back before every host has the new file, and must then grant nothing.
+  device.require(Duty::kRemoved);
   editor.commit(text);
 
   const cluster::Config& config = editor.config();
@@ -204,7 +219,8 @@ const Command kUndrain("device undrain", "Let a drained device grant claims agai
 
 const Command kRemove("device remove", "Take a device out of the pool",
                       device_command(remove_device, [](CLI::App& app, DeviceFlags& flags) {
-                        app.add_flag("--force", flags.force, "Even if blocks are still held on it");
+                        app.add_flag("--force", flags.force,
+                                     "Even if blocks are still held on it, or it does not answer");
                       }));
 
 }  // namespace

@@ -23,8 +23,6 @@ using Daemons = std::set<DaemonId>;
 
 constexpr Duration kRestartPatience = 90s;  // an agent may serve on for 60 s after it is told to stop
 constexpr Duration kLookAgain = 100ms;
-// Its library takes a new key for a fence.
-constexpr std::string_view kFirstRelease = "0.1.0";
 
 // The pool as it answers to the keys of one root.
 struct PoolUnderRoot {
@@ -35,23 +33,15 @@ struct PoolUnderRoot {
     reports = loop.run(control::read_reports(view.services));
   }
 
+  bool is_attached(Head head) const {
+    return std::ranges::any_of(status.devices, [head](const control::DeviceStatus& device) {
+      return device.heads.of(head).tenancy.is_live();
+    });
+  }
+
   control::PoolStatus status;
   std::vector<control::DeviceReport> reports;
 };
-
-void check_workers(const Config& config, const control::PoolStatus& status) {
-  for (const control::DeviceStatus& device : status.devices) {
-    for (const control::WorkerStatus& worker : device.workers) {
-      if (worker.version != kFirstRelease || !worker.record.tenancy.is_live()) continue;
-      throw std::runtime_error(fmt::format(
-          "worker \"{}\" of {} has the library of version {}, which would lose its claims to a new key. "
-          "Upgrade "
-          "or stop all such workers, or use --force",
-          worker.name, config.name_of(worker.head).value_or(fmt::format("head {}", raw(worker.head))),
-          kFirstRelease));
-    }
-  }
-}
 
 // The hosts and managers that are at work on that device, and would be shut out without the old root.
 void add_users_of_old_keys(const control::Heads& heads, const control::DeviceReport& report, size_t managers,
@@ -74,6 +64,9 @@ void add_users_of_old_keys(const control::Heads& heads, const control::DeviceRep
 Daemons find_behind(const Config& config, const KeyRotation& rotation) {
   const PoolUnderRoot pool(config, rotation.new_root());
   const Stage stage = rotation.stage();
+  if (!pool.status.policy.pool.fits(config.devices.size())) {
+    throw std::runtime_error("the pool has more devices than cluster.toml lists; bring it up to date");
+  }
   Daemons behind;
   for (const control::Unreached& device : pool.status.unreached)
     behind.insert({Kind::kDevice, raw(device.device)});
@@ -120,16 +113,33 @@ int ask_operator(const Common& common, const Config& config, Stage stage, const 
   std::vector<std::string> units;
   for (const DaemonId daemon : behind) units.push_back(unit_of(config, daemon));
   const cluster::Path folders = cluster::machine_folder(config, "NAME");
-  const std::string copy = folders.empty() ? "Restart"
-                                           : fmt::format("Copy {} to each of these machines, and restart",
-                                                         (folders / "keys").string());
+  const std::string copy =
+      folders.empty()
+          ? "Restart"
+          : fmt::format("Copy {} to each of these machines, give the copy to the user `tenure`, and restart",
+                        (folders / "keys").string());
   report(common, {{"done", false}, {"step", stage}, {"restart", units}},
          fmt::format("Step {} of 3. {} these, one at a time:\n  {}\nThen run `tenure keys rotate` again.",
                      raw(stage), copy, fmt::join(units, "\n  ")));
   return 1;
 }
 
-int rotate(const Common& common, bool force) {
+// A host that was banned or fenced held nothing up, so its agent may still have the old key. Returns the
+// units that the operator has to see to.
+std::vector<std::string> renew_absent_hosts(const Config& config, bool supervised) {
+  const PoolUnderRoot pool(config, config.root_key());
+  const cluster::Pids pids = cluster::read_pids(config.dir);
+  std::vector<std::string> units;
+  for (const cluster::HostConfig& host : config.hosts) {
+    if (pool.is_attached(host.head)) continue;
+    const std::optional<pid_t> pid = pids.agent(host.head);
+    if (pid) kill(*pid, SIGTERM);
+    if (!supervised) units.push_back(unit_of(config, {Kind::kAgent, raw(host.head)}));
+  }
+  return units;
+}
+
+int rotate(const Common& common) {
   const cluster::Editor editor(common.dir);
   const Config& config = editor.config();
   const bool supervised = cluster::read_pids(config.dir).supervisor().has_value();
@@ -140,18 +150,21 @@ int rotate(const Common& common, bool force) {
           supervised ? restart_those_behind(config, rotation) : find_behind(config, rotation);
       if (!behind.empty()) return ask_operator(common, config, rotation.stage(), behind);
     }
-    if (rotation.stage() <= Stage::kAdding && !force) check_workers(config, Console(common).status());
+    if (rotation.stage() == Stage::kNone) Console(common).status();  // throws unless the pool answers
     rotation.advance();
   } while (rotation.stage() != Stage::kNone);
-  report(common, {{"done", true}}, "Every key is new, and the old ones admit nobody.");
+  const std::vector<std::string> left_out = renew_absent_hosts(config, supervised);
+  report(common, {{"done", true}, {"restart", left_out}},
+         "Every key is new, and the old ones admit nobody." +
+             (left_out.empty()
+                  ? ""
+                  : fmt::format("\nThese are not attached, and need their new key to come back:\n  {}",
+                                fmt::join(left_out, "\n  "))));
   return 0;
 }
 
-const Command kRotate("keys rotate", "Replace every key of the running pool", [](CLI::App& app) -> Action {
-  auto force = std::make_shared<bool>();
-  app.add_flag("--force", *force, "Even if workers with the first release's library lose their claims");
-  return [force](const Common& common) { return rotate(common, *force); };
-});
+const Command kRotate("keys rotate", "Replace every key of the running pool",
+                      [](CLI::App& /*app*/) { return rotate; });
 
 }  // namespace
 }  // namespace tenure::cli

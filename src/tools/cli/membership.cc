@@ -7,6 +7,7 @@
 
 #include "control/pool/operator.h"
 #include "core/config/deployment.h"
+#include "core/config/keys.h"
 #include "core/config/pids.h"
 #include "core/net/loop.h"
 #include "tools/cli/attached.h"
@@ -35,6 +36,7 @@ class HostOnPool {
   HostOnPool(const Config& config, Head head) : head_(head), console_({.dir = config.dir}) { look(); }
 
   void look() { status_ = console_.loop.run(console_.pool.status()); }
+  const control::PoolStatus& status() const { return status_; }
   bool all_reached() const { return status_.unreached.empty(); }
   control::HeadPolicy policy() { return status_.policy.heads[head_]; }
 
@@ -101,9 +103,35 @@ nlohmann::json describe(const Config& config, const HostConfig& host) {
       {"head", raw(host.head)}, {"name", host.name}, {"folder", cluster::machine_folder(config, host.name)}};
 }
 
+[[noreturn]] void refuse_old_folder(const Config& config, const std::string& sign) {
+  throw std::runtime_error(
+      fmt::format("{}, so the files in {} are out of date; bring them up to date from the machines' own",
+                  sign, config.dir.string()));
+}
+
+// A folder from a backup lacks the newest hosts. A head that this folder itself has freed has its next key
+// here.
+void refuse_if_taken(const Config& config, Head head) {
+  if (config.name_of(head)) return;  // the editor says so
+  const control::PoolStatus status = HostOnPool(config, head).status();
+  const auto policy = status.policy.heads.find(head);
+  const uint32_t floor = policy == status.policy.heads.end() ? 0 : policy->second.key_floor.value();
+  const bool freed =
+      exists(cluster::head_key_file(config.keys, head)) && config.head_key(head).generation >= floor;
+  for (const control::DeviceStatus& device : status.devices) {
+    const Tenancy<Incarnation> tenancy = device.heads.of(head).tenancy;
+    if (tenancy.in_use() || (!freed && (tenancy.number() != Incarnation{} || floor != 0))) {
+      refuse_old_folder(
+          config, fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+    }
+  }
+}
+
 int add_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
-  const HostConfig host = editor.add_host(flags.name, flags.head);
+  const Head head = editor.choose_head(flags.head);
+  refuse_if_taken(editor.config(), head);
+  const HostConfig host = editor.add_host(flags.name, raw(head));
   report(common, describe(editor.config(), host),
          fmt::format("Added {} as head {}. {}", host.name, raw(host.head), bring_up(editor.config(), host)));
   return 0;
@@ -175,6 +203,10 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   cluster::Editor editor(common.dir);
   const Config& config = editor.config();
+  Console console(common);
+  if (!console.loop.run(console.pool.status()).policy.pool.fits(config.devices.size())) {
+    refuse_old_folder(config, "the pool has more devices than cluster.toml lists");
+  }
   const unsigned index = raw(editor.add_device(blocks, flags.address));
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);

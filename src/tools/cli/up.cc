@@ -42,17 +42,23 @@ struct UpFlags {
 
 void check_agreement(const UpFlags& flags, const Config& config) {
   const cluster::LocalSpec spec = flags.spec();
-  const auto agree = [&config](std::string_view flag, const auto& typed, bool same, const auto& has) {
+  const auto agree = [&config](std::string_view flag, const auto& typed, bool same, const auto& has,
+                               std::string_view remedy = "edit that file") {
     if (!typed || same) return;
     throw std::invalid_argument(
-        fmt::format("--{} {} conflicts with {}, which has {}: leave the flag out, edit that file, or use "
+        fmt::format("--{} {} conflicts with {}, which has {}: leave the flag out, {}, or use "
                     "another --dir",
-                    flag, *typed, (config.dir / cluster::kConfigFile).string(), has));
+                    flag, *typed, (config.dir / cluster::kConfigFile).string(), has, remedy));
   };
-  agree("hosts", flags.hosts, spec.hosts == config.hosts.size(), config.hosts.size());
-  agree("devices", flags.devices, spec.devices == config.devices.size(), config.devices.size());
+  // The stored policy counts the devices, and a new host needs a key, so an edit is not enough for these.
+  constexpr std::string_view kByDevices = "change the running pool with `tenure device add` or `remove`";
+  const size_t devices = in_pool(config.devices).size();
+  agree("hosts", flags.hosts, spec.hosts == config.hosts.size(), config.hosts.size(),
+        "change the running pool with `tenure host add` or `remove`");
+  agree("devices", flags.devices, spec.devices == devices, devices, kByDevices);
   agree("managers", flags.managers, spec.managers == config.managers.size(), config.managers.size());
-  agree("size", flags.size, spec.blocks == config.blocks(), cluster::format_blocks(config.blocks()));
+  agree("size", flags.size, spec.blocks == config.capacity(), cluster::format_blocks(config.capacity()),
+        kByDevices);
   agree("transport", flags.transport, spec.transport == config.transport, cluster::name_of(config.transport));
   agree("latency", flags.latency, spec.latency == config.latency, config.latency);
 }
@@ -86,14 +92,15 @@ void announce(const Common& common, const Config& config, std::string_view state
   report(common,
          {{"dir", config.dir},
           {"runtime", config.runtime},
-          {"total", config.blocks()},
+          {"total", config.capacity()},
           {"hosts", config.hosts.size()},
-          {"devices", config.devices.size()},
+          {"devices", in_pool(config.devices).size()},
           {"managers", config.managers.size()},
           {"page", page}},
          fmt::format("{} in {}: {}, hosts {}, devices {}, managers {}\n{}{}", state, config.dir.string(),
-                     cluster::format_blocks(config.capacity()), config.hosts.size(), config.devices.size(),
-                     config.managers.size(), page.empty() ? "" : "Live page: " + page + "\n", next));
+                     cluster::format_blocks(config.capacity()), config.hosts.size(),
+                     in_pool(config.devices).size(), config.managers.size(),
+                     page.empty() ? "" : "Live page: " + page + "\n", next));
 }
 
 // Runs the cluster until a signal ends it, and returns what it had grown to. Calls `ready` once every host is
