@@ -289,7 +289,7 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout, uint64_t pool
   const Reply reply = co_await policy;
   if (!reply.ok()) copy.heads = Heads{reply.status};
   if (ManagersBoard::of(copy.heads.header).pool_policy().is_of_another_pool(pool_name)) {
-    copy.heads = Heads{Status::kWrongDevice};
+    copy.heads = Heads{Status::kMisplaced};
   }
   if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
   co_return copy;

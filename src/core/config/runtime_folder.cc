@@ -60,8 +60,9 @@ void refuse_if_running(const Config& config) {
 // `memory` may name any file, and a device leaves alone one that is not its kind. See docs/formats/memory.md.
 bool is_device_memory(const Path& file) {
   std::string magic(kMemoryMagic.size(), '\0');
-  if (is_regular_file(file)) std::ifstream(file).read(magic.data(), std::ssize(magic));
-  return magic == kMemoryMagic;
+  if (!is_regular_file(file)) return false;
+  std::ifstream(file).read(magic.data(), std::ssize(magic));
+  return magic == kMemoryMagic || is_empty(file);
 }
 
 Path hashed(const Path& dir) {

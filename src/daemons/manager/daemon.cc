@@ -5,6 +5,7 @@
 #include "control/pool/config_watch.h"
 #include "control/pool/service_links.h"
 #include "core/net/loop.h"
+#include "core/runtime/every.h"
 #include "daemons/manager/manager.h"
 
 namespace tenure::manager {
@@ -49,11 +50,8 @@ class Disk : public ManagerEnvironment {
   }
 
   // Writes the file again if it is removed.
-  Task<> keep(Runtime& runtime) {
-    for (;;) {
-      co_await sleep(runtime, 1s);
-      if (std::error_code unreadable; has_file_ && !exists(file_, unreadable)) save(policy_);
-    }
+  void restore() {
+    if (std::error_code unreadable; has_file_ && !exists(file_, unreadable)) save(policy_);
   }
 
   std::string problem() const {
@@ -135,7 +133,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::Loop loop;
   const Key key = config.managers_key();
   Disk disk(config.managers[index].state, config.pool_name());
-  const Task<> keeping = disk.keep(loop).in_background();
+  const Task<> keeping = every(loop, 1s, [&disk] { disk.restore(); });
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
