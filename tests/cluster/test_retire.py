@@ -93,7 +93,10 @@ def test_a_device_that_still_has_claims_is_removed_and_all_else_works(configure,
     claims = one_on_each(worker, 2)
     if how == "dead":
         cluster.devices[0].kill()
-    cluster.tenure("device", "remove", 0, *(["--force"] if how == "forced" else []))
+    before = cluster.config
+    assert "--force" in cluster.tenure("device", "remove", 0, check=False).stderr
+    assert cluster.config == before
+    cluster.tenure("device", "remove", 0, "--force")
 
     with pytest.raises(tenure.Fenced):
         claims[0].read(0, 4)

@@ -248,7 +248,7 @@ def remove_device(turn, dead):
     with turn.fault("remove", "device", device=turn.index):
         if dead:
             turn.device.kill()
-        wait_until(lambda: remove(*["--force"] * (not dead)) == 0, 120, "the device is removed")
+        wait_until(lambda: remove("--force") == 0, 120, "the device is removed")
         stage.write_direct_folder()
     turn.device.stop()
     stage.serving.remove(turn.index)
