@@ -96,7 +96,7 @@ Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offe
       chain.push_back(passing(session, before[step], owner_after(step)));
     chain.push_back(readying);
     const Stop stop = co_await run_chain(session, std::move(chain));
-    for (const size_t end = std::min(done + stop.index, before.size()); done < end;) step_done();
+    for (size_t won = std::min(stop.index, before.size() - done); won > 0; --won) step_done();
     if (stop.status == Status::kOk) co_return Published::kReady;
     if (stop.status == Status::kMismatch) co_return Published::kBeaten;
     if (stop.status != Status::kBroken && done == 0)

@@ -56,6 +56,33 @@ TEST_F(Offers, AGiveAndAnAcceptEndByTheirTimeoutsAtWhicheverStepThoseCome) {
   }
 }
 
+TEST_F(Offers, AReleaseByTagFindsItsOwnBlocksInAJoinedClaim) {
+  const auto given = [&](std::string_view tag) {
+    core.extents().give(claim(2), 0, tag, 60s, 1s, [](const Result<>&) {});
+    pool.pass(10ms);
+    return accept(tag);
+  };
+  const std::array parts{claim(3), given("wanted"), given("other")};
+  const auto join = [&](const Handle& first, const Handle& second) {
+    const std::array claims{first.get(), second.get()};
+    Handle joined = core.join(claims).value();
+    inherit_tags(*joined, claims);
+    return joined;
+  };
+  const Handle joined = join(parts[0], join(parts[1], parts[2]));
+  std::vector<ReleaseRequest> heard;
+  core.extents().on_release_request([&](ReleaseRequest request) { heard.push_back(std::move(request)); });
+  Channel manager(pool, pool.sites[0].endpoint, Credential{pool.rigs[0].manager.identity()});
+  offers::Request request{.wish = offers::Wish::kTag, .tag = offers::Tag::of("wanted", "a tag")};
+  ASSERT_EQ(pool.run(post_request(manager, joined->tenancy->session.layout(), Head{0}, request, 60s)),
+            Status::kOk);
+  pool.pass(2s);
+  ASSERT_EQ(heard.size(), 1);
+  EXPECT_EQ(heard[0].claims, std::vector{joined->id});
+  EXPECT_EQ(heard[0].blocks,
+            (std::vector<uint64_t>{raw(parts[1]->entries[0].block), raw(parts[1]->entries[1].block)}));
+}
+
 TEST_F(Offers, GivesThatTimeOutInAnOutageDoNotPileUp) {
   const Handle handle = claim(1);
   pool.down[0] = true;
