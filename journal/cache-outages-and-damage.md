@@ -45,3 +45,8 @@ the claim succeeds, the store fails, and the keeper released as many blocks as t
 The cache stopped at the pool divided by its hosts, which wasted an idle pool and ignored weights. It now claims until it is refused, and then
 asks again at most every 5 ms. Hosts of weights 3 and 1 come to hold 192 and 64 of 256 blocks. Only a request for an amount holds growth back:
 a drain names blocks, and used to leave the cache at its size of that moment, which could be 0, for 60 s.
+
+## The keeper's probe stays
+
+`Claim::late()` does not replace the byte that the keeper reads four times a second. A device is late only while a request of that worker is
+overdue, and an idle keeper sends one a second. Users also compare the length of a silence with their own timeouts, and `late()` gives neither that nor a fence.
