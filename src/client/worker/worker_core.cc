@@ -124,7 +124,7 @@ void WorkerCore::tick() {
   else
     tick_within(hold());
   collect();
-  refill_.tend();
+  refill_.tend(true);
   router_.send_releases();
   ledger_.trim();
   if (refill_.active()) tick_within(Vouching::kInterval);

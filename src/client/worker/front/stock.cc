@@ -27,7 +27,8 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
   }
   news_.asked += blocks;
   news_.largest = std::max(news_.largest, blocks);
-  taken.lack = std::max<int64_t>(-slack_, 0);
+  // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
+  taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
   taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
   if (taken.wake) has_news_.store(news_.low = true, std::memory_order_relaxed);
   return taken;

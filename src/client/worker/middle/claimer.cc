@@ -59,6 +59,7 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
   bool emptied_reserve = false;
   while (!open->answered() && !open->paused && (open->under_way & router_.prompt()).none()) {
     if (const std::optional<Source> source = choose(*open)) {
+      if (!router_.is_prompt(source->device)) look_again();
       co_await attempt(*open, *source);
       continue;
     }
@@ -177,8 +178,8 @@ bool Claimer::waits_for_a_device(const OpenOrder& open) {
   if (!no_room && open.under_way.none() && router_.obstacle() == Status::kBanned) return false;
   if (open.order.renews_on) return open.under_way.any();
 
-  // A caller with victims on a prompt device has a quicker way than to wait for a late one.
-  const bool evicts = open.order.customer == Customer::kEvictor;
+  // Victims on a prompt device are quicker than a wait for a late one.
+  const bool evicts = open.order.customer != Customer::kCaller;
   bool waits = !no_room || answering.none() || (evicts && router_.prompt().none());
   for (const size_t device :
        members(router_.live() & (over_share ? open.under_way : open.under_way | ~open.tried))) {
@@ -186,18 +187,19 @@ bool Claimer::waits_for_a_device(const OpenOrder& open) {
         answering[device] ? open.under_way[device] : router_.tenancy(device)->session.late_for() < kPatience;
     waits |= may_grant && !evicts;
   }
-  if (waits && !next_look_) next_look_ = runtime_.after(kLookAgain, [this] { devices_changed(); });
+  if (waits) look_again();
   return waits;
+}
+
+void Claimer::look_again() {
+  if (!next_look_) next_look_ = runtime_.after(kLookAgain, [this] { devices_changed(); });
 }
 
 void Claimer::devices_changed() {
   next_look_.reset();
   if (open_.empty()) return;
   // A backlog that was looked at again and again would use up the time that is needed to clear it.
-  if (router_.answering().none() && router_.obstacle() != Status::kBanned) {
-    next_look_ = runtime_.after(kLookAgain, [this] { devices_changed(); });
-    return;
-  }
+  if (router_.answering().none() && router_.obstacle() != Status::kBanned) return look_again();
   for (const std::shared_ptr<OpenOrder>& open : std::vector(open_.begin(), open_.end())) {
     if (!open->paused) serve(open);
   }

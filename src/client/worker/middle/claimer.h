@@ -64,6 +64,7 @@ class Claimer final : private OpenOrder::Book {
   Source most_renewable(const Order& order, DeviceSet devices) const;
   Task<> attempt(OpenOrder& open, Source source);
   bool waits_for_a_device(const OpenOrder& open);
+  void look_again();
   bool own_blocks_would_do(const OpenOrder& open);
   void refuse(const std::shared_ptr<OpenOrder>& open);
   void end(OpenOrder& open, Result<Handle> outcome) override;

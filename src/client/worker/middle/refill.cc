@@ -75,7 +75,7 @@ void Refill::count(const Stock::News& news) {
   level_.count(news.asked, news.largest);
 }
 
-void Refill::tend() {
+void Refill::tend(bool hold_ends) {
   if (open_.empty()) return;
   const Instant now = runtime_.now();
   review(now);
@@ -83,11 +83,14 @@ void Refill::tend() {
   int64_t growth = pay(claimer_.growth(1), now);
   const bool may_refill = now >= resting_until_ && growth >= 0 && !claimer_.needs_reserve();
   if (size() <= level / 4 && opening_ == 0) hurried_until_ = now + kHurryLasts;
+  batch_is_late_ |= claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + kLateBatch;
 
   // The last few blocks of a share are not worth a search.
-  if (growth > 0 && growth < static_cast<int64_t>(level / 8) && opening_ == 0) growth = 0;
+  const bool too_few = growth < static_cast<int64_t>(level / 8) && opening_ == 0;
+  if (batch_is_late_ || too_few) growth = std::min<int64_t>(growth, 0);
   const auto wanted = [&] { return less(level, size() + coming()); };
-  if (may_refill &&
+  const bool due = hold_ends || wanted() >= level / 2 || now < hurried_until_;
+  if (may_refill && due &&
       (growth < static_cast<int64_t>(std::max<BlockCount>(wanted(), 1)) || now < hurried_until_)) {
     // A little more than the level, since the rest of a victim would be freed only to be claimed again.
     const BlockCount most = std::min(level + level / 2, level_.cap());
@@ -95,14 +98,12 @@ void Refill::tend() {
       order(claimer_.renewable(device, std::min(less(most, size() + coming()), kMaxClaimBlocks)), device);
     }
   }
-  const bool worth_a_batch = wanted() >= level / 4 || opening_ > 0;
+  const bool worth_a_batch = wanted() >= level / (hold_ends ? 4 : 2) || opening_ > 0;
   if (may_refill && worth_a_batch && claiming_ == 0 && now >= failed_until_) {
     order(std::min({wanted(), static_cast<BlockCount>(growth), kLargestBatch}), std::nullopt);
     growth = less(growth, claiming_);
   }
-
-  const bool late = claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + kLateBatch;
-  set_terms(late ? std::min<int64_t>(growth, 0) - static_cast<int64_t>(claiming_) : growth);
+  set_terms(growth);
 }
 
 // Keeps the stock within its cap, and off the devices that do not want it.
@@ -149,6 +150,7 @@ void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
   claimer_.order(order, [this, order, &under_way, asked = asked_,
                          growth = claimer_.growth(1)](Result<Handle> batch) {
     under_way -= order.blocks;
+    batch_is_late_ &= claiming_ > 0;
     if (batch.ok()) keep(*batch.value(), order, asked);
     // A refusal lowers the worker's growth, so the next batch is smaller. Any other failure would only
     // repeat.
@@ -181,6 +183,7 @@ void Refill::set_terms(int64_t growth) {
   // While a refill is awaited, the middle need only hear that the stock is nearly gone.
   const BlockCount in_stock = size();
   terms.low_mark = in_stock > level / 2 ? level / 2 : in_stock > level / 4 ? level / 4 : 0;
+  terms.owed = std::max<int64_t>(-growth, 0);
   auto credit = growth + static_cast<int64_t>(coming());
   for (const size_t device : members(usable)) {
     const DeviceTenancy& tenancy = *router_.tenancy(device);
@@ -195,7 +198,7 @@ void Refill::set_terms(int64_t growth) {
 }
 
 BlockCount Refill::coming() const {
-  BlockCount blocks = claiming_;
+  BlockCount blocks = batch_is_late_ ? 0 : claiming_;
   for (const size_t device : members(router_.usable())) blocks += renewing_[device];
   return blocks;
 }

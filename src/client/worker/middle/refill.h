@@ -35,7 +35,8 @@ class Refill final : public IdleBlocks {
   void close_all();
 
   void count(const Stock::News& news);
-  void tend();
+  // `hold_ends`: the outboxes are about to free what is not renewed now.
+  void tend(bool hold_ends = false);
   bool active() const { return !open_.empty() && level_.blocks() + stock_.size(~DeviceSet()) > 0; }
 
   BlockCount size() const override { return stock_.size(router_.usable()); }
@@ -71,6 +72,7 @@ class Refill final : public IdleBlocks {
   unsigned opening_ = 0;
   BlockCount claiming_ = 0;  // the one batch of claims that is under way
   Instant claiming_since_;
+  bool batch_is_late_ = false;                      // so it counts for nothing until it comes
   std::array<BlockCount, kMaxDevices> renewing_{};  // by device
   Instant next_review_;
   Instant hurried_until_;  // takes outrun the claims
