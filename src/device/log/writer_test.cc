@@ -111,16 +111,14 @@ TEST_F(Log, TrafficCannotPushOutRejectionsOrFences) {
   write_one(Op::kCas, Status::kMismatch);
   write(kSeveralLaps);
   EXPECT_THAT(read_log(folder_, Ring::kRejections).records, ElementsAre(rejected));
-  EXPECT_THAT(recent(folder_.path(), Ring::kEvents, 1), ElementsAre(fence));
+  EXPECT_THAT(read_log(folder_, Ring::kEvents).records.back(), fence);
 }
 
-TEST_F(Log, RecentReachesBackAsFarAsItMust) {
-  write(150'000);
-  for (const size_t most : {1, 100'000, 200'000}) {
-    const auto records = recent(folder_.path(), Ring::kTraffic, most);
-    EXPECT_EQ(records.size(), std::min(most, written_.size()));
-    EXPECT_TRUE(ends_what_was_written(records));
-  }
+TEST_F(Log, RefusalsForLackOfRoomCannotPushOutARejection) {
+  const Record rejected = write_one(Op::kStore, Status::kNotOwner);
+  write_one(Op::kCas, Status::kQuota);
+  write_one(Op::kStore, Status::kNoMemory);
+  EXPECT_THAT(read_log(folder_, Ring::kRejections).records, ElementsAre(rejected));
 }
 
 TEST_F(Log, SeeksToJustBeforeATime) {

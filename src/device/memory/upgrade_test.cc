@@ -47,7 +47,8 @@ class UpgradeTest : public testing::Test, public Rig {
                                        .slot = Slot{2}});
     EXPECT_TRUE(holder.load(block(1), 2 * kBlockBytes).text() == contents);
     EXPECT_EQ(holder.load(layout.offer_bodies.at(3) + 4, 6).text(), std::string("\0oooo\0", 6));
-    EXPECT_EQ(holder.read<Backing>(layout.backing.start).used, kChunkBytes + 4 * kPageBytes);
+    EXPECT_EQ(holder.read<Backing>(layout.backing.start).used,
+              kChunkBytes + 5 * kPageBytes);  // one is the index
   }
 
   const FilePlan plan{layout};
