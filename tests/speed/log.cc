@@ -52,7 +52,12 @@ void measure(const DeviceInfo& device, std::span<const Record> records) {
 int main(int argc, char** argv) try {
   using namespace tenure::log;  // NOLINT(google-build-using-namespace)
   if (argc > 1) {
-    measure(Reader(std::filesystem::path(argv[1])).device(), recent(argv[1], Ring::kTraffic, kRecords));
+    Reader reader{std::filesystem::path(argv[1])};
+    std::vector<Record> records;
+    for (auto batch = reader.next(); batch && records.size() < kRecords; batch = reader.next()) {
+      records.insert(records.end(), batch->records.begin(), batch->records.end());
+    }
+    measure(reader.device(), records);
   } else {
     const tenure::DeviceInfo device{.id = testing::kDevice.id, .blocks = 1 << 22};
     measure(device, testing::Traffic(device, 64).take(kRecords));

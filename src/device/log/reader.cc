@@ -161,13 +161,6 @@ bool Reader::has_writer() const { return cursor_->has_writer(); }
 Duration Reader::wall_lead() const { return cursor_->wall_lead(); }
 void Reader::refresh() { cursor_->refresh(); }
 
-bool Reader::seek_back(uint64_t pages) {
-  const Position last = page_of(cursor_->end());
-  const uint64_t kept = (last - cursor_->start()) / kPageBytes;
-  cursor_->seek(last - std::min(pages, kept) * kPageBytes);
-  return pages >= kept;
-}
-
 bool Reader::catch_up(DeviceTime moment) {
   const Instant deadline = std::chrono::steady_clock::now() + 3s;
   for (;; std::this_thread::sleep_for(1ms)) {
@@ -176,6 +169,14 @@ bool Reader::catch_up(DeviceTime moment) {
     if (through() >= moment || !written_to) return true;
     if (std::chrono::steady_clock::now() > deadline) return false;
   }
+}
+
+Duration retained(const std::filesystem::path& folder) {
+  Reader reader(folder);
+  while (const auto batch = reader.next()) {
+    if (!batch->records.empty()) return std::max(reader.through() - batch->records.front().stamp, Duration{});
+  }
+  return {};
 }
 
 std::string_view name_of(Break kind) {

@@ -60,9 +60,6 @@ class Reader {
   // What the reader adds to a time on the device's clock.
   Duration wall_lead() const;
 
-  // Goes to so many pages before the end. Returns whether that is the start.
-  bool seek_back(uint64_t pages);
-
   // Takes in what has been written since.
   void refresh();
   // Refreshes until through() reaches `moment`, and returns true. Also true if no device has the log open.
@@ -76,8 +73,5 @@ class Reader {
 
 // How far back the whole of the traffic is kept. Cheap enough for every scrape of the metrics.
 Duration retained(const std::filesystem::path& folder);
-
-// Up to `most` of a ring's newest records, oldest first.
-std::vector<Record> recent(const std::filesystem::path& folder, Ring ring, size_t most);
 
 }  // namespace tenure::log

@@ -52,9 +52,12 @@ constexpr bool is_table_cas(const Record& record, const Layout& layout) {
   return record.op == Op::kCas && layout.table.contains(Address{record.address});
 }
 
-// A lost race is no rejection: the guard never judged it.
+// Neither a lost race nor a refusal for lack of room is one. A full cache meets those all day, and they would
+// bury the rest.
 constexpr bool is_rejection(const Record& record) {
-  return record.result != Status::kOk && record.result != Status::kMismatch;
+  const Status result = record.result;
+  return result != Status::kOk && result != Status::kMismatch && result != Status::kQuota &&
+         result != Status::kDraining && result != Status::kNoMemory;
 }
 
 // An incarnation or a slot's epoch began or ended, or an offer expired.
@@ -81,6 +84,8 @@ class Sink {
   // For a device that has let go of records later than saved_through(): the disk lost them. Marks the gap,
   // and moves saved_through() up to `through`.
   virtual void lost_through(DeviceTime /*through*/) {}
+  // Whether what it takes fails to reach the disk. Any thread may ask.
+  virtual bool cannot_sync() const { return false; }
 };
 
 }  // namespace tenure::log

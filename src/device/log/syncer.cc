@@ -9,12 +9,14 @@ namespace {
 // A record that just misses one sync waits for the next, so each may take 0.4 s within kMostLost.
 constexpr Duration kInterval = 200ms;
 constexpr Duration kSlowSync = (kMostLost - kInterval) / 2;
+constexpr Duration kHung = 10s;
 constexpr Duration kWarningInterval = 60s;
 
 }  // namespace
 
-Syncer::Syncer(const File& file, const Tip& found)
+Syncer::Syncer(const File& file, const Tip& found, std::atomic<bool>& failing)
     : file_(file),
+      failing_(failing),
       committed_{found.through, found.ends},
       synced_(found.synced),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
@@ -22,7 +24,11 @@ Syncer::Syncer(const File& file, const Tip& found)
 void Syncer::committed(const Tip& tip) {
   const MutexLock lock(mutex_);
   committed_ = {tip.through, tip.ends};
-  if (is_due()) due_.notify_one();
+  if (!is_due()) return;
+  due_.notify_one();
+  const Instant now = std::chrono::steady_clock::now();
+  due_since_ = std::min(due_since_, now);
+  if (now - due_since_ > kHung) failing_ = true;
 }
 
 Reach Syncer::synced() const {
@@ -34,9 +40,17 @@ void Syncer::sync() {
   mutex_.lock();
   const Reach goal = committed_;
   mutex_.unlock();
-  file_.sync();
-  if (!name_synced_.exchange(true)) file_.sync_name();
+  try {
+    file_.sync();
+    if (!name_synced_) file_.sync_name();
+  } catch (const std::system_error&) {
+    failing_ = true;
+    throw;
+  }
   const MutexLock lock(mutex_);
+  name_synced_ = true;
+  failing_ = false;
+  due_since_ = Instant::max();
   // The other thread may have synced more meanwhile.
   if (std::tie(goal.ends, goal.through) > std::tie(synced_.ends, synced_.through)) synced_ = goal;
 }

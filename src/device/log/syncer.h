@@ -11,8 +11,8 @@ namespace tenure::log {
 
 class Syncer {
  public:
-  // `file` must outlive it.
-  Syncer(const File& file, const Tip& found);
+  // `file` and `failing` must outlive it. It keeps `failing` set while syncs fail or hang.
+  Syncer(const File& file, const Tip& found, std::atomic<bool>& failing);
 
   // Tells it of the newest tip. It syncs that once the log has run on for long enough.
   void committed(const Tip& tip);
@@ -27,10 +27,12 @@ class Syncer {
   void run(const std::stop_token& stop);
 
   const File& file_;
+  std::atomic<bool>& failing_;
   mutable Mutex mutex_;
   std::condition_variable due_;
   Reach committed_ ABSL_GUARDED_BY(mutex_);
   Reach synced_ ABSL_GUARDED_BY(mutex_);
+  Instant due_since_ ABSL_GUARDED_BY(mutex_) = Instant::max();
   std::atomic<bool> name_synced_ = false;
   std::jthread thread_;
 };

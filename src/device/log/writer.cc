@@ -66,7 +66,7 @@ class Writer final : public Sink {
         device_(device.id),
         file_(open_or_create(folder_, header_for(device, bytes))),
         tip_(file_.read_tip()),
-        syncer_(std::in_place, file_, tip_) {
+        syncer_(std::in_place, file_, tip_, cannot_sync_) {
     for (const Ring ring : kRings) mark_torn_chunks(ring);
     if (!tip_.is_extended() && tip_.boot != this_boot()) distrust_the_past();
     tip_.boot = this_boot();
@@ -114,6 +114,8 @@ class Writer final : public Sink {
     // If the log has never had this memory's records, the earlier log must have been wiped.
     mark(is_new_device() ? Break::kDiskLost : loss_between(tip_.through, through), through);
   }
+
+  bool cannot_sync() const override { return cannot_sync_; }
 
  private:
   struct Stream {
@@ -226,7 +228,7 @@ class Writer final : public Sink {
       return;
     }
     tip_.ends = tip_.unsure_before = tip_.synced.ends = {};
-    syncer_.emplace(file_, tip_);
+    syncer_.emplace(file_, tip_, cannot_sync_);
     mark(Break::kDiskLost, tip_.through);
   }
 
@@ -234,6 +236,7 @@ class Writer final : public Sink {
   DeviceId device_;
   File file_;
   Tip tip_;
+  std::atomic<bool> cannot_sync_ = false;
   std::optional<Syncer> syncer_;  // of file_
   std::array<Stream, kRings.size()> streams_;
   Bytes page_ = Bytes(kPageBytes);

@@ -79,6 +79,11 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
 std::string Pool::problem() const {
   if (log_is_failing_)
     return "it cannot write its log, so requests will wait; read its output, and mend its disk";
+  if (log_->cannot_sync()) {
+    return "it cannot sync its log, so a power loss would cost records, and requests will soon wait; read "
+           "its "
+           "output, and mend its disk";
+  }
   if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
     return fmt::format(
         "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
