@@ -1,10 +1,13 @@
 // A range of the memory file that is handed out in pages and chunks, and reused from owner to owner.
 //
 // What always holds:
-//  1. A chunk is vacant (it has no memory), ready (it has memory and is unused), or in use, whole or as
-//  pages.
+//  1. A chunk is vacant (it has no memory), ready (it has memory and is unused), or in use, whole
+//     or as pages.
 //  2. Only a ready chunk is handed out, so touching a piece never needs memory and cannot raise SIGBUS.
-//  3. Nothing here outlives the server. The next one learns what is in use from the blocks' pieces.
+//  3. No list here outlives the server. The next one counts what is in use from the blocks' pieces.
+//  4. It may serve while it counts. It then hands out only memory that lies past the last server's, or that
+//  was
+//     given back, and it counts what is given back too. So what nobody has counted at the end is free.
 #pragma once
 
 #include <deque>
@@ -20,24 +23,36 @@ namespace tenure::device {
 class Arena {
  public:
   struct Limits {
-    uint64_t budget = 0;  // bytes of pages and chunks, or 0 for no limit. Indexes have an allowance on top
+    uint64_t budget = 0;  // bytes, or 0 for no limit. The indexes of whole blocks are allowed on top
     uint64_t ready = 0;   // bytes to keep ready at all times
     uint64_t spared = 0;  // the arena neither hands out nor discards what lies before this offset
+    uint64_t count_first = UINT64_MAX;  // an arena that reaches no further is counted before it serves
+    uint64_t* extent = nullptr;         // where the next server finds how many chunks it reaches
+    Backing last{};                     // the last server's figures, which stand until the count ends
+    bool unmaps = true;
   };
 
   Arena(const Memory& memory, FileRange range, Limits limits);
+  ~Arena();
 
-  // At the start: `keep` is called for every piece in use, and `open` then discards all other memory.
+  // At the start, `keep` is called for every piece in use, and then `end_count`. `sweep` then discards other
+  // memory, a step at a time, and returns whether there is more.
+  bool serves_while_counting() const { return serves_while_counting_; }
+  bool is_counting() const { return counting_; }
   void keep(Piece piece);
-  void open();
+  void end_count();
+  bool sweep();
 
   std::byte* bytes_of(Piece piece) const {
     return windows_[raw(piece.page()) / kWindowPages] + raw(piece.page()) % kWindowPages * kPageBytes;
   }
 
   // None if the budget is used up or nothing is ready. It makes no system call.
-  Piece take(Piece::Kind kind, uint64_t start);
-  void give_back(Piece piece);
+  Piece take(Lane lane, Piece::Kind kind, uint64_t start);
+  void give_back(Lane lane, Piece page);
+  void give_back(std::span<const Piece> pieces);
+  // Takes back the pages that lanes have in stock, so that any lane can have them, or their chunks.
+  void gather();
   // Gets memory from the system for a piece of that kind. Returns whether another `take` is worth trying.
   bool grow_for(Piece::Kind kind);
 
@@ -51,38 +66,57 @@ class Arena {
   // The arena is mapped a window at a time, since the largest would not fit the address space.
   static constexpr uint64_t kWindowPages = FilePlan::kWindowBytes / kPageBytes;
 
+  static constexpr uint64_t kWindowChunks = kWindowPages / kChunkPages;
+
+  // Free pages that one lane takes and gives back without `lock_`. They count as used.
+  struct alignas(2 * kLineBytes) Stock {
+    SpinLock lock;
+    std::vector<ArenaPage> pages ABSL_GUARDED_BY(lock);
+  };
+
   static Chunk chunk_of(ArenaPage page) { return Chunk{raw(page) / kChunkPages}; }
+  Chunk end() const { return Chunk{range_.bytes / kChunkBytes}; }
   FileRange range_of(Chunk first, Chunk end) const;
-  bool is_within_budget(Piece::Kind kind) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
+  uint64_t pages_left() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
+  bool may_grow() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
   std::optional<Chunk> pop_ready() ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
-  std::byte* map(Chunk chunk) ABSL_EXCLUSIVE_LOCKS_REQUIRED(vacancy_lock_);
+  void restock(std::vector<ArenaPage>& pages);
+  void free(Chunk chunk, uint64_t pages) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
+  void map(uint64_t window, uint64_t windows = 1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(vacancy_lock_);
   bool grow();
   bool refill(uint64_t missing);
-  void vacate(Chunk chunk);
+  void vacate(Chunk first, Chunk last);
+  void give_up(Chunk chunk);
   uint64_t ready_goal() const;
 
   const Memory& memory_;
   const FileRange range_;
   const Limits limits_;
-  const uint64_t most_chunks_;
+  const bool serves_while_counting_;
+  const Chunk counted_end_;
   SparseArray<std::byte*> windows_;
+  SparseArray<uint64_t> counted_;  // a bit for each page before counted_end_
+  std::atomic<bool> counting_ = true;
+  std::atomic<Chunk> swept_;
   std::atomic<uint64_t> room_ = 0;  // what the file system had left at the last look
   DeviceTime period_end_{};         // these two are `balance`'s own
   uint64_t surplus_ = 0;
+  std::array<Stock, kMaxLanes> stocks_;
 
   mutable SpinLock lock_;
   std::deque<Chunk> ready_ ABSL_GUARDED_BY(lock_);  // the last is the likeliest to be in a cache
-  std::map<Chunk, uint64_t> free_pages_
-      ABSL_GUARDED_BY(lock_);  // a bit for each, of chunks that have both kinds
-  uint64_t used_ ABSL_GUARDED_BY(lock_) = 0;
-  uint64_t resident_chunks_ ABSL_GUARDED_BY(lock_) = 0;
+  // A bit for each free page, of the chunks that also have some in use.
+  std::map<Chunk, uint64_t> free_pages_ ABSL_GUARDED_BY(lock_);
+  std::vector<ArenaPage> passing_ ABSL_GUARDED_BY(lock_);  // from lanes that free to lanes that store
+  int64_t used_ ABSL_GUARDED_BY(lock_) = 0;                // bytes
+  int64_t resident_chunks_ ABSL_GUARDED_BY(lock_) = 0;
   uint64_t chunks_in_transit_ ABSL_GUARDED_BY(lock_) = 0;  // resident, and becoming ready or vacant
   uint64_t fewest_ready_ ABSL_GUARDED_BY(lock_) = 0;       // in this period
 
+  Mutex gathering_;
   Mutex vacancy_lock_;                                            // held across system calls
   std::map<Chunk, Chunk> vacant_ ABSL_GUARDED_BY(vacancy_lock_);  // from each run's first chunk to its end
   std::vector<Mapping> mappings_ ABSL_GUARDED_BY(vacancy_lock_);
-  std::map<Chunk, uint64_t> kept_pages_;  // until `open`
 };
 
 }  // namespace tenure::device

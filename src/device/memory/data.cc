@@ -7,8 +7,6 @@ using Kind = Piece::Kind;
 
 constexpr size_t kRootsPerCollection = 32;
 
-constexpr uint64_t round_down(uint64_t bytes, uint64_t unit) { return bytes - bytes % unit; }
-
 // Only one thread uses a block at a time, but a kill must find its stores in the order that they were made.
 void publish(Piece& place, Piece piece) {
   put(place, piece);
@@ -30,16 +28,38 @@ Data::Data(const Memory& memory, const Area& area, Arena::Limits limits, uint64_
     : area_(area),
       unit_bits_(std::countr_zero(area.unit_bytes)),
       chunk_from_(chunk_from),
+      has_kept_(!memory.is_new()),
+      uncounted_(memory.written_part_of(area.roots)),
       arena_(memory, area.arena, limits) {
-  for (Piece& root : memory.written_part_of(area.roots)) {
-    if (root.keeps_page()) root = Piece();
-    if (root) arena_.keep(root);
+  if (arena_.serves_while_counting()) return;
+  while (!uncounted_.empty()) count_some();
+  arena_.end_count();
+  while (arena_.sweep()) continue;
+}
+
+// Its lock keeps an index from being reused while it is read, and is held for some microseconds.
+void Data::count_some() {
+  const MutexLock collecting(collecting_);
+  for (size_t work = 0; work < 8 * kBlockPages && !uncounted_.empty(); ++work) {
+    const Piece root = get(uncounted_.front());
+    uncounted_ = uncounted_.subspan(1);
+    if (root || root.keeps_page()) arena_.keep(root);
     if (root.kind() != Kind::kIndex) continue;
-    for (const Piece entry : entries_of(root)) {
-      if (entry) arena_.keep(entry);
+    for (const Piece& place : entries_of(root)) {
+      if (const Piece entry = get(place)) arena_.keep(entry);
     }
+    work += kBlockPages;
   }
-  arena_.open();
+}
+
+// A piece that left its root before the count got there is counted when it is given back.
+void Data::end_count(const Lanes& lanes) {
+  lanes.drain(Lanes::Concern::kEveryone);
+  retired_lock_.lock();
+  const size_t waiting = retired_.size();
+  retired_lock_.unlock();
+  for (size_t taken = 0; taken <= waiting; taken += kRootsPerCollection) collect();
+  arena_.end_count();
 }
 
 std::span<Piece> Data::entries_of(Piece index) const {
@@ -87,19 +107,19 @@ void Data::write(Address address, ByteView bytes) {
     const uint64_t valid = piece->valid();
     const uint64_t end = offset + part;
     if (end <= valid) return;
-    const uint64_t longer = round_down(end + kLineBytes - 1, kLineBytes);
+    const uint64_t longer = round_up(end, kLineBytes);
     if (offset > valid) std::memset(memory + valid, 0, offset - valid);
     std::memset(memory + end, 0, longer - end);
     publish(*piece, piece->valid_up_to(longer));
   });
 }
 
-bool Data::make_room(Address address, uint64_t length) {
+bool Data::make_room(Address address, uint64_t length, Lane lane) {
   for (uint64_t done = 0; done < length;) {
     if (const Piece* piece = find(address + done)) {
       done += piece->end() - offset_of(address + done);
-    } else if (!add_piece(address + done, length - done)) {
-      drop_unwritten(address, length);
+    } else if (!add_piece(lane, address + done, length - done)) {
+      drop_unwritten(lane, address, length);
       return false;
     }
   }
@@ -107,18 +127,18 @@ bool Data::make_room(Address address, uint64_t length) {
 }
 
 // Covers the first byte of a range. Where no chunk can be had, single pages may still be free.
-bool Data::add_piece(Address address, uint64_t length) {
+bool Data::add_piece(Lane lane, Address address, uint64_t length) {
   const uint64_t offset = offset_of(address);
   Piece piece = unkeep(root_at(address), round_down(offset, kPageBytes));
   if (std::min(length, kChunkBytes - offset % kChunkBytes) >= chunk_from_ && !has_pages_near(address)) {
-    if (piece) arena_.give_back(piece);
-    piece = take(Kind::kChunk, round_down(offset, kChunkBytes));
+    if (piece) arena_.give_back(lane, piece);
+    piece = take(lane, Kind::kChunk, round_down(offset, kChunkBytes));
   }
-  if (!piece) piece = take(Kind::kPage, round_down(offset, kPageBytes));
+  if (!piece) piece = take(lane, Kind::kPage, round_down(offset, kPageBytes));
   if (!piece) return false;
-  Piece* place = place_for(Address{raw(address) - (offset - piece.start())});
+  Piece* place = place_for(lane, Address{raw(address) - (offset - piece.start())});
   if (place == nullptr) {
-    arena_.give_back(piece);
+    arena_.give_back({&piece, 1});
     return false;
   }
   publish(*place, piece);
@@ -135,11 +155,11 @@ bool Data::has_pages_near(Address address) const {
 }
 
 // The empty word for a piece that starts at `address`. A block's second piece needs an index, which can fail.
-Piece* Data::place_for(Address address) {
+Piece* Data::place_for(Lane lane, Address address) {
   Piece& root = root_at(address);
   if (!root) return &root;
   if (root.kind() != Kind::kIndex) {
-    const Piece index = take(Kind::kIndex, 0);
+    const Piece index = take(lane, Kind::kIndex, 0);
     if (!index) return nullptr;
     std::ranges::fill(entries_of(index), Piece());
     entries_of(index)[root.start() / kPageBytes] = root;
@@ -149,26 +169,33 @@ Piece* Data::place_for(Address address) {
 }
 
 // Memory that only waits to be collected is no reason to ask the system, or to refuse a store.
-Piece Data::take(Kind kind, uint64_t start) {
+Piece Data::take(Lane lane, Kind kind, uint64_t start) {
   if (kind == Kind::kChunk) collect();  // what was released last may still be in a cache
-  for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind) || take_back_all()) {
-    const Piece piece = arena_.take(kind, start);
-    if (piece || !hopeful) return piece;
-  }
+  const auto attempt = [&] {
+    for (bool hopeful = true;; hopeful = collect() || arena_.grow_for(kind)) {
+      const Piece piece = arena_.take(lane, kind, start);
+      if (piece || !hopeful) return piece;
+    }
+  };
+  if (const Piece piece = attempt()) return piece;
+  take_back_kept();
+  arena_.gather();
+  return attempt();
 }
 
-void Data::drop_unwritten(Address address, uint64_t length) {
+void Data::drop_unwritten(Lane lane, Address address, uint64_t length) {
   for_each_part(address, length, [&](Piece* piece, uint64_t done, uint64_t, uint64_t) {
     if (piece == nullptr || piece->valid() != 0) return;
-    retire(*piece);
+    retire(lane, *piece);
     Piece& root = root_at(address + done);
     const auto is_empty = [](Piece entry) { return !entry; };
-    if (get(root).kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty)) retire(root);
+    if (get(root).kind() == Kind::kIndex && std::ranges::all_of(entries_of(root), is_empty))
+      retire(lane, root);
   });
 }
 
 bool Data::adopt(Address address, ArenaPage chunk) {
-  Piece* place = place_for(address);
+  Piece* place = place_for(Lane{}, address);
   if (place == nullptr) return false;
   const Piece piece = Piece(Kind::kChunk, chunk, offset_of(address)).valid_up_to(kChunkBytes);
   arena_.keep(piece);
@@ -176,9 +203,10 @@ bool Data::adopt(Address address, ArenaPage chunk) {
   return true;
 }
 
-void Data::retire(Piece& root) {
+void Data::retire(Lane lane, Piece& root) {
   const Piece retired = root;
   publish(root, Piece());
+  if (retired.kind() == Kind::kPage) return arena_.give_back(lane, retired);
   const SpinGuard guard(retired_lock_);
   retired_.push_back(retired);
 }
@@ -186,49 +214,51 @@ void Data::retire(Piece& root) {
 // The root's kept page, if it has one, as a piece for that offset in a block.
 Piece Data::unkeep(Piece& root, uint64_t start) {
   Piece seen = get(root);
-  const bool won = seen.keeps_page() && std::atomic_ref(root).compare_exchange_strong(seen, Piece());
-  return won ? Piece(Kind::kPage, seen.page(), start) : Piece();
-}
-
-bool Data::take_back(Piece& root) {
-  const Piece page = unkeep(root, 0);
-  if (page) arena_.give_back(page);
-  return static_cast<bool>(page);
+  if (!seen.keeps_page() || !std::atomic_ref(root).compare_exchange_strong(seen, Piece())) return {};
+  if (arena_.is_counting()) arena_.keep(seen);
+  return {Kind::kPage, seen.page(), start};
 }
 
 // It reads every root, but only once in a shortage, since no more pages are kept until that is over.
-bool Data::take_back_all() {
+void Data::take_back_kept() {
   if (get(keeping_)) put(keeping_, false);
   const MutexLock collecting(collecting_);
-  if (!std::atomic_ref(has_kept_).exchange(false)) return false;
-  for (Piece& root : area_.roots) take_back(root);
+  if (!std::atomic_ref(has_kept_).exchange(false)) return;
+  for (Piece& root : area_.roots) {
+    if (const Piece page = unkeep(root, 0)) arena_.give_back(Lane{}, page);
+  }
+}
+
+bool Data::tend(DeviceTime now, const Lanes& lanes) {
+  arena_.gather();
+  const Backing backing = arena_.backing();
+  if (backing.used > backing.budget / 8 * 7) take_back_kept();
+  if (backing.used < backing.budget / 4 * 3 && !get(keeping_)) put(keeping_, true);
+  const bool collected = collect();
+  if (!arena_.is_counting()) return arena_.sweep() || collected || arena_.balance(now);
+  for (int slice = 0; slice < 64; ++slice) count_some();
+  if (uncounted_.empty()) end_count(lanes);
   return true;
 }
 
-bool Data::tend(DeviceTime now) {
-  const Backing backing = arena_.backing();
-  if (backing.used > backing.budget / 16 * 15) take_back_all();
-  if (backing.used < backing.budget / 8 * 7 && !get(keeping_)) put(keeping_, true);
-  return collect() || arena_.balance(now);
-}
-
-// Returns whether it found anything.
+// Returns whether it found anything. The newest go first, unless the count has to see the end of the oldest.
 bool Data::collect() {
   const MutexLock collecting(collecting_);
-  std::array<Piece, kRootsPerCollection> roots;
+  std::array<Piece, kRootsPerCollection> room;
   size_t count = 0;
   {
     const SpinGuard guard(retired_lock_);
-    for (; count < roots.size() && !retired_.empty(); retired_.pop_back()) roots[count++] = retired_.back();
+    count = std::min(room.size(), retired_.size());
+    const auto first =
+        arena_.is_counting() ? retired_.begin() : retired_.end() - static_cast<ptrdiff_t>(count);
+    std::copy_n(first, count, room.begin());
+    retired_.erase(first, first + static_cast<ptrdiff_t>(count));
   }
-  for (const Piece root : std::span(roots).first(count)) {
-    if (root.kind() == Kind::kIndex) {
-      for (const Piece entry : entries_of(root)) {
-        if (entry) arena_.give_back(entry);
-      }
-    }
-    arena_.give_back(root);
+  const std::span roots = std::span(room).first(count);
+  for (const Piece root : roots) {
+    if (root.kind() == Kind::kIndex) arena_.give_back(entries_of(root));
   }
+  if (count > 0) arena_.give_back(roots);
   return count > 0;
 }
 

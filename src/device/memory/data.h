@@ -9,6 +9,7 @@
 #pragma once
 
 #include "device/memory/arena.h"
+#include "device/memory/lanes.h"
 
 namespace tenure::device {
 
@@ -28,28 +29,28 @@ class Data {
   Data(const Memory& memory, const Area& area, Arena::Limits limits = {}, uint64_t chunk_from = kChunkBytes);
 
   // REQUIRES, for these five: nobody else accesses the blocks or changes their words.
-  void blank(Address unit) {
+  void blank(Address unit, Lane lane = {}) {
     Piece& root = root_at(unit);
-    if (get(root).keeps_page()) {
-      take_back(root);
-    } else if (get(root)) {
-      retire(root);
+    if (const Piece piece = get(root)) {
+      retire(lane, root);
+    } else if (piece.keeps_page()) {
+      if (const Piece page = unkeep(root, 0)) arena_.give_back(lane, page);
     }
   }
   // For a renewal: a block of one page keeps it, so that its next store needs nothing that lanes share.
-  void blank_but_keep(Address unit) {
+  void blank_but_keep(Address unit, Lane lane) {
     Piece& root = root_at(unit);
     const Piece piece = get(root);
     if (piece.kind() == Piece::Kind::kPage && get(keeping_)) {
       put(root, piece.kept());
       if (!get(has_kept_)) put(has_kept_, true);
     } else if (piece) {
-      retire(root);
+      retire(lane, root);
     }
   }
   void read(Address address, std::span<std::byte> out) const;
   // If it fails, it keeps none of the memory that it got.
-  [[nodiscard]] bool make_room(Address address, uint64_t length);
+  [[nodiscard]] bool make_room(Address address, uint64_t length, Lane lane = {});
   void write(Address address, ByteView bytes);  // after make_room
 
   // Makes a chunk that already has memory, and holds the bytes for `address`, a piece. For an upgrade.
@@ -58,7 +59,7 @@ class Data {
   void prefetch(Address unit) const { __builtin_prefetch(&root_at(unit), 1); }
 
   // One step of background work. Returns whether there is more. One thread calls it.
-  bool tend(DeviceTime now);
+  bool tend(DeviceTime now, const Lanes& lanes);
   Backing backing() const { return arena_.backing(); }
 
  private:
@@ -73,25 +74,28 @@ class Data {
   template <typename Visit>
   void for_each_part(Address address, uint64_t length, Visit visit) const;
 
-  bool add_piece(Address address, uint64_t length);
+  bool add_piece(Lane lane, Address address, uint64_t length);
   bool has_pages_near(Address address) const;
-  Piece* place_for(Address address);
-  Piece take(Piece::Kind kind, uint64_t start);
-  void drop_unwritten(Address address, uint64_t length);
+  Piece* place_for(Lane lane, Address address);
+  Piece take(Lane lane, Piece::Kind kind, uint64_t start);
+  void drop_unwritten(Lane lane, Address address, uint64_t length);
 
-  void retire(Piece& root);
+  void retire(Lane lane, Piece& root);
   bool collect();
-  static Piece unkeep(Piece& root, uint64_t start);
-  bool take_back(Piece& root);
-  bool take_back_all();
+  Piece unkeep(Piece& root, uint64_t start);
+  void take_back_kept();
+  void count_some();
+  void end_count(const Lanes& lanes);
 
   const Area area_;
   const unsigned unit_bits_;
   const uint64_t chunk_from_;
   bool keeping_ = true;  // not while memory is short
-  bool has_kept_ = false;
+  bool has_kept_;
+  std::span<Piece> uncounted_;
   Arena arena_;
-  // A release only queues its root, so that it takes the same time whatever the block holds.
+  // A release of more than a page only queues its root, so that it takes the same time whatever the block
+  // holds.
   alignas(kLineBytes) SpinLock retired_lock_;
   std::deque<Piece> retired_ ABSL_GUARDED_BY(retired_lock_);
   Mutex collecting_;  // held while roots are out of the queue and their pieces are not yet back

@@ -190,6 +190,126 @@ TEST_F(DataTest, ABudgetHoldsAsManyWholeBlocksAsItSaysHoweverItWasUsedBefore) {
   EXPECT_LE(file_bytes(), empty + options.memory_budget + kChunkBytes);
 }
 
+TEST_F(DataTest, StoresFailOnlyOnceTheWholeBudgetShowsAsUsedThoughAThirdOfItIsIndexes) {
+  options.memory_budget = 4 * kBlockBytes;
+  open();
+  alice = connect(alice.identity());
+  ASSERT_EQ(claim(alice, 0, 1100), kOk);
+  for (uint32_t i = 0; alice.store(block(i), std::string(2 * kPageBytes, 'x')) == kOk;) ++i;
+  tend();
+  EXPECT_GE(backing().used, options.memory_budget);
+}
+
+TEST_F(DataTest, PagesThatOneLaneFreedServeAnotherAtTheBudget) {
+  options.memory_budget = 500 * kPageBytes;
+  options.lanes = 2;
+  open();
+  alice = connect(alice.identity());
+  ASSERT_EQ(claim(alice, 0, 1000), kOk);
+  for (uint32_t i = 0; i < 500; ++i) ASSERT_EQ(alice.store(block(i), "first"), kOk);
+  ASSERT_EQ(release(alice, 0, 500), kOk);
+  for (uint32_t i = 500; i < 1000; ++i) ASSERT_EQ(alice.on(1).store(block(i), "second"), kOk);
+}
+
+// Blocks 0 to 3 have a page, an index of pages, an index of chunks and a kept page. The last server had also
+// just freed a whole block.
+class CountTest : public DataTest {
+ protected:
+  CountTest() : DataTest({.memory_budget = 3 * kBlockBytes, .count_first = 0}) {
+    claim(alice, 0, 8);
+    alice.store(block(0), "page");
+    alice.store(block(1), std::string(3 * kPageBytes, 'p'));
+    for (const uint32_t i : {2, 4}) alice.store(block(i), whole);
+    alice.store(block(3), "kept");
+    claim(alice, 3);
+    release(alice, 4);
+    tend(1s);
+    used = backing().used;
+    open();
+    alice = connect(alice.identity());
+  }
+
+  const uint64_t empty = file_bytes();
+  const std::string whole = std::string(kBlockBytes, 'w');
+  uint64_t used = 0;
+};
+
+TEST_F(CountTest, ServesBeforeItHasCountedAndEndsWithNothingToSpare) {
+  EXPECT_GT(file_bytes(), empty + 2 * kBlockBytes);
+  EXPECT_EQ(backing().used, used);
+  EXPECT_TRUE(alice.load(block(2), kBlockBytes).text() == whole);
+  ASSERT_EQ(alice.store(block(5), std::string(kBlockBytes, '5')), kOk);  // past what was resident
+  EXPECT_EQ(alice.store(block(6), whole), kNoMemory);
+  tend();
+  EXPECT_EQ(backing().used, used + kBlockBytes);  // and an index, less the kept page
+  EXPECT_EQ(file_bytes(), empty + backing().resident);
+  EXPECT_LE(backing().resident, 2 * kBlockBytes + 2 * kChunkBytes);
+  EXPECT_TRUE(alice.load(block(2), kBlockBytes).text() == whole);
+}
+
+TEST_F(CountTest, MemoryThatMovesToAnotherBlockDuringTheCountIsNeitherFreedNorFreedTwice) {
+  ASSERT_EQ(release(alice, 0, 3), kOk);
+  ASSERT_EQ(alice.store(block(3), "again"), kOk);
+  ASSERT_EQ(alice.store(block(5), whole), kOk);
+  tend();
+  ASSERT_EQ(alice.store(block(6), std::string(kBlockBytes - kPageBytes, '6')), kOk);
+  EXPECT_EQ(alice.load(block(3), 5).text(), "again");
+  EXPECT_TRUE(alice.load(block(5), kBlockBytes).text() == whole);
+  ASSERT_EQ(pass(alice, Owner(), 5, 2), kOk);
+  ASSERT_EQ(release(alice, 3), kOk);
+  tend();
+  EXPECT_EQ(backing().used + backing().resident, 0);
+  EXPECT_EQ(file_bytes(), empty);
+}
+
+// Lanes move pages and indexes among many blocks while the count passes over them.
+TEST_F(DataTest, CountBesideBusyLanesLosesNoByteAndNoPage) {
+  constexpr uint32_t kEach = 500;
+  options.count_first = 0;
+  options.lanes = 3;
+  open();
+  const uint64_t empty = file_bytes();
+  std::vector<std::string> expected(2 * kEach);
+  std::vector<Word> table(2 * kEach);
+  const auto churn = [&](const Client& owner, uint32_t first, unsigned seed) {
+    std::minstd_rand random(seed);
+    for (uint32_t step = 0; step < kEach; ++step) {
+      const uint32_t at = first + random() % kEach;
+      const auto pass_to = [&](Owner next) {
+        const Word seen = std::exchange(table[at], table[at].passed_to(next));
+        EXPECT_EQ(owner.swap(layout.table.at(at), seen.bits(), table[at].bits()), kOk);
+      };
+      if (!expected[at].empty()) {
+        EXPECT_TRUE(owner.load(block(at), expected[at].size()).text() == expected[at]);
+      }
+      if (!table[at].is_free() && random() % 2 == 0) pass_to(Owner());
+      pass_to(owner.holder());
+      expected[at].assign(random() % 3 * 3000, static_cast<char>(1 + random() % 255));
+      if (!expected[at].empty()) {
+        EXPECT_EQ(owner.store(block(at), expected[at]), kOk);
+      }
+    }
+  };
+  for (unsigned start = 1; start <= 10; ++start) {
+    open();
+    const Client first = connect(alice.identity()).on(1);
+    const Client second = connect(bob.identity()).on(2);
+    const std::jthread one(churn, first, 0, start);
+    const std::jthread other(churn, second, kEach, 100 + start);
+    std::this_thread::sleep_for(start * 100us);
+    tend(1s);
+    drain();
+  }
+  for (uint32_t at = 0; at < 2 * kEach; ++at) {
+    if (table[at].is_free()) continue;
+    ASSERT_EQ(release(connect((at < kEach ? alice : bob).identity()), at), kOk);
+    drain();
+  }
+  tend();
+  EXPECT_EQ(backing().used + backing().resident, 0);
+  EXPECT_EQ(file_bytes(), empty);
+}
+
 // Stores of any size at any offset, with memory that passes between owners, against a plain copy of the
 // bytes.
 class RandomDataTest : public DataTest, public testing::WithParamInterface<std::tuple<uint64_t, uint64_t>> {

@@ -28,7 +28,13 @@ struct Device::Parts {
         staging(memory, lanes),
         census(memory),
         summaries(memory, staging),
-        data(upgraded(memory), Data::blocks_of(memory), {options.memory_budget, options.memory_ready},
+        data(upgraded(memory), Data::blocks_of(memory),
+             {.budget = options.memory_budget,
+              .ready = options.memory_ready,
+              .count_first = options.count_first,
+              .extent = &memory.superblock().arena_extent,
+              .last = memory.at(memory.layout().backing, 0),
+              .unmaps = options.unmaps},
              options.chunk_from),
         bodies(memory, Data::bodies_of(memory)),
         table(memory, staging, census, summaries, data),
@@ -245,8 +251,8 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
 size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
 
 bool Device::tend_memory(DeviceTime now) {
-  const bool more_data = parts_->data.tend(now);
-  const bool more_bodies = parts_->bodies.tend(now);
+  const bool more_data = parts_->data.tend(now, parts_->lanes);
+  const bool more_bodies = parts_->bodies.tend(now, parts_->lanes);
   parts_->publish_backing();
   return more_data || more_bodies;
 }

@@ -25,6 +25,8 @@ struct DeviceOptions {
   uint64_t memory_budget = 0;        // bytes of data that may be resident; 0: as much as tmpfs gives
   uint64_t memory_ready = 0;         // bytes to get from the system ahead of the stores that will need them
   uint64_t chunk_from = 256 << 10;   // the least store that takes a chunk; tests lower it
+  uint64_t count_first = 128 << 20;  // more memory than this is counted while the device serves; likewise
+  bool unmaps = true;                // false: its data stays mapped until the process ends
   unsigned lanes = 1;
   DeviceId id_if_new{};  // random, from the caller
   Key mark_key{};        // signs its marks; no host may have it

@@ -12,8 +12,6 @@
 namespace tenure::device {
 namespace {
 
-constexpr uint64_t round_up(uint64_t bytes, uint64_t unit) { return (bytes + unit - 1) / unit * unit; }
-
 // An upgrade needs room beside the old contents, and indexes need some too. What is never used costs nothing.
 constexpr uint64_t arena_bytes_for(uint64_t data) {
   return round_up(2 * data + data / 64, FilePlan::kWindowBytes);
@@ -25,8 +23,12 @@ uint64_t allocated_bytes(const Fd& file) {
   return status.st_blocks * 512;
 }
 
-// A dying server keeps its lock while the kernel unmaps its data, which takes up to 0.2 s for each GiB.
+// A server that dies with its unmapper keeps its lock while the kernel unmaps its data: 0.2 s for each GiB.
 Fd lock_file(const std::filesystem::path& path) {
+  if (madvise(nullptr, 0, MADV_POPULATE_WRITE) != 0) {
+    throw std::runtime_error(
+        "a device needs Linux 5.14 or later to get memory for stores; upgrade the kernel");
+  }
   Fd file = open_file(path, O_RDWR | O_CREAT);
   if (!lock_within(2s + static_cast<int64_t>(allocated_bytes(file) >> 30) * 500ms, file, LOCK_EX, path)) {
     throw std::runtime_error(fmt::format("another server is using {}; stop it first", path.string()));
@@ -123,7 +125,7 @@ FilePlan::FilePlan(const Layout& layout)
       roots{body_arena.end(),
             round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)},
       tokens{roots.end(), kMaxHeads * sizeof(HeadTokens)},
-      annex{tokens.end(), 32 << 20} {}
+      annex{tokens.end(), 8 << 20} {}
 
 uint64_t FilePlan::file_bytes(uint32_t version) const {
   return version == 1 ? block_arena.offset + blocks * kBlockBytes : version == 2 ? roots.end() : annex.end();
@@ -133,7 +135,8 @@ Memory::Memory(const DeviceOptions& options)
     : layout_(checked_layout(options)),
       plan_(layout_),
       path_(options.memory),
-      file_(lock_file(options.memory)),
+      lock_(lock_file(options.memory)),
+      file_(open_file(fmt::format("/proc/self/fd/{}", lock_.get()), O_RDWR)),
       is_new_(!can_resume(file_, options, plan_)) {
   if (is_new_) {
     checked(ftruncate(file_.get(), 0), "cannot wipe memory");
@@ -185,11 +188,12 @@ void Memory::prepare(const DeviceOptions& options) {
   if (layout_.segments() >= kMaxHeads) madvise(map_.as<std::byte>(hot), hot_end - hot, MADV_POPULATE_WRITE);
 }
 
-std::array<Memory::HeadArray, 4> Memory::head_arrays() const {
+std::array<Memory::HeadArray, 6> Memory::head_arrays() const {
   const auto of = [](const auto& region) {
     return HeadArray{region.start, (raw(region.end()) - raw(region.start)) / kMaxHeads};
   };
-  return {of(layout_.slots), of(layout_.labels), of(layout_.requests), of(layout_.offers)};
+  return {of(layout_.slots),  of(layout_.labels),  of(layout_.requests),
+          of(layout_.offers), of(layout_.records), of(layout_.figures)};
 }
 
 Memory::Stretch Memory::stretch_at(Address address) const {

@@ -180,7 +180,7 @@ class Memory {
   void read(uint64_t offset, std::span<std::byte> out) const;
 
  private:
-  // Slots, labels, release requests and offers: an array with an element for each head.
+  // A region that is an array with an element for each head.
   struct HeadArray {
     Address start;
     uint64_t stride;
@@ -196,7 +196,7 @@ class Memory {
   T* in_tail(uint64_t offset) const {
     return tail_.as<T>(offset - plan_.roots.offset);
   }
-  std::array<HeadArray, 4> head_arrays() const;
+  std::array<HeadArray, 6> head_arrays() const;
   bool allocate_file(uint64_t offset, uint64_t length) const;
   bool allocate_heads(uint64_t first, uint64_t end) const;
   void need(bool allocated) const;
@@ -206,6 +206,7 @@ class Memory {
   Layout layout_;
   FilePlan plan_;
   std::filesystem::path path_;
+  Fd lock_;  // never mapped, since a mapping would keep the lock until the last of it was taken down
   Fd file_;
   bool is_new_ = false;
   Mapping map_;

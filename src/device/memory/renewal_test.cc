@@ -53,6 +53,8 @@ TEST_F(RenewalTest, ADrainRefusesItAndLeavesWordAndBytes) {
   const Miss miss = alice.batch(renewal).misses().at(0);
   EXPECT_EQ(miss.status, kQuota);
   EXPECT_EQ(miss.seen, renewal[0].expect);
+  EXPECT_EQ(drain().back().result, kDraining);
+  EXPECT_EQ(header().rejections, 0);
   EXPECT_EQ(alice.load(block(500), 4).text(), "kept");
 }
 

@@ -14,6 +14,9 @@ namespace tenure::device {
 inline constexpr size_t kLineBytes = 64;
 inline constexpr size_t kPageBytes = 4096;
 
+constexpr uint64_t round_down(uint64_t number, uint64_t unit) { return number - number % unit; }
+constexpr uint64_t round_up(uint64_t number, uint64_t unit) { return round_down(number + unit - 1, unit); }
+
 // Sequentially consistent, which Lanes relies on.
 template <typename T>
 T get(const T& field) {

@@ -136,7 +136,7 @@ Status Table::load(const Call& call, const Range& range, std::span<std::byte> ou
 Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   Access access(*this, call, Op::kStore, range);
   if (!access.allowed()) return access.verdict();
-  if (!data_.make_room(range.address, range.length)) return access.log(Status::kNoMemory);
+  if (!data_.make_room(range.address, range.length, call.lane)) return access.log(Status::kNoMemory);
   access.log(Status::kOk);
   data_.write(range.address, bytes);
   return Status::kOk;
@@ -200,28 +200,24 @@ void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& 
   const Region<Word>& table = memory_.layout().table;
   SegmentState& segment = state_of(run.first);
   log::Record record = call.record(Op::kCas, run.status, raw(table.at(raw(run.first))), run.words);
+  if (run.over_share && census_.is_draining()) record.result = Status::kDraining;
   record.before = run.transfer.from;
   record.after = run.transfer.to;
   const bool renews = run.status == Status::kOk && run.transfer.is_renewal();
   if (renews) note_parities(call.lane, run);
   segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
   if (renews) {
-    for (uint32_t i = 0; i < run.words; ++i) renew(run.first + i);
+    for (uint32_t i = 0; i < run.words; ++i) renew(call.lane, run.first + i);
   } else if (run.status == Status::kOk) {
-    apply(run.first, run.words, run.transfer.from, run.transfer.to);
+    apply(call.lane, run.first, run.words, run.transfer.from, run.transfer.to);
     census_.complete(call, run.transfer, segment_of(run.first), run.words);
     if (run.transfer.from == Owner() || run.transfer.to == Owner()) {
       summaries_.record_change(call, run.first, run.words, run.transfer.to == Owner());
     }
   } else {
-    if (run.status == Status::kQuota || run.over_share)
-      summaries_.drop_marks(call.lane, run.first, run.words);
+    if (run.status == Status::kQuota) summaries_.drop_marks(call.lane, run.first, run.words);
     for (uint32_t i = 0; i < run.words; ++i) {
-      misses.append(Miss{index + i,
-                         run.over_share ? Status::kQuota : run.status,
-                         run.over_share,
-                         {},
-                         memory_.word(run.first + i).bits()});
+      misses.append(Miss{index + i, run.status, run.over_share, {}, memory_.word(run.first + i).bits()});
     }
   }
   staging_.settle(call.lane);
@@ -263,7 +259,7 @@ Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) con
   const OwnerChange transfer = transfer_of(from, to);
   const Status verdict = call.verdict(may_transfer(call.caller, transfer));
   if (verdict == Status::kOk && census_.is_over_share(transfer, length, call.now)) {
-    return {block, length, transfer, Status::kMismatch, true};
+    return {block, length, transfer, Status::kQuota, true};
   }
   return {block, length, transfer, verdict};
 }
@@ -286,9 +282,9 @@ bool Table::is_pinned(Block first, uint32_t blocks) const {
 }
 
 // Safe to repeat, wherever a kill cut it short.
-void Table::apply(Block first, uint32_t words, Owner from, Owner to) {
+void Table::apply(Lane lane, Block first, uint32_t words, Owner from, Owner to) {
   if (to == Owner()) {
-    for (uint32_t i = 0; i < words; ++i) data_.blank(address_of(first + i));
+    for (uint32_t i = 0; i < words; ++i) data_.blank(address_of(first + i), lane);
   }
   for (Word& word : std::span(&memory_.word(first), words)) {
     if (word.owner() == from) put(word, word.passed_to(to));
@@ -301,8 +297,8 @@ void Table::note_parities(Lane lane, const Run& run) {
   for (uint32_t i = 0; i < run.words; ++i) parities[i] = memory_.word(run.first + i).generation() % 2 != 0;
 }
 
-void Table::renew(Block block) {
-  data_.blank_but_keep(address_of(block));
+void Table::renew(Lane lane, Block block) {
+  data_.blank_but_keep(address_of(block), lane);
   Word& word = memory_.word(block);
   put(word, word.passed_to(word.owner()));
 }
@@ -310,9 +306,10 @@ void Table::renew(Block block) {
 // The killed lane still held the segment's lock, so nobody has touched these words since.
 void Table::redo(Lane lane, const log::Record& record) {
   const auto first = static_cast<Block>(memory_.layout().table.index_of(Address{record.address}));
-  if (record.before != record.after) return apply(first, record.length, record.before, record.after);
+  if (record.before != record.after) return apply(lane, first, record.length, record.before, record.after);
   for (uint32_t i = 0; i < record.length; ++i) {
-    if ((memory_.word(first + i).generation() % 2 != 0) == memory_.ring(lane).parities[i]) renew(first + i);
+    if ((memory_.word(first + i).generation() % 2 != 0) == memory_.ring(lane).parities[i])
+      renew(lane, first + i);
   }
 }
 

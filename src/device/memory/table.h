@@ -48,7 +48,7 @@ class Table {
     uint32_t words = 0;
     OwnerChange transfer;
     Status status = Status::kOk;
-    bool over_share = false;  // a lost race for the log, since it is routine; kQuota for the caller
+    bool over_share = false;  // with kQuota
   };
 
   class Access;
@@ -58,9 +58,9 @@ class Table {
   void carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses);
   OwnerChange transfer_of(Owner from, Owner to) const;
   bool is_pinned(Block first, uint32_t blocks) const;
-  void apply(Block first, uint32_t words, Owner from, Owner to);
+  void apply(Lane lane, Block first, uint32_t words, Owner from, Owner to);
   void note_parities(Lane lane, const Run& run);
-  void renew(Block block);
+  void renew(Lane lane, Block block);
   SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }
 
   Memory& memory_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/config/deployment.h"
+#include "device/memory/budget.h"
 
 namespace tenure::server {
 
@@ -20,7 +21,9 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
                      .first_block = device.first_block,
                      .blocks = device.blocks,
                      .latency = config.latency,
-                     .memory_budget = device.memory_budget},
+                     .memory_budget = device.memory_budget != 0
+                                          ? device.memory_budget
+                                          : device::default_budget(device.blocks, neighbours)},
           .log = device.log,
           .log_bytes = device.log_bytes};
 }

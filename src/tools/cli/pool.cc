@@ -8,6 +8,7 @@
 #include "core/net/loop.h"
 #include "core/runtime/every.h"
 #include "daemons/monitor/monitor.h"
+#include "device/memory/unmapper.h"
 #include "device/server/configure.h"
 #include "tools/cli/command.h"
 #include "tools/cli/options.h"
@@ -61,6 +62,7 @@ int run(const Common& common, const PoolArguments& arguments) {
   const cluster::Config config = cluster::load_config(common.dir);
   server::PoolOptions options = server::options_for(config, index);
   options.server.cuts = arguments.cuts;
+  options.device.unmaps = !device::start_unmapper();
   cluster::make_runtime_folder(config);
   for (const cluster::Path& folder :
        {options.log, options.device.memory.parent_path(), options.server.ring_socket.parent_path()}) {
