@@ -168,7 +168,7 @@ class RemovedDevice : public testing::Test {
 
 TEST_F(RemovedDevice, APermitForItIsNotWorthTryingAgain) {
   core.access_permitted(std::array{PermitRun{permit, 0, bytes.size()}}, Target(bytes), 1s, keep_error());
-  EXPECT_EQ(error.failure(), Failure::kNotOwner);
+  EXPECT_EQ(error.failure(), Failure::kFenced);
 }
 
 TEST_F(RemovedDevice, ARawAccessSaysThatItIsGone) {
