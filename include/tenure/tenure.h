@@ -33,6 +33,7 @@ class Engine;
 class Eviction;
 }  // namespace library
 namespace worker {
+struct Access;
 struct Holding;
 }  // namespace worker
 
@@ -57,7 +58,8 @@ class Claim {
   uint64_t id() const;
   // Pool-wide block numbers, in the order that offsets run through them.
   std::vector<uint64_t> blocks() const;
-  // The same without those that release_blocks has taken, here or at a giver. Empty once the claim has ended.
+  // The same without those that release_blocks has taken, here or at a giver. Empty once the claim has ended,
+  // or the worker has heard of its fence.
   std::vector<uint64_t> held_blocks() const;
   uint64_t block(size_t index) const;
   Permit permit(size_t index) const;
@@ -137,6 +139,19 @@ class Victim {
 // only as often as it must be. It runs on the caller's thread, with no lock held. For an `_async` call it
 // runs inside that call, and if the devices then refuse, again as a callback does.
 using Evict = std::function<Victim()>;
+
+// Has its argument run later, on a thread of the program's choice.
+using Executor = std::function<void(std::function<void()>)>;
+
+// One item of write_many or read_many.
+template <typename Byte>
+struct ClaimAccess {
+  Claim* claim = nullptr;
+  uint64_t offset = 0;
+  std::span<Byte> bytes;
+};
+using Write = ClaimAccess<const std::byte>;
+using Read = ClaimAccess<std::byte>;
 
 class Worker;
 
@@ -222,8 +237,10 @@ struct ConnectOptions {
   bool background_thread = true;
   // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would.
   std::function<bool()> interrupted;
-  // True: the worker can recompute what it holds. It is asked to make room for any other worker's claim, and
-  // its own claims never take room from those. It should listen with on_release_request().
+  // True: the worker can recompute what it holds, and leaves nearly all of its host's share or quota to the
+  // host's other workers when they need it. It should claim with an Evict, or listen with
+  // on_release_request(). This is off by default because only the program knows what is cheap to lose. See
+  // journal/water-level.md.
   bool cache = false;
 };
 
@@ -235,9 +252,9 @@ class Worker {
 
   unsigned head() const;
   unsigned slot() const;
-  uint64_t incarnation() const;  // on device 0
+  uint64_t incarnation() const;  // on the first device that is in the pool
   std::vector<uint64_t> incarnations() const;
-  uint64_t pool_blocks() const;
+  uint64_t pool_blocks() const;  // without removed devices, so a block's number may be higher
   unsigned pool_hosts() const;
   Counters counters() const;
 
@@ -257,9 +274,11 @@ class Worker {
                                         Timeout timeout = kDefaultTimeout) {
     return claim_many(requests, nullptr, timeout);
   }
+  // With an `executor`, any later use of `evict` goes through that, so that an event loop can keep it on its
+  // own thread. What `evict` then throws comes out of the executor's function, and `done` never runs.
   void claim_many_async(std::span<const ClaimRequest> requests, Evict evict,
                         Callback<std::vector<Result<Claim>>> done, Timeout timeout = kDefaultTimeout,
-                        std::function<void()>* stop = nullptr);
+                        std::function<void()>* stop = nullptr, Executor executor = nullptr);
   void claim_many_async(std::span<const ClaimRequest> requests, Callback<std::vector<Result<Claim>>> done,
                         Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr) {
     claim_many_async(requests, nullptr, std::move(done), timeout, stop);
@@ -268,6 +287,16 @@ class Worker {
   uint64_t release_many(const ClaimList& claims, Timeout timeout = kDefaultTimeout);
   void release_many_async(const ClaimList& claims, Callback<uint64_t> done,
                           Timeout timeout = kDefaultTimeout);
+
+  // Up to 65,536 accesses to this worker's claims, on any devices, in one round trip. Each succeeds or fails
+  // on its own, and has its result at its own index. The buffers must outlive the call, but their list need
+  // not.
+  std::vector<Result<>> write_many(std::span<const Write> writes, Timeout timeout = kDefaultTimeout);
+  std::vector<Result<>> read_many(std::span<const Read> reads, Timeout timeout = kDefaultTimeout);
+  void write_many_async(std::span<const Write> writes, Callback<std::vector<Result<>>> done,
+                        Timeout timeout = kDefaultTimeout);
+  void read_many_async(std::span<const Read> reads, Callback<std::vector<Result<>>> done,
+                       Timeout timeout = kDefaultTimeout);
 
   // One claim of the blocks that these hold, in order, so that one give can pass them all on. They end as if
   // released, but their permits still work. They must lie on one device and hold at most 65,536 blocks.
@@ -278,7 +307,7 @@ class Worker {
   Reserve reserve(std::optional<uint64_t> most = std::nullopt, Timeout timeout = kDefaultTimeout);
 
   // Waits for an extent or a hand-over offered to this host under that tag. Unavailable if none comes.
-  // However short its timeout, it takes an offer that is waiting, and it may run 100 ms late to do so.
+  // With a timeout of 0 it looks once, which takes at most 100 ms.
   Claim accept(const AcceptRequest& request, Timeout timeout = kDefaultTimeout);
   // Calling the result ends the call at once. An offer that it was taking stands again.
   std::function<void()> accept_async(const AcceptRequest& request, Callback<Claim> done,
@@ -296,7 +325,7 @@ class Worker {
   void load_async(uint64_t address, std::span<std::byte> into, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
 
-  // The same within a permit's block. NotOwner once its claim has ended.
+  // The same within a permit's block. NotOwner once its claim has ended, and Fenced if a fence ended it.
   void store(const Permit& permit, uint64_t offset, std::span<const std::byte> data,
              Timeout timeout = kDefaultTimeout);
   void load(const Permit& permit, uint64_t offset, std::span<std::byte> into,
@@ -306,8 +335,8 @@ class Worker {
   void load_async(const Permit& permit, uint64_t offset, std::span<std::byte> into, Callback<> done,
                   Timeout timeout = kDefaultTimeout);
 
-  // The same for runs of one device and a list of buffers, each taken end to end and as long as the other.
-  // The timeout starts anew after each run.
+  // The same for runs on any devices and a list of buffers, each taken end to end and as long as the other.
+  // They time out only once a device has moved none of this worker's data for the whole timeout.
   void store(std::span<const PermitRun> runs, std::span<const std::span<const std::byte>> data,
              Timeout timeout = kDefaultTimeout);
   void load(std::span<const PermitRun> runs, std::span<const std::span<std::byte>> into,
@@ -337,7 +366,10 @@ class Worker {
   friend class Reserve;
   friend Worker connect(const ConnectOptions& options);
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
+  worker::Holding* holding_of(const Claim& claim) const;
   std::vector<worker::Holding*> holdings_of(const ClaimList& claims) const;
+  template <typename Byte>
+  std::vector<worker::Access> accesses_of(std::span<const ClaimAccess<Byte>> items) const;
 
   std::shared_ptr<library::Engine> engine_;
 };

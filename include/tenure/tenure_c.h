@@ -16,6 +16,7 @@ extern "C" {
 #endif
 
 #define TENURE_BLOCK_SIZE UINT64_C(2097152)
+#define TENURE_NO_CAP UINT64_MAX
 #define TENURE_DEFAULT_TIMEOUT INT64_C(10000000000)
 
 typedef struct tenure_worker tenure_worker;
@@ -42,8 +43,8 @@ tenure_status tenure_connect(const char* socket, const char* name, int64_t timeo
 /* Joins the agent of `head` in the cluster's `directory`. */
 tenure_status tenure_connect_head(const char* directory, unsigned head, const char* name, int64_t timeout,
                                   tenure_worker** worker);
-/* As tenure_connect, for a worker that can recompute what it holds: it is asked to make room for other
- * claims. */
+/* As tenure_connect, for a worker that can recompute what it holds: it leaves its host's share to the
+ * host's other workers when they need it. */
 tenure_status tenure_connect_cache(const char* socket, const char* name, int64_t timeout,
                                    tenure_worker** worker);
 /* Releases every claim, gives up the slot, and frees the worker. Its claims must still be freed. */
@@ -52,7 +53,7 @@ void tenure_worker_close(tenure_worker* worker, int64_t timeout);
 typedef struct tenure_worker_info {
   unsigned head;
   unsigned slot;
-  uint64_t incarnation; /* on device 0 */
+  uint64_t incarnation; /* on the first device that is in the pool */
   uint64_t pool_blocks;
   unsigned pool_hosts;
 } tenure_worker_info;
@@ -60,6 +61,16 @@ typedef struct tenure_worker_info {
 tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_info* info);
 tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
                                   tenure_claim** claim);
+
+/* Gives the claim to give up next, or NULL. That claim is dead at once, whatever becomes of the call. The
+ * library takes its handle and frees it. It asks only when the worker may not grow or a refill is late, on
+ * the caller's thread and with no lock held. */
+typedef tenure_claim* (*tenure_evict)(void* context);
+
+/* Each `_evicting` call is the call of the same name, but makes room with `evict` unless that is NULL. */
+tenure_status tenure_worker_claim_evicting(tenure_worker* worker, uint64_t blocks, bool contiguous,
+                                           tenure_evict evict, void* context, int64_t timeout,
+                                           tenure_claim** claim);
 
 typedef struct tenure_claim_request {
   uint64_t blocks;
@@ -73,17 +84,45 @@ typedef struct tenure_claim_request {
 tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim_request* requests,
                                        size_t count, int64_t timeout, tenure_claim** claims,
                                        tenure_status* statuses);
+tenure_status tenure_worker_claim_many_evicting(tenure_worker* worker, const tenure_claim_request* requests,
+                                                size_t count, tenure_evict evict, void* context,
+                                                int64_t timeout, tenure_claim** claims,
+                                                tenure_status* statuses);
 /* Releases claims of this worker together, and passes over NULLs. Each must still be freed. `released`,
  * unless NULL, is how many this call released. */
 tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* const* claims, size_t count,
                                          int64_t timeout, uint64_t* released);
 
-/* Holds up to `blocks` ahead of need, and refills in the background. */
+typedef struct tenure_write {
+  tenure_claim* claim;
+  uint64_t offset;
+  const void* data;
+  size_t size;
+} tenure_write;
+
+typedef struct tenure_read {
+  tenure_claim* claim;
+  uint64_t offset;
+  void* into;
+  size_t size;
+} tenure_read;
+
+/* Up to 65,536 accesses to this worker's claims, on any devices, in one round trip. Each succeeds or fails on
+ * its own, as `statuses[i]` says. The call itself is then TENURE_OK. */
+tenure_status tenure_worker_write_many(tenure_worker* worker, const tenure_write* writes, size_t count,
+                                       int64_t timeout, tenure_status* statuses);
+tenure_status tenure_worker_read_many(tenure_worker* worker, const tenure_read* reads, size_t count,
+                                      int64_t timeout, tenure_status* statuses);
+
+/* Holds blocks ahead of need, and refills in the background. It sizes itself, up to `blocks` unless that is
+ * TENURE_NO_CAP. */
 tenure_status tenure_worker_reserve(tenure_worker* worker, uint64_t blocks, int64_t timeout,
                                     tenure_reserve** reserve);
 /* A claim of scattered blocks: with no round trip if they are in hand, and else as tenure_worker_claim. */
 tenure_status tenure_reserve_take(tenure_reserve* reserve, uint64_t blocks, int64_t timeout,
                                   tenure_claim** claim);
+tenure_status tenure_reserve_take_evicting(tenure_reserve* reserve, uint64_t blocks, tenure_evict evict,
+                                           void* context, int64_t timeout, tenure_claim** claim);
 /* Frees the reserve. The blocks in hand are released in the background, and claims that were taken stay. */
 void tenure_reserve_free(tenure_reserve* reserve);
 
@@ -116,6 +155,8 @@ tenure_status tenure_worker_load(tenure_worker* worker, uint64_t address, void* 
 
 /* Returns how many blocks the claim has, and puts the first `room` of their numbers in `blocks`. */
 size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t room);
+/* Whether its device is overdue. Evicting it then gives no usable block, so `evict` should pass over it. */
+bool tenure_claim_late(const tenure_claim* claim);
 tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const void* data, size_t size,
                                  int64_t timeout);
 tenure_status tenure_claim_read(tenure_claim* claim, uint64_t offset, void* into, size_t size,

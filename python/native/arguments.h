@@ -1,6 +1,7 @@
 // Python's values as the library's arguments. A wrong type is a TypeError, and a wrong value a ValueError.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 #include <pybind11/pybind11.h>
 #include <sys/mman.h>
@@ -91,6 +92,9 @@ class Buffers {
     return spans;
   }
 
+  auto begin() const { return buffers_.begin(); }
+  auto end() const { return buffers_.end(); }
+  size_t count() const { return buffers_.size(); }
   size_t size() const {
     size_t sum = 0;
     for (const PythonBuffer& buffer : buffers_) sum += buffer.bytes().size();
@@ -98,7 +102,7 @@ class Buffers {
   }
 
  private:
-  std::vector<PythonBuffer> buffers_;
+  absl::InlinedVector<PythonBuffer, 1> buffers_;
 };
 
 // A bytes object that the library fills in place before Python sees it.

@@ -7,6 +7,7 @@
 
 #include "binding.h"
 #include "core/protocol/wire.h"
+#include "evict.h"
 #include "many.h"
 #include "pollable_queue.h"
 
@@ -23,7 +24,9 @@ constexpr Timeout kLongestWaitOnTheSpot = 200us;
 constexpr Timeout kLongestStreak = 2ms;
 constexpr size_t kLargestQuickAccess = 64 << 10;
 
-using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, std::vector<Result<Claim>>, Error>;
+using Step = std::function<void()>;  // the call goes on, but its `evict` must run on the loop's thread
+using Outcome = std::variant<std::monostate, bool, uint64_t, Claim, std::vector<Result<Claim>>,
+                             std::vector<Result<>>, Error, Step>;
 using Outcomes = PollableQueue<std::pair<uint64_t, Outcome>>;  // by serial
 
 // What must outlive a call.
@@ -33,6 +36,8 @@ struct PendingCall {
   py::object result = py::none();  // of a call that delivers no value of its own
   bool quick = true;               // it usually takes one round trip
   std::function<void()> stop;      // ends a wait for something that may never come
+  HeldAccesses accesses;
+  std::unique_ptr<PythonEvict> victims;
 };
 
 // Copies of an exception share its text, by a count inside libstdc++ that TSan cannot see. This one shares
@@ -42,8 +47,8 @@ Error unshared(const Error& error) { return {error.failure(), error.what(), Fenc
 template <typename T>
 Outcome to_outcome(Result<T> result) {
   if (!result.ok()) return unshared(result.error());
-  if constexpr (std::is_same_v<T, std::vector<Result<Claim>>>) {
-    for (Result<Claim>& each : result.value()) {
+  if constexpr (std::ranges::range<T>) {
+    for (auto& each : result.value()) {
       if (!each.ok()) each = unshared(each.error());
     }
   }
@@ -99,6 +104,13 @@ class Completions {
     return py::int_(serial);
   }
 
+  // For the call that start() will begin next.
+  Executor executor() {
+    return [mailbox = mailbox_.get(), serial = last_serial_ + 1](Step step) {
+      mailbox->post({serial, std::move(step)});
+    };
+  }
+
   // Takes what start() returned, and returns it.
   py::object with_stop(py::object started, std::function<void()> stop) {
     if (stop && py::isinstance<py::int_>(started)) calls_.at(started.cast<uint64_t>()).stop = std::move(stop);
@@ -114,8 +126,11 @@ class Completions {
     py::list finished;
     while (auto item = mailbox_->take()) {
       auto& [serial, outcome] = *item;
-      const auto call = calls_.extract(serial);
-      finished.append(py::make_tuple(serial, to_python(call.mapped(), outcome)));
+      const Step* const step = std::get_if<Step>(&outcome);
+      const py::object result = step ? failure_of(*step) : to_python(calls_.at(serial), outcome);
+      if (!result) continue;
+      calls_.extract(serial);
+      finished.append(py::make_tuple(serial, result));
     }
     streak_ends_ =
         finished.size() == 1 && calls_.empty() ? Clock::now() + kLongestStreak : Clock::time_point();
@@ -123,9 +138,27 @@ class Completions {
   }
 
  private:
+  // Runs it, and returns the exception that ended its call, if any.
+  static py::object failure_of(const Step& step) {
+    try {
+      py::cpp_function([&step] {
+        const GilReleased released;
+        step();
+      })();
+      return {};
+    } catch (const py::error_already_set& error) {
+      if (error.trace()) PyException_SetTraceback(error.value().ptr(), error.trace().ptr());
+      return error.value();
+    }
+  }
+
   // No other call is under way, so this one has the spot to itself.
   template <typename T, typename Begin>
   bool await_on_the_spot(Worker& worker, uint64_t serial, Begin& begin, Clock::time_point until) {
+    // An `evict` might start another.
+    const absl::Cleanup resume_streak = [this, ends = std::exchange(streak_ends_, {})] {
+      streak_ends_ = ends;
+    };
     const GilReleased released;
     spot_.taken = false;
     const auto done = [this, serial](Result<T> result) {
@@ -139,9 +172,10 @@ class Completions {
   static py::object to_python(const PendingCall& call, Outcome& outcome) {
     if (const auto* error = std::get_if<Error>(&outcome)) return to_exception(*error);
     if (auto* claim = std::get_if<Claim>(&outcome)) {
-      return py::cast(BoundClaim(call.worker, std::move(*claim)));
+      return py::cast(BoundClaim{call.worker, std::move(*claim)});
     }
     if (auto* many = std::get_if<std::vector<Result<Claim>>>(&outcome)) return to_list(call.worker, *many);
+    if (auto* many = std::get_if<std::vector<Result<>>>(&outcome)) return call.accesses.to_list(*many);
     if (const auto* flag = std::get_if<bool>(&outcome)) return py::bool_(*flag);
     if (const auto* number = std::get_if<uint64_t>(&outcome)) return py::int_(*number);
     return call.result;
@@ -158,10 +192,9 @@ class Completions {
 // A claim, for offsets, or a worker, for raw addresses.
 struct Target {
   explicit Target(py::handle object) {
-    if (py::isinstance<BoundClaim>(object)) {
-      const auto& bound = object.cast<const BoundClaim&>();
-      worker = bound.worker;
-      claim = bound.claim.get();
+    if (BoundClaim* const bound = Boxed<BoundClaim>::unbox(object)) {
+      worker = bound->worker;
+      claim = &bound->claim;
     } else {
       worker = object.cast<SharedWorker>();
     }
@@ -182,11 +215,15 @@ py::object claim(Completions& self, const SharedWorker& worker, py::handle block
 }
 
 py::object claim_many(Completions& self, const SharedWorker& worker, const py::iterable& sizes,
-                      bool contiguous, double timeout, bool wait) {
+                      bool contiguous, double timeout, bool wait, py::handle evict) {
   const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
+  PendingCall call{.worker = worker, .victims = std::make_unique<PythonEvict>(evict)};
+  const Evict taking_gil = call.victims->taking_gil();
+  const Executor executor = self.executor();
   std::function<void()> stop;
-  py::object started = self.start<std::vector<Result<Claim>>>({worker}, [&](auto done) {
-    worker->claim_many_async(requests, done, to_timeout(timeout), wait ? &stop : nullptr);
+  py::object started = self.start<std::vector<Result<Claim>>>(std::move(call), [&](auto done) {
+    worker->claim_many_async(requests, taking_gil, done, to_timeout(timeout),
+                             wait || taking_gil ? &stop : nullptr, executor);
   });
   return self.with_stop(std::move(started), std::move(stop));
 }
@@ -198,15 +235,27 @@ py::object release_many(Completions& self, const SharedWorker& worker, const py:
       {worker}, [&](auto done) { worker->release_many_async(held.claims, done, to_timeout(timeout)); });
 }
 
-py::object take(Completions& self, BoundReserve& bound, py::handle blocks, double timeout) {
-  const uint64_t count = to_unsigned(blocks, "blocks");
-  return self.start<Claim>({bound.worker},
-                           [&](auto done) { bound.reserve.take_async(count, done, to_timeout(timeout)); });
+py::object write_many(Completions& self, const SharedWorker& worker, const py::iterable& items,
+                      double timeout) {
+  PendingCall call{.worker = worker, .accesses = {items, PythonBuffer::to_send}};
+  call.quick = call.accesses.size() <= kLargestQuickAccess;
+  const auto writes = call.accesses.accesses<const std::byte>();
+  return self.start<std::vector<Result<>>>(
+      std::move(call), [&](auto done) { worker->write_many_async(writes, done, to_timeout(timeout)); });
 }
 
-py::object release(Completions& self, const BoundClaim& bound, double timeout) {
+py::object read_many(Completions& self, const SharedWorker& worker, const py::iterable& items,
+                     double timeout) {
+  PendingCall call{.worker = worker, .accesses = {items, PythonBuffer::to_fill}};
+  call.quick = call.accesses.size() <= kLargestQuickAccess;
+  const auto reads = call.accesses.accesses<std::byte>();
+  return self.start<std::vector<Result<>>>(
+      std::move(call), [&](auto done) { worker->read_many_async(reads, done, to_timeout(timeout)); });
+}
+
+py::object release(Completions& self, BoundClaim& bound, double timeout) {
   return self.start<bool>({bound.worker},
-                          [&](auto done) { bound.claim->release_async(done, to_timeout(timeout)); });
+                          [&](auto done) { bound.claim.release_async(done, to_timeout(timeout)); });
 }
 
 py::object accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
@@ -219,19 +268,18 @@ py::object accept(Completions& self, const SharedWorker& worker, const std::stri
   return self.with_stop(std::move(serial), std::move(stop));
 }
 
-py::object release_blocks(Completions& self, const BoundClaim& bound, const py::iterable& numbers,
-                          double timeout) {
-  const std::vector<uint64_t> blocks = to_blocks(*bound.claim, numbers);
+py::object release_blocks(Completions& self, BoundClaim& bound, const py::iterable& numbers, double timeout) {
+  const std::vector<uint64_t> blocks = to_blocks(bound.claim, numbers);
   return self.start<uint64_t>({bound.worker}, [&](auto done) {
-    bound.claim->release_blocks_async(blocks, done, to_timeout(timeout));
+    bound.claim.release_blocks_async(blocks, done, to_timeout(timeout));
   });
 }
 
-py::object give(Completions& self, const BoundClaim& bound, py::handle head, const std::string& tag,
-                double timeout, double lifetime) {
+py::object give(Completions& self, BoundClaim& bound, py::handle head, const std::string& tag, double timeout,
+                double lifetime) {
   const auto receiver = to_unsigned<unsigned>(head, "head");
   return self.start({.worker = bound.worker, .quick = false}, [&](auto done) {
-    bound.claim->give_async(receiver, tag, done, to_timeout(timeout), to_timeout(lifetime, "lifetime"));
+    bound.claim.give_async(receiver, tag, done, to_timeout(timeout), to_timeout(lifetime, "lifetime"));
   });
 }
 
@@ -285,14 +333,15 @@ void bind_completions(py::module_& module) {
       .def("fileno", &Completions::fileno, "Readable while drain() has something to return.")
       .def("drain", &Completions::drain, "The calls that have ended: (serial, result or exception).")
       .def("stop", &Completions::stop, "serial"_a,
-           "Ends an accept or a waiting claim now. Other calls run on.")
+           "Ends an accept, or a claim that waits or evicts, now. Other calls run on.")
       .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)
       .def("release_blocks", release_blocks, "claim"_a, "blocks"_a, "timeout"_a)
       .def("give", give, "claim"_a, "head"_a, "tag"_a, "timeout"_a, "lifetime"_a)
       .def("claim", claim, "worker"_a, "blocks"_a, "contiguous"_a, "timeout"_a, "wait"_a)
-      .def("claim_many", claim_many, "worker"_a, "sizes"_a, "contiguous"_a, "timeout"_a, "wait"_a)
+      .def("claim_many", claim_many, "worker"_a, "sizes"_a, "contiguous"_a, "timeout"_a, "wait"_a, "evict"_a)
       .def("release_many", release_many, "worker"_a, "claims"_a, "timeout"_a)
-      .def("take", take, "reserve"_a, "blocks"_a, "timeout"_a)
+      .def("write_many", write_many, "worker"_a, "items"_a, "timeout"_a)
+      .def("read_many", read_many, "worker"_a, "items"_a, "timeout"_a)
       .def("release", release, "claim"_a, "timeout"_a)
       .def("write", write, "target"_a, "offset"_a, "data"_a, "timeout"_a)
       .def("read", read, "target"_a, "offset"_a, "size"_a, "timeout"_a)

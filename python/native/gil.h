@@ -1,6 +1,7 @@
-// The library is only ever entered without the GIL, and its own thread never takes the GIL.
+// A call that may wait enters the library without the GIL, and the library's own thread never takes the GIL.
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
 #include <pybind11/pybind11.h>
 #include <unistd.h>
 
@@ -9,6 +10,17 @@
 namespace tenure::python {
 
 namespace py = pybind11;
+
+// Calls into Python, which ends a daemon thread that asks for the GIL while the interpreter exits. Unwinding
+// from here would touch Python objects without the GIL, so the thread sleeps until the process is gone.
+template <typename Call>
+auto unless_exiting(Call call) {
+  try {
+    return call();
+  } catch (...) {  // the unwinding of pthread_exit
+    while (true) pause();
+  }
+}
 
 class GilReleased {
  public:
@@ -33,15 +45,17 @@ class GilReleased {
     return *self->raised_;
   }
 
+  // Runs the program's own code from inside a call. REQUIRES: this thread has released the GIL for that call.
+  template <typename Code>
+  static auto with_gil(Code code) {
+    innermost_->take_gil();
+    const absl::Cleanup release = [] { PyEval_SaveThread(); };
+    return code();
+  }
+
  private:
-  // Python ends a daemon thread that asks for the GIL while the interpreter exits. Unwinding from here would
-  // touch Python objects without the GIL, so the thread sleeps until the process is gone.
   void take_gil() {
-    try {
-      PyEval_RestoreThread(thread_);
-    } catch (...) {  // the unwinding of pthread_exit
-      while (true) pause();
-    }
+    unless_exiting([this] { PyEval_RestoreThread(thread_); });
   }
 
   static inline thread_local GilReleased* innermost_ = nullptr;

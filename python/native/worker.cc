@@ -3,6 +3,7 @@
 
 #include "binding.h"
 #include "core/protocol/wire.h"
+#include "evict.h"
 #include "many.h"
 
 namespace tenure::python {
@@ -37,22 +38,36 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
           }};
 }
 
-BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout, bool wait) {
-  const ClaimRequest request{to_unsigned(blocks, "blocks"), contiguous, wait};
-  return {self, without_gil([&] { return self->claim(request, to_timeout(timeout)); })};
+BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout, bool wait,
+                 py::handle evict) {
+  return claim_blocks(self, {to_unsigned(blocks, "blocks"), contiguous, wait}, to_timeout(timeout), evict);
 }
 
 py::list claim_many(const SharedWorker& self, const py::iterable& sizes, bool contiguous, double timeout,
-                    bool wait) {
+                    bool wait, py::handle evict) {
   const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
+  PythonEvict victims(evict);
+  const Evict taking_gil = victims.taking_gil();
   std::vector<Result<Claim>> outcomes =
-      without_gil([&] { return self->claim_many(requests, to_timeout(timeout)); });
+      without_gil([&] { return self->claim_many(requests, taking_gil, to_timeout(timeout)); });
   return to_list(self, outcomes);
 }
 
 uint64_t release_many(Worker& self, const py::iterable& claims, double timeout) {
   const HeldClaims held(claims);
   return without_gil([&] { return self.release_many(held.claims, to_timeout(timeout)); });
+}
+
+py::list write_many(Worker& self, const py::iterable& items, double timeout) {
+  const HeldAccesses held(items, PythonBuffer::to_send);
+  const auto writes = held.accesses<const std::byte>();
+  return held.to_list(without_gil([&] { return self.write_many(writes, to_timeout(timeout)); }));
+}
+
+py::list read_many(Worker& self, const py::iterable& items, double timeout) {
+  const HeldAccesses held(items, PythonBuffer::to_fill);
+  const auto reads = held.accesses<std::byte>();
+  return held.to_list(without_gil([&] { return self.read_many(reads, to_timeout(timeout)); }));
 }
 
 BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
@@ -108,19 +123,26 @@ WorkerClass bind_worker(py::module_& module) {
   WorkerClass worker(module, "Worker", "A slot on a host. Any number of threads may share it.");
   worker.def_property_readonly("head", get<&Worker::head>)
       .def_property_readonly("slot", get<&Worker::slot>)
-      .def_property_readonly("incarnation", get<&Worker::incarnation>, "The host's, on device 0.")
+      .def_property_readonly("incarnation", get<&Worker::incarnation>,
+                             "The host's, on the first device in the pool.")
       .def_property_readonly("incarnations", get<&Worker::incarnations>, "The host's, on each device.")
       .def_property_readonly("pool_blocks", get<&Worker::pool_blocks>)
       .def_property_readonly("pool_hosts", get<&Worker::pool_hosts>)
       .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(), py::kw_only(),
-           "wait"_a = false,
+           "wait"_a = false, evict_argument(),
            "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused. With `wait`, it waits for "
-           "room.")
+           "room. `evict()` gives the claim to give up next for room, or None.")
       .def("claim_many", claim_many, "sizes"_a, "contiguous"_a = false, timeout_argument(), py::kw_only(),
-           "wait"_a = false,
+           "wait"_a = false, evict_argument(),
            "Makes a claim of each size together. Returns a list with each one's Claim, or its tenure.Error.")
       .def("release_many", release_many, "claims"_a, timeout_argument(),
            "Releases the claims together, and returns how many this call released. It passes over errors.")
+      .def("write_many", write_many, "items"_a, timeout_argument(),
+           "Writes each (claim, offset, data) in one round trip. Returns a list with None or each one's "
+           "tenure.Error.")
+      .def("read_many", read_many, "items"_a, timeout_argument(),
+           "Fills each (claim, offset, buffer) in one round trip. Returns a list with None or each one's "
+           "tenure.Error.")
       .def("accept", accept, "tag"_a, timeout_argument(), py::kw_only(), "blocks"_a = py::none(),
            "Waits for an extent or a hand-over under that tag, and takes it. Of an extent it takes at most "
            "the "
@@ -141,10 +163,11 @@ WorkerClass bind_worker(py::module_& module) {
 
   module.def("agent_socket", agent_socket, "directory"_a, "head"_a, "socket"_a,
              "The one that connect() would join.");
-  module.def("connect", connect, "directory"_a = py::none(), "head"_a = py::none(), py::kw_only(),
-             "name"_a = "", "socket"_a = py::none(), timeout_argument(), "cache"_a = false,
-             "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "
-             "this host's own. A `cache` is asked to make room for other workers' claims.");
+  module.def(
+      "connect", connect, "directory"_a = py::none(), "head"_a = py::none(), py::kw_only(), "name"_a = "",
+      "socket"_a = py::none(), timeout_argument(), "cache"_a = false,
+      "Joins a host's agent: the one at `socket`, or that of `head` in the cluster's `directory`, or "
+      "this host's own. A `cache` leaves its host's share to the host's other workers when they need it.");
   return worker;
 }
 

@@ -3,7 +3,7 @@
 import os
 from typing import Any, TypeAlias
 
-# Anything with the buffer protocol. Python 3.11 has no type for that, and NumPy's stubs declare none.
+# Anything with the buffer protocol or DLPack. Python 3.11 has no type for those.
 # A claim's `write` and `read_into` also take a list or tuple of them.
 Buffer: TypeAlias = Any
 StrPath: TypeAlias = str | os.PathLike[str]

@@ -14,7 +14,7 @@ import contextlib
 import functools
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
-from typing import Any
+from typing import Any, TypeAlias, cast
 
 from tenure import _native
 from tenure._native import DEFAULT_TIMEOUT, Completions
@@ -22,6 +22,9 @@ from tenure._types import Buffer, StrPath
 from tenure.errors import Error, Unavailable
 
 __all__ = ["Claim", "Reserve", "Worker", "connect"]
+
+# An ordinary function, which runs on the event loop's thread.
+_Evict: TypeAlias = "Callable[[], Claim | _native.Claim | None] | None"
 
 
 class _Calls:
@@ -61,7 +64,7 @@ async def _call(
     calls = _current_calls()
     started = start(calls.completions)
     box = started if isinstance(started, list) else await _wait(calls, started, lends_buffer, accepts)
-    if isinstance(box[0], Error):
+    if isinstance(box[0], BaseException):
         raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
     return box.pop()
 
@@ -126,6 +129,10 @@ class Claim(_Memory):
     def size(self) -> int:
         return self.blocking.size
 
+    @property
+    def late(self) -> bool:
+        return self.blocking.late
+
     async def write(self, offset: int, data: Buffer, timeout: float = DEFAULT_TIMEOUT) -> None:
         await self._write(offset, data, timeout)
 
@@ -164,9 +171,15 @@ class Reserve:
     def block_count(self) -> int:
         return self.blocking.block_count
 
-    async def take(self, blocks: int = 1, timeout: float = DEFAULT_TIMEOUT) -> Claim:
-        taken = self.blocking.try_take(blocks)
-        return Claim(taken or await _call(lambda calls: calls.take(self.blocking, blocks, timeout)))
+    async def take(self, blocks: int = 1, timeout: float = DEFAULT_TIMEOUT, *, evict: _Evict = None) -> Claim:
+        if taken := self.blocking.try_take(blocks, evict=evict):
+            return Claim(taken)
+        return await Worker(self.blocking._worker).claim(blocks, timeout=timeout, evict=evict)
+
+    def try_take(self, blocks: int = 1, *, evict: _Evict = None) -> Claim | None:
+        """It never waits, so it is not awaited."""
+        taken = self.blocking.try_take(blocks, evict=evict)
+        return Claim(taken) if taken else None
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
         await asyncio.shield(asyncio.to_thread(self.blocking.close, timeout))
@@ -175,7 +188,8 @@ class Reserve:
         return self
 
     async def __aexit__(self, *exception: object) -> None:
-        await self.close()
+        with contextlib.suppress(Unavailable):  # the release goes on in the background
+            await self.close()
 
 
 class Worker(_Memory):
@@ -201,8 +215,16 @@ class Worker(_Memory):
         timeout: float = DEFAULT_TIMEOUT,
         *,
         wait: bool = False,
+        evict: _Evict = None,
     ) -> Claim:
-        return Claim(await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout, wait)))
+        if evict is None:
+            return Claim(
+                await _call(lambda calls: calls.claim(self.blocking, blocks, contiguous, timeout, wait))
+            )
+        box = await self.claim_many([blocks], contiguous, timeout, wait=wait, evict=evict)
+        if isinstance(box[0], Claim):
+            return box[0]
+        raise cast(Error, box.pop())
 
     async def claim_many(
         self,
@@ -211,9 +233,10 @@ class Worker(_Memory):
         timeout: float = DEFAULT_TIMEOUT,
         *,
         wait: bool = False,
+        evict: _Evict = None,
     ) -> list[Claim | Error]:
         outcomes = await _call(
-            lambda calls: calls.claim_many(self.blocking, sizes, contiguous, timeout, wait)
+            lambda calls: calls.claim_many(self.blocking, sizes, contiguous, timeout, wait, evict)
         )
         return [each if isinstance(each, Error) else Claim(each) for each in outcomes]
 
@@ -223,7 +246,21 @@ class Worker(_Memory):
         ]
         return int(await _call(lambda calls: calls.release_many(self.blocking, blocking, timeout)))
 
-    async def reserve(self, blocks: int, timeout: float = DEFAULT_TIMEOUT) -> Reserve:
+    async def write_many(
+        self, items: Iterable[tuple[Claim, int, Buffer]], timeout: float = DEFAULT_TIMEOUT
+    ) -> list[Error | None]:
+        return list(
+            await _call(lambda calls: calls.write_many(self.blocking, items, timeout), lends_buffer=True)
+        )
+
+    async def read_many(
+        self, items: Iterable[tuple[Claim, int, Buffer]], timeout: float = DEFAULT_TIMEOUT
+    ) -> list[Error | None]:
+        return list(
+            await _call(lambda calls: calls.read_many(self.blocking, items, timeout), lends_buffer=True)
+        )
+
+    async def reserve(self, blocks: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> Reserve:
         return Reserve(await asyncio.to_thread(self.blocking.reserve, blocks, timeout))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:

@@ -57,6 +57,27 @@ static void many_claims_have_each_its_own_status(tenure_worker* worker) {
   CHECK(tenure_worker_claim_many(worker, NULL, 3, WAIT, claims, NULL) == TENURE_BAD_ARGUMENT);
 }
 
+static void many_accesses_have_each_its_own_status(tenure_worker* worker) {
+  tenure_claim* held = NULL;
+  tenure_claim* gone = NULL;
+  tenure_status statuses[2];
+  char text[3] = "";
+  CHECK(tenure_worker_claim(worker, 1, false, WAIT, &held) == TENURE_OK);
+  CHECK(tenure_worker_claim(worker, 1, false, WAIT, &gone) == TENURE_OK);
+  CHECK(tenure_claim_release(gone, WAIT, NULL) == TENURE_OK);
+  const tenure_write writes[] = {{gone, 0, "no", 2}, {held, 5, "kv", 2}, {NULL, 0, "", 0}};
+  CHECK(tenure_worker_write_many(worker, writes, 2, WAIT, statuses) == TENURE_OK);
+  CHECK(statuses[0] == TENURE_NOT_OWNER && statuses[1] == TENURE_OK);
+  CHECK(tenure_worker_write_many(worker, writes + 1, 2, WAIT, statuses) == TENURE_BAD_ARGUMENT);
+  CHECK(tenure_worker_write_many(worker, writes, 2, WAIT, NULL) == TENURE_BAD_ARGUMENT);
+  const tenure_read reads[] = {{held, 6, text, 1}, {held, 5, text + 1, 1}};
+  CHECK(tenure_worker_read_many(worker, reads, 2, WAIT, statuses) == TENURE_OK && statuses[0] == TENURE_OK);
+  CHECK(strcmp(text, "vk") == 0);
+  CHECK(tenure_claim_release(held, WAIT, NULL) == TENURE_OK);
+  tenure_claim_free(held);
+  tenure_claim_free(gone);
+}
+
 static void a_reserve_gives_claims_that_outlive_it(tenure_worker* worker) {
   tenure_reserve* reserve = NULL;
   tenure_claim* claim = NULL;
@@ -66,6 +87,42 @@ static void a_reserve_gives_claims_that_outlive_it(tenure_worker* worker) {
   tenure_reserve_free(reserve);
   CHECK(tenure_claim_write(claim, 0, "kv", 2, WAIT) == TENURE_OK);
   tenure_claim_free(claim);
+}
+
+typedef struct {
+  tenure_claim* claims[1000];
+  size_t oldest;
+  size_t next;
+} cache;
+
+static tenure_claim* evict_oldest(void* context) {
+  cache* const held = context;
+  return held->oldest < held->next ? held->claims[held->oldest++] : NULL;
+}
+
+static void a_cache_replaces_its_oldest(tenure_worker* worker) {
+  static cache held;
+  tenure_reserve* reserve = NULL;
+  const tenure_claim_request request = {16, false, false};
+  CHECK(!tenure_claim_late(NULL));
+  while (held.next < 200) {
+    tenure_claim** const claim = &held.claims[held.next];
+    CHECK(tenure_worker_claim_evicting(worker, 16, false, evict_oldest, &held, WAIT, claim) == TENURE_OK);
+    CHECK(tenure_worker_claim_many_evicting(worker, &request, 1, evict_oldest, &held, WAIT, claim + 1,
+                                            NULL) == TENURE_OK &&
+          claim[1] != NULL);
+    held.next += 2;
+  }
+  CHECK(tenure_worker_reserve(worker, TENURE_NO_CAP, WAIT, &reserve) == TENURE_OK);
+  for (; held.next < 1000; ++held.next) {
+    CHECK(tenure_reserve_take_evicting(reserve, 4, evict_oldest, &held, WAIT, &held.claims[held.next]) ==
+          TENURE_OK);
+  }
+  tenure_reserve_free(reserve);
+  CHECK(held.oldest >= 1000 - 512 && held.oldest < 1000 - 256);
+  CHECK(tenure_worker_release_many(worker, held.claims + held.oldest, 1000 - held.oldest, WAIT, NULL) ==
+        TENURE_OK);
+  while (held.oldest < held.next) tenure_claim_free(evict_oldest(&held));
 }
 
 static void mistakes_are_statuses(tenure_worker* worker) {
@@ -111,7 +168,9 @@ int main(int argc, char** argv) {
   CHECK(tenure_worker_describe(second, &info) == TENURE_OK && info.head == 1 && info.pool_blocks == 2048);
   claims_are_written_read_and_released(first);
   many_claims_have_each_its_own_status(first);
+  many_accesses_have_each_its_own_status(first);
   a_reserve_gives_claims_that_outlive_it(first);
+  a_cache_replaces_its_oldest(second);
   mistakes_are_statuses(first);
 
   tenure_claim* claim = handed_over(first, second);

@@ -77,6 +77,29 @@ std::vector<std::span<Byte>> spans_at(const iovec* parts, size_t count) {
   return spans;
 }
 
+template <typename Byte, typename Item>
+std::vector<tenure::ClaimAccess<Byte>> accesses_at(const Item* items, size_t count) {
+  std::vector<tenure::ClaimAccess<Byte>> accesses;
+  for (const auto& [claim, offset, bytes, size] : span_at<const Item>(items, count, "the list")) {
+    accesses.push_back({claim, offset, span_at<Byte>(bytes, size, "a buffer")});
+  }
+  return accesses;
+}
+
+tenure::Evict evicting(tenure_evict evict, void* context) {
+  if (evict == nullptr) return nullptr;
+  return [=]() -> tenure::Victim {
+    const std::unique_ptr<tenure_claim> victim(evict(context));
+    return victim ? tenure::Claim(std::move(*victim)) : tenure::Claim();
+  };
+}
+
+void report(const std::vector<tenure::Result<>>& outcomes, tenure_status* statuses) {
+  for (const tenure::Result<>& outcome : outcomes) {
+    *statuses++ = outcome.ok() ? TENURE_OK : fail(status_of(outcome.error().failure()), outcome.error());
+  }
+}
+
 void connect(tenure::ConnectOptions options, const char* name, int64_t timeout, tenure_worker** worker) {
   required(worker, "worker");
   if (name != nullptr) options.name = name;
@@ -119,15 +142,30 @@ tenure_status tenure_worker_describe(const tenure_worker* worker, tenure_worker_
 
 tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool contiguous, int64_t timeout,
                                   tenure_claim** claim) {
+  return tenure_worker_claim_evicting(worker, blocks, contiguous, nullptr, nullptr, timeout, claim);
+}
+
+tenure_status tenure_worker_claim_evicting(tenure_worker* worker, uint64_t blocks, bool contiguous,
+                                           tenure_evict evict, void* context, int64_t timeout,
+                                           tenure_claim** claim) {
   return guarded([&] {
     required(claim, "claim");
-    *claim = new tenure_claim{required(worker, "worker")->claim({blocks, contiguous}, Timeout(timeout))};
+    *claim = new tenure_claim{
+        required(worker, "worker")->claim({blocks, contiguous}, evicting(evict, context), Timeout(timeout))};
   });
 }
 
 tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim_request* requests,
                                        size_t count, int64_t timeout, tenure_claim** claims,
                                        tenure_status* statuses) {
+  return tenure_worker_claim_many_evicting(worker, requests, count, nullptr, nullptr, timeout, claims,
+                                           statuses);
+}
+
+tenure_status tenure_worker_claim_many_evicting(tenure_worker* worker, const tenure_claim_request* requests,
+                                                size_t count, tenure_evict evict, void* context,
+                                                int64_t timeout, tenure_claim** claims,
+                                                tenure_status* statuses) {
   return guarded([&] {
     const auto granted = span_at<tenure_claim*>(claims, count, "claims");
     std::vector<tenure::ClaimRequest> asked;
@@ -135,7 +173,7 @@ tenure_status tenure_worker_claim_many(tenure_worker* worker, const tenure_claim
          span_at<const tenure_claim_request>(requests, count, "requests")) {
       asked.push_back({blocks, contiguous, wait});
     }
-    auto outcomes = required(worker, "worker")->claim_many(asked, Timeout(timeout));
+    auto outcomes = required(worker, "worker")->claim_many(asked, evicting(evict, context), Timeout(timeout));
     for (size_t index = 0; index < count; ++index) {
       granted[index] = nullptr;
       const tenure_status status = guarded([&] {
@@ -156,19 +194,44 @@ tenure_status tenure_worker_release_many(tenure_worker* worker, tenure_claim* co
   });
 }
 
+tenure_status tenure_worker_write_many(tenure_worker* worker, const tenure_write* writes, size_t count,
+                                       int64_t timeout, tenure_status* statuses) {
+  return guarded([&] {
+    span_at<tenure_status>(statuses, count, "statuses");
+    const auto accesses = accesses_at<const std::byte>(writes, count);
+    report(required(worker, "worker")->write_many(accesses, Timeout(timeout)), statuses);
+  });
+}
+
+tenure_status tenure_worker_read_many(tenure_worker* worker, const tenure_read* reads, size_t count,
+                                      int64_t timeout, tenure_status* statuses) {
+  return guarded([&] {
+    span_at<tenure_status>(statuses, count, "statuses");
+    const auto accesses = accesses_at<std::byte>(reads, count);
+    report(required(worker, "worker")->read_many(accesses, Timeout(timeout)), statuses);
+  });
+}
+
 tenure_status tenure_worker_reserve(tenure_worker* worker, uint64_t blocks, int64_t timeout,
                                     tenure_reserve** reserve) {
   return guarded([&] {
     required(reserve, "reserve");
-    *reserve = new tenure_reserve{required(worker, "worker")->reserve(blocks, Timeout(timeout))};
+    const auto most = blocks == TENURE_NO_CAP ? std::nullopt : std::optional(blocks);
+    *reserve = new tenure_reserve{required(worker, "worker")->reserve(most, Timeout(timeout))};
   });
 }
 
 tenure_status tenure_reserve_take(tenure_reserve* reserve, uint64_t blocks, int64_t timeout,
                                   tenure_claim** claim) {
+  return tenure_reserve_take_evicting(reserve, blocks, nullptr, nullptr, timeout, claim);
+}
+
+tenure_status tenure_reserve_take_evicting(tenure_reserve* reserve, uint64_t blocks, tenure_evict evict,
+                                           void* context, int64_t timeout, tenure_claim** claim) {
   return guarded([&] {
     required(claim, "claim");
-    *claim = new tenure_claim{required(reserve, "reserve")->take(blocks, Timeout(timeout))};
+    *claim = new tenure_claim{
+        required(reserve, "reserve")->take(blocks, evicting(evict, context), Timeout(timeout))};
   });
 }
 
@@ -218,6 +281,8 @@ size_t tenure_claim_blocks(const tenure_claim* claim, uint64_t* blocks, size_t r
   }
   return count;
 }
+
+bool tenure_claim_late(const tenure_claim* claim) { return claim != nullptr && claim->late(); }
 
 tenure_status tenure_claim_write(tenure_claim* claim, uint64_t offset, const void* data, size_t size,
                                  int64_t timeout) {

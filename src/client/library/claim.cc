@@ -87,7 +87,7 @@ std::vector<uint64_t> Claim::blocks() const {
 std::vector<uint64_t> Claim::held_blocks() const {
   return engine().with_core([this](WorkerCore& /*core*/) {
     std::vector<uint64_t> blocks;
-    if (holding_->let_go) return blocks;
+    if (holding_->let_go || holding_->tenancy->session.lost()) return blocks;
     holding_->for_each_held([&](const worker::TableEntry& entry) {
       blocks.push_back(holding_->tenancy->session.pool_block(entry.block));
     });

@@ -33,11 +33,14 @@ class Rounds {
     return std::move(results_.value());
   }
 
-  static void start(const std::shared_ptr<Rounds>& self, Callback<Claims> done) {
+  static void start(const std::shared_ptr<Rounds>& self, Callback<Claims> done, Executor executor) {
     const Timeout left = self->prepare();
     self->engine_->start<worker::Outcomes>(
-        left, self->begin(), [self, done = std::move(done)](Result<worker::Outcomes> outcomes) mutable {
-          self->settle(std::move(outcomes)) ? done(std::move(self->results_)) : start(self, std::move(done));
+        left, self->begin(),
+        [self, done = std::move(done), executor = std::move(executor)](Result<worker::Outcomes> outcomes) {
+          if (self->settle(std::move(outcomes))) return done(std::move(self->results_));
+          const auto again = [self, done, executor] { start(self, done, executor); };
+          executor ? executor(again) : again();
         });
   }
   static std::function<void()> stopping(const std::weak_ptr<Rounds>& weak) {
@@ -148,10 +151,10 @@ void Worker::claim_async(ClaimRequest request, Evict evict, Callback<Claim> done
 }
 
 void Worker::claim_many_async(std::span<const ClaimRequest> requests, Evict evict, Callback<Claims> done,
-                              Timeout timeout, std::function<void()>* stop) {
+                              Timeout timeout, std::function<void()>* stop, Executor executor) {
   const auto rounds = std::make_shared<Rounds>(engine_, requests, std::move(evict), timeout);
   if (stop != nullptr) *stop = Rounds::stopping(rounds);
-  Rounds::start(rounds, std::move(done));
+  Rounds::start(rounds, std::move(done), std::move(executor));
 }
 
 }  // namespace tenure

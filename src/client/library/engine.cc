@@ -123,10 +123,7 @@ void Engine::check_process() const {
 Timeout Engine::lock_within(Timeout timeout) {
   timeout = checked_timeout(timeout);
   check_process();
-  if (shared_loop_.mutex.try_lock()) return timeout;
-  const Instant deadline = shared_loop_.loop.now() + timeout;
-  shared_loop_.mutex.lock();
-  return std::max<Duration>(deadline - shared_loop_.loop.now(), 0s);
+  return std::max<Duration>(timeout - shared_loop_.lock_to_start(), 0s);
 }
 
 Instant Engine::next_interrupt_check() const {

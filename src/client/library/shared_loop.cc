@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
-#include <malloc.h>
 
 #include <climits>
 #include <csignal>
@@ -32,8 +31,10 @@ constexpr unsigned kPollNesting = 16;
 constexpr unsigned kAnyNesting = UINT_MAX;
 constexpr unsigned kPausesPerLook = 32;
 constexpr size_t kCallBytes = 256;
-constexpr size_t kLargeBacklog = 16'384;
-constexpr size_t kRoomKept = 4096;
+// Once an asynchronous call has waited this long for the lock, it and those that follow closely go first.
+constexpr Duration kLongWait = 30us;
+constexpr Duration kBurstGap = 50us;
+constexpr Duration kLongestBurst = 5ms;
 
 // The loop that this thread is about to turn, so that its asynchronous calls need wake nobody.
 constinit thread_local const SharedLoop* about_to_turn = nullptr;
@@ -203,6 +204,19 @@ void SharedLoop::mark_finished_done() {
   finished_.clear();
 }
 
+Duration SharedLoop::lock_to_start() {
+  Duration waited{};
+  if (!mutex.try_lock()) {
+    const Instant since = loop.now();
+    starter_waits_since_ = since;
+    mutex.lock();
+    starter_waits_since_ = Instant::max();
+    waited = loop.now() - since;
+  }
+  starts_.store(starts_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+  return waited;
+}
+
 void SharedLoop::dispatch() {
   if (stopped_) {
     std::vector<UserCallback> due = std::exchange(callbacks_, {});
@@ -235,6 +249,7 @@ void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<
   }
   const MutexLock lock(mutex);
   caller_expected_ = true;
+  ++polling_for_;
   for (begin_posted(); !done && !stopped_ && loop.now() < until; begin_posted()) {
     if (may_turn()) {
       turn(until);
@@ -246,6 +261,7 @@ void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<
     while (turning() && !done && loop.now() < until) relax_cpu();
     mutex.lock();
   }
+  --polling_for_;
   done ? step_aside() : dispatch();
 }
 
@@ -256,6 +272,7 @@ void SharedLoop::turn(Instant until, unsigned nesting) {
   loop.turn(may_run_callbacks(nesting) ? Instant() : until, &mutex);
   in_turn_ = false;
   mark_finished_done();
+  make_way();
   run_callbacks(nesting);
 }
 
@@ -268,7 +285,8 @@ void SharedLoop::run_callbacks(unsigned nesting) {
   for (UserCallback& callback : due) run_callback(std::move(callback));
   due.clear();
   mutex.lock();
-  if (due.capacity() <= kRoomKept) spare_ = std::move(due);
+  spare_ = std::move(due);
+  if (polling_for_ > 0 && !may_turn()) loop.wake();  // one of them may have set its `done`
 }
 
 // Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
@@ -303,19 +321,23 @@ void SharedLoop::await_posted() {
   mutex.lock();
 }
 
-// After an outage in which many calls piled up, malloc would keep their memory for good.
-void SharedLoop::maybe_give_memory_back() {
-  if (most_expected_ < kLargeBacklog || callbacks_expected_ > most_expected_ / 64) return;
-  most_expected_ = 0;
-  step_aside();
+// An event loop makes its calls in bursts. If each waited for a turn that moves megabytes, the loop would be
+// held for most of their transfer.
+void SharedLoop::make_way() {
+  const Instant since = starter_waits_since_.load(std::memory_order_relaxed);
+  if (since == Instant::max() || loop.now() < since + kLongWait) return;
   mutex.unlock();
-  malloc_trim(0);
+  const Instant end = loop.now() + kLongestBurst;
+  for (uint64_t seen = ~starts_; loop.now() < end && (std::exchange(seen, starts_) != seen ||
+                                                      starter_waits_since_.load() != Instant::max());) {
+    for (const Instant next = loop.now() + kBurstGap; loop.now() < next;) relax_cpu();
+  }
   mutex.lock();
 }
 
 void SharedLoop::run_background() {
   const MutexLock lock(mutex);
-  for (; !stopped_; maybe_give_memory_back()) {
+  while (!stopped_) {
     if (core_.attend()) caller_expected_ = false;
     if (may_turn() && background_should_turn()) {
       if (crowded() && !loop.awaits_replies()) await_posted();

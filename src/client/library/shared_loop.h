@@ -58,10 +58,10 @@ class SharedLoop {
   // The call may be destroyed as soon as this has marked it done.
   void finish(BlockingCall& call) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
+  // Takes the lock for an asynchronous call, and returns how long that took.
+  Duration lock_to_start() ABSL_EXCLUSIVE_LOCK_FUNCTION(mutex);
   // An asynchronous call has begun, and later its callback is due, to run with no lock held.
-  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    most_expected_ = std::max(most_expected_, ++callbacks_expected_);
-  }
+  void expect_callback() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { ++callbacks_expected_; }
   void post_callback(UserCallback callback) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     callbacks_.push_back(std::move(callback));
     loop.hurry();
@@ -101,7 +101,7 @@ class SharedLoop {
   bool background_should_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void await_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
-  void maybe_give_memory_back() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void make_way() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void run_background() ABSL_LOCKS_EXCLUDED(mutex);
 
   worker::WorkerCore& core_;
@@ -111,7 +111,7 @@ class SharedLoop {
   std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
   std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
   size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
-  size_t most_expected_ ABSL_GUARDED_BY(mutex) = 0;  // since memory was last given back
+  unsigned polling_for_ ABSL_GUARDED_BY(mutex) = 0;  // threads in poll_for
 
   std::thread background_ ABSL_GUARDED_BY(mutex);
   std::condition_variable background_woken_;
@@ -124,6 +124,8 @@ class SharedLoop {
   alignas(64) std::atomic<std::thread::id> turner_;  // written under the lock; none once it has stepped aside
   alignas(64) std::atomic<unsigned> sleepers_ = 0;
   std::atomic<bool> taking_over_ = false;  // a follower is on its way to the lock
+  alignas(64) std::atomic<Instant> starter_waits_since_ = Instant::max();
+  std::atomic<uint64_t> starts_ = 0;  // of asynchronous calls; written under the lock
   alignas(64) std::atomic<bool> any_posted_ = false;
   alignas(64) std::array<std::atomic<BlockingCall*>, kMostPosted> posted_{};
 };

@@ -6,12 +6,6 @@ namespace {
 
 using worker::WorkerCore;
 
-auto accessing(uint64_t address, worker::Buffer buffer) {
-  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
-    return core.access_raw(address, buffer, left, std::move(done));
-  };
-}
-
 auto releasing(std::span<worker::Holding* const> holdings) {
   return [=](WorkerCore& core, Timeout left, worker::Done<uint64_t> done) {
     core.release_many(holdings, left, std::move(done));
@@ -23,6 +17,11 @@ auto accepting(const AcceptRequest& request) {
   return [&request](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
     return core.extents().accept(request.tag, request.blocks, left, std::move(done));
   };
+}
+
+uint64_t incarnation_on(const WorkerCore& core, size_t device) {
+  const auto& tenancy = core.router().tenancy(device);
+  return tenancy ? raw(tenancy->session.identity().incarnation) : 0;
 }
 
 }  // namespace
@@ -53,23 +52,27 @@ unsigned Worker::slot() const {
   return engine_->with_core([](WorkerCore& core) { return raw(core.router().grant().slot); });
 }
 
-uint64_t Worker::incarnation() const { return incarnations().front(); }
+uint64_t Worker::incarnation() const {
+  return engine_->with_core([](WorkerCore& core) -> uint64_t {
+    for (const size_t device : worker::members(core.router().serving())) return incarnation_on(core, device);
+    return 0;
+  });
+}
 
 std::vector<uint64_t> Worker::incarnations() const {
   return engine_->with_core([](WorkerCore& core) {
     std::vector<uint64_t> numbers;
-    for (size_t device = 0; device < core.router().devices(); ++device) {
-      const auto& tenancy = core.router().tenancy(device);
-      numbers.push_back(tenancy ? raw(tenancy->session.identity().incarnation) : 0);
-    }
+    while (numbers.size() < core.router().devices()) numbers.push_back(incarnation_on(core, numbers.size()));
     return numbers;
   });
 }
 
 uint64_t Worker::pool_blocks() const {
   return engine_->with_core([](WorkerCore& core) {
-    const Ticket& last = core.router().grant().devices.back();
-    return last.first_block + last.blocks;
+    uint64_t blocks = 0;
+    for (const size_t device : worker::members(core.router().serving()))
+      blocks += core.router().grant().devices[device].blocks;
+    return blocks;
   });
 }
 
@@ -83,15 +86,17 @@ Counters Worker::counters() const {
   return {traffic.requests, traffic.cases.sent, traffic.cases.missed};
 }
 
+worker::Holding* Worker::holding_of(const Claim& claim) const {
+  if (claim.holding_ != nullptr && claim.engine_ != engine_) {
+    throw std::invalid_argument("one of those claims is another worker's");
+  }
+  return claim.holding_;
+}
+
 std::vector<worker::Holding*> Worker::holdings_of(const ClaimList& claims) const {
   std::vector<worker::Holding*> holdings;
   holdings.reserve(claims.claims_.size());
-  for (const Claim* claim : claims.claims_) {
-    if (claim->holding_ != nullptr && claim->engine_ != engine_) {
-      throw std::invalid_argument("one of those claims is another worker's");
-    }
-    holdings.push_back(claim->holding_);
-  }
+  for (const Claim* claim : claims.claims_) holdings.push_back(holding_of(*claim));
   return holdings;
 }
 
@@ -125,23 +130,6 @@ std::function<void()> Worker::accept_async(const AcceptRequest& request, Callbac
 
 void Worker::on_release_request(std::function<void(const ReleaseRequest&)> listener) {
   engine_->listen(std::move(listener));
-}
-
-void Worker::store(uint64_t address, std::span<const std::byte> data, Timeout timeout) {
-  engine_->block<std::monostate>(timeout, accessing(address, data)).value();
-}
-
-void Worker::load(uint64_t address, std::span<std::byte> into, Timeout timeout) {
-  engine_->block<std::monostate>(timeout, accessing(address, into)).value();
-}
-
-void Worker::store_async(uint64_t address, std::span<const std::byte> data, Callback<> done,
-                         Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(address, data), std::move(done));
-}
-
-void Worker::load_async(uint64_t address, std::span<std::byte> into, Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(address, into), std::move(done));
 }
 
 void Worker::poll(std::chrono::steady_clock::time_point until) { engine_->poll(until); }

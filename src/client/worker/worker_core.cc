@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <set>
 
+#include "client/worker/middle/accesses.h"
+#include "client/worker/middle/all_of.h"
+
 namespace tenure::worker {
 namespace {
 
@@ -20,26 +23,6 @@ Order order_for(const ClaimRequest& request, Instant now, Duration timeout, Cust
           now + timeout,
           customer};
 }
-
-// The claims of one claim_many. It keeps itself until the last of them has its answer.
-struct ManyClaims final : Cancellable {
-  void cancel() override {
-    for (const Cancel& each : claims) {
-      if (const auto claim = each.lock()) claim->cancel();
-    }
-  }
-  void count_answer() {
-    if (--unanswered > 0) return;
-    const std::shared_ptr<ManyClaims> last = std::move(self);
-    done(std::move(outcomes));
-  }
-
-  Done<Outcomes> done;
-  Outcomes outcomes;
-  std::vector<Cancel> claims;
-  size_t unanswered = 1;  // until all have begun
-  std::shared_ptr<ManyClaims> self;
-};
 
 struct ManyReleases {
   void count_answer(Result<bool> freed) {
@@ -153,22 +136,10 @@ Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration t
                               Customer customer) {
   check(requests);
   const Instant now = runtime_.now();
-  const auto many = std::make_shared<ManyClaims>();
-  many->self = many;
-  many->done = std::move(done);
-  many->outcomes.assign(requests.size(), Handle());
-  many->unanswered += requests.size();
-  many->claims.reserve(requests.size());
-  for (size_t index = 0; index < requests.size(); ++index) {
-    const auto keep = [all = many.get(), index](Result<Handle> outcome) {
-      all->outcomes[index] = std::move(outcome);
-      all->count_answer();
-    };
+  return AllOf<Handle>::start(requests.size(), std::move(done), [&](size_t index, Done<Handle> each) {
     room_.asked(requests[index].blocks, requests[index].blocks);
-    many->claims.push_back(claimer_.order(order_for(requests[index], now, timeout, customer), keep));
-  }
-  many->count_answer();
-  return many;
+    return claimer_.order(order_for(requests[index], now, timeout, customer), std::move(each));
+  });
 }
 
 void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done) {
@@ -251,73 +222,16 @@ void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> b
 
 Cancel WorkerCore::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
                           Done<> done) {
-  const uint64_t size = handle->entries.size() * kBlockBytes;
-  if (offset > size || size_of(buffer) > size - offset) {
-    throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
-                                            size_of(buffer), offset, size));
-  }
-  if (closed_) return fail(done, worker_closed());
-  return transfer(handle, offset, buffer, timeout, std::move(done));
-}
-
-size_t WorkerCore::device_at(uint64_t pool_address, uint64_t length) const {
-  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
-    const Ticket& ticket = router_.grant().devices[device];
-    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
-    const uint64_t size = ticket.blocks * kBlockBytes;
-    if (address < size && length <= size - address) return device;
-  }
-  throw std::invalid_argument(
-      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+  return Accesses(router_, closed_).access(handle, offset, std::move(buffer), timeout, std::move(done));
 }
 
 Cancel WorkerCore::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
-  const uint64_t length = size_of(buffer);
-  if (length > kMaxAccessBytes) {
-    throw std::invalid_argument(
-        fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
-  }
-  if (closed_) return fail(done, worker_closed());
-  const size_t device = device_at(pool_address, length);
-  if (router_.is_removed(device)) return fail(done, unavailable(explain(Status::kRemoved)));
-  if (!router_.tenancy(device)) return fail(done, unavailable(explain(obstacle())));
-  const Address address{pool_address - router_.grant().devices[device].first_block * kBlockBytes};
-  return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer), timeout,
-                      std::move(done));
+  return Accesses(router_, closed_).access_raw(pool_address, std::move(buffer), timeout, std::move(done));
 }
 
 Cancel WorkerCore::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
                                     Done<> done) {
-  RawRuns ranges;
-  uint64_t position = 0;
-  size_t device = 0;
-  for (const auto& [permit, offset, length] : runs) {
-    if (offset > kBlockBytes || length > kBlockBytes - offset) {
-      throw std::invalid_argument(
-          fmt::format("{} bytes at offset {} pass the end of a permit's block", length, offset));
-    }
-    if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
-      throw std::invalid_argument("that is not a claim's permit");
-    const size_t own = device_at(permit.block * kBlockBytes, kBlockBytes);
-    if (std::exchange(device, own) != own && !ranges.empty())
-      throw std::invalid_argument("those runs lie on several devices");
-    const Address address{(permit.block - router_.grant().devices[device].first_block) * kBlockBytes +
-                          offset};
-    ranges.push_back({std::exchange(position, position + length), {address, length, Word(permit.word)}});
-  }
-  if (runs.empty() || position != size_of(buffer)) {
-    throw std::invalid_argument(fmt::format("there are {} runs of {} bytes, but buffers of {}", runs.size(),
-                                            position, size_of(buffer)));
-  }
-  if (closed_) return fail(done, worker_closed());
-  if (router_.is_removed(device)) return fail(done, error_for(Status::kNotOwner, {}));
-  const std::shared_ptr<DeviceTenancy>& tenancy = router_.tenancy(device);
-  if (!tenancy) return fail(done, unavailable(explain(obstacle())));
-  if (std::ranges::any_of(runs,
-                          [&](const PermitRun& run) { return run.permit.era != tenancy->session.era(); })) {
-    return fail(done, error_for(Status::kNotOwner, {}));
-  }
-  return transfer_raw(tenancy, std::move(ranges), std::move(buffer), timeout, std::move(done));
+  return Accesses(router_, closed_).access_permitted(runs, buffer, timeout, std::move(done));
 }
 
 Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {

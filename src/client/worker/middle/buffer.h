@@ -47,6 +47,4 @@ class Buffer {
   bool writes_ = false;
 };
 
-inline size_t size_of(const Buffer& buffer) { return buffer.size(); }
-
 }  // namespace tenure::worker

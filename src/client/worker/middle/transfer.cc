@@ -30,9 +30,9 @@ class Transfer final : public Cancellable,
         buffer_(std::move(buffer)),
         done_(std::move(done)) {}
 
-  Cancel begin(Duration timeout) {
-    timeout_ = timeout;
-    set(session().runtime(), session().runtime().now() + timeout);
+  Cancel begin(Deadline deadline) {
+    silence_ = deadline.silence;
+    set(session().runtime(), deadline.at);
     if (handle_) turns_before_ = handle_->begin_access();
     advance();
     return weak_from_this();
@@ -53,10 +53,9 @@ class Transfer final : public Cancellable,
   bool stopped() const { return !done_ || refusal_; }
 
   void ring() override {
-    const Instant later = channel().data_moved_at() + timeout_;
-    const bool permitted = !handle_ && runs_.front().range.expect != Word();
-    if (permitted && later > session().runtime().now()) return set(session().runtime(), later);
-    answer(unavailable(std::string("timed out: ").append(explain(session().obstacle()))));
+    const Instant later = channel().data_moved_at() + silence_;
+    if (later > session().runtime().now()) return set(session().runtime(), later);
+    answer(timed_out(session().obstacle()));
   }
 
   // The one that follows the first `sent` bytes.
@@ -162,7 +161,7 @@ class Transfer final : public Cancellable,
   std::shared_ptr<Transfer> kept_in_line_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
-  Duration timeout_{};
+  Duration silence_{};
   uint64_t turns_before_ = 0;
   uint64_t sent_ = 0;
   uint64_t unanswered_ = 0;  // bytes
@@ -172,25 +171,25 @@ class Transfer final : public Cancellable,
 
 }  // namespace
 
-Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) {
+Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Deadline deadline, Done<> done) {
   std::shared_ptr<DeviceTenancy> tenancy = handle->tenancy;
   if (tenancy->session.lost()) return fail(done, fenced(tenancy->session.cause()));
   if (handle->let_go) return fail(done, not_held());
-  for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + size_of(buffer); ++index) {
+  for (uint64_t index = offset / kBlockBytes; index * kBlockBytes < offset + buffer.size(); ++index) {
     if (!handle->holds(index)) return fail(done, not_held());
   }
   return make_recycled<Transfer>(std::move(tenancy), std::move(handle), offset, RawRuns(), std::move(buffer),
                                  std::move(done))
-      ->begin(timeout);
+      ->begin(deadline);
 }
 
-Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
+Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Deadline deadline,
                     Done<> done) {
   uint64_t sent = 0;
   for (RawRun& run : runs) run.sent_before = std::exchange(sent, sent + run.range.length);
   return make_recycled<Transfer>(std::move(tenancy), nullptr, 0, std::move(runs), std::move(buffer),
                                  std::move(done))
-      ->begin(timeout);
+      ->begin(deadline);
 }
 
 }  // namespace tenure::worker

@@ -7,8 +7,14 @@
 
 namespace tenure::worker {
 
+struct Deadline {
+  Instant at;
+  Duration silence{};  // if not 0: it lasts, too, until the device has moved none of this worker's data for
+                       // so long
+};
+
 // Through a handle, in pieces that each carry their block's word. REQUIRES: the range lies within the claim.
-Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
+Cancel transfer(Handle handle, uint64_t offset, Buffer buffer, Deadline deadline, Done<> done);
 
 struct RawRun {
   uint64_t position = 0;  // in the buffer
@@ -18,9 +24,8 @@ struct RawRun {
 using RawRuns = absl::InlinedVector<RawRun, 1>;
 
 // The device alone judges these. A run that expects no word goes in one request, and so may have at most
-// kMaxAccessBytes. For runs that expect one, the timeout starts anew whenever the device moves some of this
-// worker's data. REQUIRES: there are runs, and they lie within the buffer.
-Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Duration timeout,
+// kMaxAccessBytes. REQUIRES: there are runs, and they lie within the buffer.
+Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Deadline deadline,
                     Done<> done);
 
 }  // namespace tenure::worker

@@ -1,0 +1,120 @@
+// A Worker's reads and writes: of many claims, by address, and through permits.
+#include "client/worker/middle/accesses.h"
+
+#include "client/library/engine.h"
+
+namespace tenure {
+namespace {
+
+using worker::WorkerCore;
+using Results = std::vector<Result<>>;
+using Sources = std::span<const worker::Source>;
+using Targets = std::span<const worker::Target>;
+
+auto accessing(std::vector<worker::Access> accesses) {
+  return [accesses = std::move(accesses)](WorkerCore& core, Timeout left, worker::Done<Results> done) {
+    return worker::Accesses(core.router(), core.closed()).access_many(accesses, left, std::move(done));
+  };
+}
+
+auto accessing(uint64_t address, worker::Buffer buffer) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access_raw(address, buffer, left, std::move(done));
+  };
+}
+
+auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer) {
+  return [=](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return core.access_permitted(std::array{PermitRun{permit, offset, buffer.size()}}, buffer, left,
+                                 std::move(done));
+  };
+}
+
+auto accessing(std::span<const PermitRun> runs, worker::Buffer buffer) {
+  return [runs, buffer = std::move(buffer)](WorkerCore& core, Timeout left, worker::Done<> done) {
+    return worker::Accesses(core.router(), core.closed())
+        .access_permitted(runs, buffer, left, std::move(done), /*patient=*/true);
+  };
+}
+
+}  // namespace
+
+template <typename Byte>
+std::vector<worker::Access> Worker::accesses_of(std::span<const ClaimAccess<Byte>> items) const {
+  std::vector<worker::Access> accesses;
+  accesses.reserve(items.size());
+  for (const auto& [claim, offset, bytes] : items) {
+    worker::Holding* const holding = claim == nullptr ? nullptr : holding_of(*claim);
+    if (holding == nullptr) throw std::invalid_argument("one of those claims is null or empty");
+    accesses.push_back({holding, offset, bytes});
+  }
+  return accesses;
+}
+
+Results Worker::write_many(std::span<const Write> writes, Timeout timeout) {
+  return std::move(engine_->block<Results>(timeout, accessing(accesses_of(writes))).value());
+}
+
+Results Worker::read_many(std::span<const Read> reads, Timeout timeout) {
+  return std::move(engine_->block<Results>(timeout, accessing(accesses_of(reads))).value());
+}
+
+void Worker::write_many_async(std::span<const Write> writes, Callback<Results> done, Timeout timeout) {
+  engine_->start<Results>(timeout, accessing(accesses_of(writes)), std::move(done));
+}
+
+void Worker::read_many_async(std::span<const Read> reads, Callback<Results> done, Timeout timeout) {
+  engine_->start<Results>(timeout, accessing(accesses_of(reads)), std::move(done));
+}
+
+void Worker::store(uint64_t address, worker::Source data, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(address, data)).value();
+}
+
+void Worker::load(uint64_t address, worker::Target into, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(address, into)).value();
+}
+
+void Worker::store_async(uint64_t address, worker::Source data, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(address, data), std::move(done));
+}
+
+void Worker::load_async(uint64_t address, worker::Target into, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(address, into), std::move(done));
+}
+
+void Worker::store(const Permit& permit, uint64_t offset, worker::Source data, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(permit, offset, data)).value();
+}
+
+void Worker::load(const Permit& permit, uint64_t offset, worker::Target into, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(permit, offset, into)).value();
+}
+
+void Worker::store_async(const Permit& permit, uint64_t offset, worker::Source data, Callback<> done,
+                         Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(permit, offset, data), std::move(done));
+}
+
+void Worker::load_async(const Permit& permit, uint64_t offset, worker::Target into, Callback<> done,
+                        Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(permit, offset, into), std::move(done));
+}
+
+void Worker::store(std::span<const PermitRun> runs, Sources data, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(runs, data)).value();
+}
+
+void Worker::load(std::span<const PermitRun> runs, Targets into, Timeout timeout) {
+  engine_->block<std::monostate>(timeout, accessing(runs, into)).value();
+}
+
+void Worker::store_async(std::span<const PermitRun> runs, Sources data, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(runs, data), std::move(done));
+}
+
+void Worker::load_async(std::span<const PermitRun> runs, Targets into, Callback<> done, Timeout timeout) {
+  engine_->start<std::monostate>(timeout, accessing(runs, into), std::move(done));
+}
+
+}  // namespace tenure

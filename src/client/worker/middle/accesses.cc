@@ -1,0 +1,132 @@
+#include "client/worker/middle/accesses.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/worker/middle/all_of.h"
+#include "tenure/request.h"
+
+namespace tenure::worker {
+namespace {
+
+void check_bounds(const Holding& holding, uint64_t offset, const Buffer& buffer) {
+  const uint64_t size = holding.entries.size() * kBlockBytes;
+  if (offset > size || buffer.size() > size - offset) {
+    throw std::invalid_argument(fmt::format("{} bytes at offset {} pass the end of a claim of {} bytes",
+                                            buffer.size(), offset, size));
+  }
+}
+
+Error no_tenancy(const Ticket& ticket) {
+  if (ticket.removed) return unavailable(explain(Status::kRemoved));
+  return unavailable(explain(ticket.obstacle == Status::kOk ? Status::kBroken : ticket.obstacle));
+}
+
+}  // namespace
+
+Cancel Accesses::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
+                        Done<> done) const {
+  check_bounds(*handle, offset, buffer);
+  if (closed_) return fail(done, worker_closed());
+  return transfer(handle, offset, std::move(buffer), deadline_after(timeout), std::move(done));
+}
+
+Cancel Accesses::access_many(std::span<const Access> accesses, Duration timeout,
+                             Done<std::vector<Result<>>> done) const {
+  if (accesses.size() > kMostClaimsAtOnce) {
+    throw std::invalid_argument(
+        fmt::format("one call takes at most {} buffers, not {}", kMostClaimsAtOnce, accesses.size()));
+  }
+  for (const auto& [holding, offset, buffer] : accesses) check_bounds(*holding, offset, buffer);
+  const Deadline deadline = deadline_after(timeout);
+  return AllOf<std::monostate>::start(accesses.size(), std::move(done), [&](size_t index, Done<> each) {
+    const auto& [holding, offset, buffer] = accesses[index];
+    return closed_ ? fail(each, worker_closed())
+                   : transfer(holding, offset, buffer, deadline, std::move(each));
+  });
+}
+
+size_t Accesses::device_at(uint64_t pool_address, uint64_t length) const {
+  for (size_t device = 0; device < router_.grant().devices.size(); ++device) {
+    const Ticket& ticket = router_.grant().devices[device];
+    const uint64_t address = pool_address - ticket.first_block * kBlockBytes;
+    const uint64_t size = ticket.blocks * kBlockBytes;
+    if (address < size && length <= size - address) return device;
+  }
+  throw std::invalid_argument(
+      fmt::format("{} bytes at address {} do not lie within one device of the pool", length, pool_address));
+}
+
+Cancel Accesses::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const {
+  const uint64_t length = buffer.size();
+  if (length > kMaxAccessBytes) {
+    throw std::invalid_argument(
+        fmt::format("a raw access is of at most 8 MiB, not {} bytes; use a claim", length));
+  }
+  if (closed_) return fail(done, worker_closed());
+  const size_t device = device_at(pool_address, length);
+  const Ticket& ticket = router_.grant().devices[device];
+  if (!router_.tenancy(device)) return fail(done, no_tenancy(ticket));
+  const Address address{pool_address - ticket.first_block * kBlockBytes};
+  return transfer_raw(router_.tenancy(device), {{0, {address, length}}}, std::move(buffer),
+                      deadline_after(timeout), std::move(done));
+}
+
+// A word can recur in another era, so the device cannot judge such a permit.
+std::optional<Error> Accesses::obstacle_to(const Permit& permit, size_t device) const {
+  const Ticket& ticket = router_.grant().devices[device];
+  if (ticket.removed) return fenced(FenceCause::kDeviceLost);
+  if (!router_.tenancy(device)) return no_tenancy(ticket);
+  const DeviceSession& session = router_.tenancy(device)->session;
+  if (permit.era == session.era()) return std::nullopt;
+  const Identity& me = session.identity();
+  if (Word(permit.word).owner().head() != me.head) return error_for(Status::kNotOwner, {});
+  const uint64_t incarnation = permit.era ^ raw(me.device);
+  if (incarnation < raw(me.incarnation)) return fenced(ticket.cause);
+  // Two devices' identities differ by far more than any count of incarnations.
+  if (session.lost() || incarnation <= UINT32_MAX)
+    return unavailable("this worker has yet to rejoin the pool");
+  return fenced(FenceCause::kDeviceLost);
+}
+
+Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer& buffer, Duration timeout,
+                                  Done<> done, bool patient) const {
+  absl::InlinedVector<std::pair<size_t, RawRuns>, 1> by_device;
+  std::optional<Error> error;
+  uint64_t position = 0;
+  for (const auto& [permit, offset, length] : runs) {
+    if (offset > kBlockBytes || length > kBlockBytes - offset) {
+      throw std::invalid_argument(
+          fmt::format("{} bytes at offset {} pass the end of a permit's block", length, offset));
+    }
+    if (permit.word == 0 || permit.block >= kMaxPoolBlocks)
+      throw std::invalid_argument("that is not a claim's permit");
+    const size_t device = device_at(permit.block * kBlockBytes, kBlockBytes);
+    if (!error) error = closed_ ? worker_closed() : obstacle_to(permit, device);
+    auto* own = std::ranges::find(by_device, device, &std::pair<size_t, RawRuns>::first);
+    if (own == by_device.end()) own = &by_device.emplace_back();
+    own->first = device;
+    const Address address{(permit.block - router_.grant().devices[device].first_block) * kBlockBytes +
+                          offset};
+    own->second.push_back({std::exchange(position, position + length), {address, length, Word(permit.word)}});
+  }
+  if (runs.empty() || position != buffer.size()) {
+    throw std::invalid_argument(fmt::format("there are {} runs of {} bytes, but buffers of {}", runs.size(),
+                                            position, buffer.size()));
+  }
+  if (error) return fail(done, *error);
+  const Deadline deadline{deadline_after(timeout).at, patient ? timeout : 0s};
+  const auto begin = [&](size_t index, Done<> each) {
+    auto& [device, own] = by_device[index];
+    return transfer_raw(router_.tenancy(device), std::move(own), buffer, deadline, std::move(each));
+  };
+  if (by_device.size() == 1) return begin(0, std::move(done));
+  auto answer = [done = std::move(done)](Result<std::vector<Result<>>> all) mutable {
+    const auto failed = std::ranges::find(all.value(), false, &Result<>::ok);
+    done(failed == all.value().end() ? std::monostate() : std::move(*failed));
+  };
+  return AllOf<std::monostate>::start(by_device.size(), std::move(answer), begin);
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,41 @@
+// A program's reads and writes: checks them, finds their devices, and starts a transfer on each.
+#pragma once
+
+#include "client/worker/middle/transfer.h"
+#include "client/worker/router.h"
+#include "tenure/permit.h"
+
+namespace tenure::worker {
+
+struct Access {
+  Holding* holding = nullptr;
+  uint64_t offset = 0;
+  Buffer buffer;
+};
+
+// Each call throws std::invalid_argument before anything is sent, and then drops `done`.
+class Accesses {
+ public:
+  Accesses(const Router& router, bool closed) : router_(router), closed_(closed) {}
+
+  Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) const;
+  // Each succeeds or fails on its own, and the answer comes when all have.
+  Cancel access_many(std::span<const Access> accesses, Duration timeout,
+                     Done<std::vector<Result<>>> done) const;
+  Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) const;
+  // A `patient` call times out only once a device has moved none of this worker's data for `timeout`.
+  // If runs on several devices fail, the answer is that of the device which the list names first.
+  Cancel access_permitted(std::span<const PermitRun> runs, const Buffer& buffer, Duration timeout,
+                          Done<> done, bool patient = false) const;
+
+ private:
+  Deadline deadline_after(Duration timeout) const { return {router_.runtime().now() + timeout}; }
+  // Throws unless those bytes of the pool lie within one device.
+  size_t device_at(uint64_t pool_address, uint64_t length) const;
+  std::optional<Error> obstacle_to(const Permit& permit, size_t device) const;
+
+  const Router& router_;
+  const bool closed_;
+};
+
+}  // namespace tenure::worker
