@@ -48,7 +48,7 @@ def time_takes(worker: tenure.Worker) -> None:
     row("a take and its drop", "ns", "times a built-in call that makes an object")
     with worker.reserve() as reserve:
         for threads in 1, 4:
-            limit, took = (nanoseconds_each(call, threads) for call in ([].__iter__, reserve.take))
+            limit, took = nanoseconds_each([].__iter__, threads), nanoseconds_each(reserve.take, threads)
             row(f"{threads} threads", f"{took:.0f}", f"{took / limit:.1f}")
         row("asyncio", f"{median_awaited(tenure.aio.Reserve(reserve).take, 1, CALLS) * 1e9:.0f}", "")
 
