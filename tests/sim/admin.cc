@@ -27,6 +27,7 @@ Admin::Command::Command(World& world, Machine machine)
 Admin::Admin(World& world, const std::deque<ManagerHost>& managers)
     : world_(world), managers_(managers), machine_(world.new_machine()) {
   world.on_gain = [this](DeviceIndex device, Head head, Gain gain) { judge_gain(device, head, gain); };
+  world.on_take = [this](const Server& server) { judge_take(server); };
 }
 
 void Admin::run(const std::function<Task<>(Command&)>& body) {
@@ -40,6 +41,7 @@ void Admin::run(const std::function<Task<>(Command&)>& body) {
 
 // A command orders again for each device that it finds the first order to have missed.
 void Admin::allow_fence(Head head, FenceCause cause) {
+  world_.disturb(world_.now());
   world_.alibis.ordered(head, cause, world_.now() + control::Operator::kTimeout, world_.servers.size());
 }
 
@@ -100,6 +102,7 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   if (!outcome.complete() || !first || number != decision.commands) co_return;
 
   world_.scheduler.count("commands completed");
+  world_.disturb(world_.now());
   decision = {.limit = limit, .commands = number, .lost = decision.lost};
   for (const Server* server : world_.in_pool()) {
     decision.setting = std::max(decision.setting, setting_on(*server, head, topic));

@@ -53,6 +53,7 @@ class Admin {
   // The same for one device.
   struct Drain {
     bool draining = false;
+    Time since{};
     unsigned open = 0;
     uint64_t commands = 0;
   };
@@ -70,10 +71,11 @@ class Admin {
   void request_release(Head head);
   Task<> order_fence(control::Operator& op, Head head);
   Task<> decide(control::Operator& op, Head head, Topic topic, std::optional<BlockCount> limit);
-  Task<bool> set_draining(control::Operator& op, Server& server, bool draining);
+  Task<bool> set_duty(control::Operator& op, Server& server, control::Duty duty);
   Task<> empty(control::Operator& op, Server& server, bool draining);
   Task<> take_out(control::Operator& op, Server& server, Runtime::Callback announce);
   std::optional<bool> is_draining(const Server& server) const;
+  void judge_take(const Server& server);
   void judge_gain(DeviceIndex device, Head head, Gain gain);
   uint64_t setting_on(const Server& server, Head head, Topic topic) const;
 

@@ -5,7 +5,10 @@
 namespace tenure::sim {
 namespace {
 
+using control::Duty;
+
 constexpr Duration kRequestLifetime = 5s;
+constexpr Duration kTakesStop = 1s;
 
 }  // namespace
 
@@ -20,21 +23,21 @@ void Admin::remove(Server& server, Runtime::Callback announce) {
 }
 
 // Returns whether any device has the order. One that is not complete leaves the device in doubt for good.
-Task<bool> Admin::set_draining(control::Operator& op, Server& server, bool draining) {
+Task<bool> Admin::set_duty(control::Operator& op, Server& server, Duty duty) {
   Drain& drain = drains_[server.index];
   const bool first = drain.open++ == 0;
   const uint64_t number = ++drain.commands;
-  const control::ChangeOutcome outcome = co_await op.set_draining(server.index, draining);
+  const control::ChangeOutcome outcome = co_await op.set_duty(server.index, duty);
   if (outcome.complete() && first && number == drain.commands) {
     world_.scheduler.trace("the command on d{} is complete", raw(server.index));
     world_.scheduler.count("drains and undrains completed");
-    drain = {.draining = draining, .commands = number};
+    drain = {.draining = duty != Duty::kServing, .since = world_.disturb(world_.now()), .commands = number};
   }
   co_return outcome.recorded;
 }
 
 Task<> Admin::empty(control::Operator& op, Server& server, bool draining) {
-  const bool recorded = co_await set_draining(op, server, draining);
+  const bool recorded = co_await set_duty(op, server, draining ? Duty::kDraining : Duty::kServing);
   for (Head head{}; recorded && draining && raw(head) < world_.heads && !world_.calm(); head = head + 1) {
     const std::optional<Identity> agent = server.witness.live(head);
     if (!agent || server.witness.blocks_of(head) == 0) continue;
@@ -47,7 +50,7 @@ Task<> Admin::empty(control::Operator& op, Server& server, bool draining) {
 }
 
 Task<> Admin::take_out(control::Operator& op, Server& server, Runtime::Callback announce) {
-  const bool recorded = co_await set_draining(op, server, true);
+  const bool recorded = co_await set_duty(op, server, Duty::kDraining);
   if (!recorded) co_return;
   const control::Heads heads = co_await op.heads(server.index);
   std::vector<Fence> fences;
@@ -65,6 +68,12 @@ Task<> Admin::take_out(control::Operator& op, Server& server, Runtime::Callback 
   world_.remove(server);
   count_copies();
   announce();
+  co_await set_duty(op, server, Duty::kRemoved);
+}
+
+void Admin::judge_take(const Server& server) {
+  if (is_draining(server) != true || world_.now() <= drains_.at(server.index).since + kTakesStop) return;
+  world_.scheduler.fail("d{} has been drained for over a second, but served a take", raw(server.index));
 }
 
 std::optional<bool> Admin::is_draining(const Server& server) const {

@@ -24,6 +24,7 @@ std::vector<Fault> Faults::some_of(std::vector<Fault> all) {
 void Faults::announce(std::string_view name) {
   world_.scheduler.trace("FAULT {}", name);
   world_.scheduler.count(name);
+  world_.disturb(world_.now());
 }
 
 void Faults::storm() {

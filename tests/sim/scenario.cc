@@ -4,6 +4,7 @@
 
 #include "describe.h"
 #include "faults.h"
+#include "refusals.h"
 
 namespace tenure::sim {
 namespace {
@@ -32,7 +33,8 @@ class Scenario {
         plot_(draw_plot(chance_)),
         world_(scheduler, plot_ == Plot::kBlackout || plot_ == Plot::kStalls ? kRack : chance_.between(1, 4)),
         cast_(world_, chance_.between(1, 2)),
-        faults_(world_, cast_) {}
+        faults_(world_, cast_),
+        refusals_(world_, cast_) {}
 
   void run() {
     for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
@@ -91,6 +93,7 @@ class Scenario {
 
   void settle() {
     scheduler_.trace("CALM");
+    world_.disturb(world_.now());
     // Of two agents with one head, either may hold each device. The operator ends that by stopping one.
     if (cast_.hosts.size() > world_.heads) {
       Host& twin = cast_.hosts.back();
@@ -98,6 +101,7 @@ class Scenario {
           .power_off(std::nullopt);
       scheduler_.run_until(world_.now() + 1s);  // what it had sent may still arrive
       if (in_grace(twin.head)) scheduler_.run_until(world_.now() + agent::kGrace);
+      world_.disturb(world_.now() + kSilence);
     }
     if (world_.trading) clear_offers();
     scheduler_.run_until(world_.now() + kSettling);
@@ -181,6 +185,7 @@ class Scenario {
     const bool others =
         std::ranges::any_of(able_users(), [&](const User* user) { return user->head != host.head; });
     const bool orderly = chance_.one_in(3);
+    world_.disturb(world_.now());
     orderly ? host.shut_down() : host.power_off(std::nullopt);
     if (!orderly && others && chance_.one_in(2)) {
       for (ManagerHost& manager : cast_.managers) manager.kill(std::nullopt);
@@ -224,9 +229,9 @@ class Scenario {
     const bool evicts = !first.is_cache && chance_.one_in(2);
     // One that evicts gives up blocks that it could keep, so it needs the other to give some back.
     (evicts ? late : first).give_way();
-    first.hoard(size, evicts ? User::Greed::kEvicts : User::Greed::kRetries, joins + kJoining);
+    first.hoard({size, evicts ? User::Greed::kEvicts : User::Greed::kRetries, joins + kJoining});
     scheduler_.run_until(joins);
-    late.hoard(size, User::Greed::kRetries, joins + kJoining);
+    late.hoard({size, User::Greed::kRetries, joins + kJoining});
     while (!scheduler_.failed() && world_.now() < joins + kJoining) {
       scheduler_.run_until(world_.now() + 250ms);
       scheduler_.trace(
@@ -299,17 +304,7 @@ class Scenario {
   BlockCount room(bool contiguous) const {
     BlockCount most = 0;
     for (const Server& server : world_.servers) {
-      if (cast_.admin.grants(server)) most = std::max(most, room_on(server, contiguous));
-    }
-    return most;
-  }
-
-  static BlockCount room_on(const Server& server, bool contiguous) {
-    BlockCount most = 0;
-    BlockCount free = 0;
-    for (uint32_t block = 0; block < server.site.blocks; ++block) {
-      free = server.witness.word(Block{block}).is_free() ? free + 1 : contiguous ? 0 : free;
-      most = std::max(most, free);
+      if (cast_.admin.grants(server)) most = std::max(most, server.witness.room(contiguous));
     }
     return most;
   }
@@ -334,6 +329,7 @@ class Scenario {
   World world_;
   Cast cast_;
   Faults faults_;
+  Refusals refusals_;
 };
 
 }  // namespace

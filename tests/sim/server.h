@@ -15,6 +15,7 @@ class Server final : private log::Sink {
          const control::Site& where);
 
   bool running() const { return device_.has_value(); }
+  bool is_short_of_memory() const { return memory_budget_ != 0; }
   void start();
   void pause_until(Time end) { paused_until = std::max(paused_until, end); }
   void kill();

@@ -13,12 +13,14 @@ User::User(World& world, Machine machine, Head of)
     : head(of),
       process(world.network, machine, fmt::format("worker{}", raw(of))),
       is_cache(world.chance.one_in(4)),
+      born(world.now()),
       world_(world),
       chance_(world.chance),
       pace_(chance_.spread(200ms, 2s)),
       appetite_(chance_.spread(1, std::clamp<uint64_t>(world.blocks / 8, 1, 16))),
       core_(process, is_cache),
-      reserving_(chance_.one_in(3)) {
+      reserving_(chance_.one_in(3)),
+      evicting_(chance_.one_in(3)) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
   core_.extents().on_release_request(
@@ -28,6 +30,7 @@ User::User(World& world, Machine machine, Head of)
 User::~User() {
   dying_ = true;
   world_.alibis.died(process.pid);
+  world_.pressure.died(process.pid);
   while (!held_.empty()) let_go(ClaimRef(held_.back()));
 }
 
@@ -41,7 +44,7 @@ void User::take(const Grant& grant) {
 void User::close(Runtime::Callback done) {
   if (std::exchange(closing_, true)) return;
   while (!held_.empty()) let_go(ClaimRef(held_.back()));
-  core_.close(some_timeout(), [this, done = std::move(done)](const Result<>&) {
+  core().close(some_timeout(), [this, done = std::move(done)](const Result<>&) {
     if (!dying_) done();
   });
 }
@@ -63,14 +66,15 @@ void User::call_at_random() {
     return chance_.one_in(2) ? release(claim) : access(claim, true, some_timeout());
   }
   if (roll < 7 && !held_.empty()) return access(chance_.pick(held_), chance_.one_in(2), some_timeout());
-  if (chance_.below(2 * appetite_) < held_.size()) {
+  if (!held_.empty() && chance_.one_in(24)) return join();
+  // One that evicts lets go of little else, so that it fills the pool.
+  if (chance_.below((evicting_ ? 16 : 2) * appetite_) < held_.size()) {
     const ClaimRef claim = chance_.pick(held_);
+    if (chance_.one_in(3)) return drop(claim, false);
     return chance_.one_in(8) ? release_part(claim, {claim->pool_block(chance_.pick(claim->wins))})
                              : release(claim);
   }
-  const BlockCount most =
-      chance_.one_in(16) ? world_.blocks : std::clamp<BlockCount>(world_.blocks / 4, 2, 8);
-  claim(chance_.spread(1, most), chance_.one_in(4), some_timeout(), false);
+  claim_at_random();
 }
 
 void User::perhaps_cancel(worker::Cancel call) {
@@ -78,48 +82,6 @@ void User::perhaps_cancel(worker::Cancel call) {
   process.post(chance_.spread(1us, 1ms), [call = std::move(call)] {
     if (const auto open = call.lock()) open->cancel();
   });
-}
-
-void User::claim(BlockCount blocks, bool contiguous, Duration timeout, bool surely) {
-  const bool takes = reserve_ && !contiguous && !surely && !chance_.one_in(4);
-  world_.scheduler.trace("{} {} {}{}", process.name, takes ? "takes" : "claims", blocks,
-                         contiguous ? " in a run" : "");
-  // Only a take may be granted blocks that were won before it began.
-  const auto judge = [=, this, began = world_.now(),
-                      since = takes ? Time() : world_.now()](Result<worker::Handle>& result) {
-    if (!result.ok()) {
-      if (surely) world_.scheduler.fail("promise 9: {} was told: {}", process.name, result.error().what());
-      return world_.scheduler.count("claims not granted");
-    }
-    const worker::Entries& entries = result.value()->entries;
-    const auto apart = [](auto& one, auto& next) { return next.block != one.block + 1; };
-    if (entries.size() != blocks ||
-        (contiguous && std::ranges::adjacent_find(entries, apart) != entries.end())) {
-      return world_.scheduler.fail("{} was granted other blocks than it asked for", process.name);
-    }
-    world_.scheduler.count(takes && began == world_.now() ? "claims taken from a reserve" : "claims granted");
-    acquired(result.value(), since, std::make_shared<Stamps>());
-  };
-  worker::Done<worker::Handle> done = answer<worker::Handle>("claim", timeout, judge);
-  const worker::Handle taken = takes ? core_.take(blocks) : nullptr;
-  taken ? done(taken) : perhaps_cancel(core_.claim({blocks, contiguous}, timeout, std::move(done)));
-}
-
-// A reserve that is open when the storm ends must empty by itself, or the census finds its blocks.
-void User::change_reserve() {
-  world_.scheduler.trace("{} changes its reserve", process.name);
-  const Duration timeout = some_timeout();
-  if (!reserve_) {
-    reserve_ = chance_.spread(1, std::max<BlockCount>(2, world_.blocks / 4));
-    core_.refill().open(*reserve_, true, timeout, answer("reserve", timeout, [](Result<>&) {}));
-    return;
-  }
-  if (chance_.one_in(2)) {
-    core_.refill().close(*reserve_, timeout, answer("close", timeout, [](Result<>&) {}));
-  } else {
-    core_.refill().close(*reserve_, 0s, [](const Result<>&) {});
-  }
-  reserve_.reset();
 }
 
 User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr<Stamps> stamps) {
@@ -131,8 +93,9 @@ User::ClaimRef User::acquired(worker::Handle handle, Time since, std::shared_ptr
       claim->wins.push_back({claim->handle->tenancy->session.identity(), entry.block});
       continue;
     }
-    const std::optional<Win> win = server.witness.acknowledge(process.pid, entry.block);
-    if (!win || win->when < since) {
+    const std::optional<Win> win =
+        server.witness.acknowledge({claim->handle->tenancy->session.identity(), process.pid}, entry.block);
+    if (!win || win->when < since || win->word != entry.word) {
       world_.scheduler.fail("promise 1: {} was granted block {} of d{}, which no CAS of this call won",
                             process.name, raw(entry.block), raw(server.index));
       return nullptr;
@@ -160,11 +123,13 @@ std::vector<Win> User::let_go(const ClaimRef& claim) {
 
 void User::release(const ClaimRef& claim) {
   world_.scheduler.trace("{} releases claim {}", process.name, claim->handle->id);
-  const auto judge = [this, claim, had = let_go(claim)](Result<bool>& result) {
+  const std::vector<Win> had = let_go(claim);
+  tally_.let_go += had.size();
+  const auto judge = [this, claim, had](Result<bool>& result) {
     if (result.ok()) judge_release(*claim, had, result.value());
   };
   const Duration timeout = some_timeout();
-  core_.release(claim->handle, timeout, answer<bool>("release", timeout, judge));
+  core().release(claim->handle, timeout, answer<bool>("release", timeout, judge));
 }
 
 void User::release_part(const ClaimRef& claim, const std::vector<PoolBlock>& blocks) {
@@ -174,7 +139,7 @@ void User::release_part(const ClaimRef& claim, const std::vector<PoolBlock>& blo
     if (result.ok()) judge_release(*claim, had, result.value() > 0);
   };
   const Duration timeout = some_timeout();
-  core_.release_part(claim->handle, blocks, timeout, answer<BlockCount>("release", timeout, judge));
+  core().release_part(claim->handle, blocks, timeout, answer<BlockCount>("release", timeout, judge));
   if (std::ranges::count(claim->let_go, false) == 0) release(claim);
 }
 

@@ -28,7 +28,8 @@ void User::read_every_claim() {
 
 // Two stamps: at the start of a block, on both sides of it, or somewhere inside.
 void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
-  if (std::exchange(claim->busy, true)) return;
+  if (claim->is_busy()) return;
+  claim->busy = true;
   const size_t blocks = claim->wins.size();
   const size_t block = chance_.one_in(2) ? blocks - 1 : chance_.below(std::min<size_t>(2, blocks));
   uint64_t offset = block * kBlockBytes;
@@ -59,8 +60,8 @@ void User::access(const ClaimRef& claim, bool writes, Duration timeout) {
       if (!writes && result.ok()) judge_read(stamps, (*pair)[half]);
     }
   };
-  perhaps_cancel(core_.access(claim->handle, offset, buffer, timeout,
-                              answer(writes ? "write" : "read", timeout, std::move(judge))));
+  perhaps_cancel(core().access(claim->handle, offset, buffer, timeout,
+                               answer(writes ? "write" : "read", timeout, std::move(judge))));
 }
 
 void User::judge_read(const std::vector<uint64_t>& stamps, uint64_t value) {
@@ -88,8 +89,8 @@ void User::access_raw() {
   const worker::Buffer buffer = buffer_over(*pair, chance_.one_in(2));
   const Duration timeout = some_timeout();
   const Ticket& last = core_.router().grant().devices.back();
-  core_.access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
-                   answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
+  core().access_raw(chance_.below(last.first_block + last.blocks) * kBlockBytes + kRawOffset, buffer, timeout,
+                    answer("raw access", timeout, [pair = std::move(pair)](Result<>&) {}));
 }
 
 }  // namespace tenure::sim

@@ -9,27 +9,47 @@ constexpr Duration kCacheStaysSmall = 1s;
 
 }  // namespace
 
-void User::hoard(BlockCount blocks, Greed greed, Time end) {
-  if (world_.now() >= end) return;
-  if (world_.now() < small_until_) return process.post(kRetry, [=, this] { hoard(blocks, greed, end); });
-  const auto go_on = [=, this, since = world_.now()](Result<worker::Handle>& result) {
-    if (result.ok()) acquired(result.value(), since, std::make_shared<Stamps>());
-    process.post(result.ok() ? 0s : kRetry, [=, this, evicts = !result.ok() && greed == Greed::kEvicts] {
-      if (evicts && !held_.empty()) release(ClaimRef(held_.front()));
-      hoard(blocks, greed, end);
+void User::hoard(const Habit& habit) {
+  if (world_.now() >= habit.end) return;
+  if (world_.now() < small_until_ || blocks_held() >= habit.enough) {
+    return process.post(std::max(kRetry, habit.pace), [=, this] { hoard(habit); });
+  }
+  const bool takes = habit.greed == Greed::kTakes;
+  if (takes && !reserve_) open_reserve(0s);
+  const auto go_on = [=, this](bool granted) {
+    const bool replaces = takes || habit.greed == Greed::kReplaces;
+    process.post(std::max(habit.pace, granted && !replaces ? 0s : kRetry), [=, this] {
+      if (!granted && habit.greed == Greed::kEvicts && !held_.empty()) {
+        ++tally_.evictions;
+        release(ClaimRef(held_.front()));
+      }
+      hoard(habit);
     });
   };
-  core_.claim({blocks}, kPatient, answer<worker::Handle>("claim", kPatient, go_on));
+  claim({.request = {habit.blocks, false, habit.greed == Greed::kWaits},
+         .timeout = habit.greed == Greed::kWaits ? habit.end - world_.now() : kPatient,
+         .takes = takes,
+         .evicts = takes || habit.greed == Greed::kReplaces,
+         .then = go_on});
+}
+
+BlockCount User::blocks_held() const {
+  BlockCount blocks = 0;
+  for (const ClaimRef& claim : held_) blocks += std::ranges::count(claim->let_go, false);
+  return blocks;
 }
 
 void User::give_way() {
+  gives_way_ = true;
   core_.extents().on_release_request([this](const ReleaseRequest& request) {
     world_.scheduler.trace("{} is asked for {} blocks", process.name, request.amount);
     process.post(0s, [this, amount = request.amount] {
       if (is_cache) small_until_ = world_.now() + kCacheStaysSmall;
       for (BlockCount given = 0; given < amount && !held_.empty();) {
         given += held_.front()->wins.size();
+        const BlockCount of_its_own_accord = tally_.let_go;
         release(ClaimRef(held_.front()));
+        tally_.let_go = of_its_own_accord;
       }
     });
   });

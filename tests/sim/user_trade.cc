@@ -68,14 +68,14 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
     claim->let_go = world_.parcels.at(tag).gaps;
     held_.push_back(claim);
   };
-  core_.extents().give(claim->handle, raw(to), tag, lifetime, timeout, answer("give", timeout, judge));
+  core().extents().give(claim->handle, raw(to), tag, lifetime, timeout, answer("give", timeout, judge));
   if (abandons) abandon(claim);
   return tag;
 }
 
 // As dropping a claim does, whatever becomes of its give.
 void User::abandon(const ClaimRef& claim) {
-  process.post(0s, [this, claim] { core_.release(claim->handle, kPatient, [](const Result<bool>&) {}); });
+  process.post(0s, [this, claim] { core().release(claim->handle, kPatient, [](const Result<bool>&) {}); });
 }
 
 void User::accept_all() {
@@ -93,8 +93,7 @@ void User::accept_hastily(const std::string& tag) {
 
 worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surely) {
   const BlockCount size = world_.parcels.at(tag).size;
-  const bool needs_all = surely && world_.parcels.at(tag).is_gift;
-  const BlockCount most = !needs_all && chance_.one_in(4) ? chance_.between(1, size) : kMaxClaimBlocks;
+  const BlockCount most = chance_.one_in(4) ? chance_.between(1, size) : kMaxClaimBlocks;
   world_.scheduler.trace("{} accepts up to {} of {}", process.name, most, tag);
   const auto judge = [=, this, since = world_.now()](Result<worker::Handle>& result) {
     Parcel& parcel = world_.parcels.at(tag);
@@ -104,11 +103,18 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
               acquired(result.value(), since, parcel.is_gift ? parcel.stamps : std::make_shared<Stamps>())) {
         judge_accepted(tag, most, *claim);
       }
+    } else if (surely && parcel.is_gift && most < size) {
+      // A hand-over is taken whole or not at all, so it must still stand.
+      ++calls_open_;
+      process.post(0s, [=, this] {
+        --calls_open_;
+        accept(tag, timeout, true);
+      });
     } else if (surely) {
       world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     }
   };
-  return core_.extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge));
+  return core().extents().accept(tag, most, timeout, answer<worker::Handle>("accept", timeout, judge));
 }
 
 void User::judge_accepted(const std::string& tag, BlockCount most, const Claim& claim) {

@@ -5,13 +5,10 @@
 #include "describe.h"
 
 namespace tenure::sim {
-namespace {
-
-uint64_t key_of(Pid pid, Block block) { return uint64_t{raw(pid)} << 32 | raw(block); }
-
-}  // namespace
 
 void Witness::new_memory(DeviceIndex index, DeviceId id) {
+  for (const auto& [head, tenancy] : heads_)
+    ends_.insert({{id_, head, tenancy.incarnation}, {scheduler_.now()}});
   index_ = index;
   id_ = id;
   table_.assign(layout_.blocks, {});
@@ -128,6 +125,11 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
                     describe(cell.word));
   } else if (is_fenced(who)) {
     scheduler_.fail("promise 3: fenced {} changed block {}", describe(who), raw(block));
+  } else if (before.owner().state() == BlockState::kOwned && after.owner().state() == BlockState::kOwned &&
+             (after.owner() != before.owner() ||
+              before.owner() != Owner::holder(who.head, who.incarnation, who.slot))) {
+    scheduler_.fail("promise 1: {} renewed block {}, which is {}", describe(who), raw(block),
+                    describe(before));
   }
   if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
   if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
@@ -140,9 +142,11 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
   if (cell.promised && before.owner().state() == BlockState::kOwned && !after.is_free()) {
     scheduler_.count("blocks that were put back on offer");
   }
-  cell = {after, ++changes_, cell.serial, std::nullopt, after.is_free() ? std::nullopt : cell.promised};
+  cell = {
+      after,           ++changes_, cell.serial, std::nullopt, after.is_free() ? std::nullopt : cell.promised,
+      scheduler_.now()};
   if (after.owner().state() == BlockState::kOwned) {
-    wins_[key_of(caller.pid, block)] = {who, block, changes_, scheduler_.now()};
+    wins_[key_of(caller, block)] = {who, block, changes_, scheduler_.now(), after};
   }
   Tenancy* gainer = tenancy_named(after.owner());
   if (after.owner() == before.owner()) {
@@ -179,6 +183,7 @@ void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   if (!agent || agent->incarnation != incarnation) return;
   alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat, heads_[head].revoked);
   scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
+  ends_[{id_, head, incarnation}] = {scheduler_.now(), cause};
   heads_[head].live = false;
   heads_[head].blocks = 0;
 }
@@ -212,8 +217,8 @@ bool Witness::is_taking_an_offer(const Identity& worker) const {
                              [&](const Cell& cell) { return cell.promised && is_worker(cell.word.owner()); });
 }
 
-std::optional<Win> Witness::acknowledge(Pid pid, Block block) {
-  const auto found = wins_.extract(key_of(pid, block));
+std::optional<Win> Witness::acknowledge(const Caller& worker, Block block) {
+  const auto found = wins_.extract(key_of(worker, block));
   if (!found) return std::nullopt;
   const Win& win = found.mapped();
   if (stands(win)) {
@@ -258,6 +263,11 @@ bool Witness::is_fenced(const Identity& who) const {
   return who.role == Role::kWorker && who.epoch <= heads_.at(who.head).fenced_epochs[raw(who.slot)];
 }
 
+std::optional<Witness::End> Witness::end_of(const Identity& who) const {
+  const auto found = ends_.find({who.device, who.head, who.incarnation});
+  return found == ends_.end() ? std::nullopt : std::optional(found->second);
+}
+
 bool Witness::is_shut_out(const Identity& who) const {
   const uint64_t floor = value_at(layout_.policy.at(raw(who.head)) + offsetof(PolicyRecord, key_floor));
   return removed || is_fenced(who) || who.key_generation < static_cast<uint32_t>(floor);
@@ -278,6 +288,16 @@ BlockCount Witness::blocks_of(Head head) const { return heads_.contains(head) ? 
 
 uint64_t Witness::value_at(Address address) const {
   return values_.contains(address) ? values_.at(address) : 0;
+}
+
+BlockCount Witness::room(bool contiguous, Time since) const {
+  BlockCount most = 0;
+  BlockCount free = 0;
+  for (const Cell& cell : table_) {
+    free = cell.word.is_free() && cell.changed < since ? free + 1 : contiguous ? 0 : free;
+    most = std::max(most, free);
+  }
+  return most;
 }
 
 bool Witness::any_offered() const {

@@ -2,6 +2,8 @@
 // It shares no logic with the device, the library or the audit.
 #pragma once
 
+#include <absl/hash/hash.h>
+
 #include <unordered_map>
 
 #include "alibis.h"
@@ -20,6 +22,7 @@ struct Win {
   Block block{};
   uint64_t serial = 0;  // among all the changes to this device's table
   Time when{};
+  Word word;
 };
 
 enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal };
@@ -33,7 +36,7 @@ class Witness {
   void observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply);
 
   // A worker was told that it holds the block. Each win backs one claim.
-  std::optional<Win> acknowledge(Pid pid, Block block);
+  std::optional<Win> acknowledge(const Caller& worker, Block block);
   // It has let go, or died.
   void disown(const Win& win);
   // It holds the block again, since its give was refused.
@@ -44,6 +47,12 @@ class Witness {
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
 
   bool is_fenced(const Identity& who) const;
+  // How its incarnation ended, if it has.
+  struct End {
+    Time when{};
+    FenceCause cause{};
+  };
+  std::optional<End> end_of(const Identity& who) const;
   // Fenced, or as good as: its key is revoked, which a fence follows, or the device is removed.
   bool is_shut_out(const Identity& who) const;
   // The head's live incarnation, as its agent.
@@ -55,6 +64,8 @@ class Witness {
   // The first block that is neither free nor known to a live worker as its own.
   std::optional<Block> first_leak() const;
   uint64_t last_change(Block block) const { return table_[raw(block)].serial; }
+  // The largest claim that the blocks could serve which have been free since before then.
+  BlockCount room(bool contiguous, Time since = Time::max()) const;
   bool any_offered() const;
   uint64_t accesses_rejected() const { return accesses_rejected_; }
 
@@ -73,6 +84,7 @@ class Witness {
     uint64_t previous = 0;
     std::optional<Identity> holder;  // acknowledged, and not let go
     std::optional<Promise> promised;
+    Time changed{};
   };
   struct Tenancy {
     Incarnation incarnation{};
@@ -87,6 +99,12 @@ class Witness {
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };
+
+  // A grant may reach its caller after a fence, when a later tenancy of that process has won the block again.
+  using WinKey = std::tuple<Pid, DeviceId, Incarnation, Epoch, Block>;
+  static WinKey key_of(const Caller& worker, Block block) {
+    return {worker.pid, worker.identity.device, worker.identity.incarnation, worker.identity.epoch, block};
+  }
 
   void beat(const Caller& caller, uint64_t value);
   void note_revocation(Head head);
@@ -106,8 +124,9 @@ class Witness {
   DeviceId id_{};
   std::vector<Cell> table_;
   std::map<Head, Tenancy> heads_;
+  std::map<std::tuple<DeviceId, Head, Incarnation>, End> ends_;
   std::map<Address, uint64_t> values_;
-  std::unordered_map<uint64_t, Win> wins_;  // by process and block; they outlive the memory
+  std::unordered_map<WinKey, Win, absl::Hash<WinKey>> wins_;  // they outlive the memory
   uint64_t changes_ = 0;
   uint64_t accesses_rejected_ = 0;
 };

@@ -2,6 +2,9 @@
 #pragma once
 
 #include "network.h"
+#include "pressure.h"
+#include "tenure/error.h"
+#include "tenure/request.h"
 
 namespace tenure::sim {
 
@@ -21,6 +24,16 @@ struct Parcel {
   std::optional<Identity> acceptor;
 };
 
+class User;
+
+struct Refusal {
+  const User& user;
+  ClaimRequest request;
+  Failure reason{};
+  Time began{};
+  BlockCount own = 0;  // free blocks that the worker's other claims may have kept from this one
+};
+
 class World {
  public:
   static constexpr size_t kMostDevices = 3;
@@ -31,7 +44,11 @@ class World {
   Time now() const { return scheduler.now(); }
   bool calm() const { return now() >= calm_at; }
   // When a fault that begins now ends. None outlasts the storm.
-  Time end_of(Duration length) const { return std::max(now(), std::min(now() + length, calm_at)); }
+  Time end_of(Duration length) { return disturb(std::max(now(), std::min(now() + length, calm_at))); }
+  Time disturb(Time until) {
+    disturbed_until = std::max(disturbed_until, until);
+    return until;
+  }
   // How long a fault lasts: from a blink to well past the silence timeout.
   Duration outage();
   Head any_head() { return Head{} + chance.below(heads); }
@@ -51,7 +68,9 @@ class World {
   Chance& chance;
   const Key root;
   Time calm_at{};
+  Time disturbed_until{};
   Alibis alibis;
+  Pressure pressure{scheduler};
   Network network;
   std::deque<Server> servers;
   std::vector<control::Site> sites;
@@ -61,6 +80,9 @@ class World {
   const bool trading;  // whether there are hand-overs and extents
   std::map<std::string, Parcel> parcels;
   std::function<void(DeviceIndex, Head, Gain)> on_gain;  // as Witness::on_gain
+  std::function<void(const Server&)> on_take;
+  std::function<void(const Refusal&)> on_refusal;
+  std::function<void(const User&, BlockCount needed)> on_eviction;
 
  private:
   uint8_t machines_ = 0;
