@@ -73,6 +73,10 @@ class User {
     std::vector<std::shared_ptr<Claim>> parts;  // that were busy when it was joined from them
 
     bool is_busy() const { return busy || std::ranges::any_of(parts, &Claim::is_busy); }
+    void use_stamps(const std::shared_ptr<Stamps>& shared) {
+      stamps = shared;
+      for (const auto& part : parts) part->use_stamps(shared);
+    }
     bool fenced() const { return server->witness.is_shut_out(wins.front().identity); }
     PoolBlock pool_block(const Win& win) const { return server->site.first_block + raw(win.block); }
   };

@@ -244,7 +244,7 @@ void User::join() {
     joined->stamps->insert(part->stamps->lower_bound(start), part->stamps->lower_bound(start + kBlockBytes));
   }
   for (const ClaimRef& part : parts) {
-    part->stamps = joined->stamps;
+    part->use_stamps(joined->stamps);
     if (part->is_busy()) joined->parts.push_back(part);
     let_go(part);
   }
