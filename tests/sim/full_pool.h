@@ -1,0 +1,11 @@
+// Scenes in a pool that has no room: promise 12, and what a claim may expect once its rivals stop.
+#pragma once
+
+#include "stage.h"
+
+namespace tenure::sim {
+
+// Plays one of them, in some runs. REQUIRES: the faults are over.
+void share_a_full_pool(Stage& stage);
+
+}  // namespace tenure::sim
