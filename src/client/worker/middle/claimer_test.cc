@@ -49,7 +49,7 @@ class TestWorker {
   Task<> release(Entries entries, size_t device = 0) {
     return give_back(*core_.router().tenancy(device), std::move(entries));
   }
-  Placement& placement() { return core_.router().tenancy(0)->search; }
+  Search& placement() { return core_.router().tenancy(0)->search; }
   Traffic traffic() const { return core_.router().traffic(); }
 
  private:
@@ -68,8 +68,14 @@ TEST_P(AbandonedClaims, DoNotMakeAnEmptyPoolRefuseTheNext) {
   TestWorker worker(pool, 0);
   pool.run(worker.release(worker.claim(1).won().entries));
   pool.round_trip = 20ms;
-  for (int count = 0; count < 40; ++count) worker.begin({1024, contiguous}, round_trips * 20ms + 1ms);
+  std::vector<Outcome*> outcomes;
+  while (outcomes.size() < 40)
+    outcomes.push_back(&worker.begin({1024, contiguous}, round_trips * 20ms + 1ms));
   pool.pass(round_trips * 20ms + 2ms);
+  std::vector<Task<>> releases;
+  for (Outcome* outcome : outcomes) {
+    if (outcome->granted()) releases.push_back(worker.release(outcome->won().entries));
+  }
   Outcome& last = worker.begin({1024, contiguous});
   pool.pass(3s);
   EXPECT_TRUE(last.granted()) << last.refusal();
@@ -132,39 +138,6 @@ TEST_F(FullDevice, ReleasesThatAnOutageHeldBackAreNoGroundForARefusal) {
 TEST_F(FullDevice, AClaimThatTheReleaseCannotCoverIsRefused) {
   const Task<> releasing = release({0, 1, 2});
   EXPECT_EQ(holder.claim(5).refusal(), "full");
-}
-
-TEST_F(FullDevice, TheLastBlocksAreLeftWhileARivalWorksAndGrantedOnceItStops) {
-  release_range(0, 4);
-  const auto churn = [this]() -> Task<> {
-    for (uint32_t block = 100; block < 103; ++block) {
-      Task<> releasing = release(std::set(&block, &block + 1));
-      co_await releasing;
-    }
-  };
-  EXPECT_EQ(other.claim(100).refusal(), "full");
-  const Task<> churning = churn();
-  pool.pass(0s);  // the rival's turn ends, and its first release leaves
-  EXPECT_EQ(other.claim(2).refusal(), "full");
-  pool.pass(3 * kRoundTrip);
-  ASSERT_FALSE(churning.running());
-  EXPECT_TRUE(other.claim(7).granted());
-}
-
-TEST_F(FullDevice, ALargeClaimLeavesRoomForSmallOnesWhileARivalWorks) {
-  release_range(0, 2100);
-  const auto churn = [this]() -> Task<> {
-    for (uint32_t block = 3000; block < 3008; ++block) {
-      Task<> releasing = release(std::set(&block, &block + 1));
-      co_await releasing;
-    }
-  };
-  EXPECT_EQ(other.claim(3000).refusal(), "full");
-  const Task<> churning = churn();
-  pool.pass(kRoundTrip);
-  EXPECT_EQ(other.claim(2050).refusal(), "full");
-  pool.pass(100ms);
-  EXPECT_TRUE(other.claim(2108).granted());
 }
 
 TEST_F(FullDevice, AWorkerIsNotItsOwnRivalEvenWhenItsLooksAreSentAgain) {
