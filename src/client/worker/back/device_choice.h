@@ -14,30 +14,17 @@ class DeviceChoice {
   std::optional<size_t> choose(const Need& need, DeviceSet tried, bool desperate);
   // Later claims of that kind start here.
   void prefer(const Need& need, size_t device) { moved_to_[need.contiguous ? 1 : 0] = device; }
-  // On other devices the worker only uses up the candidates that it has.
-  bool is_current(size_t device) const { return device == current(false) || device == current(true); }
-
-  // Asks those devices at once how much is free.
-  void probe(DeviceSet devices);
-  // The devices that were lately seen to be all but full. A claim that has given way on one need not try
-  // these.
-  DeviceSet known_scarce(const Need& need) const;
   // Whether the devices have that many blocks free between them, but none has alone.
   bool is_spread(const Need& need) const;
 
  private:
-  Placement& placement(size_t device) const { return router_.tenancy(device)->search; }
-  BlockCount free_on(size_t device) const {
-    return router_.answers(device) ? placement(device).space().free() : 0;
-  }
+  Search& placement(size_t device) const { return router_.tenancy(device)->search; }
+  BlockCount free_on(size_t device) const { return router_.answers(device) ? placement(device).free() : 0; }
   size_t usual() const { return (raw(router_.grant().head) + raw(router_.grant().slot)) % router_.devices(); }
   size_t current(bool contiguous) const { return moved_to_[contiguous ? 1 : 0].value_or(usual()); }
-  void seek_room(Instant now);
 
   const Router& router_;
   std::array<std::optional<size_t>, 2> moved_to_;
-  std::optional<size_t> probed_;
-  Instant next_probe_;
 };
 
 }  // namespace tenure::worker

@@ -141,7 +141,6 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
       if (failure) break;
     }
     DeviceSession::AwaitedChange taking = session.pass(std::span(won).subspan(first), session.owner());
-    if (need.blocks > 0) tenancy->search.sent(need.since);
     const std::vector<Miss> misses = co_await taking;
     const size_t renewals = std::exchange(source.renewed, 0);
     if (misses.empty()) continue;

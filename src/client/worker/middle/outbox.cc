@@ -14,6 +14,7 @@ constexpr Duration kMemory = 1s;
 void Outbox::release(std::span<const TableEntry> entries, Instant deadline, Done<bool> done) {
   if (entries.empty() || session_.lost()) return done(false);
   leaving_.push(entries);
+  search_.releasing(entries.size());
   session_.prefetch_mine(entries.front().block);  // the answer will clear it, and it is seldom in cache
   // Those at the front time out first, so an outage keeps only the calls that still wait.
   while (!calls_.empty() && calls_.front().call.answered()) calls_.pop_front();
@@ -38,6 +39,7 @@ void Outbox::hold(std::span<const TableEntry> entries) {
 BlockCount Outbox::send(BlockCount most) {
   const BlockCount blocks = std::min(most, held_.size());
   leaving_.push(held_.pop(blocks));
+  search_.releasing(blocks);
   session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
   return blocks;
 }

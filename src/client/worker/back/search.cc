@@ -1,0 +1,225 @@
+#include "client/worker/back/search.h"
+
+namespace tenure::worker {
+namespace {
+
+using Origin = Candidates::Origin;
+
+// A worker finds blocks ahead for the claims that it makes in this time, so that looks are a small share of
+// its requests. It finds them for a few more claims too, since claims come in bursts.
+constexpr Duration kAheadTime = 32ms;
+constexpr BlockCount kAheadClaims = 4;
+// A device is tight with under this part of it free. A worker then marks nothing, and takes back what it
+// frees.
+constexpr BlockCount kTight = 64;
+// With no shares, the last blocks would keep every worker searching. A claim gives them up after a few races.
+constexpr BlockCount kLastPart = 512;
+constexpr unsigned kMostRaces = 3;
+
+}  // namespace
+
+void Search::Gather::await_suspend(std::coroutine_handle<> coroutine) {
+  waiter = coroutine;
+  Shelf& shelf = search.shelves_[kind_of(need)];
+  shelf.waiters.push_back(this);
+  search.plan_ahead(shelf, need.since);
+  search.look_soon();
+}
+
+// Whether the claim has its answer.
+bool Search::settle(Gather& claim, Instant now) {
+  const Need& need = claim.need;
+  if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
+  if (need.lost_races >= kMostRaces && free() < session_.layout().blocks / kLastPart)
+    claim.failure = Failure::kFull;
+  if (claim.failure) return true;
+
+  Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
+  shelf.largest = std::max(shelf.largest, need.blocks);
+  if (!shelf.found.take(need.blocks, now, claim.out)) return (claim.failure = refusal(need)).has_value();
+  change_ -= static_cast<int64_t>(need.blocks);
+  shelf.taken += need.blocks;
+  shelf.lately = std::max(shelf.lately, need.blocks);
+  if (++shelf.claims % 16 == 0) shelf.largest = std::exchange(shelf.lately, 0);
+  if (!shelf.looking) plan_ahead(shelf, now);
+  return true;
+}
+
+void Search::missed(Need& need, BlockCount blocks) {
+  change_ += static_cast<int64_t>(blocks);  // the last look may not have counted them as free
+  Shelf& shelf = shelves_[kind_of(need)];
+  if (need.contiguous) shelf.finder.note_lost_race();
+  // One miss may be chance. Two mean that the candidates are stale.
+  if (++need.lost_races > 1) shelf.found.drop_if([](const auto&) { return true; });
+}
+
+void Search::freed(std::span<const TableEntry> entries) {
+  if (free() >= session_.layout().blocks / kTight) return;
+  // A worker that evicts runs for runs gets them back whole.
+  const Instant until = session_.runtime().now() + unmarked_life();
+  Shelf& shelf = shelves_[last_kind_];
+  offers::Piece piece;
+  for (const TableEntry& entry : entries.first(std::min<size_t>(entries.size(), Finder::kLargestSmall))) {
+    if (shelf.finder.finds_runs() && !piece.empty() && piece.back().block + 1 != entry.block) {
+      shelf.found.add({std::exchange(piece, {}), until, Origin::kFreed});
+    }
+    if (!avoids(entry.block)) piece.push_back({entry.block, entry.word.generation(), {}});
+  }
+  shelf.found.add({std::move(piece), until, Origin::kFreed});
+}
+
+// How many blocks this worker may mark for later claims, of those that it wishes for: the fewer, the more all
+// workers have marked. Marked runs keep others out of the gaps that they should fill, so they stop sooner.
+BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
+  BlockCount budget =
+      room_.free - std::min(room_.free, std::max(room_.free / 4, session_.layout().blocks / kTight));
+  if (shelf.finder.finds_runs()) budget /= 6;
+  const BlockCount spare = budget - std::min(budget, room_.free - room_.unmarked);
+  const BlockCount most = std::min(spare / 32, Finder::kLargestSmall);
+  return most < shelf.largest ? 0 : std::clamp(wish, shelf.largest, most);
+}
+
+Duration Search::unmarked_life() const { return 20ms + 2 * round_trip_; }
+
+// Where it cannot mark, a worker still loads a few small candidates, which it trusts only briefly.
+void Search::plan_ahead(Shelf& shelf, Instant now) {
+  if (shelf.ahead > 0 || shelf.largest > Finder::kLargestSmall) return;
+  const bool runs = shelf.finder.finds_runs();
+  const BlockCount burst = shelf.largest * (runs && shelf.largest >= kSegmentBlocks ? 1 : kAheadClaims);
+  const BlockCount steady =
+      shelf.taken * kAheadTime.count() / std::max(now - shelf.counted_at, kAheadTime / 4).count();
+  const bool marks = markable(shelf, burst) > 0;
+  const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
+  // A busy worker marks much, so its marks must soon lapse if it stops.
+  const Duration slow = Mark::kLongest * static_cast<int64_t>(burst) / static_cast<int64_t>(burst + steady);
+  const Duration life = marks ? std::max(slow, 2 * kAheadTime) : unmarked_life();
+  const BlockCount at_hand = shelf.found.usable(shelf.largest, now + std::min(life, shelf.life) / 2);
+  if (at_hand >= part_of((runs ? burst / 2 : burst) + steady / 4)) return;
+  shelf.ahead = part_of(burst + steady);
+  shelf.life = life;
+  shelf.taken = 0;
+  shelf.counted_at = now;
+  look_soon();
+}
+
+void Search::probe() {
+  probing_ |= !in_flight_;
+  look_soon();
+}
+
+// It waits for the end of this turn, so that one look serves all the claims of a batch.
+void Search::look_soon() {
+  if (!in_flight_ && !is_set()) set(session_.runtime(), Runtime::kBeforeWaiting);
+}
+
+void Search::ring() {
+  std::vector<Range> ranges{{session_.layout().room.start, sizeof room_}};
+  for (Shelf& shelf : shelves_) {
+    const std::vector<Finder::Wish> wishes = wishes_of(shelf);
+    shelf.looking = !wishes.empty() || shelf.finder.is_halfway();
+    if (shelf.looking) shelf.finder.ask(wishes, shelf.reach, room_, round_trip_, ranges);
+  }
+  if (!std::exchange(probing_, false) && std::ranges::none_of(shelves_, &Shelf::looking)) return;
+  in_flight_ = {session_.runtime().now(), change_};
+  session_.claims().send(Op::kLoad, bytes_of_all(ranges), {},
+                         [this](const ReplyView& reply) { hear(reply); });
+}
+
+std::vector<Search::Finder::Wish> Search::wishes_of(Shelf& shelf) const {
+  std::map<BlockCount, BlockCount, std::greater<>> totals;
+  shelf.asked = 0;
+  for (size_t index = 0; index < shelf.waiters.size() && shelf.asked < kMaxClaimBlocks; ++index) {
+    const BlockCount blocks = shelf.waiters[index]->need.blocks;
+    totals[blocks] += blocks;
+    shelf.asked += blocks;
+  }
+  if (shelf.ahead > 0 && (shelf.reach == Reach::kUsual || !shelf.finder.finds_runs()))
+    totals[shelf.largest] += shelf.ahead;
+  if (shelf.reach > Reach::kUsual && !totals.empty() && !shelf.finder.finds_runs())
+    totals[1] += avoided_.size();
+  std::vector<Finder::Wish> wishes;
+  for (const auto& [each, total] : totals) wishes.push_back({each, total});
+  return wishes;
+}
+
+void Search::hear(const ReplyView& reply) {
+  const Look look = *std::exchange(in_flight_, {});
+  look_soon();
+  if (session_.should_retry(reply.status, reply.cause)) return probe();
+  if (reply.status != Status::kOk) {
+    for (Shelf& shelf : shelves_) {
+      shelf.ahead = 0;
+      for (Gather* claim : shelf.waiters) claim->failure = Failure::kUnavailable;
+      serve_waiters(shelf);
+    }
+    return;
+  }
+  room_ = read_as<tenure::Room>(reply.payload);
+  change_ -= look.change;
+  looked_at_ = look.sent;
+  round_trip_ = std::min(session_.runtime().now() - look.sent, Mark::kLongest / 8);
+  ByteView bytes = reply.payload.subspan(sizeof room_);
+  for (Shelf& shelf : shelves_) {
+    if (shelf.looking) learn(shelf, bytes, reply.now);
+  }
+}
+
+void Search::learn(Shelf& shelf, ByteView& bytes, DeviceTime now) {
+  const bool sees_all = shelf.finder.awaits_gaps() && shelf.reach >= widest();
+  auto pieces =
+      shelf.finder.learn(bytes, now, [this](Block first, uint32_t blocks) { return avoids(first, blocks); });
+  if (sees_all) std::tie(shelf.saw_all_at, shelf.longest) = std::pair(looked_at_, shelf.finder.longest());
+  pieces ? stock(shelf, std::move(*pieces), now) : serve_waiters(shelf);
+  shelf.looking = false;
+}
+
+void Search::stock(Shelf& shelf, std::vector<offers::Piece> pieces, DeviceTime now) {
+  // The device has shown these again, if they are still free.
+  shelf.found.drop_if([&](const Candidates::Batch& batch) {
+    return batch.origin == Origin::kSeen || (shelf.reach >= Reach::kMarkedToo && !pieces.empty());
+  });
+  BlockCount found = 0;
+  for (offers::Piece& piece : pieces) {
+    found += piece.size();
+    shelf.found.add({std::move(piece), session_.runtime().now() + unmarked_life(), Origin::kSeen});
+  }
+  serve_waiters(shelf);
+  if (std::exchange(shelf.ahead, 0) > 0 && shelf.reach < Reach::kMarkedToo && markable(shelf, 1) > 0) {
+    shelf.found.mark(now, std::min(shelf.life + 4 * round_trip_, Mark::kLongest));
+  }
+  const bool enough = found >= shelf.asked || shelf.waiters.empty();
+  shelf.reach = enough ? Reach::kUsual : std::min(shelf.reach + 1, widest());
+}
+
+std::optional<Failure> Search::refusal(const Need& need) const {
+  if (looked_at_ >= need.since && free() < need.blocks) return Failure::kFull;
+  const Shelf& shelf = shelves_[kind_of(need)];
+  const bool may_fit = need.blocks <= shelf.longest || std::cmp_less_equal(need.blocks, change_);
+  if (shelf.saw_all_at < need.since || may_fit) return std::nullopt;
+  offers::wish_for_run(session_, need.blocks);
+  return Failure::kFragmented;
+}
+
+void Search::serve_waiters(Shelf& shelf) {
+  const Instant now = session_.runtime().now();
+  for (Gather* claim : std::exchange(shelf.waiters, {})) {
+    settle(*claim, now) ? claim->waiter.resume() : shelf.waiters.push_back(claim);
+  }
+}
+
+void Search::avoid(std::span<const PoolBlock> blocks, Instant until) {
+  if (widest() != Reach::kAskedToo) avoided_.clear();
+  for (const PoolBlock block : blocks) avoided_.insert(Block{} + (block - session_.pool_block(Block{})));
+  avoided_until_ = std::max(avoided_until_, until);
+}
+
+bool Search::avoids(Block first, uint32_t blocks) const {
+  const auto found = avoided_.lower_bound(first);
+  return found != avoided_.end() && *found < first + blocks && widest() == Reach::kAskedToo;
+}
+
+Search::Reach Search::widest() const {
+  return session_.runtime().now() < avoided_until_ ? Reach::kAskedToo : Reach::kMarkedToo;
+}
+
+}  // namespace tenure::worker
