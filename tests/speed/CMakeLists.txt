@@ -1,7 +1,6 @@
 # Programs that time one part alone. They assert nothing, so ctest does not run them.
-tenure_test_program(device_speed device.cc tenure_device)
+tenure_test_program(device_speed device.cc tenure_device tenure_log)
 tenure_test_program(log_speed log.cc tenure_audit)
-tenure_test_program(placement_speed placement.cc tenure_bench)
 tenure_test_program(control_speed control.cc tenure_agent)
 target_compile_definitions(control_speed PRIVATE TENURE_PROGRAM="$<TARGET_FILE:tenure_cli>")
 add_dependencies(control_speed tenure_cli)

@@ -1,0 +1,70 @@
+// Prints what a workload's claims cost in round trips, on a simulated clock.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "tests/placement/play.h"
+
+namespace tenure::placement {
+namespace {
+
+double ratio(uint64_t part, uint64_t whole) {
+  return static_cast<double>(part) / static_cast<double>(std::max<uint64_t>(whole, 1));
+}
+
+// The 50th, 99th and 99.9th percentiles in round trips, and the share that took more than one.
+std::string spread(const Times& times, Duration round_trip) {
+  const auto trips = [&](double part) { return in_seconds(times.percentile(part)) / in_seconds(round_trip); };
+  const auto slow = times.end() - std::ranges::upper_bound(times, round_trip);
+  return fmt::format("{:.1f}/{:.1f}/{:.1f} ({:.1f}%>1)", trips(0.5), trips(0.99), trips(0.999),
+                     100 * ratio(slow, times.size()));
+}
+
+void print(const bench::Workload& workload, const PhaseFigures& phase, Duration round_trip) {
+  fmt::print(
+      "{}: held {:.2f}%, {:.2f} requests and {:.2f} packets an operation, {:.2f}% of CASes missed, {} "
+      "unanswered\n",
+      phase.name, 100 * phase.held, ratio(phase.requests, phase.operations),
+      ratio(phase.packets, phase.operations), 100 * phase.missed, phase.unanswered);
+  for (size_t index = 0; index < phase.kinds.size(); ++index) {
+    const KindFigures& kind = phase.kinds[index];
+    fmt::print("  {}: {} granted {}", workload.kinds[index].name, kind.grants.size(),
+               spread(kind.grants, round_trip));
+    if (!kind.refusals.empty())
+      fmt::print(", {} refused {}", kind.refusals.size(), spread(kind.refusals, round_trip));
+    if (kind.timeouts > 0) fmt::print(", {} timed out", kind.timeouts);
+    fmt::print("\n");
+  }
+}
+
+int run(int argc, char** argv) {
+  std::string file;
+  unsigned microseconds = 0;
+  double most_seconds = 1e9;
+  Conditions conditions;
+  CLI::App app("Plays a workload against real workers and devices on a simulated clock");
+  app.add_option("workload", file)->required();
+  app.add_option("microseconds", microseconds, "The round trip")->required()->check(CLI::PositiveNumber);
+  app.add_option("seconds", most_seconds, "The longest that a phase lasts");
+  app.add_option("--packets", conditions.packets_per_second,
+                 "That each device serves in a second. By default nothing queues");
+  app.add_option("--slowdown", conditions.slowdown, "How many times longer the last device takes");
+  app.add_option("--managers", conditions.managers);
+  CLI11_PARSE(app, argc, argv);
+
+  conditions.round_trip = 1us * microseconds;
+  bench::Workload workload = bench::load_workload(file);
+  for (bench::Phase& phase : workload.phases) phase.seconds = std::min(phase.seconds, most_seconds);
+  for (const PhaseFigures& phase : play(workload, conditions)) print(workload, phase, conditions.round_trip);
+  return 0;
+}
+
+}  // namespace
+}  // namespace tenure::placement
+
+int main(int argc, char** argv) try {
+  return tenure::placement::run(argc, argv);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}\n", error.what());
+  return 2;
+}

@@ -1,0 +1,227 @@
+#include "tests/placement/play.h"
+
+#include "bench/demand.h"
+#include "client/worker/worker_core.h"
+#include "tests/placement/network.h"
+
+namespace tenure::placement {
+namespace {
+
+using worker::Handle;
+
+struct Run {
+  const bench::Workload& workload;
+  Network network{workload.seed};
+  bench::Demand demand{workload};
+  std::optional<Instant> start{};  // of the first phase
+  PhaseFigures figures{.kinds = std::vector<KindFigures>(workload.kinds.size())};
+  BlockCount held = 0;
+  uint64_t unanswered = 0;
+};
+
+// The benchmark's mix of calls, for one worker.
+class Player {
+ public:
+  Player(Run& run, uint32_t index, const Grant& grant)
+      : run_(run),
+        arrivals_(run.workload, run.demand, index),
+        targets_(run.workload, run.demand, index),
+        random_(index),
+        kinds_(run.workload.kinds.size()),
+        core_(run.network) {
+    core_.update(grant);
+  }
+
+  // Makes one claim towards the first phase's targets, of the kind that is furthest behind.
+  bool fill() {
+    const auto progress = [this](size_t kind) {
+      return kinds_[kind].filled ? 2 : static_cast<double>(kinds_[kind].blocks) / targets_.at(0s, 0, kind);
+    };
+    size_t next = 0;
+    for (size_t kind = 0; kind < kinds_.size(); ++kind) next = progress(kind) < progress(next) ? kind : next;
+    if (kinds_[next].filled) return false;
+    const BlockCount blocks = draw_size(next);
+    kinds_[next].filled = static_cast<double>(kinds_[next].blocks + blocks) > targets_.at(0s, 0, next);
+    if (!kinds_[next].filled) claim(next, blocks, now());
+    return true;
+  }
+
+  void call_when_due() {
+    if (arrivals_.due() == Duration::max()) return;
+    next_call_ = run_.network.at(run_.start.value_or(now()) + arrivals_.due(), [this] {
+      call(arrivals_.due());
+      arrivals_.advance();
+      call_when_due();
+    });
+  }
+
+  worker::Traffic traffic() const { return core_.router().traffic(); }
+  Jobs& jobs() { return jobs_; }
+
+ private:
+  struct HeldKind {
+    std::deque<Handle> claims;
+    std::vector<Handle> pinned;
+    BlockCount blocks = 0;
+    uint32_t burst_left = 0;
+    bool claiming = false;
+    bool filled = false;
+    bool retrying = false;
+  };
+
+  Instant now() const { return run_.network.now(); }
+  BlockCount draw_size(size_t kind) {
+    return random_.between(run_.workload.kinds[kind].min_blocks, run_.workload.kinds[kind].max_blocks);
+  }
+
+  void call(Duration due) {
+    double point = 0;
+    for (const bench::Kind& each : run_.workload.kinds) point += each.calls;
+    point *= random_.unit();
+    size_t kind = 0;
+    while ((point -= run_.workload.kinds[kind].calls) >= 0) ++kind;
+    HeldKind& held = kinds_[kind];
+    if (held.burst_left == 0) {
+      const size_t phase = run_.demand.second_at(due).phase;
+      held.burst_left = random_.between(1, run_.workload.phases[phase].burst);
+      held.claiming = static_cast<double>(held.blocks) < targets_.at(due, phase, kind);
+    }
+    --held.burst_left;
+    if (held.claiming) return claim(kind, draw_size(kind), now());
+    if (held.claims.empty()) held.burst_left = 0;
+    if (!held.claims.empty()) release(kind, [] {});
+  }
+
+  void claim(size_t kind, BlockCount blocks, Instant first_asked, bool is_retry = false) {
+    const bench::Kind& shape = run_.workload.kinds[kind];
+    ++run_.figures.operations;
+    ++run_.unanswered;
+    kinds_[kind].blocks += blocks;
+    core_.claim({blocks, shape.contiguous}, 10s, [=, this, &shape, asked = now()](Result<Handle> won) {
+      HeldKind& held = kinds_[kind];
+      KindFigures& figures = run_.figures.kinds[kind];
+      --run_.unanswered;
+      held.retrying &= !is_retry;
+      if (won.ok()) {
+        figures.grants.push_back(now() - first_asked);
+        run_.held += blocks;
+        Handle& handle = won.value();
+        return random_.chance(shape.pinned) ? held.pinned.push_back(handle) : held.claims.push_back(handle);
+      }
+      held.blocks -= blocks;
+      held.filled = true;
+      if (won.error().failure() == Failure::kUnavailable) return void(++figures.timeouts);
+      figures.refusals.push_back(now() - asked);
+      if (run_.start) after_refusal(kind, blocks, first_asked);
+    });
+  }
+
+  Job after_refusal(size_t kind, BlockCount blocks, Instant first_asked) {
+    const bench::WhenRefused next = run_.workload.kinds[kind].when_refused;
+    const bool retries = next == bench::WhenRefused::kRetry && !std::exchange(kinds_[kind].retrying, true);
+    co_await sleep(run_.network, retries ? 10us : 0s);
+    if (retries) claim(kind, blocks, now(), true);
+    if (next != bench::WhenRefused::kEvict || kinds_[kind].claims.empty()) co_return;
+    Future<bool> released(run_.network);
+    release(kind, [done = released.setter()] { done(true); });
+    co_await released;
+    claim(kind, blocks, first_asked);
+  }
+
+  void release(size_t kind, std::function<void()> then) {
+    std::deque<Handle>& claims = kinds_[kind].claims;
+    const bench::Victim victim = run_.workload.kinds[kind].release;
+    if (victim == bench::Victim::kRandom) std::swap(claims[random_.below(claims.size())], claims.back());
+    const Handle gone = std::move(victim == bench::Victim::kOldest ? claims.front() : claims.back());
+    victim == bench::Victim::kOldest ? claims.pop_front() : claims.pop_back();
+    ++run_.figures.operations;
+    kinds_[kind].blocks -= gone->entries.size();
+    run_.held -= gone->entries.size();
+    core_.release(gone, 100s, [then = std::move(then)](const Result<bool>&) { then(); });
+  }
+
+  Run& run_;
+  bench::Arrivals arrivals_;
+  bench::Targets targets_;
+  bench::Random random_;
+  std::vector<HeldKind> kinds_;
+  Runtime::Timer next_call_;
+  Jobs jobs_;
+  worker::WorkerCore core_;  // last, since it answers calls as it ends
+};
+
+void join(Run& run, std::deque<Player>& players) {
+  const BlockCount each = run.workload.blocks / run.workload.devices;
+  while (run.network.rigs.size() < run.workload.devices) run.network.add(each);
+  std::vector<device::Client> agents(run.workload.devices);
+  for (uint32_t index = 0; index < run.workload.workers(); ++index) {
+    Grant grant;
+    grant.head = run.workload.head_of(index);
+    grant.slot = run.workload.slot_of(index);
+    for (size_t device = 0; device < agents.size(); ++device) {
+      device::Rig& rig = run.network.rigs[device];
+      if (grant.slot == Slot{}) agents[device] = rig.attach(raw(grant.head));
+      const Credential credential{rig.join(agents[device], raw(grant.slot)).identity()};
+      grant.devices.push_back({run.network.sites[device].endpoint, device * each, each, credential});
+      rig.drain();
+    }
+    players.emplace_back(run, index, grant);
+  }
+}
+
+worker::Traffic traffic_of(const std::deque<Player>& players) {
+  worker::Traffic sum;
+  for (const Player& player : players) {
+    const worker::Traffic one = player.traffic();
+    sum = {sum.requests + one.requests,
+           {sum.cases.sent + one.cases.sent, sum.cases.missed + one.cases.missed}};
+  }
+  return sum;
+}
+
+PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Player>& players) {
+  const worker::Traffic before = traffic_of(players);
+  run.figures = {phase.name, std::vector<KindFigures>(run.workload.kinds.size())};
+  run.network.packets = 0;
+  run.network.pass(bench::from_seconds(phase.seconds));
+  const worker::Traffic after = traffic_of(players);
+
+  PhaseFigures figures = run.figures;
+  figures.held = static_cast<double>(run.held) / static_cast<double>(run.workload.blocks);
+  figures.missed = static_cast<double>(after.cases.missed - before.cases.missed) /
+                   static_cast<double>(std::max<uint64_t>(after.cases.sent - before.cases.sent, 1));
+  figures.requests = after.requests - before.requests;
+  figures.packets = run.network.packets;
+  figures.unanswered = run.unanswered;
+  for (KindFigures& kind : figures.kinds) {
+    std::ranges::sort(kind.grants);
+    std::ranges::sort(kind.refusals);
+  }
+  return figures;
+}
+
+}  // namespace
+
+std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions) {
+  std::erase_if(workload.phases, [](const bench::Phase& phase) { return phase.rate == bench::kClosedLoop; });
+  Run run{workload};
+  std::deque<Player> players;
+  join(run, players);
+  run.network.round_trip = Conditions().round_trip;
+  while (std::ranges::count_if(players, &Player::fill) > 0) run.network.pass(1us * players.size());
+  run.network.pass(200ms);
+
+  run.network.round_trip = conditions.round_trip;
+  if (conditions.packets_per_second > 0) {
+    run.network.packet_times.assign(workload.devices, Duration(1s) / conditions.packets_per_second);
+    run.network.packet_times.back() *= conditions.slowdown;
+  }
+  run.start = run.network.now();
+  for (Player& player : players) player.call_when_due();
+  std::vector<PhaseFigures> figures;
+  figures.reserve(workload.phases.size());
+  for (const bench::Phase& phase : workload.phases) figures.push_back(play_phase(run, phase, players));
+  return figures;
+}
+
+}  // namespace tenure::placement

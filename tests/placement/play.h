@@ -1,0 +1,43 @@
+// Plays a workload's claims and releases against real workers, managers and devices, on a simulated clock.
+// Nothing is written, and a seed repeats exactly.
+#pragma once
+
+#include "bench/workload.h"
+
+namespace tenure::placement {
+
+struct Conditions {
+  Duration round_trip = 150us;
+  unsigned packets_per_second = 0;  // that a device serves. With 0 nothing queues, and round trips never vary
+  unsigned slowdown = 1;            // of the last device
+  unsigned managers = 1;
+};
+
+// Times, in order. A cache's grant is timed from its first try, over all its refusals and evictions.
+struct Times : std::vector<Duration> {
+  Duration percentile(double part) const {
+    return empty() ? Duration{} : at(static_cast<size_t>(static_cast<double>(size()) * part));
+  }
+};
+
+struct KindFigures {
+  Times grants;
+  Times refusals;
+  uint64_t timeouts = 0;
+};
+
+struct PhaseFigures {
+  std::string name;
+  std::vector<KindFigures> kinds;
+  double held = 0;    // of the pool, at the end
+  double missed = 0;  // of the table's CASes
+  uint64_t operations = 0;
+  uint64_t requests = 0;
+  uint64_t packets = 0;
+  uint64_t unanswered = 0;  // claims, at the end
+};
+
+// It first fills the pool to the first phase's targets, with no queues. Closed-loop phases are left out.
+std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& conditions);
+
+}  // namespace tenure::placement
