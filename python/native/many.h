@@ -14,13 +14,32 @@ inline std::vector<ClaimRequest> to_requests(const py::iterable& sizes, bool con
   return requests;
 }
 
+// Makes a batch's exceptions. Equal ones in a row are one object, since making 65,536 would outlast a
+// timeout.
+class Exceptions {
+ public:
+  py::object of(const Error& error) {
+    if (last_ == nullptr || last_->failure() != error.failure() ||
+        std::string_view(last_->what()) != error.what()) {
+      made_ = to_exception(error);
+    }
+    last_ = &error;
+    return made_;
+  }
+
+ private:
+  const Error* last_ = nullptr;
+  py::object made_;
+};
+
 // Each item is a Claim, or the exception that its claim would have raised.
 inline py::list to_list(const SharedWorker& worker, std::vector<Result<Claim>>& outcomes) {
   py::list list(outcomes.size());
+  Exceptions exceptions;
   for (size_t index = 0; index < outcomes.size(); ++index) {
     Result<Claim>& outcome = outcomes[index];
     list[index] = outcome.ok() ? py::cast(BoundClaim{worker, std::move(outcome.value())})
-                               : to_exception(outcome.error());
+                               : exceptions.of(outcome.error());
   }
   return list;
 }
@@ -82,10 +101,11 @@ class HeldAccesses {
   // For each item, None or the first error of its buffers.
   py::list to_list(std::span<const Result<>> outcomes) const {
     py::list list;
+    Exceptions exceptions;
     for (const Item& item : items_) {
       const auto own = outcomes.first(item.buffers.count());
       const auto failed = std::ranges::find(own, false, &Result<>::ok);
-      list.append(failed == own.end() ? py::none() : to_exception(failed->error()));
+      list.append(failed == own.end() ? py::none() : exceptions.of(failed->error()));
       outcomes = outcomes.subspan(own.size());
     }
     return list;

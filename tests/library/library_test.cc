@@ -388,6 +388,23 @@ TEST(Library, AChainOfCallbacksDoesNotGrowTheStack) {
   EXPECT_LT(stack_used_by_chain(release_nothing), kLittle);
 }
 
+TEST(Library, PollForReturnsWhenTheLibrarysThreadHasRunItsCallback) {
+  Worker worker = join();
+  Claim claim = worker.claim({}, kPatient);
+  std::latch running(1);
+  std::atomic<bool> done = false;
+  claim.write_async(0, std::span<const std::byte>(), [&](const Result<>&) {
+    running.count_down();
+    std::this_thread::sleep_for(500ms);  // until the caller sleeps in a loop that has no timers left
+    done = true;
+  });
+  running.wait();
+  const auto until = std::chrono::steady_clock::now() + 20s;
+  worker.poll_for([] {}, done, until);
+  EXPECT_TRUE(done);
+  EXPECT_LT(std::chrono::steady_clock::now(), until);
+}
+
 TEST(Library, ItLeavesTheCallersTimerSlackAlone) {
   ASSERT_EQ(prctl(PR_SET_TIMERSLACK, 70'000), 0);
   join().claim({}, kPatient);

@@ -328,10 +328,12 @@ void SharedLoop::make_way() {
   if (since == Instant::max() || loop.now() < since + kLongWait) return;
   mutex.unlock();
   const Instant end = loop.now() + kLongestBurst;
-  for (uint64_t seen = ~starts_; loop.now() < end && (std::exchange(seen, starts_) != seen ||
-                                                      starter_waits_since_.load() != Instant::max());) {
-    for (const Instant next = loop.now() + kBurstGap; loop.now() < next;) relax_cpu();
-  }
+  uint64_t seen = 0;
+  do {
+    seen = starts_;
+    // It yields, because the kernel may have woken the starter on this very core.
+    for (const Instant next = loop.now() + kBurstGap; loop.now() < next;) std::this_thread::yield();
+  } while ((starts_ != seen || starter_waits_since_.load() != Instant::max()) && loop.now() < end);
   mutex.lock();
 }
 

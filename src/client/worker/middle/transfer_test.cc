@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "client/worker/middle/accesses.h"
 #include "client/worker/testing.h"
 #include "client/worker/worker_core.h"
 
@@ -95,6 +96,91 @@ TEST_F(Transfers, ManySmallRunsShareOneRoundTrip) {
   core.access_permitted(runs, Source(page), 1s, counting());
   pool.pass(pool.round_trip + 1us);
   EXPECT_EQ(succeeded, 1);
+}
+
+TEST_F(Transfers, ManyAccessesShareOneRoundTrip) {
+  std::vector<Access> accesses;
+  for (size_t index = 0; index < 1000; ++index)
+    accesses.push_back({claim.get(), index * 4096, Source(page).first(4096)});
+  Accesses(core.router(), false).access_many(accesses, 1s, [this](Result<std::vector<Result<>>> results) {
+    succeeded = std::ranges::count(results.value(), true, &Result<>::ok);
+  });
+  pool.pass(pool.round_trip + 1us);
+  EXPECT_EQ(succeeded, 1000);
+}
+
+TEST_F(Transfers, OnlyAPatientCallOutlastsItsTimeoutAndOnlyWhileDataMoves) {
+  pool.round_trip = 10ms;
+  Bytes all(8 * kBlockBytes);
+  std::vector<PermitRun> runs;
+  for (size_t index = 0; index < 8; ++index) runs.push_back(run(index, 0, kBlockBytes));
+  const auto succeeds = [&](bool patient) {
+    Accesses(core.router(), false).access_permitted(runs, Target(all), 25ms, counting(), patient);
+    pool.pass(200ms);
+    EXPECT_EQ(succeeded + std::exchange(failed, 0), 1);
+    return std::exchange(succeeded, 0) == 1;
+  };
+  EXPECT_FALSE(succeeds(false));
+  EXPECT_TRUE(succeeds(true));
+  pool.down[0] = true;
+  EXPECT_FALSE(succeeds(true));
+}
+
+// A worker with a block on each of two devices.
+class Permits : public testing::Test {
+ protected:
+  void SetUp() override {
+    grant = grant_on_new_devices(pool, 2, kSegmentBlocks);
+    core.update(grant);
+    for (int count = 0; count < 2; ++count) {
+      core.claim({kSegmentBlocks}, 10s, [this](Result<Handle> result) {
+        const DeviceSession& session = result.value()->tenancy->session;
+        const TableEntry& entry = result.value()->entries[0];
+        runs.push_back({{session.pool_block(entry.block), entry.word.bits(), session.era()}, 0, 2});
+      });
+      pool.pass(100ms);
+    }
+    ASSERT_EQ(runs.size(), 2);
+  }
+  std::optional<Failure> access(Buffer buffer) {
+    std::optional<Result<>> result;
+    core.access_permitted(runs, std::move(buffer), 1s,
+                          [&result](Result<> outcome) { result = std::move(outcome); });
+    pool.pass(100ms);
+    return result.value().ok()
+               ? std::nullopt
+               : std::optional(
+                     result.value().error().failure());  // NOLINT(bugprone-unchecked-optional-access)
+  }
+
+  control::TestPool pool;
+  Grant grant;
+  std::vector<PermitRun> runs;
+  std::string text = "abcdef";
+  WorkerCore core{pool};
+};
+
+TEST_F(Permits, RunsMayAlternateBetweenDevices) {
+  runs.push_back({runs[0].permit, 2, 2});
+  EXPECT_EQ(access(std::as_bytes(std::span(text))), std::nullopt);
+  std::swap(runs[0], runs[1]);
+  EXPECT_EQ(access(std::as_writable_bytes(std::span(text))), std::nullopt);
+  EXPECT_EQ(text, "cdabef");
+}
+
+TEST_F(Permits, OneOfAnotherEraSaysWhoIsOutOfDate) {
+  const Permit own = runs[0].permit;
+  const Identity& me = grant.devices[own.block / kSegmentBlocks]
+                           .credential->identity;  // NOLINT(bugprone-unchecked-optional-access)
+  const auto failure_of = [&](uint64_t word, uint64_t era) {
+    runs = {{{own.block, word, era}, 0, text.size()}};
+    return access(std::as_bytes(std::span(text)));
+  };
+  EXPECT_EQ(failure_of(own.word, raw(me.device) ^ (raw(me.incarnation) - 1)), Failure::kFenced);
+  EXPECT_EQ(failure_of(own.word, ~own.era), Failure::kFenced);
+  EXPECT_EQ(failure_of(own.word, raw(me.device) ^ (raw(me.incarnation) + 1)), Failure::kUnavailable);
+  const Word foreign(Owner::holder(Head{1}, me.incarnation, me.slot), 1);
+  EXPECT_EQ(failure_of(foreign.bits(), ~own.era), Failure::kNotOwner);
 }
 
 }  // namespace
