@@ -11,7 +11,7 @@ import pytest
 
 __all__ = ["tapped"]
 
-HELLO, PROOF = 88, 32
+HELLO, PROOF = 88, 32 + 72  # with its greeting
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
 OPS = {"store": 2, "cas": 3, "attach": 4, "fence": 5}
 
