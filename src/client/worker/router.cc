@@ -9,6 +9,11 @@ void add(Traffic& sum, DeviceSession& session) {
   sum.cases.missed += session.cas_counts().missed;
 }
 
+FenceCause cause_of_change(const Identity& before, const Identity& now, FenceCause of_the_host) {
+  if (before.device != now.device) return FenceCause::kDeviceLost;
+  return before.incarnation == now.incarnation ? FenceCause::kWorkerGone : of_the_host;
+}
+
 }  // namespace
 
 void Router::update(const Grant& grant) {
@@ -23,6 +28,11 @@ void Router::update(const Grant& grant) {
     std::shared_ptr<DeviceTenancy>& tenancy = tenancies_[device];
     serving_[device] = !ticket.removed;
     if (ticket.removed && tenancy) retire(std::exchange(tenancy, nullptr), FenceCause::kDeviceLost);
+    // Also to other block numbers, which the device refuses: its old ones may now be another device's.
+    if (tenancy) {
+      tenancy->session.claims().follow(ticket.endpoint);
+      tenancy->session.bulk().follow(ticket.endpoint);
+    }
     if (!ticket.credential) continue;
     if (tenancy && tenancy->session.identity().same_tenancy(ticket.credential->identity)) {
       tenancy->session.claims().rekey(*ticket.credential);
@@ -30,8 +40,9 @@ void Router::update(const Grant& grant) {
       continue;
     }
     if (auto old = std::exchange(tenancy, std::make_shared<DeviceTenancy>(runtime_, ticket, device))) {
-      const bool same_memory = old->session.identity().device == tenancy->session.identity().device;
-      retire(std::move(old), same_memory ? ticket.cause : FenceCause::kDeviceLost);
+      const FenceCause cause =
+          cause_of_change(old->session.identity(), ticket.credential->identity, ticket.cause);
+      retire(std::move(old), cause);
     }
     tenancy->session.watch_lateness(changed_);
   }

@@ -15,6 +15,7 @@ void ServiceLinks::extend(std::span<const Site> sites) {
     channels_.emplace_back(runtime_, sites[channels_.size()].tcp(), credential, kPatience);
   }
   for (size_t device = 0; device < sites.size(); ++device) {
+    channels_[device].follow(sites[device].tcp());
     if (sites[device].removed) channels_[device].shut(Status::kRemoved, FenceCause::kNone);
   }
 }

@@ -29,7 +29,13 @@ Channel::Handler resolving(const Future<Reply>& future) {
 }  // namespace
 
 Channel::Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience)
-    : runtime_(runtime), endpoint_(std::move(endpoint)), credential_(credential), patience_(patience) {}
+    : runtime_(runtime), endpoint_(std::move(endpoint)), credential_(credential), patience_(patience) {
+  if (identity().role == Role::kWorker && identity().purpose <= Purpose::kBulk) make_exclusive();
+}
+
+void Channel::follow(const Endpoint& endpoint) {
+  if (std::exchange(endpoint_, endpoint) != endpoint) on_close(Status::kBroken, FenceCause::kNone);
+}
 
 void Channel::send(Op op, ByteView first, ByteView second, Handler handler) {
   begin_request();
@@ -173,6 +179,7 @@ void Channel::shut(Status status, FenceCause cause) {
 void Channel::dial() {
   if (shut_) return on_close(shut_->first, shut_->second);
   quiet_ = {};
+  greeting_.range = endpoint_.range;
   link_ = runtime_.dial(endpoint_, credential_, *this);
 }
 
@@ -189,12 +196,18 @@ void Channel::watch() {
   if (overdue() && seems_down()) on_silence_();
 }
 
+void Channel::on_welcome(const Welcome& welcome) {
+  greeting_.last = {welcome.token};
+  keep(welcome.mark);
+}
+
 void Channel::on_open(const DeviceInfo& device) {
   state_ = State::kOpen;
   device_ = device;
   failures_ = 0;
   quiet_ = {};
   ++links_opened_;
+  sent_before_link_ = requests_sent_ - unsent_.size();
   if (on_silence_) overdue_.hear();
   send_unsent();
   serve_line();
@@ -262,6 +275,7 @@ void Channel::share_out(const ReplyView& reply) {
 void Channel::on_close(Status status, FenceCause cause) {
   link_.reset();
   dial_timer_ = {};
+  if (state_ == State::kOpen) greeting_.last.requests = requests_sent_ - sent_before_link_;
   if (std::exchange(state_, State::kIdle) == State::kOpen && on_break_) on_break_();
   quiet_ = {};
   if (!waiting_.empty()) ++failures_;

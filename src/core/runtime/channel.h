@@ -87,6 +87,15 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   // Later links use this key, which must be for the same tenancy. A link that is open stays open.
   void rekey(const Credential& credential) { credential_ = credential.for_purpose(identity().purpose); }
 
+  // If the endpoint is another, hangs up, so that later requests go there. Not from inside a handler.
+  void follow(const Endpoint& endpoint);
+
+  // Says that no other channel speaks for this tenancy and purpose, as is so for a worker's claims and data.
+  // The device then fences the tenancy if another does. Call it before the first request.
+  void make_exclusive() { greeting_.exclusive = 1; }
+  // Later links show this mark.
+  void keep(const ProgressMark& mark) { greeting_.mark = mark; }
+
   void on_ring(Runtime::Callback callback) { on_ring_ = std::move(callback); }
   // An open link has closed. No ring is heard until a request opens another.
   void on_break(Runtime::Callback callback) { on_break_ = std::move(callback); }
@@ -111,6 +120,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   Instant heard_at() const { return overdue_.heard_at(); }  // of the reply that is being handled, likewise
 
  private:
+  Greeting greeting() const override { return greeting_; }
+  void on_welcome(const Welcome& welcome) override;
   void on_open(const DeviceInfo& device) override;
   void on_reply(const ReplyView& reply) override;
   void on_close(Status status, FenceCause cause) override;
@@ -146,9 +157,11 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   }
 
   Runtime& runtime_;
-  const Endpoint endpoint_;
+  Endpoint endpoint_;
   Credential credential_;
   const Duration patience_;
+  Greeting greeting_;
+  uint64_t sent_before_link_ = 0;  // of requests_sent_
 
   enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
   std::unique_ptr<Link> link_;

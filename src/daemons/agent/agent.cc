@@ -39,14 +39,18 @@ std::vector<Status> Agent::standings() const {
 
 void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
   context_->options.hosts = hosts;
-  while (devices_.size() < devices.size()) {
-    const size_t index = devices_.size();
-    devices_.push_back(
-        std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), devices[index]));
-  }
-  for (size_t index = 0; index < devices.size(); ++index) {
-    if (devices[index].removed) devices_[index]->give_up();
-  }
+  devices_.resize(std::max(devices_.size(), devices.size()));
+  for (size_t index = 0; index < devices.size(); ++index) follow(index, devices[index]);
+  context_->grants_due.notify();
+}
+
+void Agent::follow(size_t index, control::Site site) {
+  site.removed |= context_->removed[index];
+  std::unique_ptr<DeviceAgent>& device = devices_[index];
+  if (device && (device->site().removed || (!site.removed && device->site().endpoint == site.endpoint)))
+    return;
+  device.reset();  // its successor resumes the incarnation
+  device = std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), std::move(site));
   context_->grants_due.notify();
 }
 
@@ -116,6 +120,9 @@ void Agent::members_changed() {
 Task<> Agent::watch_workers() {
   for (;;) {
     check_workers();
+    for (size_t index = 0; index < devices_.size(); ++index) {
+      if (context_->removed[index]) follow(index, devices_[index]->site());
+    }
     co_await sleep(context_->runtime, kWorkerPoll);
   }
 }

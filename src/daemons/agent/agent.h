@@ -53,7 +53,7 @@ class Agent {
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
 
-  // Takes on the devices that it does not have yet.
+  // Takes on new devices, and follows those that have moved or left.
   void extend(std::span<const control::Site> devices, uint32_t hosts);
 
   // Before an orderly exit: if workers still run, sees to it that the host is not fenced for silence within
@@ -65,6 +65,7 @@ class Agent {
   std::vector<Status> standings() const;
 
  private:
+  void follow(size_t index, control::Site site);
   void members_changed();
   bool can_all_stand_in() const;
   Task<> watch_workers();

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <algorithm>
+#include <bitset>
+#include <map>
 
 #include "daemons/agent/agent.h"
 
@@ -14,6 +16,15 @@ struct AgentContext {
   State state;  // as saved, but for members that have died since
   Signal grants_due{runtime};
   const Duration phase{runtime.random() % Duration(4s).count()};
+  // The devices on which another agent has this head, and whether it has been seen to beat there.
+  std::map<DeviceIndex, bool> rivals{};
+  std::bitset<kMaxDevices> removed{};  // as another device's policy says, whatever cluster.toml does
+
+  // Of two agents that each have the head on some devices, the one without the first of those gives way.
+  bool must_yield(DeviceIndex device) const {
+    return std::any_of(rivals.begin(), rivals.lower_bound(device),
+                       [](const auto& rival) { return rival.second; });
+  }
 
   // The agent must not act on a change that it could not save.
   [[nodiscard]] bool commit(State next) {

@@ -1,6 +1,9 @@
 #include "daemons/agent/daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <climits>
 
 #include "control/pool/config_watch.h"
 #include "core/net/socket.h"
@@ -26,6 +29,12 @@ void hang_up(const Fd& socket) { shutdown(socket.get(), SHUT_RDWR); }
 void refuse(const Fd& socket, const std::string& why, bool lasting) {
   post(socket, "refused", {{"why", why}, {"lasting", lasting}});
   hang_up(socket);
+}
+
+std::string host_name() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
 }
 
 Fd listen_at(const std::filesystem::path& path) {
@@ -62,6 +71,13 @@ std::string Daemon::problem() const {
   if (std::error_code unreadable; !is_socket(socket_, unreadable)) {
     return fmt::format("no worker can join, because {} was removed; read the agent's output",
                        socket_.string());
+  }
+  const std::vector<Status> standings = agent_.standings();
+  for (const Status status : {Status::kHeadTaken, Status::kMisplaced}) {
+    const auto device = std::ranges::find(standings, status);
+    if (device == standings.end()) continue;
+    return fmt::format("its agent on {} is shut out of device {}, because {}", host_name(),
+                       device - standings.begin(), explain(status));
   }
   return folder_.problem(agent_.state());
 }

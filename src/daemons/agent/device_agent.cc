@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
 constexpr Duration kPatience = 2s;
+constexpr unsigned kLooksAtSilence = 20;      // over a second, for the first few follow each other quickly
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
@@ -27,7 +28,11 @@ bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
 DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site)
     : context_(context), index_(index), site_(std::move(site)), layout_(site_.blocks) {
   context_.state.attachments.try_emplace(index_);
-  task_ = run().in_background();
+  if (site_.removed) {
+    obstacle_ = Status::kRemoved;
+  } else {
+    task_ = run().in_background();
+  }
 }
 
 Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) const {
@@ -39,12 +44,6 @@ Credential DeviceAgent::credential(DeviceId device, Incarnation incarnation) con
            .purpose = Purpose::kWatch,
            .device_index = index_},
           context_.options.key};
-}
-
-void DeviceAgent::give_up() {
-  task_ = {};
-  keeper_.reset();
-  obstacle_ = Status::kRemoved;
 }
 
 Ticket DeviceAgent::ticket(Slot slot, Use use) const {
@@ -73,13 +72,14 @@ Task<> DeviceAgent::run() {
     const Incarnation incarnation = look.record.tenancy.number();
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
+    has_attached_ = true;
     keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, credential(look.device, incarnation),
                                                   look.record, look.record.nonce == earlier_nonce);
     const Reply last = co_await keeper_->beat();
     keeper_.reset();
     cause_ = last.status == Status::kWrongDevice ? FenceCause::kDeviceLost : last.cause;
-    // A device with other keys has fenced nobody. The incarnation resumes once both have the same.
-    if (last.status != Status::kBadKey || cause_ != FenceCause::kNone) {
+    // A device with other keys or another place has fenced nobody. The incarnation resumes once both agree.
+    if (last.status == Status::kFenced || cause_ != FenceCause::kNone) {
       report(fmt::format("incarnation {} is over: {}", raw(incarnation), explain(cause_)));
     }
     context_.grants_due.notify();
@@ -108,7 +108,10 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
                                      {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
                                      {layout_.heads.at(head), sizeof(HeadRecord)}}};
   const Reply reply = co_await channel.load(ranges);
-  if (!reply.ok()) co_return Look{reply.status};
+  if (!reply.ok()) {
+    context_.rivals.erase(index_);
+    co_return Look{reply.status};
+  }
   const Look look{Status::kOk, channel.device().id, read_as<HeadRecord>(ByteView(reply.payload).subspan(16))};
 
   State next = context_.state;
@@ -117,31 +120,52 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   if (ours) attachment.device = look.device;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
   if (!context_.commit(next)) co_return Look{kUnsaved};
+  const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
+  if (!has_rival) context_.rivals.erase(index_);
   if (ours) co_return look;
 
-  if (attachment.served && cause_ == FenceCause::kNone) {  // it happened while no agent ran
+  // It may have happened while no agent ran, or since it last looked.
+  if (attachment.served &&
+      (cause_ == FenceCause::kNone || look.record.tenancy.standing() == Standing::kFenced)) {
     cause_ = attachment.device != look.device ? FenceCause::kDeviceLost
                                               : static_cast<FenceCause>(look.record.cause);
   }
   // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
   if (read_as<uint64_t>(reply.payload, 0) == 0) co_return Look{Status::kNotReady};
   if (read_as<Setting>(reply.payload, 1).value() != 0) co_return Look{Status::kBanned};
-  if (attachment.served && look.record.tenancy.is_live()) co_return Look{Status::kFenced};
+  if (has_rival && watch_rival(look.record)) {
+    const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
+                      FenceCause::kSilence};
+    co_await channel.call(Op::kFence, bytes_of(fence));
+  }
+  // A rival on any device keeps this agent off them all, or the head would be split between two machines.
+  if (!context_.rivals.empty()) co_return Look{Status::kFenced};
 
-  const std::optional<Attach> request = prepare(look);
+  const std::optional<Attach> request = prepare(look, reply.now.time_since_epoch().count());
   if (!request) co_return Look{kUnsaved};
   if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);
   const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
   co_return Look{answer.ok() ? Status::kMismatch : answer.status};
 }
 
-// An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce.
-std::optional<Attach> DeviceAgent::prepare(const Look& look) {
+// Returns whether there is no rival after all. An agent that starts from an older run folder does not know
+// its own host's incarnation, but nobody beats for that.
+bool DeviceAgent::watch_rival(const HeadRecord& record) {
+  const auto [rival, is_new] = context_.rivals.try_emplace(index_, false);
+  const bool changed = std::exchange(rivals_beat_, record.beat) != record.beat;
+  rival->second |= changed && !is_new;
+  looks_at_that_beat_ = changed || is_new ? 0 : looks_at_that_beat_ + 1;
+  return !has_attached_ && !rival->second && looks_at_that_beat_ >= kLooksAtSilence;
+}
+
+// An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce. A copy of this process
+// draws the same numbers, so the nonce is salted.
+std::optional<Attach> DeviceAgent::prepare(const Look& look, uint64_t salt) {
   State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);
   const Incarnation incarnation = look.record.tenancy.number() + 1;
   if (attachment.device != look.device || attachment.incarnation != incarnation) {
-    attachment = {look.device, incarnation, context_.runtime.random() | 1, attachment.served};
+    attachment = {look.device, incarnation, (context_.runtime.random() ^ salt) | 1, attachment.served};
   }
   const Attach request{look.record.tenancy, attachment.nonce};
   return context_.commit(std::move(next)) ? std::optional(request) : std::nullopt;

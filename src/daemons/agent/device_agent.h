@@ -9,10 +9,9 @@ namespace tenure::agent {
 class DeviceAgent {
  public:
   DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site);
+  ~DeviceAgent() { context_.rivals.erase(index_); }
 
-  // The device has left the pool.
-  void give_up();
-
+  const control::Site& site() const { return site_; }
   Ticket ticket(Slot slot, Use use) const;
   IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
   Status obstacle() const { return obstacle_; }
@@ -27,7 +26,8 @@ class DeviceAgent {
   Task<> run();
   Task<Look> attach();
   Task<Look> try_to_attach(Channel& channel);
-  std::optional<Attach> prepare(const Look& look);
+  bool watch_rival(const HeadRecord& record);
+  std::optional<Attach> prepare(const Look& look, uint64_t salt);
   void set_obstacle(Status obstacle);
   void report(const std::string& event) const;
   Credential credential(DeviceId device, Incarnation incarnation) const;
@@ -39,6 +39,9 @@ class DeviceAgent {
   Status obstacle_ = Status::kOk;
   FenceCause cause_ = FenceCause::kNone;
   std::unique_ptr<IncarnationKeeper> keeper_;
+  bool has_attached_ = false;  // in this run of the agent
+  uint64_t rivals_beat_ = 0;
+  unsigned looks_at_that_beat_ = 0;
   Task<> task_;
 };
 

@@ -1,5 +1,6 @@
 #include "daemons/agent/incarnation_keeper.h"
 
+#include "control/pool/policy.h"
 #include "daemons/agent/sweep_up.h"
 
 namespace tenure::agent {
@@ -8,9 +9,11 @@ namespace {
 constexpr Duration kBeatPatience = 200ms;
 constexpr Duration kPatience = 2s;
 constexpr Duration kGraceLook = 1s;
+constexpr Duration kRemovalLook = 4s;
 
 bool ends_incarnation(Status status) {
-  return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey;
+  return status == Status::kFenced || status == Status::kWrongDevice || status == Status::kBadKey ||
+         status == Status::kMisplaced;
 }
 
 }  // namespace
@@ -28,12 +31,15 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
       bulk_(context.runtime, site.tcp(), credential.for_purpose(Purpose::kBulk), kPatience),
       slots_(context, layout_, commands_, bulk_),
       offers_(bulk_, layout_) {
+  beats_.make_exclusive();
+  beats_.on_break([this] { rung_.notify(); });
   beats_.on_ring([this] {
     rung_.notify();
     context_.environment.ring(identity().device_index);
   });
   duties_.push_back(sweep_up(context, layout_, bulk_, record).in_background());
   duties_.push_back(offers_.run(context.options.head).in_background());
+  duties_.push_back(look_for_removals().in_background());
   if (resumed) duties_.push_back(look_for_late_grace().in_background());
 }
 
@@ -42,6 +48,8 @@ Task<Reply> IncarnationKeeper::beat() {
     const Instant next = context_.runtime.now() + context_.until_tick(kBeatInterval);
     ++beat_;
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
+    if (reply.payload.size() == sizeof(ProgressMark)) beats_.keep(read_as<ProgressMark>(reply.payload));
+    if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {
       reply = co_await store_grace(DeviceTime());
       if (reply.ok()) owes_grace_ = false;
@@ -50,8 +58,16 @@ Task<Reply> IncarnationKeeper::beat() {
     if (reply.ok()) heard_ = context_.runtime.now();
     if (!reply.ok()) beat_patiently();
     if (last_word_) co_return *last_word_;
+    // A device that has just started waits for a mark, and the channel paces its dialling.
+    if (reply.status == Status::kBroken) continue;
     co_await rung_.wait(std::max<Duration>(0s, next - context_.runtime.now()));
   }
+}
+
+void IncarnationKeeper::yield() {
+  const Fence own{
+      .incarnation = identity().incarnation, .head = identity().head, .cause = FenceCause::kCopied};
+  commands_.send(Op::kFence, bytes_of(own), {}, [](const ReplyView& /*the next beat finds out*/) {});
 }
 
 // A link that is merely slow never gets through a handshake within the beats' patience.
@@ -65,6 +81,20 @@ void IncarnationKeeper::beat_patiently() {
 
 Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
   return beats_.store(grace_address(), bytes_of(until));
+}
+
+// No manager watches a device that has been removed, so neither a ban nor a fence would reach it.
+Task<> IncarnationKeeper::look_for_removals() {
+  for (;;) {
+    const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlHeader));
+    if (reply.ok()) {
+      const auto board = control::ManagersBoard::of(read_as<ControlHeader>(reply.payload));
+      for (size_t device = 0; device < kMaxDevices; ++device) {
+        if (board.removes(device)) context_.removed.set(device);
+      }
+    }
+    co_await sleep(context_.runtime, context_.until_tick(kRemovalLook));
+  }
 }
 
 // The previous run's request for grace may arrive after this run has begun, and would delay the fence if the

@@ -27,7 +27,9 @@ class IncarnationKeeper {
  private:
   Range beat_range() const { return {record_ + offsetof(HeadRecord, beat), sizeof beat_}; }
   Address grace_address() const { return record_ + offsetof(HeadRecord, grace_until); }
+  void yield();
   void beat_patiently();
+  Task<> look_for_removals();
   Task<> look_for_late_grace();
   Task<> ask_for_grace();
   Future<Reply> store_grace(DeviceTime until);

@@ -1,0 +1,173 @@
+// Twins and rollbacks, as the device meets them in greetings.
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include "core/base/system.h"
+#include "device/memory/testing.h"
+
+namespace tenure::device {
+namespace {
+
+// What a channel keeps. Copying it is copying its process.
+struct Party {
+  Admission dial(Rig& rig, DeviceTime began) {
+    const Admission admission = rig.device->admit(Lane{}, identity, began, {greeting, began});
+    if (admission.status != Status::kOk) return admission;
+    greeting.last = {admission.welcome.token};
+    greeting.mark = admission.welcome.mark;
+    link = {&*rig.device, admission.session, Lane{}, began};
+    return admission;
+  }
+  Status claim(Rig& rig, uint32_t block) {
+    ++greeting.last.requests;
+    return rig.claim(link, block);
+  }
+  Status beat(Rig& rig, DeviceTime now) {
+    ++greeting.last.requests;
+    const Address beat = rig.layout.heads.at(raw(identity.head)) + offsetof(HeadRecord, beat);
+    const Reply reply = link.at(now).send_store(beat, bytes_of(now));
+    if (reply.status() == Status::kOk) greeting.mark = read_as<ProgressMark>(reply.payload());
+    return reply.status();
+  }
+
+  Identity identity;
+  Greeting greeting{.exclusive = 1};
+  Client link;
+};
+
+class Copies : public testing::Test {
+ protected:
+  Copies() {
+    const Client attached = rig_.attach(0);
+    agent_.identity = attached.identity();
+    agent_.identity.purpose = Purpose::kWatch;
+    worker_.identity = rig_.join(attached).identity();
+  }
+
+  DeviceTime later() { return now_ += 1ms; }
+  Status dial(Party& party) { return party.dial(rig_, later()).status; }
+  bool was_fenced_as_a_copy() const {
+    const HeadRecord record = rig_.record(0);
+    return record.tenancy.standing() == Standing::kFenced && record.cause == raw(FenceCause::kCopied);
+  }
+
+  Rig rig_;
+  Party agent_;
+  Party worker_;
+  DeviceTime now_ = kStart;
+};
+
+TEST_F(Copies, TwoWorkersThatWereGivenOneSlotEndItsIncarnation) {
+  Party twin = worker_;
+  ASSERT_EQ(dial(worker_), Status::kOk);
+  ASSERT_EQ(worker_.claim(rig_, 0), Status::kOk);
+  EXPECT_EQ(twin.dial(rig_, later()).cause, FenceCause::kCopied);
+  EXPECT_TRUE(was_fenced_as_a_copy());
+  EXPECT_EQ(worker_.claim(rig_, 1), Status::kFenced);
+  EXPECT_EQ(rig_.disagreement(), "");
+}
+
+TEST_F(Copies, ACopyIsFoundAtOnceIfTheOriginalHasGoneOnEvenAcrossARestart) {
+  dial(worker_);
+  worker_.claim(rig_, 0);
+  Party copy = worker_;
+  worker_.claim(rig_, 1);
+  rig_.open(later());
+  EXPECT_EQ(dial(copy), Status::kFenced);
+  EXPECT_TRUE(was_fenced_as_a_copy());
+}
+
+TEST_F(Copies, AnOriginalThatWasIdleRunsNothingOnceItsCopyHasConnected) {
+  dial(worker_);
+  Party copy = worker_;
+  ASSERT_EQ(dial(copy), Status::kOk);
+  ASSERT_EQ(copy.claim(rig_, 0), Status::kOk);
+  EXPECT_EQ(worker_.claim(rig_, 1), Status::kReplaced);
+  EXPECT_EQ(dial(worker_), Status::kFenced);
+  EXPECT_TRUE(was_fenced_as_a_copy());
+}
+
+TEST_F(Copies, LostWelcomesLostRequestsAndLateDialsShowNoTwin) {
+  dial(worker_);
+  worker_.claim(rig_, 0);
+  ++worker_.greeting.last.requests;
+  Party given_up = worker_;
+  const DeviceTime long_ago = later();
+  for (int lost = 0; lost < 3; ++lost) ASSERT_EQ(Party(worker_).dial(rig_, later()).status, Status::kOk);
+  ASSERT_EQ(dial(worker_), Status::kOk);
+  ASSERT_EQ(worker_.claim(rig_, 1), Status::kOk);
+  EXPECT_EQ(given_up.dial(rig_, long_ago).status, Status::kReplaced);
+  EXPECT_EQ(worker_.claim(rig_, 2), Status::kOk);
+}
+
+TEST_F(Copies, ASlotsNextWorkerStartsAfresh) {
+  dial(worker_);
+  ++worker_.greeting.last.requests;
+  worker_.link.load(rig_.layout.header.start, 8);
+  const Client agent = rig_.connect(agent_.identity);
+  Rig::fence_slot(agent, worker_.link);
+  Party next{rig_.join(agent).identity()};
+  EXPECT_EQ(dial(next), Status::kOk);
+}
+
+TEST_F(Copies, AnAgentMayResumeUnlessItsPredecessorLives) {
+  Party resumed = agent_;
+  dial(agent_);
+  agent_.beat(rig_, later());
+  ASSERT_EQ(dial(resumed), Status::kOk);
+  ASSERT_EQ(resumed.beat(rig_, later()), Status::kOk);
+  EXPECT_EQ(agent_.beat(rig_, later()), Status::kReplaced);
+  EXPECT_EQ(dial(agent_), Status::kFenced);
+  EXPECT_TRUE(was_fenced_as_a_copy());
+}
+
+TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMarkOrASecond) {
+  dial(agent_);
+  dial(worker_);
+  agent_.beat(rig_, later());
+  rig_.open(later());
+  EXPECT_EQ(dial(worker_), Status::kBroken);
+  ASSERT_EQ(dial(agent_), Status::kOk);
+  EXPECT_EQ(dial(worker_), Status::kOk);
+  rig_.open(later());
+  EXPECT_EQ(dial(worker_), Status::kBroken);
+  now_ += 1s;
+  EXPECT_EQ(dial(worker_), Status::kOk);
+}
+
+class Rollback : public Copies {
+ protected:
+  // Leaves the agent with a mark that the memory has lost.
+  Rollback() {
+    dial(agent_);
+    agent_.beat(rig_, later());
+    const Fd file = open_file(rig_.options.memory, O_RDWR);
+    std::array<char, 4096> superblock{};
+    checked(pread(file.get(), superblock.data(), superblock.size(), 0), "read");
+    agent_.beat(rig_, later());
+    rig_.device.reset();
+    checked(pwrite(file.get(), superblock.data(), superblock.size(), 0), "write");
+    rig_.open(later());
+  }
+};
+
+TEST_F(Rollback, AMarkThatTheMemoryHasLostEndsItEvenAfterMoreRestarts) {
+  for (int restart = 0; restart < 3; ++restart) rig_.open(later());
+  EXPECT_EQ(dial(agent_), Status::kWrongDevice);
+  EXPECT_TRUE(rig_.device->is_rolled_back());
+  EXPECT_EQ(rig_.manager.load(rig_.layout.header.start, 8).status(), Status::kWrongDevice);
+  rig_.open(later());
+  EXPECT_NE(rig_.device->info().id, agent_.identity.device);
+  EXPECT_EQ(rig_.header().heads_seen, 0U);
+  EXPECT_EQ(dial(agent_), Status::kWrongDevice);
+  EXPECT_FALSE(rig_.device->is_rolled_back());
+}
+
+TEST_F(Rollback, AMarkThatTheDeviceDidNotSignCountsForNothing) {
+  agent_.greeting.mark.at += 1h;
+  dial(agent_);
+  EXPECT_FALSE(rig_.device->is_rolled_back());
+}
+
+}  // namespace
+}  // namespace tenure::device

@@ -1,0 +1,201 @@
+"""Machines that are copied, put back to an older state, or given settings that disagree."""
+
+import contextlib
+import os
+import re
+import shutil
+import time
+
+import pytest
+
+import tenure
+from faults import claim_when_free, dead, paused, settles_at
+from harness import TENURE, run, wait_until
+
+
+@contextlib.contextmanager
+def second_machine(cluster, folder, with_memory=False):
+    """Another agent for head 0, not yet started. With its memory, it has the first one's run folder too."""
+    runtime = cluster.runtime / "second"
+    shutil.copytree(cluster.dir / "keys", folder / "keys")
+    settings = re.sub(r"(?m)^http = .*\n", "", (cluster.dir / "cluster.toml").read_text())
+    (folder / "cluster.toml").write_text(f'runtime = "{runtime}"\n{settings}')
+    if with_memory:
+        shutil.copytree(cluster.agents[0].memory, runtime / "host-0")
+    agent = cluster.agent_daemon(0, folder)
+    try:
+        yield agent
+    finally:
+        agent.kill()
+        run(TENURE, "down", "--dir", folder)
+
+
+def complaints(cluster):
+    return " ".join(problem["what"] for problem in cluster.json("health", check=False)["problems"])
+
+
+def edit_config(cluster, change):
+    file = cluster.dir / "cluster.toml"
+    file.with_suffix(".new").write_text(change(file.read_text()))
+    file.with_suffix(".new").replace(file)
+
+
+def written_parts(path):
+    parts, end = [], 0
+    with path.open("rb") as file, contextlib.suppress(OSError):
+        while True:
+            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
+            parts.append((start, os.pread(file.fileno(), end - start, start)))
+    return parts
+
+
+def test_a_host_that_is_copied_with_its_memory_is_fenced_and_one_copy_carries_on(configure, tmp_path):
+    cluster = configure(transport="tcp", devices=2).start()
+    with second_machine(cluster, tmp_path / "copy", with_memory=True) as copy:
+        copy.start()
+        wait_until(lambda: "another agent has attached" in complaints(cluster))
+        assert cluster.host(0)["last_fence"] == "copied"
+
+        def machines_with_the_whole_pool():
+            count = 0
+            for folder in (cluster.dir, tmp_path / "copy"):
+                with contextlib.suppress(tenure.Error), tenure.connect(folder, head=0, timeout=0.5) as worker:
+                    count += len([worker.claim(1024, timeout=1), worker.claim(1024, timeout=1)]) // 2
+            return count
+
+        wait_until(lambda: machines_with_the_whole_pool() == 1)
+        incarnations = cluster.host(0)["incarnations"]
+        time.sleep(1)
+        assert cluster.host(0)["incarnations"] == incarnations
+    cluster.audit()
+
+
+def test_a_cloned_disk_does_not_split_its_head_when_a_device_reboots(configure, tmp_path):
+    cluster = configure(transport="tcp", devices=2, managers=1).start()
+    cluster.tenure("silence", "60s")
+    with second_machine(cluster, tmp_path / "clone") as clone:
+        clone.start()
+        wait_until(lambda: "another agent has attached" in complaints(cluster))
+        wait_until(lambda: cluster.host(0)["incarnations"] == [2, 2])
+        with paused(clone):
+            with dead(cluster.devices[1]):
+                cluster.devices[1].wipe_memory()
+            cluster.wait_attached(1)
+            with pytest.raises(tenure.Unavailable, match="another agent has attached"):
+                cluster.connect(0, timeout=1)
+        cluster.wait_attached(0)
+
+
+@pytest.mark.parametrize("disk", ["older", "empty"])
+def test_a_device_that_is_put_back_with_its_disk_becomes_a_new_one(configure, disk, tmp_path):
+    cluster = configure(size="16MiB").start()
+    device = cluster.devices[0]
+    holder, rival = cluster.connect(0), cluster.connect(1)
+    rival.claim(1).release()
+    with dead(device):
+        older = written_parts(device.memory)
+        shutil.copytree(device.disk, tmp_path / "disk")
+    claim = holder.claim(8)
+    wait_until(lambda: all(host["silent_s"] < 0.3 for host in cluster.status()["hosts"]))
+    with dead(device), device.memory.open("r+b") as memory:
+        for start, data in [
+            (start, bytes(len(data))) for start, data in written_parts(device.memory)
+        ] + older:
+            os.pwrite(memory.fileno(), data, start)
+        device.wipe_disk()
+        if disk == "older":
+            shutil.copytree(tmp_path / "disk", device.disk)
+    with pytest.raises(tenure.Fenced) as fenced:
+        claim.read(0, 1)
+    assert fenced.value.cause == "device-lost"
+    cluster.wait_attached()
+    wait_until(lambda: cluster.status()["free"] == 8)
+    assert "put back to an older state" in device.said()
+
+
+def test_an_older_run_folder_does_not_lock_its_own_host_out(configure, tmp_path):
+    cluster = configure().start()
+    agent = cluster.agents[0]
+    shutil.copytree(agent.memory, tmp_path / "older")
+    cluster.tenure("fence", 0)
+    wait_until(lambda: cluster.host(0)["incarnation"] == 2)
+    cluster.managers[0].kill()
+    with dead(agent):
+        agent.wipe_memory()
+        shutil.copytree(tmp_path / "older", agent.memory)
+    assert cluster.connect(0, timeout=30).claim(1).release()
+
+
+def test_a_worker_whose_file_was_lost_is_told_why_its_claims_are(configure, tmp_path):
+    cluster = configure().start()
+    agent, worker = cluster.agents[0], cluster.connect(0)
+    claim = worker.claim(2)
+    with dead(agent):
+        shutil.copytree(agent.memory, tmp_path / "copy")
+        agent.wipe_memory()
+        shutil.copytree(tmp_path / "copy", agent.memory)
+    settles_at(cluster, 0)
+    time.sleep(0.5)  # for the new grant, so that the device is not asked
+    with pytest.raises(tenure.Fenced) as fenced:
+        claim.read(0, 1)
+    assert fenced.value.cause == "worker-gone"
+
+
+def test_running_hosts_follow_devices_that_swap_addresses(configure):
+    cluster = configure(transport="tcp", devices=2).start()
+    worker = cluster.connect(0)
+    claims = [worker.claim(1000), worker.claim(1000)]
+    for claim in claims:
+        claim.write(0, b"kept")
+    first, second = (device["address"] for device in cluster.config["device"])
+    with paused(cluster.managers[0], *cluster.agents):
+        with dead(*cluster.devices):
+            edit_config(
+                cluster, lambda text: text.replace(first, "@").replace(second, first).replace("@", second)
+            )
+        wait_until(lambda: all(device.said().count("serves on") == 2 for device in cluster.devices))
+        with pytest.raises(tenure.Unavailable):
+            claims[0].read(0, 4, timeout=0.3)
+    assert [claim.read(0, 4) for claim in claims] == [b"kept", b"kept"]
+    assert cluster.host(0)["incarnations"] == [1, 1]
+
+
+def test_a_device_whose_block_numbers_have_moved_is_not_used(configure):
+    cluster = configure(transport="tcp", devices=2).start()
+    worker = cluster.connect(0)
+    old = max(worker.claim(1000), worker.claim(1000), key=lambda claim: claim.blocks[0])
+    with dead(cluster.devices[0]):
+        cluster.devices[0].wipe_memory()
+        edit_config(cluster, lambda text: text.replace('size = "2 GiB"', 'size = "4 GiB"', 1))
+        cluster.managers[0].restart()
+
+    def is_out_of_reach():
+        with contextlib.suppress(tenure.Unavailable):
+            return not old.read(0, 1, timeout=0.3)
+        return True
+
+    wait_until(is_out_of_reach)
+    assert set(old.blocks) <= set(claim_when_free(cluster.connect(1, timeout=30), 2048).blocks)
+    assert "misplaced" in complaints(cluster)
+
+
+def test_a_host_that_missed_a_removal_gives_the_device_up(configure, tmp_path):
+    cluster = configure(transport="tcp", devices=2).start()
+    cluster.agents[0].kill()
+    with second_machine(cluster, tmp_path / "behind") as behind:
+        behind.start()
+        with tenure.connect(tmp_path / "behind", head=0, timeout=30) as worker:
+            kept = claim_when_free(worker, 1000), claim_when_free(worker, 1000)
+            cluster.devices[1].pause()
+            cluster.tenure("device", "remove", 1, "--force")
+            cluster.devices[1].resume()
+
+            def is_lost():
+                with contextlib.suppress(tenure.Fenced):
+                    return not max(kept, key=lambda claim: claim.blocks[0]).read(0, 1)
+                return True
+
+            wait_until(is_lost)
+            with pytest.raises(tenure.Refused):
+                worker.claim(100)
