@@ -7,7 +7,8 @@ import pytest
 from faults import Cuts
 from harness import BUILD, ROOT, run
 
-CASES = re.findall(r"^TEST\(Library, (\w+)\)", (ROOT / "tests/library/library_test.cc").read_text(), re.M)
+SOURCE = "".join(file.read_text() for file in sorted((ROOT / "tests/library").glob("*.cc")))
+CASES = re.findall(r"^TEST\(Library, (\w+)\)", SOURCE, re.M)
 
 
 @pytest.mark.parametrize("case", CASES)

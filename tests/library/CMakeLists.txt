@@ -1,2 +1,3 @@
 # It needs a cluster, so tests/cluster/test_fault_library.py runs it, and ctest does not.
-tenure_test_program(library_test library_test.cc tenure_library GTest::gtest_main)
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+tenure_test_program(library_test "${sources}" tenure_library GTest::gtest_main)

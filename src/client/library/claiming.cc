@@ -58,14 +58,7 @@ class Rounds {
 
   // Returns the time that is left.
   Timeout prepare() {
-    BlockCount blocks = 0;
-    for (const ClaimRequest& request : open_) blocks += request.blocks;
-    bool evicts = evict_ && blocks > 0 && ++rounds_ < kMostRounds && !stopped_;
-    if (evicts && !eviction_.make_room(blocks, open_.size() == 1 && open_[0].contiguous)) {
-      // If they cannot all have room, the smallest still may.
-      evicts = open_.size() > 1 &&
-               eviction_.make_room(std::ranges::min(open_, {}, &ClaimRequest::blocks).blocks, false);
-    }
+    const bool evicts = evict_ && ++rounds_ < kMostRounds && !stopped_ && eviction_.make_room(open_);
     const Timeout left = std::max<Timeout>(deadline_ - Instant::clock::now(), 0s);
     customer_ = evicts && left > 0s ? Customer::kEvictor : Customer::kCaller;
     return left;

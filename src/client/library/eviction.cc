@@ -34,9 +34,18 @@ BlockCount Eviction::end_victims(BlockCount blocks) {
   return given;
 }
 
-bool Eviction::make_room(BlockCount blocks, bool contiguous) {
+bool Eviction::make_room(std::span<const ClaimRequest> requests) {
+  BlockCount blocks = 0;
   const auto ask = [&] {
-    return engine_.with_core([&](worker::WorkerCore& core) { return core.lack(blocks, contiguous); });
+    return engine_.with_core([&](worker::WorkerCore& core) {
+      // No victim ends for a claim that could not have room anyway.
+      const BlockCount reach = core.reach();
+      blocks = 0;
+      for (const ClaimRequest& request : requests) {
+        if (blocks + request.blocks <= reach) blocks += request.blocks;
+      }
+      return blocks == 0 ? std::nullopt : core.lack(blocks, requests.size() == 1 && requests[0].contiguous);
+    });
   };
   std::optional<BlockCount> lack = ask();
   // A victim that is still being written gives its blocks only later, so the lack alone might never end.

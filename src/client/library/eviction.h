@@ -11,8 +11,8 @@ class Eviction {
 
   // Ends victims until they have given that many blocks, and returns how many they gave.
   BlockCount end_victims(BlockCount blocks);
-  // Ends the victims that a claim needs. False if no further victim would help, should it be refused.
-  bool make_room(BlockCount blocks, bool contiguous);
+  // Ends the victims that those claims need. False if no further victim would help, should one be refused.
+  bool make_room(std::span<const ClaimRequest> requests);
 
  private:
   Engine& engine_;

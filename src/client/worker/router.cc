@@ -70,10 +70,10 @@ BlockCount Router::held() const {
   return blocks;
 }
 
-BlockCount Router::most_free() const {
-  BlockCount most = 0;
-  for (const size_t device : members(answering())) most = std::max(most, tenancies_[device]->search.free());
-  return most;
+BlockCount Router::free() const {
+  BlockCount blocks = 0;
+  for (const size_t device : members(answering())) blocks += tenancies_[device]->search.free();
+  return blocks;
 }
 
 void Router::send_releases() {

@@ -52,7 +52,7 @@ class Router {
     return is_live(device) ? tenancies_[device]->session.mine() - tenancies_[device]->outbox.leaving() : 0;
   }
   BlockCount held() const;
-  BlockCount most_free() const;  // on one device, as last seen
+  BlockCount free() const;  // on the devices that answer, as last seen
   void send_releases();
 
   Traffic traffic() const;

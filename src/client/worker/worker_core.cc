@@ -73,17 +73,29 @@ void WorkerCore::react() {
 }
 
 bool WorkerCore::collect() {
-  const Stock::News news = stock_.collect(drops_);
-  for (size_t index = 0; index < drops_.size(); ++index) {
-    if (index + kPrefetched < drops_.size()) __builtin_prefetch(drops_[index + kPrefetched].holding, 1);
-    const auto [holding, keeps_handle, evicted] = drops_[index];
+  const Stock::News news = stock_.collect(dropped_);
+  for (const size_t device : members(news.drops > 0 ? router_.live() : DeviceSet())) {
+    if (!dropped_.blocks[device].empty()) router_.tenancy(device)->outbox.hold(dropped_.blocks[device]);
+    dropped_.blocks[device].clear();
+  }
+  tally_.releases += news.drops;
+  if (news.let_go > 0) room_.let_go(news.let_go);
+  if (news.evicted) room_.set_gives_back();
+
+  std::vector<Stock::Drop>& others = dropped_.others;
+  for (size_t index = 0; index < others.size(); ++index) {
+    if (index + kPrefetched < others.size()) __builtin_prefetch(others[index + kPrefetched].holding, 1);
+    const auto [holding, keeps_handle, evicted] = others[index];
     const Handle handle = keeps_handle ? Handle(holding) : Handle::adopt(holding);
     if (evicted) room_.set_gives_back();
     if (!evicted && !handle->let_go) room_.let_go(handle->entries.size());
     free_later(handle);
   }
-  if (!drops_.empty() || news.asked > 0) busy_ = true, tick_within(hold());
-  drops_.clear();
+  if (!others.empty() || news.drops > 0 || news.asked > 0) {
+    busy_ = true;
+    tick_within(hold());
+  }
+  others.clear();
   tally_.taken(news.takes);
   if (news.served > 0) room_.asked(news.served, news.largest);
   refill_.count(news);
@@ -252,6 +264,7 @@ Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
   const std::shared_ptr<DeviceTenancy> tenancy = holdings[0]->tenancy;
   for (const Handle handle : holdings) ledger_.remove(*handle);
   const Handle joined = ledger_.add(tenancy, std::move(entries));
+  inherit_tags(*joined, holdings);
   for (const Handle part : holdings) {
     if (part->accesses > 0) inherit_accesses(joined, part);
   }

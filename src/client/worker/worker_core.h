@@ -73,6 +73,7 @@ class WorkerCore {
     stock_.drop({handle.detach()});
     attend();
   }
+  BlockCount reach() { return claimer_.reach(); }
   Refill& refill() { return refill_; }
 
   ExtentCalls& extents() { return extents_; }
@@ -117,8 +118,8 @@ class WorkerCore {
   std::optional<Runtime::Timer> reaction_;
   Runtime::Timer ticker_;
   Instant next_tick_ = Instant::max();
-  Duration tick_delay_{};           // that it was set with
-  std::vector<Stock::Drop> drops_;  // only its room is kept
+  Duration tick_delay_{};   // that it was set with
+  Stock::Dropped dropped_;  // only its room is kept
 
   Router router_{runtime_, when(devices_changed_)};
   HoldingLedger ledger_;

@@ -4,8 +4,6 @@
 
 namespace tenure::worker {
 
-constexpr size_t kEntriesKept = 16;
-
 // Room for some thousands of holdings, taken from the kernel and given back to it whole.
 struct HoldingSlab {
   static constexpr size_t kCapacity = 2048;
@@ -25,8 +23,7 @@ struct HoldingSlab {
 
 void HoldingLedger::recycle(Holding& holding) {
   HoldingSlab* const slab = holding.slab;
-  // A small claim's room is kept, so that the next take allocates nothing.
-  holding.entries.capacity() > kEntriesKept ? holding.entries.clear() : holding.entries.resize(0);
+  holding.entries.clear();
   holding.tenancy.reset();
   holding.extras.reset();
   const bool emptied = --slab->in_use == 0;
@@ -66,8 +63,9 @@ Handle HoldingLedger::add(std::shared_ptr<DeviceTenancy> tenancy, Entries entrie
   Holding& holding = take_spare();
   holding.tenancy = std::move(tenancy);
   holding.entries = std::move(entries);
+  const SpinLock::Hold hold(lock);
   publish(holding);
-  return &holding;
+  return Handle::adopt(&holding);
 }
 
 std::vector<Holding*> HoldingLedger::lend_blanks(size_t count) {
@@ -88,12 +86,14 @@ void HoldingLedger::free_empty_slabs() {
 }
 
 HoldingLedger::Iterator& HoldingLedger::Iterator::operator++() {
-  if (!rest_.empty()) rest_ = rest_.subspan(1);
-  for (;;) {
-    while (!rest_.empty() && rest_.front().let_go) rest_ = rest_.subspan(1);
-    if (!rest_.empty() || next_slab_ == ledger_->slabs_.size()) return *this;
-    rest_ = ledger_->slabs_[next_slab_++]->holdings();
+  for (current_ = {}; !current_ && (!rest_.empty() || next_slab_ < ledger_->slabs_.size());) {
+    if (rest_.empty()) rest_ = ledger_->slabs_[next_slab_++]->holdings();
+    const SpinLock::Hold hold(ledger_->lock);
+    for (; !rest_.empty() && !current_; rest_ = rest_.subspan(1)) {
+      if (!rest_.front().let_go) current_ = &rest_.front();
+    }
   }
+  return *this;
 }
 
 }  // namespace tenure::worker

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/worker/device_tenancy.h"
+#include "client/worker/front/spin_lock.h"
 
 namespace tenure::worker {
 
@@ -31,11 +32,18 @@ struct Holding {
   std::unique_ptr<Extras> extras;
   uint64_t id = 0;
   HoldingSlab* slab = nullptr;
-  uint32_t handles = 0;
-  uint32_t accesses = 0;
-  // A take fills in a blank holding on its own thread, and clears this last.
+  // These two are atomic so that a drop can see, from its own thread, that it has the only Handle. One thread
+  // at a time writes them.
+  std::atomic<uint32_t> handles = 0;
   std::atomic<bool> let_go = true;
+  bool condemned = false;  // under the ledger's lock: a drop of it waits for the middle
+  uint32_t accesses = 0;
 
+  uint32_t add_handles(int change) {
+    const uint32_t count = handles.load(std::memory_order_relaxed) + change;
+    handles.store(count, std::memory_order_release);
+    return count;
+  }
   Extras& need_extras() { return extras ? *extras : *(extras = std::make_unique<Extras>()); }
   bool holds(size_t index) const { return !extras || extras->gaps.empty() || !extras->gaps[index]; }
   template <typename Visit>
@@ -81,13 +89,12 @@ struct Holding {
   Drained drained() { return {*this}; }
 };
 
-// A counted reference to a Holding. The count is not atomic: like all of this logic, it is for one thread at
-// a time.
+// A counted reference to a Holding. Like all of the middle, it is for one thread at a time.
 class Handle {
  public:
   Handle() = default;
   Handle(Holding* holding) : holding_(holding) {  // NOLINT(google-explicit-constructor)
-    if (holding_ != nullptr) ++holding_->handles;
+    if (holding_ != nullptr) holding_->add_handles(1);
   }
   Handle(const Handle& other) : Handle(other.holding_) {}
   Handle(Handle&& other) noexcept : holding_(other.detach()) {}
@@ -123,15 +130,26 @@ class HoldingLedger {
 
   Handle add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
 
-  // Blank holdings for takes, which `fill` makes into detached Handles. It alone is for any thread.
+  // Blank holdings, for the stock to fill in and to empty again on its callers' threads.
   std::vector<Holding*> lend_blanks(size_t count);
-  void return_blanks(std::span<Holding* const> blanks);
+  static void return_blanks(std::span<Holding* const> blanks);
+  // Makes a blank one a detached Handle.
   void fill(Holding& blank, const std::shared_ptr<DeviceTenancy>& tenancy,
-            std::span<const TableEntry> entries) {
-    blank.entries.assign(entries.begin(), entries.end());
-    blank.tenancy = tenancy;
-    blank.handles = 1;
+            std::span<const TableEntry> entries) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
+    if (blank.entries.size() != entries.size()) blank.entries.resize(entries.size());
+    std::ranges::copy(entries, blank.entries.data());
+    if (blank.tenancy != tenancy) blank.tenancy = tenancy;
     publish(blank);
+  }
+  // Makes a detached Handle blank, unless the middle still has business with it.
+  bool try_to_empty(Holding& holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
+    if (holding.condemned || holding.handles > 1 || holding.let_go || holding.extras ||
+        holding.entries.capacity() > kEntriesKept) {
+      return false;
+    }
+    holding.let_go.store(true, std::memory_order_relaxed);
+    holding.handles.store(0, std::memory_order_relaxed);
+    return true;
   }
 
   // False if it was let go before. REQUIRES: the caller has a Handle to it.
@@ -153,12 +171,13 @@ class HoldingLedger {
   class Iterator {
    public:
     explicit Iterator(const HoldingLedger& ledger) : ledger_(&ledger) { ++*this; }
-    Handle operator*() const { return &rest_.front(); }
+    const Handle& operator*() const { return current_; }
     Iterator& operator++();
-    bool operator==(std::default_sentinel_t /*end*/) const { return rest_.empty(); }
+    bool operator==(std::default_sentinel_t /*end*/) const { return !current_; }
 
    private:
     const HoldingLedger* ledger_;
+    Handle current_;
     std::span<Holding> rest_;  // of the current slab
     size_t next_slab_ = 0;
   };
@@ -170,24 +189,33 @@ class HoldingLedger {
   // Those that have not been let go, in no order. They may be let go during the walk.
   Handles handles() const { return {*this}; }
 
+  // It covers the moments at which a holding begins, is emptied, or is met by a walk. The stock shares it.
+  alignas(64) mutable SpinLock lock;
+
  private:
   friend class Handle;
+  static constexpr size_t kEntriesKept =
+      32;  // a blank holding keeps room for these, so a take allocates nothing
+
   static void recycle(Holding& holding);
-  void publish(Holding& holding) {
-    holding.id = ids_.fetch_add(1, std::memory_order_relaxed) + 1;
-    holding.let_go.store(false, std::memory_order_release);
+  void publish(Holding& holding) ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock) {
+    holding.id = ++ids_;
+    holding.condemned = false;
+    holding.handles.store(1, std::memory_order_relaxed);
+    holding.let_go.store(false, std::memory_order_relaxed);
   }
   Holding& take_spare();
   void free_empty_slabs();
 
-  std::vector<std::unique_ptr<HoldingSlab>> slabs_;
+  uint64_t ids_ ABSL_GUARDED_BY(lock) = 0;
+  alignas(64) std::vector<std::unique_ptr<HoldingSlab>> slabs_;
   std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
   size_t empty_slabs_ = 0;
-  alignas(64) std::atomic<uint64_t> ids_ = 0;
 };
 
 inline Handle::~Handle() {
-  if (holding_ != nullptr && --holding_->handles == 0 && holding_->let_go) HoldingLedger::recycle(*holding_);
+  if (holding_ != nullptr && holding_->add_handles(-1) == 0 && holding_->let_go)
+    HoldingLedger::recycle(*holding_);
 }
 
 }  // namespace tenure::worker

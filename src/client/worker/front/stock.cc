@@ -2,7 +2,7 @@
 
 namespace tenure::worker {
 
-Stock::~Stock() { ledger_.return_blanks(blanks_); }
+Stock::~Stock() { HoldingLedger::return_blanks(blanks_); }
 
 Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
   const SpinLock::Hold hold(lock_);
@@ -30,34 +30,49 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
   taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
   taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
-  if (taken.wake) has_news_.store(news_.low = true, std::memory_order_relaxed);
+  if (taken.wake) news_.low = true, announce();
   return taken;
 }
 
 bool Stock::drop(Drop drop) {
-  const Holding& holding = *drop.holding;
+  Holding& holding = *drop.holding;
   const bool gives_blocks = !holding.let_go && !holding.tenancy->session.lost();
   const SpinLock::Hold hold(lock_);
-  if (gives_blocks && terms_.counted[holding.tenancy->device]) {
+  if (gives_blocks && !holding.condemned && terms_.counted[holding.tenancy->device]) {
     slack_ += std::ssize(holding.entries);
     dropped_blocks_ += std::ssize(holding.entries);
   }
-  drops_.push_back(drop);
-  has_news_.store(true, std::memory_order_relaxed);
-  return !std::exchange(watched_, true) || drops_.size() == kMostDrops;
+  announce();
+  const bool first = !std::exchange(watched_, true);
+  const auto shelf = std::ranges::find(shelves_, holding.tenancy, &Shelf::tenancy);
+  const bool needs_blank = blanks_.size() < 2 * terms_.largest_take;
+  if (shelf == shelves_.end() || !needs_blank || drop.keeps_handle || !ledger_.try_to_empty(holding)) {
+    holding.condemned = true;
+    drops_.push_back(drop);
+    return first || drops_.size() == kMostDrops;
+  }
+  for (const TableEntry& entry : holding.entries) shelf->dropped.push_back(entry);
+  blanks_.push_back(&holding);
+  ++news_.drops;
+  drop.evicted ? void(news_.evicted = true) : void(news_.let_go += holding.entries.size());
+  return first;
 }
 
-Stock::News Stock::collect(std::vector<Drop>& drops) {
+Stock::News Stock::collect(Dropped& dropped) {
   const SpinLock::Hold hold(lock_);
   has_news_.store(false, std::memory_order_relaxed);
   dropped_blocks_ = 0;
-  std::swap(drops, drops_);
+  std::swap(dropped.others, drops_);
+  for (Shelf& shelf : shelves_) {
+    shelf.tenancy->session.lost() ? shelf.dropped.clear()
+                                  : std::swap(dropped.blocks[shelf.device], shelf.dropped);
+  }
   return std::exchange(news_, {});
 }
 
 void Stock::stop_watching() {
   const SpinLock::Hold hold(lock_);
-  watched_ = !drops_.empty();
+  watched_ = has_news();
 }
 
 void Stock::set_terms(const Terms& terms) {
@@ -69,9 +84,9 @@ void Stock::set_terms(const Terms& terms) {
     const auto in_stock = static_cast<int64_t>(blocks_on(terms.counted));
     above_mark_ = in_stock - static_cast<int64_t>(terms.low_mark);
     slack_ = in_stock + dropped_blocks_ + terms.credit;
-    if (blocks_on(~DeviceSet()) == 0 && terms.low_mark == 0) std::swap(surplus, blanks_);
+    if (blocks_on(~DeviceSet()) == 0 && terms.idle) std::swap(surplus, blanks_);
   }
-  ledger_.return_blanks(surplus);
+  HoldingLedger::return_blanks(surplus);
 }
 
 void Stock::put(const std::shared_ptr<DeviceTenancy>& tenancy, std::span<const TableEntry> entries) {

@@ -33,7 +33,15 @@ class Stock {
     BlockCount served = 0;  // their blocks
     BlockCount asked = 0;   // by all takes that a reserve could serve
     BlockCount largest = 0;
+    uint64_t drops = 0;     // whose blocks are in `Dropped::blocks`
+    BlockCount let_go = 0;  // of those blocks, the ones that were not evicted
+    bool evicted = false;
     bool low = false;  // a take missed, or left no more than the low mark
+  };
+  struct Dropped {
+    // By device, of its present tenancy. Their holdings stay with the stock, and so in their callers' caches.
+    std::array<std::vector<TableEntry>, kMaxDevices> blocks;
+    std::vector<Drop> others;  // the middle is using them, or they are large, or their device has no shelf
   };
   // What the middle allows, until it says otherwise.
   struct Terms {
@@ -41,6 +49,7 @@ class Stock {
     DeviceSet counted;                                // the devices whose blocks count as being in stock
     BlockCount largest_take = 0;
     BlockCount low_mark = 0;
+    bool idle = true;            // no take is expected, so an empty stock keeps no blank holdings
     BlockCount owed = 0;         // by the worker. The next take pays it with victims
     int64_t credit = INT32_MAX;  // what the stock can get with no victim, less its level
   };
@@ -57,8 +66,8 @@ class Stock {
 
   // The rest is for the middle, and so for one thread at a time.
 
-  // Swaps the drops into `drops`, which must be empty.
-  News collect(std::vector<Drop>& drops);
+  // Swaps the drops into `dropped`, which must be empty.
+  News collect(Dropped& dropped);
   // Unless there are drops to collect, the next one wakes the middle.
   void stop_watching();
   void set_terms(const Terms& terms);
@@ -77,15 +86,20 @@ class Stock {
     size_t device;
     std::shared_ptr<DeviceTenancy> tenancy;
     EntryQueue entries{};
+    std::vector<TableEntry> dropped{};
   };
 
+  void announce() {
+    if (!has_news()) has_news_.store(true, std::memory_order_relaxed);
+  }
   BlockCount blocks_on(DeviceSet devices) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
 
   HoldingLedger& ledger_;
-  alignas(64) mutable SpinLock lock_;
-  std::atomic<bool> has_news_ = false;
-  bool watched_ ABSL_GUARDED_BY(lock_) = false;  // the middle will collect drops without being woken
-  bool woken_ ABSL_GUARDED_BY(lock_) = false;    // by a take, since the terms were set
+  SpinLock& lock_ = ledger_.lock;
+  alignas(64) std::atomic<bool> has_news_ = false;
+  alignas(64) bool watched_
+      ABSL_GUARDED_BY(lock_) = false;          // the middle will collect drops without being woken
+  bool woken_ ABSL_GUARDED_BY(lock_) = false;  // by a take, since the terms were set
   int64_t above_mark_ ABSL_GUARDED_BY(lock_) = 0;
   int64_t slack_ ABSL_GUARDED_BY(lock_) = INT32_MAX;  // the stock, the drops and the credit
   int64_t dropped_blocks_ ABSL_GUARDED_BY(lock_) = 0;

@@ -93,22 +93,22 @@ std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
   const Order& order = open.order;
   const auto blocks = static_cast<int64_t>(order.blocks);
   const int64_t may_grow = growth(order.blocks);
-  Source source;
-  if (may_grow < blocks || order.renews_on || open.tried_own) {
-    const bool may_renew = order.customer != Customer::kStock || order.renews_on;
-    if (allowance(order.blocks) + (may_renew ? held_back() : 0) < blocks) return std::nullopt;
-    if (may_renew) source = most_renewable(order, router_.usable() & ~open.tried);
-  }
+  // Held blocks stay for other orders, unless they would make up this one's lack.
+  const bool may_renew = order.customer != Customer::kStock || order.renews_on;
+  const int64_t own = may_renew && (may_grow < blocks || order.renews_on || open.tried_own) ? held_back() : 0;
+  if (allowance(order.blocks) + own < blocks) return std::nullopt;
+  const bool uses_own = own > 0 && (may_grow + own >= blocks || open.tried_own);
+  const Source source = uses_own ? most_renewable(order, router_.usable() & ~open.tried) : Source();
   if (source.renewed > 0) return source;
   const std::optional<size_t> device = room_.choose(open.need(), open.tried, may_grow >= blocks);
-  return device ? std::optional(Source{*device}) : std::nullopt;
+  return device ? std::optional(Source{*device, 0, uses_own}) : std::nullopt;
 }
 
 Claimer::Source Claimer::most_renewable(const Order& order, DeviceSet devices) const {
   Source best;
   for (const size_t device : members(devices)) {
     const BlockCount blocks = renewable(device, order.blocks, order.contiguous);
-    if (blocks > best.renewed) best = {device, blocks};
+    if (blocks > best.renewed) best = {device, blocks, true};
   }
   return best;
 }
@@ -123,9 +123,8 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   Need need = open.need();
   need.blocks -= won.size();
   // The releases that make room for the rest go first.
-  if ((need.blocks > 0 && open.tried_own) || growth(order.blocks) < static_cast<int64_t>(need.blocks)) {
-    router_.send_releases();
-  }
+  const bool lacks_room = growth(order.blocks) < static_cast<int64_t>(need.blocks);
+  if (source.uses_own && (lacks_room || (open.tried_own && need.blocks > 0))) router_.send_releases();
   const std::optional<uint32_t> in_step = tenancy->outbox.step();
 
   std::optional<Failure> failure;
@@ -208,7 +207,7 @@ bool Claimer::own_blocks_would_do(const OpenOrder& open) {
   if (open.order.customer != Customer::kCaller || open.tried_own) return false;
   const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.coming());
   int64_t others = allowance(open.order.blocks);
-  if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.most_free());
+  if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
   const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
   return own > 0 && helps && own + others >= static_cast<int64_t>(open.order.blocks);
 }
@@ -269,15 +268,27 @@ int64_t Claimer::growth(BlockCount blocks) {
 
 void Claimer::note_ceiling(const OpenOrder& open) {
   if (open.refusal != Failure::kFull && open.refusal != Failure::kQuota) return;
-  ceiling_ = static_cast<int64_t>(router_.held() + std::min(open.order.blocks / 2, router_.most_free()));
+  // A quota's refusal does not say how much is left, so refills find that by halving.
+  const BlockCount most =
+      open.order.customer == Customer::kStock ? open.order.blocks / 2 : open.order.blocks - 1;
+  ceiling_ = static_cast<int64_t>(router_.held() + std::min(most, router_.free()));
   ceiling_until_ = runtime_.now() + kCeilingLasts;
+}
+
+BlockCount Claimer::reach() {
+  BlockCount on_one_device = 0;
+  for (const size_t device : members(router_.live())) {
+    on_one_device = std::max(on_one_device, router_.held(device) + router_.tenancy(device)->search.free());
+  }
+  return std::min<BlockCount>(on_one_device,
+                              std::max<int64_t>(growth(1) + static_cast<int64_t>(router_.held()), 0));
 }
 
 std::optional<BlockCount> Claimer::lack(BlockCount blocks, bool contiguous) {
   const auto size = static_cast<int64_t>(blocks);
   const int64_t may_grow = growth(blocks);
   if (may_grow >= size || router_.prompt().none()) return 0;
-  if (may_grow + static_cast<int64_t>(router_.held()) < size) return std::nullopt;
+  if (blocks > reach()) return std::nullopt;
   const int64_t held = held_back();
   int64_t lack = size - may_grow - held;
   if (!contiguous && held < size + std::min(3 * size, kMostSpareVictims)) {

@@ -39,6 +39,8 @@ class Claimer final : private OpenOrder::Book {
 
   // By how many blocks the worker may grow, as far as it knows. Negative while it owes.
   int64_t growth(BlockCount blocks);
+  // The largest claim that could be served if the worker let go of everything.
+  BlockCount reach();
   // How many blocks of victims a claim needs before it can be served. None if no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
@@ -57,6 +59,7 @@ class Claimer final : private OpenOrder::Book {
   struct Source {
     size_t device = 0;
     BlockCount renewed = 0;
+    bool uses_own = false;  // it counts on the room of the blocks that the outboxes hold
   };
 
   Job serve(std::shared_ptr<OpenOrder> open);
