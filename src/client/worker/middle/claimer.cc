@@ -292,7 +292,9 @@ std::optional<BlockCount> Claimer::lack(BlockCount blocks, bool contiguous) {
   const int64_t held = held_back();
   int64_t lack = size - may_grow - held;
   if (!contiguous && held < size + std::min(3 * size, kMostSpareVictims)) {
-    lack = std::max<int64_t>(lack, blocks - most_renewable({.blocks = blocks}, router_.usable()).renewed);
+    const auto on_one_device =
+        static_cast<int64_t>(most_renewable({.blocks = blocks}, router_.usable()).renewed);
+    lack = std::max(lack, size - std::max<int64_t>(may_grow, 0) - on_one_device);
   }
   return std::max<int64_t>(lack, 0);
 }
