@@ -27,7 +27,7 @@ class WorkerCore {
   static constexpr Duration kHoldWithReserve = 25ms;
 
   explicit WorkerCore(Runtime& runtime, bool is_cache = false)
-      : runtime_(runtime), room_(router_, is_cache, when(room_changed_)) {}
+      : runtime_(runtime), room_(router_, is_cache, [this] { follow_share(); }) {}
   ~WorkerCore();
 
   // The agent's latest word. Claims wait for the first.
@@ -99,6 +99,11 @@ class WorkerCore {
   // A callback that sets `flag`, and has `react` run before the runtime next waits.
   Runtime::Callback when(bool& flag);
   void react();
+  void follow_share() {
+    when(room_changed_)();
+    collect();
+    extents_.ask_for_dues(refill_.size() + claimer_.held_back());
+  }
   void tick_within(Duration delay);
   void tick();
   Duration hold() const { return refill_.active() ? kHoldWithReserve : kHold; }
@@ -126,7 +131,7 @@ class WorkerCore {
   WorkerTally tally_;
   Room room_;
   Stock stock_{ledger_};
-  ExtentCalls extents_{runtime_, router_, ledger_, jobs_};
+  ExtentCalls extents_{runtime_, router_, room_, ledger_, jobs_};
   Refill refill_{router_, room_, stock_, claimer_, extents_, ledger_, jobs_, when(refill_changed_)};
   Claimer claimer_{router_, room_, refill_, ledger_, tally_, jobs_};
   Jobs jobs_;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "control/offers/offer.h"
-#include "core/protocol/fairness.h"
 
 namespace tenure::offers {
 
@@ -14,15 +13,14 @@ struct Request {
   Block first{};  // with `count`, for kRange and kDefragment
   uint32_t count = 0;
   Wish wish{};
-  bool shortage = false;  // a manager asks because room is short, and not an operator
-  std::array<uint8_t, 6> zero{};
+  std::array<uint8_t, 7> zero{};
   Tag tag;
   std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding
   DeviceTime written{};                    // equal to `until` once the rest is stored
 
   bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
 };
-inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - sizeof(FairRecord)) / sizeof(Request);
+inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kOldWantsBytes) / sizeof(Request);
 
 // How often a worker reads its host's requests. The agent usually announces a request first. This poll
 // covers an announcement that was lost, and claims that are newer than a request.

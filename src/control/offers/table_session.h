@@ -39,6 +39,8 @@ class TableSession {
   FenceCause cause() const { return cause_; }
   const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
 
+  Instant out_of_memory_at() const { return out_of_memory_at_; }  // when a store last found no backing memory
+
   Runtime& runtime() const { return claims_.runtime(); }
   Channel& claims() { return claims_; }
   std::set<uint64_t>& offers_in_hand() { return offers_in_hand_; }
@@ -57,6 +59,7 @@ class TableSession {
   std::atomic<bool> lost_ = false;
   FenceCause cause_ = FenceCause::kNone;
   Status obstacle_ = Status::kBroken;
+  Instant out_of_memory_at_ = Instant::min();
 };
 
 }  // namespace tenure::offers

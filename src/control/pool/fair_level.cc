@@ -1,23 +1,25 @@
 #include "control/pool/fair_level.h"
 
 #include <algorithm>
-#include <vector>
 
 namespace tenure::control {
 
 std::optional<double> fair_level(BlockCount capacity, std::span<const Appetite> appetites) {
-  std::vector<Appetite> rising(appetites.begin(), appetites.end());
-  std::ranges::sort(rising, [](Appetite a, Appetite b) { return a.most * b.weight < b.most * a.weight; });
-  uint64_t weights = 0;
-  for (const Appetite& appetite : rising) weights += appetite.weight;
-  for (const Appetite& appetite : rising) {
-    if (appetite.most * weights > capacity * appetite.weight) {
-      return static_cast<double>(capacity) / static_cast<double>(weights);
+  const auto fits = [&](double level) {
+    BlockCount sum = 0;
+    for (size_t index = 0; const Appetite& party : appetites) {
+      sum += std::max(party.firm, std::min(party.most, share_at(level, party.weight, index++)));
     }
-    capacity -= appetite.most;
-    weights -= appetite.weight;
+    return sum <= capacity;
+  };
+  double low = 0;
+  auto high = static_cast<double>(capacity + 1);
+  if (fits(high)) return std::nullopt;
+  for (int halvings = 0; halvings < 50; ++halvings) {
+    const double level = (low + high) / 2;
+    (fits(level) ? low : high) = level;
   }
-  return std::nullopt;
+  return low;
 }
 
 }  // namespace tenure::control

@@ -11,14 +11,14 @@ using Limits = std::vector<BlockCount>;  // by device
 
 Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
 
-// Gives all that is left of the quota to a device with `wanted` blocks free. It prefers one whose share
+// Gives all that is left of the quota to a device with the `wanted` blocks free. It prefers one whose share
 // already has that room, so that the quota does not keep moving.
-void concentrate(BlockCount quota, BlockCount wanted, const Copies& copies, Head head,
+void concentrate(BlockCount quota, const QuotaWant& wanted, const Copies& copies, Head head,
                  std::vector<Stake>& stakes) {
   const auto merit = [&](size_t device) {
     const Stake& stake = stakes[device];
-    return std::tuple(stake.free >= wanted, share_on(copies[device], head).limit() >= stake.held + wanted,
-                      stake.free);
+    return std::tuple(wanted.device == device, stake.free >= wanted.blocks,
+                      share_on(copies[device], head).limit() >= stake.held + wanted.blocks, stake.free);
   };
   size_t best = 0;
   for (size_t device = 0; device < stakes.size(); ++device) {
@@ -26,6 +26,16 @@ void concentrate(BlockCount quota, BlockCount wanted, const Copies& copies, Head
     stakes[device].part = std::min(stakes[device].part, stakes[device].held);
   }
   stakes[best].part = quota;
+}
+
+// A draining device gets no part of a quota, unless no other is left.
+std::vector<Site> granting(std::span<const Site> sites, const Copies& copies) {
+  const std::vector<Site> all(sites.begin(), sites.begin() + std::ssize(copies));
+  std::vector<Site> some = all;
+  for (size_t device = 0; device < copies.size(); ++device) {
+    some[device].removed |= copies[device].heads.header.is_draining();
+  }
+  return std::ranges::all_of(some, &Site::removed) ? all : some;
 }
 
 // The shares that the head should have, given those that it keeps meanwhile, if any. Nothing if a device
@@ -36,7 +46,7 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
   if (!quota) return Limits(copies.size(), Share::kNoLimit);
   const auto is_known = [](const Replica& copy) { return copy.serves() || copy.heads.is_removed(); };
   if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
-  const Limits parts = split_quota(*quota, sites.first(copies.size()));
+  const Limits parts = split_quota(*quota, granting(sites, copies));
   std::vector<Stake> stakes;
   for (size_t device = 0; device < copies.size(); ++device) {
     const Heads& heads = copies[device].heads;

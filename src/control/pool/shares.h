@@ -13,9 +13,13 @@
 
 namespace tenure::control {
 
-// Heads whose claim of so many blocks fits their quota, but no device's share of it. All that is left of such
-// a quota goes to one device.
-using QuotaWants = std::map<Head, BlockCount>;
+// A claim or a hand-over that fits a head's quota, but not a device's share of it. All that is left of such a
+// quota goes to one device.
+struct QuotaWant {
+  BlockCount blocks = 0;
+  std::optional<size_t> device;  // where the hand-over lies
+};
+using QuotaWants = std::map<Head, QuotaWant>;
 
 // One head on one device.
 struct Stake {

@@ -64,6 +64,9 @@ struct Figures {
   std::array<uint32_t, kMaxSlots> shares{};
 };
 
+// The end of a head's request area, where workers of 0.2.0 store a word for each slot. Nothing reads it.
+inline constexpr uint64_t kOldWantsBytes = 264;
+
 static_assert(sizeof(WorkerRecord) == 32 && sizeof(Figures) == 216);
 
 }  // namespace tenure

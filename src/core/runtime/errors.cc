@@ -19,13 +19,17 @@ bool is_out_of_descriptors() {
 
 }  // namespace
 
-Error refused(Failure failure, BlockCount blocks) {
-  const auto error = [&](const char* reason, std::string_view why) {
-    return Error(failure, fmt::format("claim of {} blocks refused ({}): {}", blocks, reason, why), reason);
+Error refused(Failure failure, BlockCount blocks, std::string_view why) {
+  const auto error = [&](const char* reason, std::string_view usual) {
+    return Error(
+        failure,
+        fmt::format("claim of {} blocks refused ({}): {}", blocks, reason, why.empty() ? usual : why),
+        reason);
   };
   if (failure == Failure::kQuota) return error("quota", explain(Status::kQuota));
   if (failure == Failure::kFull) {
-    return error("full", "no device has that many free; release some, or try later");
+    return error("full",
+                 "no device has that many free, unless it drains or is silent; release some, or try later");
   }
   return error("fragmented",
                "that many are free, but not in one run or not on one device; claim scattered or fewer "

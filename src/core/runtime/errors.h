@@ -8,7 +8,8 @@
 
 namespace tenure {
 
-Error refused(Failure failure, BlockCount blocks);
+// With no `why`, it gives the reason that a device has for that failure.
+Error refused(Failure failure, BlockCount blocks, std::string_view why = {});
 Error unavailable(std::string_view why);
 
 // Throws std::invalid_argument if it is negative.

@@ -1,15 +1,18 @@
 #include "daemons/manager/fair_shares.h"
 
-#include "control/offers/request.h"
 #include "control/pool/within.h"
 
 namespace tenure::manager {
 namespace {
 
-constexpr Duration kRoundInterval = 50ms;
 constexpr Duration kDevicePatience = 250ms;  // a device that takes longer is left out of the round
-constexpr Duration kTurnLasts = 400ms;
-constexpr Duration kQuotaStays = 5s;  // on the device that it was moved to, after the last want
+constexpr Duration kSilentCounts = 30s;      // so that a short outage moves nothing
+constexpr Duration kQuotaStays = 5s;         // on the device that it was moved to, after the last want
+constexpr uint64_t kSlotsBytes = kMaxSlots * sizeof(SlotRecord);
+
+Range slots_of(const Layout& layout, Head head) {
+  return {layout.slots.at(Layout::slot_index(head, Slot{})), kSlotsBytes};
+}
 
 }  // namespace
 
@@ -25,198 +28,210 @@ FairShares::FairShares(Runtime& runtime, control::Replicas& replicas, const cont
 control::QuotaWants FairShares::quota_wants() const {
   control::QuotaWants wants;
   for (const auto& [head, want] : quota_wants_) {
-    if (runtime_.now() < want.seen + kQuotaStays) wants.emplace(head, want.blocks);
+    if (runtime_.now() < want.second + kQuotaStays) wants.emplace(head, want.first);
   }
   return wants;
 }
 
 Task<> FairShares::run() {
-  for (;;) {
-    co_await sleep(runtime_, kRoundInterval);
-    if (!is_needed()) continue;
-    co_await play_round();
-    co_await sleep(runtime_, kRoundInterval);
+  for (Future<bool> due = sleep(runtime_, kLookInterval);;) {
+    co_await due;
+    due = sleep(runtime_, kLookInterval);
+    if (is_short()) co_await play_round();
   }
 }
 
 // It goes by the polls that look for silence, and so costs no request.
-bool FairShares::is_needed() const {
-  std::map<Head, BlockCount> held;
-  for (const control::Heads& poll : polls_()) {
+bool FairShares::is_short() {
+  std::vector<control::Heads> polls = polls_();
+  seen_.resize(polls.size());
+  bool wanted = std::exchange(bound_, false);
+  BlockCount free = 0;
+  BlockCount blocks = 0;
+  for (size_t device = 0; device < polls.size(); ++device) {
+    control::Heads& poll = polls[device];
+    Seen& seen = seen_[device];
+    seen.answers = poll.ok() && !replicas_.ports()[device].reader.seems_down(kDevicePatience);
+    if (poll.is_removed()) seen = {};
+    if (!seen.answers) continue;
     for (Head head{}; raw(head) < poll.records.size(); head = head + 1) {
       const HeadRecord& record = poll.records[raw(head)];
-      if (control::wants_more(record, poll.now)) return true;
-      const std::optional<BlockCount> quota = policy_.limit(head);
-      if (!quota) continue;
-      held[head] += record.owned;
-      if (held[head] > *quota) return true;
+      wanted |= control::wants_more(record, poll.now) || (record.tenancy.is_live() && policy_.limit(head));
     }
+    if (!poll.header.is_draining()) {
+      free += poll.header.free;
+      blocks += replicas_.sites()[device].blocks;
+    }
+    seen.heads = std::move(poll);
+    seen.polled = runtime_.now();
   }
-  return keeping_;
+  return wanted || free * kShortDivisor < blocks;
 }
 
 Task<> FairShares::play_round() {
-  keeping_ = false;
-  std::vector<Task<std::optional<Reading>>> reads;
-  bool reads_caches = false;  // one device that answers is enough to learn which workers are caches
-  for (size_t device = 0; device < replicas_.ports().size(); ++device) {
-    const bool answers =
-        !replicas_.sites()[device].removed && !replicas_.ports()[device].reader.seems_down(kDevicePatience);
-    reads.push_back(control::within(runtime_, kDevicePatience, read(device, answers && !reads_caches)));
-    reads_caches |= answers;
+  PoolUse pool;
+  for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
+    const auto is_live = [head](const Seen& seen) { return seen.heads.of(head).tenancy.is_live(); };
+    if (std::ranges::any_of(seen_, is_live))
+      pool.hosts.push_back({head, weights_.of(head), policy_.limit(head)});
   }
-  std::vector<Reading> readings;
-  for (auto& task : reads) {
-    std::optional<Reading> reading = co_await task;
-    readings.push_back(std::move(reading).value_or(Reading()));
-  }
-  const auto first =
-      std::ranges::find_if(readings, [](const Reading& reading) { return reading.heads.ok(); });
-  if (first == readings.end()) co_return;
-  note_quota_wants(readings);
-  Task<std::optional<bool>> taking =
-      control::within(runtime_, kDevicePatience, take_turn(first - readings.begin(), first->heads));
-  const std::optional<bool> our_turn = co_await taking;
-  if (our_turn != true) co_return;
+  read_from_.clear();
+  co_await on_each(&FairShares::read_records, pool);
+  // Hosts whose records were missed would seem to hold nothing.
+  if (read_from_.size() < pool.hosts.size()) co_return;
+  co_await on_each(&FairShares::read_slots, pool);
+  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device));
+  for (HostUse& host : pool.hosts) add_counts(host, pool);
+  note_quota_wants(pool);
 
-  const std::vector<DevicePlan> plans = planner_.plan(usage_in(readings), runtime_.now());
-  std::vector<Task<std::optional<bool>>> writes;
-  for (size_t device = 0; device < plans.size(); ++device) {
-    if (!readings[device].heads.ok()) continue;
-    keeping_ |= plans[device].kept > 0 || !plans[device].asks.empty();
-    writes.push_back(
-        control::within(runtime_, kDevicePatience, carry_out(device, readings[device], plans[device])));
+  std::vector<Figures> all = share_room(pool);
+  for (size_t index = 0; Figures & figures : all) {
+    const Head head = pool.hosts[index++].head;
+    const auto [device, time] = read_from_.at(head);
+    figures.polled = time;
+    bound_ |= std::ranges::min(figures.shares) != Figures::kNoShare;
+    control::ManagerPort& port = replicas_.ports()[device];
+    std::ignore = port.reader.store(port.layout.figures.at(raw(head)), bytes_of(figures));
   }
-  for (auto& task : writes) co_await task;
 }
 
-Task<FairShares::Reading> FairShares::read(size_t device, bool every_record) {
-  control::ManagerPort& port = replicas_.ports()[device];
-  Reading reading;
-  if (port.reader.seems_down(kDevicePatience)) co_return reading;
-  reading.heads = co_await control::read_heads(port.reader, port.layout);
-  const std::vector<HeadRecord>& heads = reading.heads.records;
-  if (heads.empty()) co_return reading;
+Task<> FairShares::on_each(Task<bool> (FairShares::*read)(size_t, PoolUse&), PoolUse& pool) {
+  std::map<size_t, Task<std::optional<bool>>> reads;
+  for (size_t device = 0; device < seen_.size(); ++device) {
+    if (seen_[device].answers) {
+      reads.emplace(device, control::within(runtime_, kDevicePatience, (this->*read)(device, pool)));
+    }
+  }
+  for (auto& [device, task] : reads) {
+    const std::optional<bool> answered = co_await task;
+    seen_[device].answers = answered == true;
+  }
+}
 
-  std::vector<Range> ranges(1, Range{port.layout.slots.start, heads.size() * kMaxSlots * sizeof(SlotRecord)});
-  for (Head head{}; raw(head) < heads.size(); head = head + 1) {
-    if (!every_record && !control::wants_more(heads[raw(head)], reading.heads.now)) continue;
-    ranges.push_back({fair_record_at(port.layout, head), sizeof(FairRecord)});
-    reading.records[head] = {};
+std::optional<size_t> FairShares::home(Head head) const {
+  std::optional<size_t> first;
+  for (size_t step = 0; step < seen_.size(); ++step) {
+    const size_t device = (home_of(head, seen_.size()) + step) % seen_.size();
+    if (!seen_[device].answers) continue;
+    if (seen_[device].heads.of(head).tenancy.is_live()) return device;
+    first = first.value_or(device);
+  }
+  return first;
+}
+
+// Each head's slots and records are read from one device, so this grows with the workers alone.
+Task<bool> FairShares::read_records(size_t device, PoolUse& pool) {
+  control::ManagerPort& port = replicas_.ports()[device];
+  struct Levels {
+    BlockCount free;
+    Backing backing;
+  };
+  struct Workers {
+    std::array<SlotRecord, kMaxSlots> slots;
+    std::array<WorkerRecord, kMaxSlots> records;
+  };
+  std::vector<Range> ranges;
+  ranges.push_back({port.layout.header.start + offsetof(ControlHeader, free), sizeof(BlockCount)});
+  ranges.push_back({port.layout.backing.start, sizeof(Backing)});
+  std::vector<HostUse*> homed;
+  for (HostUse& host : pool.hosts) {
+    if (home(host.head) != device) continue;
+    homed.push_back(&host);
+    ranges.push_back(slots_of(port.layout, host.head));
+    ranges.push_back(
+        {port.layout.records.at(Layout::slot_index(host.head, Slot{})), sizeof(Workers::records)});
   }
   const Reply reply = co_await port.reader.load(ranges);
-  if (!reply.ok()) co_return Reading();
-  reading.heads.now = reply.now;
-  reading.slots = read_all<SlotRecord>(ByteView(reply.payload).first(ranges[0].length));
-  size_t index = 0;
-  for (auto& [head, record] : reading.records) {
-    record = read_as<FairRecord>(ByteView(reply.payload).subspan(ranges[0].length), index++);
-  }
-  co_return reading;
-}
+  if (!reply.ok()) co_return false;
 
-// Every manager notes these, even if another is working out the shares. Otherwise each would undo the other's
-// moves of a quota.
-void FairShares::note_quota_wants(const std::vector<Reading>& readings) {
-  std::map<Head, QuotaWant> largest;
-  for (const Reading& reading : readings) {
-    for (const auto& [head, record] : reading.records) {
-      for (const DatedCount want : record.wants) {
-        const BlockCount blocks = want.has(DatedCount::kForQuota) ? want.blocks_at(reading.heads.now) : 0;
-        if (blocks > largest[head].blocks) largest[head] = {want, blocks, runtime_.now()};
-      }
-    }
-  }
-  for (const auto& [head, want] : largest) {
-    if (want.blocks > 0 && std::exchange(quota_wants_[head], want).want != want.want) policy_due_.notify();
-  }
-}
-
-PoolUsage FairShares::usage_in(const std::vector<Reading>& readings) const {
-  PoolUsage usage;
-  std::map<Head, HostUsage> hosts;
-  for (size_t device = 0; device < readings.size(); ++device) {
-    const auto& [heads, slots, records] = readings[device];
-    const bool grants = heads.ok() && !heads.header.is_draining();
-    usage.devices.push_back(
-        {grants ? replicas_.sites()[device].blocks : 0, grants ? heads.header.free + heads.stale() : 0});
-    for (Head head{}; grants && raw(head) < heads.records.size(); head = head + 1) {
-      if (!heads.records[raw(head)].tenancy.is_live()) continue;
-      HostUsage& host = hosts[head];
-      host.owned.resize(readings.size());
-      const auto record = records.find(head);
-      for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
-        const SlotRecord& seat = slots[Layout::slot_index(head, Slot{slot})];
-        host.owned[device][slot] = seat.owned;
-        if (!seat.tenancy.is_live() || record == records.end()) continue;
-        const DatedCount want = record->second.wants[slot];
-        host.wants[slot] = std::max(host.wants[slot], want.blocks_at(heads.now));
-        host.waits |= want.has(DatedCount::kWaits) && want.blocks_at(heads.now) > 0;
-        if (want.has(DatedCount::kCache)) host.caches.set(slot);
-      }
-    }
-  }
-  for (auto& [head, host] : hosts) {
-    host.head = head;
-    host.weight = weights_.of(head);
-    host.quota = policy_.limit(head);
-    usage.hosts.push_back(std::move(host));
-  }
-  return usage;
-}
-
-// Two managers at once would be safe, but would ask for the same room twice. So each leaves the work to the
-// one that last wrote the board's `sharing` word, for as long as that one keeps writing it.
-Task<bool> FairShares::take_turn(size_t device, const control::Heads& heads) {
-  const DatedCount seen(control::ManagersBoard::of(heads.header).sharing);
-  if (seen != turn_ && seen.age(heads.now) < kTurnLasts) co_return false;
-  control::ManagerPort& port = replicas_.ports()[device];
-  turn_ = DatedCount(heads.now, runtime_.random() % kMaxClaimBlocks);
-  const Reply reply = co_await port.reader.cas(
-      control::ManagersBoard::at(port.layout, offsetof(control::ManagersBoard, sharing)), seen.bits(),
-      turn_.bits());
-  co_return won(reply);
-}
-
-Task<bool> FairShares::carry_out(size_t device, const Reading& reading, const DevicePlan& plan) {
-  control::ManagerPort& port = replicas_.ports()[device];
-  // A CAS that misses returns the present value, so a second batch corrects what another manager or a restart
-  // left.
-  for (int pass = 0; pass < 2 && plan.kept > 0; ++pass) {
-    std::vector<Head> heads;
-    std::vector<Cas> writes;
-    for (const auto& [head, ceiling] : plan.ceilings) {
-      uint64_t& known = ceilings_[{device, head}];
-      if (raw(head) >= reading.heads.records.size() || (pass > 0 && known == ceiling + 1)) continue;
-      heads.push_back(head);
-      writes.push_back({ceiling_at(port.layout, head), std::exchange(known, ceiling + 1), ceiling + 1});
-    }
-    if (writes.empty()) break;
-    const Reply reply = co_await port.reader.cas(writes);
-    if (!reply.ok()) co_return false;
-    for (const Miss& miss : read_all<Miss>(reply.payload))
-      ceilings_[{device, heads.at(miss.index)}] = miss.seen;
-  }
-  const DatedCount kept(reading.heads.now, plan.kept);
-  if (plan.kept + DatedCount(reading.heads.header.kept).blocks_at(reading.heads.now) > 0) {
-    co_await port.reader.store(kept_room_at(port.layout), bytes_of(kept));
-  }
-
-  std::deque<offers::Request> requests;
-  std::vector<Task<Status>> posts;
-  for (const auto& [head, amounts] : plan.asks) {
-    offers::Request& request = requests.emplace_back();
-    request.incarnation = reading.heads.of(head).tenancy.number();
-    request.wish = offers::Wish::kAmount;
-    request.shortage = true;
+  const auto levels = read_as<Levels>(reply.payload);
+  seen_[device].heads.header.free = levels.free;
+  seen_[device].backing = levels.backing;
+  for (size_t index = 0; HostUse * host : homed) {
+    const auto [slots, records] = read_as<Workers>(ByteView(reply.payload).subspan(sizeof levels), index++);
+    read_from_[host->head] = {device, reply.now};
     for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
-      const BlockCount owned = reading.slots[Layout::slot_index(head, Slot{slot})].owned;
-      request.keep[slot] = amounts[slot] == 0 ? UINT32_MAX : owned - amounts[slot];
+      if (!slots[slot].tenancy.is_live()) continue;
+      const bool fresh = records[slot].stored > reply.now - kFiguresLast;
+      host->workers.push_back(
+          {Slot{slot}, fresh, fresh ? records[slot] : WorkerRecord{.flags = WorkerRecord::kFirm}});
     }
-    posts.push_back(offers::post_request(port.reader, port.layout, head, request, RoomPlanner::kAskAgain));
   }
-  for (Task<Status>& post : posts) co_await post;
   co_return true;
+}
+
+// For workers with no record: those that are paused or cut off, or have an older library.
+Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
+  control::ManagerPort& port = replicas_.ports()[device];
+  std::vector<Head> heads;
+  std::vector<Range> ranges;
+  for (const HostUse& host : pool.hosts) {
+    const bool holds_here = seen_[device].heads.of(host.head).owned > 0;
+    if (!holds_here || std::ranges::all_of(host.workers, &WorkerUse::recorded)) continue;
+    heads.push_back(host.head);
+    ranges.push_back(slots_of(port.layout, host.head));
+  }
+  Reply reply{Status::kOk};
+  if (!ranges.empty()) reply = co_await port.reader.load(ranges);
+  if (!reply.ok()) co_return false;
+  seen_[device].slots.clear();
+  for (size_t index = 0; index < heads.size() * kMaxSlots; ++index) {
+    seen_[device].slots[heads[index / kMaxSlots]][index % kMaxSlots] =
+        read_as<SlotRecord>(reply.payload, index).owned;
+  }
+  co_return true;
+}
+
+DeviceUse FairShares::use_of(size_t device) const {
+  const Seen& seen = seen_[device];
+  if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.is_draining()) return {};
+  const BlockCount blocks = replicas_.sites()[device].blocks;
+  const BlockCount free = std::min(blocks, seen.heads.header.free + seen.heads.stale());
+  const auto [used, resident, budget] = seen.backing;
+  // Before half of the budget is used, the blocks in use say too little about the rest.
+  if (2 * used <= budget) return {true, seen.answers, false, blocks, free};
+  const BlockCount taken = blocks - free;
+  const auto backed = static_cast<BlockCount>(static_cast<double>(budget - std::min(budget, used)) *
+                                              static_cast<double>(taken) / static_cast<double>(used));
+  return {true, seen.answers, backed < free, taken + std::min(free, backed), std::min(free, backed)};
+}
+
+void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
+  BlockCount held = 0;
+  BlockCount yielding = 0;
+  for (auto& [slot, recorded, record] : host.workers) {
+    for (size_t device = 0; device < pool.devices.size() && !recorded; ++device) {
+      const auto slots = seen_[device].slots.find(host.head);
+      if (pool.devices[device].counted && slots != seen_[device].slots.end())
+        record.held += slots->second[raw(slot)];
+    }
+    held += record.held;
+    yielding += record.has(WorkerRecord::kFirm) ? 0 : record.held;
+  }
+  for (size_t device = 0; device < pool.devices.size(); ++device) {
+    const HeadRecord record = seen_[device].heads.of(host.head);
+    if (!pool.devices[device].counted) {
+      if (host.quota) *host.quota -= std::min(*host.quota, record.owned + record.offered);
+      continue;
+    }
+    host.offered += record.offered;
+    pool.devices[device].yielding += record.owned * yielding / std::max<BlockCount>(held, 1);
+  }
+}
+
+void FairShares::note_quota_wants(const PoolUse& pool) {
+  control::QuotaWants largest;
+  const auto note = [&largest](Head head, const control::QuotaWant& want) {
+    if (want.blocks > 0 && want.blocks > largest[head].blocks) largest[head] = want;
+  };
+  for (const HostUse& host : pool.hosts) {
+    for (const auto& [slot, recorded, record] : host.workers) {
+      if (record.has(WorkerRecord::kForQuota)) note(host.head, {record.claim});
+      note(record.offer_to, {record.offer, raw(record.offer_on)});
+    }
+  }
+  for (const auto& [head, want] : largest) quota_wants_[head] = {want, runtime_.now()};
+  if (!largest.empty()) policy_due_.notify();
 }
 
 }  // namespace tenure::manager

@@ -1,12 +1,11 @@
-// A manager's part in sharing a full pool: it reads what the workers want, and carries out the RoomPlanner's
-// plan. It sends nothing while nobody wants more, and whatever it wrote lapses within a second.
+// A manager's part in sharing a full pool: it reads the workers' records, and stores the figures that
+// share_room() makes of them. It sends nothing while room is ample.
 #pragma once
 
 #include "control/pool/fair_level.h"
 #include "control/pool/replicas.h"
 #include "control/pool/shares.h"
-#include "core/protocol/fairness.h"
-#include "daemons/manager/room_planner.h"
+#include "daemons/manager/water_level.h"
 
 namespace tenure::manager {
 
@@ -23,25 +22,26 @@ class FairShares {
   control::QuotaWants quota_wants() const;
 
  private:
-  struct Reading {
+  // What a device last showed.
+  struct Seen {
     control::Heads heads;
-    std::vector<SlotRecord> slots;
-    std::map<Head, FairRecord> records;  // of some heads
-  };
-  struct QuotaWant {
-    DatedCount want;
-    BlockCount blocks = 0;
-    Instant seen;
+    Backing backing{};
+    std::map<Head, std::array<BlockCount, kMaxSlots>>
+        slots;  // of the heads that have a worker with no record
+    Instant polled = Instant::min();
+    bool answers = false;
   };
 
   Task<> run();
-  bool is_needed() const;
+  bool is_short();
   Task<> play_round();
-  Task<Reading> read(size_t device, bool every_record);
-  void note_quota_wants(const std::vector<Reading>& readings);
-  PoolUsage usage_in(const std::vector<Reading>& readings) const;
-  Task<bool> take_turn(size_t device, const control::Heads& heads);
-  Task<bool> carry_out(size_t device, const Reading& reading, const DevicePlan& plan);
+  Task<> on_each(Task<bool> (FairShares::*read)(size_t, PoolUse&), PoolUse& pool);
+  std::optional<size_t> home(Head head) const;
+  Task<bool> read_records(size_t device, PoolUse& pool);
+  Task<bool> read_slots(size_t device, PoolUse& pool);
+  DeviceUse use_of(size_t device) const;
+  void add_counts(HostUse& host, PoolUse& pool) const;
+  void note_quota_wants(const PoolUse& pool);
 
   Runtime& runtime_;
   control::Replicas& replicas_;
@@ -49,11 +49,11 @@ class FairShares {
   const Polls polls_;
   Signal& policy_due_;
   control::Weights weights_;
-  RoomPlanner planner_;
-  bool keeping_ = false;  // the last plan kept room or asked for some
-  DatedCount turn_;
-  std::map<std::pair<size_t, Head>, uint64_t> ceilings_;  // as last written or seen, by device and head
-  std::map<Head, QuotaWant> quota_wants_;
+  std::deque<Seen> seen_;  // by device
+  std::map<Head, std::pair<size_t, DeviceTime>>
+      read_from_;       // in this round: where a head's records lay, and when
+  bool bound_ = false;  // by the last round, for some worker
+  std::map<Head, std::pair<control::QuotaWant, Instant>> quota_wants_;
   Task<> task_;
 };
 

@@ -1,7 +1,5 @@
 #include "device/memory/census.h"
 
-#include "core/protocol/fairness.h"
-
 namespace tenure::device {
 
 void Census::count_live(Owner owner, int64_t words) {
@@ -47,18 +45,6 @@ void Census::recount(DeviceTime now) {
     HeadRecord& record = memory_.head(head);
     if (record.stale == 0 && record.cleared_at < record.fenced_at) record.cleared_at = now;
   }
-}
-
-// It takes no lock, since claims that race only blur the share by their own size.
-bool Census::is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const {
-  if (transfer.from != Owner()) return transfer.is_renewal() && is_draining();
-  if (is_draining()) return true;
-  if (transfer.to.state() != BlockState::kOwned) return false;
-  const BlockCount kept = DatedCount(get(memory_.header().kept)).blocks_at(now);
-  if (kept == 0) return false;
-  const Head head = transfer.to.head();
-  const BlockCount ceiling = get(memory_.at<uint64_t>(ceiling_at(memory_.layout(), head))) - 1;
-  return get(memory_.head(head).owned) + words > ceiling && free() < kept + words;
 }
 
 uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole) {

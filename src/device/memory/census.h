@@ -15,9 +15,10 @@ class Census {
   // Counts everything afresh from the table. REQUIRES: nothing else runs.
   void recount(DeviceTime now);
 
-  // Whether a claim would take room that is kept for heads below their fair share, for a head that is above
-  // its own. A draining device refuses every claim and renewal.
-  bool is_over_share(const OwnerChange& transfer, uint32_t words, DeviceTime now) const;
+  // A draining device grants and renews nothing.
+  bool is_over_share(const OwnerChange& transfer, uint32_t /*words*/, DeviceTime /*now*/) const {
+    return (transfer.from == Owner() || transfer.is_renewal()) && is_draining();
+  }
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.

@@ -2,8 +2,6 @@
 
 #include <cstddef>
 
-#include "core/protocol/fairness.h"
-
 namespace tenure::device {
 namespace {
 
@@ -84,9 +82,10 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
   if (caller.role == Role::kWorker) {
     const Address own = layout.records.at(Layout::slot_index(caller.head, caller.slot));
     if (address == own + offsetof(WorkerRecord, held) && within(own, own + sizeof(WorkerRecord))) return true;
-    const Address want = want_at(layout, caller.head, caller.slot);
+    const Address want = layout.requests.at(raw(caller.head)) +
+                         (kRequestAreaBytes - kOldWantsBytes + raw(caller.slot) * sizeof(uint64_t));
     const Address wanted_at = record + offsetof(HeadRecord, wanted_at);
-    if (within(want, want + sizeof(DatedCount)) || within(wanted_at, wanted_at + sizeof(DeviceTime)))
+    if (within(want, want + sizeof(uint64_t)) || within(wanted_at, wanted_at + sizeof(DeviceTime)))
       return true;
   }
   // Workers beat for their host while its agent is stopped.

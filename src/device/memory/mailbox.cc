@@ -1,7 +1,5 @@
 #include "device/memory/mailbox.h"
 
-#include "core/protocol/fairness.h"
-
 namespace tenure::device {
 namespace {
 
@@ -214,7 +212,6 @@ Status Mailbox::open_slot(const Call& call, const SlotCommand& command) {
   }
   if (get(slot.owned) != 0) return note(call, entry, Status::kUnswept);
   note_name(call, entry.after, raw(command.epoch));
-  put(memory_.at<uint64_t>(want_at(memory_.layout(), call.caller.head, command.slot)), 0);
   commit(call, entry, slot.tenancy, Standing::kLive);
   return Status::kOk;
 }

@@ -1,5 +1,5 @@
-// Which device a claim should try next. A worker stays on one, and so needs one connection, while that has
-// room.
+// Which device an order should try next. Each worker has its own order of the devices, and stays on the first
+// two that have room: roaming fills the network, and makes every worker's candidates stale.
 #pragma once
 
 #include "client/worker/router.h"
@@ -8,23 +8,44 @@ namespace tenure::worker {
 
 class DeviceChoice {
  public:
+  struct Outlook {
+    const Figures* figures = nullptr;
+    Instant figures_at;
+    bool in_turn = false;    // it alternates between those two
+    bool contested = false;  // so it seldom asks the devices that are not known to have room
+  };
+
   explicit DeviceChoice(const Router& router) : router_(router) {}
 
-  // A device that is live and not in `tried`. One that seems down only if `desperate`.
-  std::optional<size_t> choose(const Need& need, DeviceSet tried, bool desperate);
-  // Later claims of that kind start here.
-  void prefer(const Need& need, size_t device) { moved_to_[need.contiguous ? 1 : 0] = device; }
+  // A device that answers and is not in `tried`. A late one comes after all that are prompt.
+  std::optional<size_t> choose(const Need& need, DeviceSet tried, const Outlook& outlook);
+  size_t usual() const { return (raw(router_.grant().head) + raw(router_.grant().slot)) % router_.devices(); }
+
+  void refused_by(size_t device, const Need& need, Failure failure);
+  void forget_refusals() { refusals_ = {}; }
+
+  // Whether a write has lately found no backing memory there.
+  bool is_unbacked(size_t device) const;
   // Whether the devices have that many blocks free between them, but none has alone.
   bool is_spread(const Need& need) const;
 
  private:
-  Search& placement(size_t device) const { return router_.tenancy(device)->search; }
-  BlockCount free_on(size_t device) const { return router_.answers(device) ? placement(device).free() : 0; }
-  size_t usual() const { return (raw(router_.grant().head) + raw(router_.grant().slot)) % router_.devices(); }
-  size_t current(bool contiguous) const { return moved_to_[contiguous ? 1 : 0].value_or(usual()); }
+  // For a reason that a free count does not show.
+  struct Refusal {
+    BlockCount blocks = 0;
+    bool of_runs = false;
+    Instant until = Instant::min();
+  };
+
+  size_t nth(size_t step) const;
+  bool has_room(size_t device, const Need& need, const Outlook& outlook) const;
+  bool may_ask_all(const Need& need, DeviceSet devices, const Outlook& outlook);
+  Search& search(size_t device) const { return router_.tenancy(device)->search; }
 
   const Router& router_;
-  std::array<std::optional<size_t>, 2> moved_to_;
+  std::array<Refusal, kMaxDevices> refusals_{};
+  Instant asked_all_for_ = Instant::min();  // that order's Need::since
+  bool second_ = false;                     // whose turn it is
 };
 
 }  // namespace tenure::worker

@@ -1,51 +1,135 @@
-// Whether a worker may grow, and on which device. No safety depends on it.
+// Whether a worker may grow, and on which device. It stores the worker's record for the managers, and follows
+// the share that they work out (core/protocol/fair_records.h). No safety depends on it.
 #pragma once
 
 #include "client/worker/back/device_choice.h"
-#include "client/worker/back/want.h"
+#include "client/worker/back/quota_wait.h"
 
 namespace tenure::worker {
+
+// What a listener should be asked for.
+struct Dues {
+  BlockCount blocks = 0;
+  std::optional<size_t> device;  // where a placed claim needs them
+  bool to_move = false;          // they are within its share, and only their place is wanted
+};
 
 class Room {
  public:
   static constexpr int64_t kNoLimit = INT64_MAX / 4;
 
-  // `changed` runs when new figures have come.
-  Room(Router& router, bool is_cache, const Runtime::Callback& /*changed*/)
-      : router_(router), want_(is_cache) {}
+  // `changed` runs when new figures have come, or have lapsed.
+  Room(Router& router, bool is_cache, Runtime::Callback changed)
+      : router_(router), changed_(std::move(changed)), kind_(is_cache ? WorkerRecord::kCache : 0) {}
 
   // Call it after the router has had a new grant.
-  void regranted();
-  void close() {}
+  void regranted() { look_soon(); }
+  void close();
 
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
-  static int64_t allowance(BlockCount /*blocks*/) { return kNoLimit; }
+  int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
   // The cap on its reserve.
   BlockCount most_reserved() const;
   // Whether its blocks there should be freed, and not renewed.
-  static bool should_free(size_t /*device*/) { return false; }
+  bool should_free(size_t device) const {
+    return to_move(device) > 0 || quota_.is_exceeded() || choice_.is_unbacked(device);
+  }
+  // What has not been asked for yet. `idle` blocks go back with no help from the program.
+  Dues take_dues(BlockCount idle);
 
   // The next device to try: not one in `tried`, nor one that seems down.
-  std::optional<size_t> choose(const Need& need, DeviceSet tried, bool /*in_turn*/) {
-    return choice_.choose(need, tried, false);
-  }
-  void granted(size_t device, const Need& need) { choice_.prefer(need, device); }
+  std::optional<size_t> choose(const Need& need, DeviceSet tried, bool growing);
+  void granted(size_t device, const Need& need);
   void refused_by(size_t device, const Need& need, Failure failure);
-  Error refusal(const Need& need, std::optional<Failure> from_devices) const;
+  // Why an order has no room. With nothing `from_devices`, none was asked.
+  Error refusal(const Need& need, std::optional<Failure> from_devices);
   // True if a manager has moved the parts of the host's quota, so that the devices are worth trying again.
   Task<bool> await_quota(BlockCount blocks);
 
   // A caller's claim was refused, or waits.
   void denied(const Need& need, bool waits);
-  static void asked(BlockCount /*blocks*/, BlockCount /*largest*/) {}
-  static void let_go(BlockCount /*blocks*/) {}
-  static void set_gives_back() {}
+  // A hand-over has ended, and this many blocks of it were refused for the receiver's quota.
+  void offered(Head receiver, size_t device, BlockCount refused);
+  void asked(BlockCount blocks, BlockCount largest);  // by claims and takes, not by refills
+  void let_go(BlockCount blocks);                     // of the program's own accord
+  void set_gives_back() { kind_ |= WorkerRecord::kEvicts; }
+  void set_kind(WorkerRecord::Flag kind, bool is) { kind_ = is ? kind_ | kind : kind_ & ~kind; }
 
  private:
+  // The largest claim that has lately found no room.
+  struct Standing {
+    BlockCount blocks = 0;
+    unsigned flags = 0;
+    size_t device = 0;  // where the managers begin to look for its room
+    Instant rose_at;
+    Instant until;
+    BlockCount most_free = 0;  // where it is placed, since `rose_at`
+  };
+  // Since the last look.
+  struct Pace {
+    BlockCount asked = 0;
+    BlockCount largest = 0;
+    BlockCount granted = 0;
+    BlockCount largest_granted = 0;
+    BlockCount let_go = 0;
+    BlockCount denied = 0;  // the latest claim that was, besides the standing one
+  };
+
+  const Figures* figures() const {
+    return figures_ && runtime_.now() < figures_until_ ? &*figures_ : nullptr;
+  }
+  std::optional<BlockCount> share() const;
+  BlockCount held() const;
+  BlockCount debt() const { return held() - std::min(held(), share().value_or(Figures::kNoShare)); }
+  BlockCount to_move(size_t device) const;
+  DeviceSet barred(BlockCount blocks) const;
+  int64_t bounded_allowance(BlockCount blocks) const;
+
+  void stand(BlockCount blocks, unsigned flags, Duration lasts);
+  void press();
+  void look_soon();
+  void look();
+  BlockCount want_from(const Pace& pace, bool over_a_second) const;
+  WorkerRecord next_record();
+  Task<> look_on(size_t device, WorkerRecord record);
+  void review_place(const Figures& fresh);
+  void review_debt();
+
   Router& router_;
-  WantSignal want_;
+  Runtime& runtime_ = router_.runtime();
+  const Runtime::Callback changed_;
   DeviceChoice choice_{router_};
-  size_t refused_by_ = 0;
+  QuotaWait quota_{router_,
+                   [this](BlockCount blocks) { stand(blocks, WorkerRecord::kForQuota, kFiguresLast); }};
+  unsigned kind_;
+
+  std::optional<Figures> figures_;
+  Instant figures_until_;
+  int64_t spare_ = 0;    // what it may still take on the placed device
+  BlockCount keep_ = 0;  // and what it may keep there
+
+  Pace pace_;
+  BlockCount want_ = 0;
+  BlockCount repeated_ = 0;  // the largest claim that was granted before the last look
+  Instant repeats_until_ = Instant::min();
+  Standing claim_;
+  WorkerRecord offer_;
+  Instant offer_until_;
+  Instant denied_at_ = Instant::min();
+  Instant pressed_until_ = Instant::min();
+  Instant busy_until_ = Instant::min();
+  Instant lets_go_until_ = Instant::min();
+
+  std::optional<Instant> owes_since_;
+  BlockCount paying_below_ = 0;  // holding no more than this shows that it is paying that debt
+  BlockCount unanswered_ = 0;    // of what its listener was asked for
+  Instant ask_again_at_;
+
+  Instant looked_at_ = Instant::min();
+  Runtime::Timer next_look_;
+  std::array<Task<>, kMaxDevices> looks_;
+  DeviceSet failed_;  // their last look did
+  bool closed_ = false;
 };
 
 }  // namespace tenure::worker

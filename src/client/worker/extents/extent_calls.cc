@@ -102,7 +102,10 @@ Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, D
   // In an outage it queues no request, which would outlast the call.
   while (session.claims().seems_down() && !call.answered()) co_await sleep(runtime_, kLookAgain);
   if (call.answered()) co_return;
+  const Head receiver = proposal.to;
+  const BlockCount blocks = entries.size();
   const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
+  room_.offered(receiver, raw(session.identity().device_index), outcome == Published::kQuota ? blocks : 0);
   if (call.answered() && !committing) co_return;  // the claim is the caller's again
 
   if (leaves_blocks(outcome)) take_back(handle);
@@ -200,7 +203,26 @@ Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeo
 
 void ExtentCalls::on_release_request(std::function<void(ReleaseRequest)> listener) {
   listener_ = std::move(listener);
+  room_.set_kind(WorkerRecord::kListens, listener_ != nullptr);
   ring_all();
+}
+
+void ExtentCalls::ask_for_dues(BlockCount idle) {
+  const Dues dues = listener_ && !closed_ ? room_.take_dues(idle) : Dues();
+  ReleaseRequest asked{.amount = dues.blocks, .to_defragment = dues.to_move, .shortage = !dues.to_move};
+  if (dues.device && dues.blocks > 0) {
+    for (const Handle& handle : ledger_.handles()) {
+      if (asked.blocks.size() == dues.blocks) break;
+      if (handle->tenancy != router_.tenancy(*dues.device)) continue;
+      asked.claims.push_back(handle->id);
+      handle->for_each_held([&](const TableEntry& entry) {
+        if (asked.blocks.size() < dues.blocks)
+          asked.blocks.push_back(handle->tenancy->session.pool_block(entry.block));
+      });
+    }
+    asked.amount = asked.blocks.size();
+  }
+  if (asked.amount > 0) listener_(std::move(asked));
 }
 
 RequestReader::Watchers::iterator ExtentCalls::watch_requests(RequestReader::Watcher watcher) {
@@ -230,8 +252,8 @@ Job ExtentCalls::read_device(size_t device) {
   here.reading = true;
   while (std::exchange(here.rung, false) && router_.is_live(device)) {
     const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
-    // A device that it never used holds nothing to ask for, and needs no connection.
-    const bool may_be_asked = reads_requests() && tenancy->session.claims().requests_sent() > 0;
+    // Where it holds nothing, nothing can be asked of it.
+    const bool may_be_asked = reads_requests() && router_.held(device) > 0;
     Task<> asking = may_be_asked ? here.requests.read(*tenancy, ledger_, watchers_, listener_) : Task<>();
     if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
     if (may_be_asked) co_await asking;

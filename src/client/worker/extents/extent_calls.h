@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "client/worker/back/room.h"
 #include "client/worker/call.h"
 #include "client/worker/extents/offering.h"
 #include "client/worker/extents/request_reader.h"
@@ -16,8 +17,8 @@ inline constexpr Duration kOneLook = 100ms;
 
 class ExtentCalls {
  public:
-  ExtentCalls(Runtime& runtime, Router& router, HoldingLedger& ledger, Jobs& jobs)
-      : runtime_(runtime), router_(router), ledger_(ledger), jobs_(jobs) {}
+  ExtentCalls(Runtime& runtime, Router& router, Room& room, HoldingLedger& ledger, Jobs& jobs)
+      : runtime_(runtime), router_(router), room_(room), ledger_(ledger), jobs_(jobs) {}
 
   // These three throw std::invalid_argument.
   // The handle is dead while its give is under way, and lives again if the give is refused or comes too late.
@@ -28,6 +29,8 @@ class ExtentCalls {
   void put_back(const Handle& handle);
 
   void on_release_request(std::function<void(ReleaseRequest)> listener);
+  // Asks the listener for what the worker's share calls for. `idle` blocks go back without it.
+  void ask_for_dues(BlockCount idle);
   RequestReader::Watchers::iterator watch_requests(RequestReader::Watcher watcher);
   void unwatch_requests(RequestReader::Watchers::iterator watcher) { watchers_.erase(watcher); }
   // There may be offers or release requests on that device.
@@ -94,6 +97,7 @@ class ExtentCalls {
 
   Runtime& runtime_;
   Router& router_;
+  Room& room_;
   HoldingLedger& ledger_;
   Jobs& jobs_;
   std::list<std::shared_ptr<Accepting>> accepting_;

@@ -22,25 +22,13 @@ void for_each_under(const offers::Tag& tag, const Holding& holding, Visit visit)
   }
 }
 
-// Whether the request is only for other workers, or is about a shortage and has been replaced by a later one.
-bool is_moot(const Request& request, std::span<const Request> all, Slot slot) {
-  const auto passes_over = [slot](const Request& one) {
-    return one.wish == Wish::kAmount && one.keep[raw(slot)] == UINT32_MAX;
-  };
-  const auto replaces = [&](const Request& other) {
-    return other.shortage && other.until > request.until && !passes_over(other);
-  };
-  return passes_over(request) || (request.shortage && std::ranges::any_of(all, replaces));
-}
-
 // What the request asks of the claims whose ids are above `newest`, which it then raises.
 ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, const HoldingLedger& ledger,
                          uint64_t& newest) {
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
   ReleaseRequest asked{.tag = std::string(request.tag.view()),
-                       .to_defragment = request.wish == Wish::kDefragment,
-                       .shortage = request.shortage};
+                       .to_defragment = request.wish == Wish::kDefragment};
   const auto ask_for = [&](const TableEntry& entry, auto&... /*part*/) {
     asked.blocks.push_back(tenancy.session.pool_block(entry.block));
   };
@@ -101,7 +89,7 @@ Task<> RequestReader::read(DeviceTenancy& tenancy, const HoldingLedger& ledger, 
   });
   for (const Request& request : *requests) {
     if (!request.concerns(session.identity().incarnation)) continue;
-    if (is_moot(request, *requests, session.identity().slot)) continue;
+    if (request.wish == Wish::kAmount && request.keep[raw(session.identity().slot)] == UINT32_MAX) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.

@@ -44,6 +44,7 @@ class Claimer final : private OpenOrder::Book {
   // How many blocks of victims a claim needs before it can be served. None if no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
+  int64_t held_back() const;  // in the outboxes
   // Whether an order is waiting for the reserve's room, so that no refill may take it again.
   bool needs_reserve() const { return needing_reserve_ > 0; }
 
@@ -74,7 +75,6 @@ class Claimer final : private OpenOrder::Book {
   void time_out(OpenOrder& open) override;
 
   int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }
-  int64_t held_back() const;
   void note_ceiling(const OpenOrder& open);
 
   Router& router_;

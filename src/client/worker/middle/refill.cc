@@ -22,6 +22,7 @@ BlockCount less(BlockCount blocks, BlockCount taken) { return blocks - std::min(
 
 void Refill::open(BlockCount most, bool starts_full, Duration timeout, Done<> filled) {
   open_.insert(most);
+  room_.set_kind(WorkerRecord::kReserves, true);
   if (!watching_) {
     watching_ = extents_.watch_requests(
         [this](const DeviceTenancy& tenancy, const offers::Request& request) { hear(tenancy, request); });
@@ -64,6 +65,7 @@ Job Refill::close(BlockCount most, Duration timeout, Done<> done) {
 
 void Refill::close_all() {
   open_.clear();
+  room_.set_kind(WorkerRecord::kReserves, false);
   level_ = {};
   give_way();
   set_terms(0);

@@ -1,0 +1,85 @@
+#include "client/worker/back/quota_wait.h"
+
+#include "control/pool/policy.h"
+
+namespace tenure::worker {
+namespace {
+
+constexpr Duration kQuotaLook = 20ms;
+constexpr Duration kQuotaPatience = 1s;
+constexpr BlockCount kSmallDivisor = 16;  // of the quota
+constexpr Duration kManagerMissed = 2s;   // managers date the board twice a second
+
+// What one device shows of a head's quota.
+struct QuotaReading {
+  ControlHeader header;
+  HeadRecord head;
+  PolicyRecord policy;
+};
+
+Future<Reply> read_quota(DeviceSession& session) {
+  const Layout& layout = session.layout();
+  const uint64_t head = raw(session.identity().head);
+  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
+                                     {layout.heads.at(head), sizeof(HeadRecord)},
+                                     {layout.policy.at(head), sizeof(PolicyRecord)}}};
+  return session.claims().load(ranges);
+}
+
+}  // namespace
+
+Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
+  // The parts move only while every device answers.
+  if (router_.answering() != router_.serving()) co_return Prospect::kNone;
+  looked_ = router_.runtime().now();
+  std::vector<std::pair<std::shared_ptr<DeviceTenancy>, Future<Reply>>> readings;
+  for (const size_t device : members(router_.serving())) {
+    readings.emplace_back(router_.tenancy(device), read_quota(router_.tenancy(device)->session));
+  }
+  control::Policy policy;
+  BlockCount held = 0;
+  bool grants = false;
+  bool movable = false;
+  for (auto& [tenancy, future] : readings) {
+    const Reply reply = co_await future;
+    if (!reply.ok()) co_return Prospect::kNone;
+    const auto reading = read_as<QuotaReading>(reply.payload);
+    const control::ManagersBoard board = control::ManagersBoard::of(reading.header);
+    policy.merge(
+        {.heads = {{Head{}, {.quota = reading.policy.quota}}}, .default_quota = board.default_quota});
+    const BlockCount here = reading.head.owned + reading.head.offered;
+    held += here;
+    if (reading.header.free < blocks || reading.header.is_draining()) continue;
+    grants |= here + blocks <= reading.policy.share.limit();
+    movable |= reply.now - board.tended < kManagerMissed;
+  }
+  quota_ = policy.limit(Head{}).value_or(0);
+  exceeded_ = held > policy.limit(Head{}).value_or(held);
+  if (grants) co_return Prospect::kNow;
+  const bool fits = held + blocks <= quota_;
+  co_return (movable && fits ? Prospect::kAfterAMove : Prospect::kNone);
+}
+
+void QuotaWait::review() {
+  if (reviewing_.running() || router_.runtime().now() < looked_ + kReviewInterval) return;
+  reviewing_ = look(0).in_background();
+}
+
+Task<bool> QuotaWait::await(BlockCount blocks) {
+  if (router_.serving().count() == 1) co_return false;
+  Runtime& runtime = router_.runtime();
+  const Instant end = runtime.now() + kQuotaPatience;
+  const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < quota_ / kSmallDivisor;
+  for (bool again = !routine || runtime.now() >= asked_at_ + kQuotaPatience; again;) {
+    asked_at_ = runtime.now();
+    const Prospect prospect = co_await look(blocks);
+    if (prospect == Prospect::kNow) co_return true;
+    if (prospect == Prospect::kAfterAMove) ask_(blocks);
+    again = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
+    if (again) co_await sleep(runtime, kQuotaLook);
+  }
+  refused_ = runtime.now();
+  co_return false;
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,257 @@
+#include "daemons/manager/water_level.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "control/pool/fair_level.h"
+
+namespace tenure::manager {
+namespace {
+
+using enum WorkerRecord::Flag;
+using control::Appetite;
+
+// The part of the blocks that can be given back which stays free, so that nobody races for the last ones.
+constexpr double kGap = 0.0025;
+// A firm worker is asked for this part of its blocks at a time. Its own blocks hold the level down, so the
+// plain level would empty it as soon as it paid again.
+constexpr BlockCount kGentleDivisor = 16;
+// Each look moves this part of what a placed claim lacks. The figures lag, so the whole would overshoot.
+constexpr double kMove = 0.5;
+// A claim up to this size finds its room in the gap, and is placed only if that is spread too thin.
+constexpr BlockCount kLargestUnplaced = 16;
+constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves together
+constexpr BlockCount kReservesOfQuota = 8;
+
+BlockCount beyond(BlockCount count, BlockCount limit) { return count - std::min(count, limit); }
+
+// Within a host, caches yield to all, and workers that give back yield to those that cannot.
+Appetite appetite_of(const WorkerRecord& record) {
+  const uint32_t weight = record.has(kCache) ? 1 : record.has(kEvicts | kListens) ? 1 << 10 : 1 << 20;
+  return {BlockCount{record.held} + record.want + record.claim, weight, record.has(kFirm) ? record.held : 0};
+}
+
+// Sums over a host's workers, or over the pool's.
+struct Tally {
+  BlockCount held = 0;
+  BlockCount firm = 0;
+  BlockCount demand = 0;
+  unsigned busy = 0;
+  unsigned pressed = 0;
+  unsigned pressing = 0;  // pressed, and claiming right now
+  unsigned waiting = 0;
+  unsigned reserves = 0;
+
+  void add(const WorkerRecord& record) {
+    const Appetite appetite = appetite_of(record);
+    held += record.held;
+    firm += appetite.firm;
+    demand += appetite.most;
+    busy += record.want > 0 ? 1 : 0;
+    pressed += record.has(kPressed) ? 1 : 0;
+    pressing += record.has(kPressed) && record.has(kActive | kWaits) ? 1 : 0;
+    waiting += record.has(kWaits) ? 1 : 0;
+    reserves += record.has(kReserves) ? 1 : 0;
+  }
+};
+
+class Sharing {
+ public:
+  explicit Sharing(PoolUse pool) : pool_(std::move(pool)) {
+    for (size_t device = 0; device < pool_.devices.size(); ++device) {
+      const DeviceUse& use = pool_.devices[device];
+      if (!use.counted) continue;
+      capacity_ += use.capacity;
+      common_.counted |= 1U << device;
+      if (use.unbacked) common_.cause = Figures::Cause::kMemory;
+      if (!use.answers) continue;
+      reachable_ += use.capacity;
+      common_.free[device] = use.free;
+      free_ += use.free;
+    }
+    add_refused_offers();
+  }
+
+  // Room is made only for a claim that would then be granted.
+  std::vector<Figures> run() {
+    drop_claims(
+        [this](size_t, const WorkerUse& worker) { return worker.recorded && !device_for(worker.record); });
+    std::vector<Figures> figures = divide();
+    drop_claims([&](size_t host, const WorkerUse& worker) {
+      const BlockCount share =
+          worker.recorded ? figures[host].shares[raw(worker.slot)] : host_shares_[host] - hosts_[host].firm;
+      return BlockCount{worker.record.held} + worker.record.claim > share;
+    });
+    place_largest_claim();
+    figures = divide();
+    unsigned modest_pressing = 0;
+    for (size_t host = 0; host < figures.size(); ++host)
+      modest_pressing += is_modest(host) ? hosts_[host].pressing : 0;
+    for (size_t host = 0; host < figures.size(); ++host)
+      lift_idle_limits(host, modest_pressing, figures[host]);
+    return figures;
+  }
+
+ private:
+  // Each counts as the claim of one more worker of its receiver.
+  void add_refused_offers() {
+    std::vector<WorkerRecord> offers;
+    for (const HostUse& host : pool_.hosts) {
+      for (const WorkerUse& worker : host.workers) {
+        if (worker.record.offer > 0) offers.push_back(worker.record);
+      }
+    }
+    for (const WorkerRecord& giver : offers) {
+      const auto host = std::ranges::find(pool_.hosts, giver.offer_to, &HostUse::head);
+      if (host == pool_.hosts.end()) continue;
+      host->workers.push_back({.record = {.claim = giver.offer, .flags = kPressed | kWaits}});
+    }
+  }
+
+  void count() {
+    all_ = {};
+    hosts_.clear();
+    for (const HostUse& host : pool_.hosts) {
+      Tally& sum = hosts_.emplace_back();
+      for (const WorkerUse& worker : host.workers) {
+        sum.add(worker.record);
+        all_.add(worker.record);
+      }
+    }
+  }
+
+  void drop_claims(auto is_hopeless) {
+    for (size_t host = 0; host < pool_.hosts.size(); ++host) {
+      for (WorkerUse& worker : pool_.hosts[host].workers) {
+        if (worker.record.claim > 0 && is_hopeless(host, worker)) worker.record.claim = 0;
+      }
+    }
+    count();
+  }
+
+  // Counting from the device that the worker names makes every manager agree.
+  std::optional<size_t> device_for(const WorkerRecord& record) const {
+    for (size_t step = 0; step < (record.has(kInPlace) ? 1 : pool_.devices.size()); ++step) {
+      const size_t device = (raw(record.device) + step) % pool_.devices.size();
+      const DeviceUse& use = pool_.devices[device];
+      if (use.counted && use.answers && use.free + use.yielding >= record.claim) return device;
+    }
+    return std::nullopt;
+  }
+
+  void place_largest_claim() {
+    const BlockCount most_free = std::ranges::max(common_.free);
+    for (const HostUse& host : pool_.hosts) {
+      for (const auto& [slot, recorded, record] : host.workers) {
+        if (!recorded || record.claim <= common_.leave || record.has(kForQuota)) continue;
+        const size_t device = device_for(record).value();
+        const BlockCount at_hand = record.has(kInPlace) ? common_.free[device] : most_free;
+        const bool spread = at_hand < record.claim && record.claim <= free_;
+        if (record.claim <= kLargestUnplaced && !spread) continue;
+        const auto lack = static_cast<double>(beyond(record.claim, common_.free[device]));
+        common_.leave = record.claim;
+        common_.place = static_cast<DeviceIndex>(device);
+        common_.move =
+            spread ? static_cast<float>(kMove * lack / static_cast<double>(pool_.devices[device].yielding))
+                   : 0;
+      }
+    }
+  }
+
+  // Divides the pool among the hosts, and each host's share among its workers.
+  std::vector<Figures> divide() {
+    std::vector<Appetite> appetites;
+    weights_ = 0;
+    for (size_t index = 0; const HostUse& host : pool_.hosts) {
+      const Tally& sum = hosts_[index++];
+      const BlockCount most = std::min(sum.demand + host.offered, host.quota.value_or(Figures::kNoShare));
+      appetites.push_back({most, host.weight, sum.firm + host.offered});
+      weights_ += most > 0 ? host.weight : 0;
+    }
+    const std::optional<double> level = control::fair_level(capacity_, appetites);
+    full_ = level.has_value();
+    const bool is_ample = !full_ && free_ * kShortDivisor >= reachable_;
+
+    std::vector<Figures> figures(pool_.hosts.size(), common_);
+    host_shares_.clear();
+    for (size_t index = 0; const HostUse& host : pool_.hosts) {
+      const Tally& sum = hosts_[index];
+      Figures& its = figures[index];
+      BlockCount share = level ? control::share_at(*level, host.weight, index) : Figures::kNoShare;
+      if (level && all_.busy > sum.busy) {
+        share -= std::lround(kGap * static_cast<double>(beyond(std::min(share, sum.held), sum.firm)));
+      }
+      its.most_reserved = is_ample ? free_ / 4 : reachable_ / kReservesOfPool / std::max(all_.reserves, 1U);
+      if (host.quota) {
+        if (*host.quota <= share) its.cause = Figures::Cause::kQuota;
+        share = std::min(share, *host.quota);
+        its.most_reserved = std::min<BlockCount>(its.most_reserved,
+                                                 *host.quota / kReservesOfQuota / std::max(sum.reserves, 1U));
+      }
+      share = beyond(share, host.offered);
+      host_shares_.push_back(std::max(share, sum.firm));
+      divide_host(host, std::min(share, capacity_), its);
+      ++index;
+    }
+    return figures;
+  }
+
+  static void divide_host(const HostUse& host, BlockCount share, Figures& figures) {
+    std::vector<Appetite> appetites;
+    appetites.reserve(host.workers.size());
+    for (const WorkerUse& worker : host.workers) appetites.push_back(appetite_of(worker.record));
+    const std::optional<double> level = control::fair_level(share, appetites);
+    figures.shares.fill(Figures::kNoShare);
+    for (size_t index = 0; index < appetites.size(); ++index) {
+      if (!host.workers[index].recorded) continue;
+      const auto [most, weight, firm] = appetites[index];
+      const BlockCount part = level ? std::min(share, control::share_at(*level, weight, index)) : share;
+      figures.shares[raw(host.workers[index].slot)] =
+          std::max(part, firm * (kGentleDivisor - 1) / kGentleDivisor);
+    }
+  }
+
+  // Such a host is limited only because firm blocks hold the level down, so only for the sake of its like.
+  bool is_modest(size_t host) const {
+    return hosts_[host].held * weights_ < capacity_ * pool_.hosts[host].weight;
+  }
+
+  // Figures are always a little old. So a share binds a worker only if that helps another, or saves it from
+  // asking the devices before each eviction. Otherwise the devices decide.
+  void lift_idle_limits(size_t index, unsigned modest_pressing, Figures& figures) const {
+    const HostUse& host = pool_.hosts[index];
+    const Tally& sum = hosts_[index];
+    const bool over_quota = host.quota && sum.held > *host.quota;
+    const Tally siblings = full_ || host.quota ? sum : Tally();
+    const Tally& everyone = full_ ? all_ : siblings;
+    const bool other_host =
+        full_ && (is_modest(index) ? modest_pressing > sum.pressing : all_.pressed > sum.pressed);
+    for (const auto& [slot, recorded, record] : host.workers) {
+      Tally own;
+      if (!record.has(kEvicts)) own.add(record);
+      const bool bound = record.has(kCache | kEvicts | kListens)
+                             ? everyone.pressed > own.pressed || over_quota
+                             : other_host || siblings.waiting > own.waiting;
+      if (recorded && !bound) figures.shares[raw(slot)] = Figures::kNoShare;
+    }
+  }
+
+  PoolUse pool_;
+  BlockCount capacity_ = 0;
+  BlockCount reachable_ = 0;
+  BlockCount free_ = 0;
+  Figures common_;
+  Tally all_;
+  std::vector<Tally> hosts_;
+  // Of the latest division:
+  std::vector<BlockCount> host_shares_;
+  uint64_t weights_ = 0;  // of the hosts that hold or want anything
+  bool full_ = false;     // not all that is wanted fits
+};
+
+}  // namespace
+
+std::vector<Figures> share_room(PoolUse pool) { return Sharing(std::move(pool)).run(); }
+
+}  // namespace tenure::manager

@@ -1,0 +1,47 @@
+// Decides who may grow in a full pool, and who gives back. It is a pure function, so any manager may run it.
+// docs/policy.md has the rule.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/protocol/fair_records.h"
+
+namespace tenure::manager {
+
+inline constexpr BlockCount kShortDivisor =
+    10;  // room is short while less than this part of the pool is free
+
+struct DeviceUse {
+  bool counted = false;  // it grants claims, or did until it lately fell silent
+  bool answers = false;
+  bool unbacked = false;  // `capacity` and `free` are what its memory can back, which is less than its size
+  BlockCount capacity = 0;
+  BlockCount free = 0;      // or about to be swept
+  BlockCount yielding = 0;  // held by workers that are not firm: an estimate
+};
+
+struct WorkerUse {
+  Slot slot{};
+  bool recorded = false;  // if not, it is firm at the devices' counts, and gets no share
+  WorkerRecord record;
+};
+
+// A live host.
+struct HostUse {
+  Head head{};
+  uint32_t weight = 1;
+  std::optional<BlockCount> quota;  // less what it holds on devices that are not counted
+  BlockCount offered = 0;           // to it
+  std::vector<WorkerUse> workers;
+};
+
+struct PoolUse {
+  std::vector<DeviceUse> devices;
+  std::vector<HostUse> hosts;
+};
+
+// For each of the hosts, with no time.
+std::vector<Figures> share_room(PoolUse pool);
+
+}  // namespace tenure::manager

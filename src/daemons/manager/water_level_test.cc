@@ -1,0 +1,168 @@
+#include "daemons/manager/water_level.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "control/pool/fair_level.h"
+
+namespace tenure::manager {
+namespace {
+
+using enum WorkerRecord::Flag;
+constexpr uint32_t kNone = Figures::kNoShare;
+constexpr uint16_t kHungry = kPressed | kActive;
+
+TEST(FairLevel, WhatModestHostsLeaveIsSharedByWeight) {
+  const std::vector<control::Appetite> appetites{{100, 1}, {5000, 1}, {5000, 2}};
+  EXPECT_EQ(control::share_at(control::fair_level(1000, appetites).value_or(0), 1), 300);
+  EXPECT_EQ(control::fair_level(10100, appetites), std::nullopt);
+}
+
+RC_GTEST_PROP(FairLevel, RoundingWastesNothingAmongEqualParties, ()) {
+  const auto parties = *rc::gen::inRange<size_t>(2, kMaxHeads + 1);
+  const auto capacity = *rc::gen::inRange<BlockCount>(1, 5000);
+  const std::vector<control::Appetite> appetites(parties, {.most = capacity});
+  const double level = control::fair_level(capacity, appetites).value_or(0);
+  BlockCount sum = 0;
+  for (size_t index = 0; index < parties; ++index) sum += control::share_at(level, 1, index);
+  RC_ASSERT(sum == capacity);
+}
+
+// A pool of 12,000 blocks. What the workers hold lies evenly on its devices.
+class WaterLevelTest : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 12000;
+
+  WorkerRecord& worker(size_t head, const WorkerRecord& record) {
+    while (pool.hosts.size() <= head) pool.hosts.push_back({Head{} + pool.hosts.size()});
+    std::vector<WorkerUse>& workers = pool.hosts[head].workers;
+    workers.reserve(kMaxSlots);
+    return workers.emplace_back(WorkerUse{Slot{} + workers.size(), true, record}).record;
+  }
+  void lay_out(size_t devices) {
+    DeviceUse use{.counted = true, .answers = true, .capacity = kBlocks / devices, .free = kBlocks / devices};
+    for (const HostUse& host : pool.hosts) {
+      for (const WorkerUse& each : host.workers) {
+        use.free -= each.record.held / devices;
+        use.yielding += each.record.has(kFirm) ? 0 : each.record.held / devices;
+      }
+    }
+    pool.devices.assign(devices, use);
+  }
+  void run(size_t devices = 1) {
+    lay_out(devices);
+    figures = share_room(pool);
+  }
+  uint32_t share(size_t head, size_t slot = 0) const { return figures[head].shares[slot]; }
+
+  PoolUse pool;
+  std::vector<Figures> figures;
+};
+
+TEST_F(WaterLevelTest, NobodyIsLimitedOrAskedBeforeAClaimHasFoundNoRoom) {
+  worker(0, {.held = 11000, .flags = kListens});
+  worker(1, {.held = 500, .want = 5000, .flags = kActive | kFirm});
+  run();
+  EXPECT_EQ(std::pair(share(0), share(1)), std::pair(kNone, kNone));
+}
+
+TEST_F(WaterLevelTest, AWorkerThatAloneWantsMoreIsLeftToTheDevicesUnlessItEvicts) {
+  worker(0, {.held = 100, .flags = kFirm});
+  WorkerRecord& hungry = worker(1, {.held = 11900, .want = 5000, .flags = kHungry | kListens});
+  run();
+  EXPECT_EQ(share(1), kNone);
+  hungry.flags |= kEvicts;
+  run();
+  EXPECT_EQ(share(1), 11900);
+}
+
+TEST_F(WaterLevelTest, AJoinerHasItsWeightedShareWithinTwelveRoundsAndNoBlockMovesTwice) {
+  WorkerRecord& first = worker(0, {.held = kBlocks, .want = 1000, .flags = kHungry | kListens});
+  WorkerRecord& late = worker(1, {.claim = 4, .flags = kHungry | kFirm});
+  pool.hosts[1].weight = 3;
+  for (int round = 0; round < 12; ++round) {
+    late.want = late.held + kBlocks / 200;
+    run();
+    first.held = std::min(first.held, share(0));
+    late.held = std::min<uint32_t>({share(1), late.held + late.want, uint32_t{kBlocks} - first.held});
+  }
+  EXPECT_NEAR(late.held, 9000, 8);  // a quarter of a percent of what the first holds is kept free
+  EXPECT_NEAR(first.held, 3000 - 8, 8);
+}
+
+TEST_F(WaterLevelTest, OthersShareWhatAFirmHostLeavesAndItIsAskedForASixteenth) {
+  worker(0, {.held = 8000, .flags = kListens | kFirm});
+  worker(1, {.held = 4000, .flags = kListens});
+  worker(2, {.want = 9000, .flags = kHungry | kListens});
+  run();
+  EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7500U, 1995U));
+}
+
+TEST_F(WaterLevelTest, ACacheYieldsToItsOwnHostButOnlyItsExcessToAnother) {
+  worker(0, {.held = 6000, .want = 100, .flags = kHungry | kCache | kListens});
+  worker(1, {.held = 6000, .want = 100, .flags = kHungry | kCache | kListens});
+  worker(1, {.want = 9000, .flags = kHungry | kListens});
+  run();
+  EXPECT_EQ(share(0), 5985);
+  EXPECT_LT(share(1, 0), 10);
+  EXPECT_GT(share(1, 1), 5970);
+}
+
+TEST_F(WaterLevelTest, NoRoomIsMadeForAClaimThatWouldNotBeGranted) {
+  worker(0, {.held = 9000, .flags = kListens});
+  WorkerRecord& asker = worker(1, {.claim = 7000, .flags = kPressed | kWaits | kFirm});
+  run();  // above its share
+  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(kNone, 0U));
+  asker.claim = 4000;
+  run(4);  // larger than any device
+  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(kNone, 0U));
+  run();
+  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(8000U, 4000U));
+}
+
+TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
+  worker(0, {.held = 9000, .flags = kListens});
+  worker(1, {.claim = 2000, .flags = kPressed | kWaits | kFirm, .device = DeviceIndex{1}});
+  lay_out(4);
+  pool.devices[1].yielding = 1000;
+  const Figures theirs = share_room(pool)[0];
+  EXPECT_EQ(std::pair(theirs.place, theirs.leave), std::pair(DeviceIndex{2}, 2000U));
+  EXPECT_NEAR(theirs.move * 2250, (2000 - 750) / 2.0, 1);
+}
+
+TEST_F(WaterLevelTest, ACacheYieldsItsHostsQuotaToAClaimAndToAnOfferThatWouldFit) {
+  worker(0, {.held = 1000, .flags = kCache | kListens});
+  pool.hosts[0].quota = 1000;
+  WorkerRecord& giver = worker(1, {.held = 2000, .offer = 300, .offer_to = Head{0}, .flags = kFirm});
+  run();
+  EXPECT_EQ(std::pair(share(0), figures[0].cause), std::pair(700U, Figures::Cause::kQuota));
+  giver.offer = 1001;
+  run();
+  EXPECT_EQ(share(0), 1000);
+  giver.offer = 0;
+  worker(0, {.claim = 1000, .flags = kPressed | kFirm});
+  run();
+  EXPECT_EQ(share(0), 0);
+}
+
+TEST_F(WaterLevelTest, WhatLiesAboveAQuotaIsAskedForThoughNobodyIsRefused) {
+  worker(0, {.held = 1000, .flags = kCache | kListens});
+  pool.hosts[0].quota = 400;
+  run();
+  EXPECT_EQ(share(0), 400);
+}
+
+TEST_F(WaterLevelTest, ASilentDeviceCountsInSharesButNotForReservesAndADrainingOneInNeither) {
+  for (const size_t head : {0, 1})
+    worker(head, {.held = 3000, .want = 9000, .flags = kHungry | kEvicts | kReserves});
+  lay_out(2);
+  pool.devices[1].answers = false;
+  figures = share_room(pool);
+  EXPECT_EQ(std::tuple(share(0), figures[0].most_reserved, figures[0].free[1]), std::tuple(5992, 60, 0));
+  pool.devices[1] = {};
+  figures = share_room(pool);
+  EXPECT_EQ(std::tuple(share(0), figures[0].counted), std::tuple(2992, 1));
+}
+
+}  // namespace
+}  // namespace tenure::manager
