@@ -112,8 +112,8 @@ std::string ChangeOutcome::shortfall() const {
   return text;
 }
 
-Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key, uint64_t pool_name)
-    : runtime_(runtime), pool_name_(pool_name), replicas_(runtime, managers_key, kOperator) {
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
+    : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
   replicas_.extend(sites);
 }
 
@@ -216,7 +216,7 @@ Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeou
 }
 
 Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
-  Policy policy{.pool_name = pool_name_};
+  Policy policy;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
     if (!policy.pool.fits(copies.size())) {

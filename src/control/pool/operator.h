@@ -62,9 +62,9 @@ class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key, uint64_t pool_name = 0);
+  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
   Operator(Runtime& runtime, const cluster::Config& config)
-      : Operator(runtime, sites_of(config), config.managers_key(), config.pool_name()) {}
+      : Operator(runtime, sites_of(config), config.managers_key()) {}
 
   // Reads try once, so a device that refuses connections costs no wait.
   Task<PoolStatus> status(Duration timeout = kTimeout);
@@ -105,7 +105,6 @@ class Operator {
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
 
   Runtime& runtime_;
-  const uint64_t pool_name_;
   Replicas replicas_;
 };
 

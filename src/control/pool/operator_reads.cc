@@ -36,7 +36,7 @@ Task<Loaded<WorkerStatus>> read_workers(ManagerPort& port, const Heads& heads) {
 }
 
 Task<DeviceStatus> read_device(ManagerPort& port, Policy& policy) {
-  Replica copy = co_await read_replica(port.reader, port.layout, policy.pool_name);
+  Replica copy = co_await read_replica(port.reader, port.layout);
   Policy own = copy.ok() ? copy.policy() : Policy();
   policy.merge(own);
   Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
@@ -75,7 +75,7 @@ Duration PoolStatus::suspension() const {
 }
 
 Task<PoolStatus> Operator::status(Duration timeout) {
-  PoolStatus pool{.policy = {.pool_name = pool_name_}};
+  PoolStatus pool;
   std::vector<Task<std::optional<DeviceStatus>>> reads;
   for (ManagerPort& port : replicas_.ports()) {
     reads.push_back(within(runtime_, timeout, read_device(port, pool.policy)));

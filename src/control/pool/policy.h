@@ -65,10 +65,10 @@ struct Policy {
   // When it was begun from nothing, as when every device and disk had lost it; 0 if before version 0.3.
   // Counters start over then, so those of different foundings cannot be compared.
   uint64_t founded = 0;
-  uint64_t pool_name = 0;  // 0: not yet stamped
+  // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
+  uint32_t pool_name = 0;
 
   bool drains(size_t device) const;
-  bool is_of_another_pool(uint64_t name) const { return pool_name != 0 && name != 0 && pool_name != name; }
   DeviceTime suspension_end(size_t device) const;
   // The pool's devices that a cluster.toml lacks if it has only so many.
   std::vector<DeviceIndex> unlisted(size_t listed) const;
@@ -99,11 +99,10 @@ struct ManagersBoard {
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
-  uint64_t pool_name;
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.
-  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded, pool_name}; }
+  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded}; }
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));

@@ -11,7 +11,7 @@ struct PoolView {
   PoolView(Runtime& runtime, cluster::Config read, const Key& managers_key)
       : config(std::move(read)),
         key(managers_key),
-        pool(runtime, sites_of(config), key, config.pool_name()),
+        pool(runtime, sites_of(config), key),
         services(runtime, operator_credential(key), sites_of(config)) {}
 
   const cluster::Config config;

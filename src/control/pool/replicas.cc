@@ -111,7 +111,7 @@ class Settlement {
   }
 
   Task<> read(size_t device, bool& answered, Signal& ended) {
-    Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout, policy_.pool_name);
+    Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout);
     known_[device] = copy.heads.id == copies_[device].heads.id;
     answered |= copy.ok();
     copies_[device] = std::move(copy);
@@ -188,7 +188,6 @@ class Settlement {
                  read_as<Setting>(bytes_of(wanted).subspan(at)));
       }
     };
-    raise_words(offsetof(ManagersBoard, pool_name), policy_.pool_name);
     raise_words(offsetof(ManagersBoard, default_quota), policy_.default_quota);
     raise_words(offsetof(ManagersBoard, draining), policy_.draining);
     raise_words(offsetof(ManagersBoard, devices), policy_.devices);
@@ -282,15 +281,12 @@ Policy Replica::policy() const {
 }
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
-Task<Replica> read_replica(Channel& channel, const Layout& layout, uint64_t pool_name) {
+Task<Replica> read_replica(Channel& channel, const Layout& layout) {
   Future<Reply> policy = channel.load(layout.policy.start, kMaxHeads * sizeof(PolicyRecord));
   Replica copy;
   copy.heads = co_await read_heads(channel, layout, kMaxHeads);
   const Reply reply = co_await policy;
   if (!reply.ok()) copy.heads = Heads{reply.status};
-  if (ManagersBoard::of(copy.heads.header).pool_policy().is_of_another_pool(pool_name)) {
-    copy.heads = Heads{Status::kMisplaced};
-  }
   if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
   co_return copy;
 }

@@ -20,8 +20,7 @@ struct Replica {
   Policy policy() const;
 };
 
-// It is kMisplaced if the device's memory has another pool's policy.
-Task<Replica> read_replica(Channel& channel, const Layout& layout, uint64_t pool_name = 0);
+Task<Replica> read_replica(Channel& channel, const Layout& layout);
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);
 

@@ -19,7 +19,7 @@ class Disk : public ManagerEnvironment {
         policy_{.pool_name = pool_name} {
     if (!std::filesystem::exists(file_)) return;
     control::Policy stored = load();
-    if (stored.is_of_another_pool(pool_name)) {
+    if (stored.pool_name != 0 && pool_name != 0 && stored.pool_name != pool_name) {
       std::filesystem::rename(file_, foreign_);
       spdlog::warn("{}", problem());
       return;
