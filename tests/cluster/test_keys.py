@@ -1,13 +1,18 @@
 """`tenure keys rotate`."""
 
 import json
+import os
+import re
 import shutil
+import socket
+import tempfile
+from pathlib import Path
 
 import pytest
 
 import tenure
 from faults import Load
-from harness import TENURE, Daemon, run, wait_until
+from harness import ROOT, TENURE, Daemon, run, wait_until
 
 
 def keys_in(folder):
@@ -42,6 +47,65 @@ def test_under_up_every_key_is_replaced_with_no_claim_lost(configure, transport,
     load.finish_unharmed(claim.blocks)
     cluster.tenure("host", "add", "later")
     assert cluster.connect(2).claim(1).release()
+
+
+def test_a_banned_host_can_come_back_and_an_open_fabric_goes_on(configure):
+    cluster = configure().up()
+    fabric = tenure.Fabric(cluster.dir)
+    claim = cluster.connect(0).claim(2)
+    assert fabric.held_by(0) == 2
+    cluster.tenure("ban", 1)
+    cluster.tenure("keys", "rotate", timeout=300)
+    assert fabric.held_by(0) == len(claim.blocks)
+    cluster.tenure("unban", 1)
+    cluster.wait_attached()
+
+
+# Stand-ins for the runbook's commands, on a "machine" that is a folder here.
+AS_ON_A_MACHINE = """
+scp() { cp -r --preserve=mode "$2" "${3#*:}"; }
+ssh() { eval "$2"; }
+systemctl() { :; }
+"""
+
+
+@pytest.mark.release_only  # the copy of the program must run by itself
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as two users")
+def test_the_runbooks_copy_leaves_keys_that_the_devices_user_can_read():
+    rotating = (ROOT / "docs" / "runbook.md").read_text().partition("## Rotating keys")[2]
+    steps = re.search(r"```sh norun\n(.*?)```", rotating, re.S)[1]
+    with tempfile.TemporaryDirectory() as scratch, socket.create_server(("127.0.0.1", 0)) as free:
+        top = Path(scratch)
+        top.chmod(0o755)
+        rack, machine, program = top / "rack", top / "machine", shutil.copy(TENURE, top)
+        shape = ["--device", f"127.0.0.1:{free.getsockname()[1]}", "--manager", "m", "--host", "h"]
+        free.close()
+        run(TENURE, "init", "--size=64MiB", *shape, "--dir", rack)
+        shutil.copytree(rack / "machines" / "127.0.0.1", machine)
+        run("chown", "-R", "nobody:", machine)
+        as_nobody = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", "--pdeathsig=KILL"]
+        device = Daemon([*as_nobody, program, "pool", "--dir", machine], top / "output")
+
+        def step():
+            done = run(TENURE, "keys", "rotate", "--json", "--dir", rack, check=False)
+            return json.loads(done.stdout or "{}").get("step")
+
+        try:
+            device.start()
+            wait_until(lambda: step() == 1)
+            for said, meant in [
+                ("pool-a", "127.0.0.1"),
+                ("/var/lib/tenure", machine),
+                ("tenure:", "nobody:"),
+            ]:
+                steps = steps.replace(said, str(meant))
+            run("bash", "-ec", AS_ON_A_MACHINE + steps, cwd=top)
+            device.stop()
+            device.start()
+            wait_until(lambda: step() in (2, 3), what="the device admits the next key")
+        finally:
+            device.stop()
+            run(TENURE, "down", "--dir", machine)
 
 
 @pytest.fixture

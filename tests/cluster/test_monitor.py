@@ -194,6 +194,26 @@ def test_every_query_of_the_dashboard_has_an_answer(configure):
         wait_until(lambda query=query: has_answer(query), timeout=60, what=query)
 
 
+def test_the_dashboard_counts_a_fence_once_however_many_devices_had_it(tmp_path):
+    panels = json.loads(DASHBOARD.read_text())["panels"]
+    queries = [target["expr"] for panel in panels for target in panel["targets"]]
+    (query,) = (each for each in queries if "fences_total" in each)
+    series = [f'tenure_fences_total{{job="p", cause="ban", device="{device}"}}' for device in range(3)]
+    case = {
+        "interval": "1m",
+        "input_series": [{"series": each, "values": "0x7 1x3"} for each in series],
+        "promql_expr_test": [
+            {
+                "expr": f"round({query})".replace("$pool", "p").replace("$__rate_interval", "10m"),
+                "eval_time": "10m",
+                "exp_samples": [{"labels": '{cause="ban"}', "value": 1}],
+            }
+        ],
+    }
+    (tmp_path / "case.yml").write_text(json.dumps({"tests": [case]}))
+    run("promtool", "test", "rules", tmp_path / "case.yml")
+
+
 def test_each_rule_fires_when_it_should():
     run("promtool", "check", "rules", RULES)
     run("promtool", "test", "rules", RULES.with_name("alerts_test.yml"))

@@ -128,6 +128,33 @@ def test_the_page_shows_an_outage_and_fits_a_phone(configure, browser):
     assert not claim.release()
 
 
+def test_the_page_marks_what_is_partial_or_old_and_shows_shares(configure, browser):
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "10m")
+    browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+    claims = [cluster.connect(0).claim(blocks=1024) for _ in range(2)]
+    wanting = cluster.connect(1)
+
+    def shows_a_share():
+        with pytest.raises(tenure.Refused):
+            wanting.claim(blocks=1)
+        row = text(browser, "#hosts [data-head='1']")
+        return "2 GiB" in row and "wants more" in row
+
+    wait_until(shows_a_share)
+    cluster.agents[1].pause()
+    shows(browser, "#notice", "host-1 is stalled")
+    cluster.devices[1].kill()
+    shows(browser, "#totals", "Owned≥ 2 GiB")
+    shows(browser, "#hosts [data-head='0']", "≥ 2 GiB")
+
+    cluster.managers[0].pause()  # its request neither fails nor ends
+    shows(browser, "#notice", "s old")
+    assert browser.execute_script("return document.body.className") == "stale"
+    cluster.devices[1].start()
+    assert all(claim.release() for claim in claims)
+
+
 def test_the_table_is_read_only_for_a_viewer_and_at_a_bounded_rate(configure):
     cluster = configure().start()
     claim = cluster.connect(0).claim(blocks=1)

@@ -2,124 +2,129 @@
 
 #include <fmt/format.h>
 
-#include "core/base/units.h"
-
 namespace tenure::control {
 namespace {
 
-using Json = nlohmann::json;
-
-constexpr double kSweepPromiseSeconds = 10;
+constexpr Duration kSweepPromise = 10s;
+constexpr Duration kCopyIsNews = 10min;
 constexpr double kShortAboveUsedShare = 0.9;
-constexpr double kFullBelowFreeShare = 0.01;
+constexpr std::string_view kCopyConfig = "Give every machine the newest cluster.toml.";
+constexpr std::string_view kStartOrRemove =
+    "Start its agent, or take it off the pool with `tenure host remove`.";
 
 // Adds the problems of one device, manager or host to a list.
 struct Subject {
-  Json& problems;
+  std::vector<Problem>& problems;
   std::string name;
 
-  void add(std::string_view kind, std::string_view what, std::string_view next) const {
-    problems.push_back(
-        {{"kind", kind}, {"subject", name}, {"what", fmt::format("{} {}.", name, what)}, {"next", next}});
+  void add(const char* kind, std::string_view what, std::string_view next) const {
+    problems.push_back({kind, name, fmt::format("{} {}.", name, what), std::string(next)});
   }
 
-  void add_its_own(const Json& entry) const {
-    const std::string problem = entry["problem"].is_null() ? "" : entry["problem"].get<std::string>();
-    if (problem.empty()) return;
-    // A daemon gives the next step after a semicolon.
-    const size_t mark = std::min(problem.rfind("; "), problem.size());
-    std::string next = mark == problem.size() ? "read its output" : problem.substr(mark + 2);
+  // A daemon or a status gives the next step after a semicolon.
+  void add_own_words(const char* kind, std::string_view lead, std::string_view words) const {
+    if (words.empty()) return;
+    const size_t mark = std::min(words.rfind("; "), words.size());
+    std::string next(mark == words.size() ? "read its output" : words.substr(mark + 2));
     if (!next.empty()) next[0] = static_cast<char>(std::toupper(static_cast<unsigned char>(next[0])));
-    add("not-ready", "is not ready: " + problem.substr(0, mark), next + ".");
+    add(kind, fmt::format("{}: {}", lead, words.substr(0, mark)), next + ".");
   }
+  void add_its_own(std::string_view problem) const { add_own_words("not-ready", "is not ready", problem); }
 };
 
-void judge_device(const Subject& subject, const Json& device) {
-  if (device["state"] == "unreachable" && device["why"] == "broken") {
-    subject.add("device-unreachable",
-                fmt::format("does not answer at {}", device["address"].get<std::string>()),
+void judge_device(const Subject& subject, const DeviceSummary& device, bool a_manager_runs) {
+  if (device.status == Status::kBroken) {
+    subject.add("device-unreachable", fmt::format("does not answer at {}", device.address),
                 "Start it, or mend the network. Its claims last for as long as its memory does. If it is "
                 "gone for good, run `tenure device remove --force`.");
-  } else if (device["state"] == "unreachable") {
-    subject.add("device-unreachable",
-                fmt::format("refuses this folder as {}", device["why"].get<std::string>()),
-                "Check that this folder has the pool's current keys and cluster.toml.");
-  } else if (device["state"] == "new") {
+  } else if (device.status != Status::kOk && device.status != Status::kRemoved) {
+    subject.add_own_words("device-unreachable",
+                          fmt::format("refuses this folder as {}", name_of(device.status)),
+                          explain(device.status));
+  } else if (device.is_new()) {
     subject.add("device-new", "is new, and admits no host until it has the policy", "Start every manager.");
   }
-  const auto [used, budget] =
-      std::pair(device.value("backing_used", 0.0), device.value("backing_budget", 0.0));
-  if (budget > 0 && used > kShortAboveUsedShare * budget) {
-    subject.add("backing-short",
-                fmt::format("has used {:.0f}% of its backing memory, and writes fail once it is used up",
-                            100 * used / budget),
-                "Raise its `memory_budget`, make room on its tmpfs, or release blocks.");
+  if (!device.watched && a_manager_runs) {
+    subject.add("device-unwatched", "is watched by no manager, so a host that dies keeps its blocks there",
+                "Give the managers the newest cluster.toml, and check their routes to it.");
   }
-  subject.add_its_own(device);
+  const double used = static_cast<double>(device.backing.used) / std::max<double>(1, device.backing.budget);
+  if (device.backing.budget > 0 && used > kShortAboveUsedShare) {
+    subject.add(
+        "backing-short",
+        fmt::format("has used {:.0f}% of its backing memory, and writes fail once it is used up", 100 * used),
+        "Raise its `memory_budget`, make room on its tmpfs, or release blocks.");
+  }
+  subject.add_its_own(device.problem);
 }
 
-void judge_manager(const Subject& subject, const Json& manager) {
-  if (manager["state"] == "stalled") {
+void judge_manager(const Subject& subject, const ManagerSummary& manager) {
+  if (manager.is_stalled()) {
     subject.add("manager-stalled",
-                fmt::format("has not been heard for {:.0f} s", manager["silent_s"].get<double>()),
+                fmt::format("has not been heard for {:.0f} s", in_seconds(*manager.heard.silence)),
                 "Start or restart it. With no manager, a host that dies keeps its blocks.");
   }
-  subject.add_its_own(manager);
+  if (manager.disagrees) {
+    subject.add("config-differs",
+                "has other devices, managers or weights in its cluster.toml than this folder", kCopyConfig);
+  }
+  subject.add_its_own(manager.heard.problem);
 }
 
-void judge_host(const Subject& subject, const Json& host) {
-  const std::string state = host["state"];
-  if (state == "stalled") {
-    subject.add("host-stalled",
-                fmt::format("has not been heard for {:.0f} s, and holds {} blocks",
-                            host["silent_s"].get<double>(), host["blocks"].get<BlockCount>()),
-                fmt::format("Look at its agent. If the host is dead, `tenure fence {}` frees them.",
-                            host["head"].dump()));
-  } else if (state == "fenced" || state == "fencing") {
+void judge_host(const Subject& subject, const HostSummary& host) {
+  if (host.state == HostState::kStalled) {
+    subject.add(
+        "host-stalled",
+        fmt::format("has not been heard for {:.0f} s, and holds {} blocks", in_seconds(host.silence),
+                    host.blocks),
+        fmt::format("Look at its agent. If the host is dead, `tenure fence {}` frees them.", raw(host.head)));
+  } else if (host.state == HostState::kFenced || host.state == HostState::kFencing) {
     subject.add("host-fenced",
-                fmt::format("was fenced ({}), and has not come back", host["last_fence"].get<std::string>()),
-                "Start its agent, or take it off the pool with `tenure host remove`.");
-  } else if (state == "absent") {
-    subject.add("host-absent", "has not attached",
-                "Start its agent, or take it off the pool with `tenure host remove`.");
-  } else if (state == "partial") {
+                fmt::format("was fenced ({}), and has not come back", name_of(*host.last_fence)),
+                kStartOrRemove);
+  } else if (host.state == HostState::kAbsent) {
+    subject.add("host-absent", "has not attached", kStartOrRemove);
+  } else if (host.state == HostState::kPartial) {
     subject.add("host-partial", "is attached to only some of the devices that answer",
-                "Read its agent's output, and check its routes to the devices.");
-  } else if (state == "banning") {
+                "Read its agent's output, and check its cluster.toml and its routes to the devices.");
+  } else if (host.state == HostState::kBanning) {
     subject.add("ban-pending",
-                fmt::format("is banned, but may still use device {}",
-                            fmt::join(host["pending_on"].get<std::vector<unsigned>>(), ", ")),
+                fmt::format("is banned, but may still use device {}", fmt::join(host.pending_on, ", ")),
                 "Bring that device within a manager's reach, or stop the host.");
   }
-  if (host["sweep_wait_s"] > kSweepPromiseSeconds) {
+  if (host.last_fence == FenceCause::kCopied && host.since_last_fence < kCopyIsNews) {
+    subject.add("host-copied", "was fenced because two machines spoke for it",
+                "Stop the copy, or give it a head of its own with `tenure host add`.");
+  }
+  if (host.sweep_wait > kSweepPromise) {
     subject.add("sweep-overdue",
-                fmt::format("has {} blocks that nobody has swept since its fence",
-                            host["awaiting_sweep"].get<BlockCount>()),
+                fmt::format("has {} blocks that nobody has swept since its fence", host.awaiting_sweep),
                 "Start a manager.");
   }
-  subject.add_its_own(host);
+  subject.add_its_own(host.problem);
 }
 
 }  // namespace
 
-Json find_problems(const Json& status) {
-  Json problems = Json::array();
-  for (const Json& device : status["devices"]) {
-    judge_device({problems, "Device " + device["index"].dump()}, device);
+std::vector<Problem> find_problems(const Summary& summary) {
+  std::vector<Problem> problems;
+  const PoolStatus& pool = summary.pool;
+  const bool a_manager_runs = std::ranges::any_of(summary.managers, &ManagerSummary::is_running);
+  for (size_t index = 0; index < summary.devices.size(); ++index) {
+    judge_device({problems, fmt::format("Device {}", index)}, summary.devices[index], a_manager_runs);
   }
-  for (const Json& manager : status["managers"]) {
-    judge_manager({problems, "Manager " + manager["index"].dump()}, manager);
+  for (const DeviceIndex index : pool.policy.unlisted(summary.devices.size())) {
+    Subject{problems, fmt::format("Device {}", raw(index))}.add(
+        "config-differs", "is in the pool, but not in this folder's cluster.toml", kCopyConfig);
   }
-  for (const Json& host : status["hosts"]) {
-    const Json& name = host["name"];
-    judge_host({problems, "Host " + (name.is_null() ? host["head"].dump() : name.get<std::string>())}, host);
+  for (size_t index = 0; index < summary.managers.size(); ++index) {
+    judge_manager({problems, fmt::format("Manager {}", index)}, summary.managers[index]);
   }
-  if (status["free"].get<double>() < kFullBelowFreeShare * status["total"].get<double>()) {
-    Subject{problems, "The pool"}.add(
-        "pool-full",
-        fmt::format("is full, with {} of {} blocks free", status["free"].dump(), status["total"].dump()),
-        "See who holds it with `tenure status`. Then ask for some back with `tenure extent release`, or add "
-        "a device.");
+  for (const HostSummary& host : summary.hosts) judge_host({problems, "Host " + host.label()}, host);
+  if (pool.reached_any() && pool.shared == 0) {
+    Subject{problems, "The pool"}.add("pool-drained",
+                                      "grants no claims, because every device that answers is draining",
+                                      "End a drain with `tenure device undrain`, or add a device.");
   }
   return problems;
 }

@@ -1,12 +1,21 @@
 // What in a pool needs an operator.
 #pragma once
 
-#include <nlohmann/json.hpp>
+#include "control/pool/summary.h"
 
 namespace tenure::control {
 
-// From the result of summarize(): an array of {"kind", "subject", "what", "next"}, devices first.
-// It is empty if nothing needs an operator. What an operator has ordered, such as a ban, is not listed.
-nlohmann::json find_problems(const nlohmann::json& status);
+struct Problem {
+  std::string kind;
+  std::string subject;
+  std::string what;
+  std::string next;
+
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Problem, kind, subject, what, next)
+};
+
+// Empty if nothing needs an operator. Neither what an operator has ordered, such as a ban, nor a full pool is
+// a problem: caches grow until they are refused.
+std::vector<Problem> find_problems(const Summary& summary);
 
 }  // namespace tenure::control

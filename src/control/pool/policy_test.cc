@@ -54,6 +54,30 @@ RC_GTEST_PROP(Quota, PartsAddUpAndNeverGrowWithLessQuotaOrMoreDevices, ()) {
   }
 }
 
+TEST(Policy, AnEarlierFoundingOnlyFillsWhatALaterOneNeverSet) {
+  Policy old{.founded = 1};
+  old.heads[Head{0}] = {.banned = {9, 8, 0}, .key_floor = {0, 0, 4}, .quota = {7, 8, 11}, .fence = {5, 2, 0}};
+  Policy young{.founded = 2};
+  young.heads[Head{0}] = {.banned = {1, 8, 1}, .key_floor = {0, 0, 2}};
+  for (const Policy& both : {merged(old, young), merged(young, old)}) {
+    const HeadPolicy& head = both.heads.at(Head{0});
+    EXPECT_EQ(std::tuple(both.founded, head.banned.value(), head.key_floor.value(), head.limit(), head.fence),
+              std::tuple(2, 1, 4, 10, Setting()));
+  }
+  // A device that has the old setting must be able to take the young one.
+  EXPECT_GT(merged(young, old).heads.at(Head{0}).banned, old.heads.at(Head{0}).banned);
+}
+
+TEST(Policy, KeepsTheDrainsOfTheLastReleaseUntilEachIsChanged) {
+  Policy policy = parse_policy(
+      R"({"version": 1, "pool": {"draining": {"counter": 3, "author": 8, "value": 6}}, "heads": []})");
+  policy.devices[2].duty = {1, 8, raw(Duty::kServing)};
+  policy.founded = UINT64_MAX;
+  policy.pool_name = 7;
+  EXPECT_EQ(std::tuple(policy.drains(0), policy.drains(1), policy.drains(2)), std::tuple(false, true, false));
+  EXPECT_EQ(parse_policy(format_policy(policy)), policy);
+}
+
 TEST(Policy, ReadsAndWritesTheSample) {
   const std::string sample = read_file(TENURE_FORMATS "/policy.json");
   const Policy policy = parse_policy(sample);

@@ -29,6 +29,14 @@ DeviceReport parse_report(const Reply& reply) {
 
 }  // namespace
 
+Duration DeviceReport::managers_silence() const {
+  Duration silence = uptime;
+  for (const Notice& notice : notices) {
+    if (notice.role == Role::kManager) silence = std::min(silence, notice.age);
+  }
+  return silence;
+}
+
 Task<DeviceReport> read_report(ServiceLinks& links, DeviceIndex device) {
   const ServiceRequest request{.call = ServiceCall::kReport};
   const Reply reply = co_await links.call(device, request);

@@ -22,6 +22,8 @@ struct DeviceReport {
   std::optional<DeviceTime> memory_lost_at;
   std::vector<Notice> notices;
   std::set<std::pair<Role, Head>> on_next_key;  // who has connected with a key from the next root
+
+  Duration managers_silence() const;  // since any of them was heard
 };
 
 // REQUIRES: `links` have the managers' key.

@@ -1,6 +1,15 @@
 #include "control/pool/service_links.h"
 
+#include <fmt/core.h>
+
 namespace tenure::control {
+namespace {
+
+constexpr Duration kProbeInterval = 5s;
+constexpr size_t kProbeBytes = 16 << 10;  // fills a jumbo frame
+constexpr unsigned kLossesToTell = 2;     // one may be a device's restart
+
+}  // namespace
 
 ServiceLinks::ServiceLinks(Runtime& runtime, const Credential& credential, std::span<const Site> sites)
     : runtime_(runtime), credential_(credential.for_purpose(Purpose::kService)) {
@@ -29,25 +38,50 @@ NoticeSender::NoticeSender(ServiceLinks& links, When when, std::function<std::st
 
 Task<> NoticeSender::run() {
   for (bool was_in_trouble = false;;) {
-    const std::string problem = problem_().substr(0, kMaxNoticeBytes);
+    const std::string problem = trouble().substr(0, kMaxNoticeBytes);
     const bool due =
         std::exchange(was_in_trouble, !problem.empty()) || was_in_trouble || when_ == When::kAlways;
-    sending_.resize(links_.size());
-    for (size_t device = 0; due && device < sending_.size(); ++device) {
-      if (!sending_[device].running()) sending_[device] = send(DeviceIndex{} + device, problem);
+    while (paths_.size() < links_.size()) paths_.push_back({.probed_at = links_.runtime().now()});
+    for (size_t device = 0; device < paths_.size(); ++device) {
+      Task<>& sending = paths_[device].sending;
+      if (!sending.running()) sending = tend(DeviceIndex{} + device, problem, due);
     }
     co_await sleep(links_.runtime(), kNoticeInterval);
   }
 }
 
-Task<> NoticeSender::send(DeviceIndex device, std::string problem) {
+std::string NoticeSender::trouble() const {
+  const auto lossy =
+      std::ranges::find_if(paths_, [](const Path& path) { return path.losses >= kLossesToTell; });
+  if (lossy == paths_.end()) return problem_();
+  return fmt::format(
+      "small packets reach device {}, but large ones do not; check the MTU of every link on the way",
+      lossy - paths_.begin());
+}
+
+Task<> NoticeSender::tend(DeviceIndex device, std::string problem, bool is_due) {
+  if (is_due) co_await send(device, problem);
+  Path& path = paths_[raw(device)];
+  if (path.losses != 1 && links_.runtime().now() - path.probed_at < kProbeInterval) co_return;
+  path.probed_at = links_.runtime().now();
+  // An answer to no question: the device reads all of it, and refuses it.
+  const ServiceRequest probe{.call = ServiceCall::kAnswer};
+  const Bytes filler(kProbeBytes);
+  const Reply reply = co_await links_.call(device, probe, filler);
+  bool lost = reply.status == Status::kBroken;
+  if (lost) lost = co_await send(device, trouble().substr(0, kMaxNoticeBytes));
+  path.losses = lost ? path.losses + 1 : 0;
+}
+
+Task<bool> NoticeSender::send(DeviceIndex device, std::string problem) {
   const ServiceRequest request{.id = config_, .call = ServiceCall::kNotice};
   // A device that is only just starting should hear of this daemon at once, and the channel paces its
   // dialling.
   for (const Instant until = links_.runtime().now() + kNoticeInterval; links_.runtime().now() < until;) {
     const Reply reply = co_await links_.call(device, request, bytes_of_all(problem));
-    if (reply.status != Status::kBroken) break;
+    if (reply.status != Status::kBroken) co_return reply.ok();
   }
+  co_return false;
 }
 
 std::string explain_failed_call(const Reply& reply) {

@@ -33,7 +33,8 @@ class ServiceLinks {
 };
 
 // Keeps telling every device how a daemon is, for `tenure status` and `tenure health`. It runs on the
-// daemon's own loop, so the notices stop when the daemon stalls.
+// daemon's own loop, so the notices stop when the daemon stalls. It also finds a path that loses large
+// packets, which beats and polls are too small to notice.
 class NoticeSender {
  public:
   enum class When : uint8_t { kAlways, kInTrouble };
@@ -45,14 +46,22 @@ class NoticeSender {
   void set_config(uint64_t digest) { config_ = digest; }
 
  private:
+  struct Path {
+    Task<> sending;
+    Instant probed_at;
+    unsigned losses = 0;  // probes in a row that were lost, each followed by a notice that arrived
+  };
+
   Task<> run();
-  Task<> send(DeviceIndex device, std::string problem);
+  std::string trouble() const;
+  Task<bool> send(DeviceIndex device, std::string problem);
+  Task<> tend(DeviceIndex device, std::string problem, bool is_due);
 
   ServiceLinks& links_;
   const When when_;
   const std::function<std::string()> problem_;
   uint64_t config_ = 0;
-  std::vector<Task<>> sending_;  // by device
+  std::deque<Path> paths_;  // by device
   Task<> task_;
 };
 

@@ -8,13 +8,94 @@
 
 namespace tenure::control {
 
-// `reports` is by device, or empty.
-nlohmann::json summarize(const cluster::Config& config, const PoolStatus& pool,
-                         std::span<const DeviceReport> reports = {});
+struct WorkerSummary {
+  Slot slot{};
+  std::string name;
+  std::string version;
+  bool live = false;
+  BlockCount blocks = 0;
+};
 
-// Reads the pool and the devices' reports at once, and summarizes them. `status`, if given, gets the reading.
-Task<nlohmann::json> read_summary(PoolView& view, Duration timeout = Operator::kTimeout,
-                                  PoolStatus* status = nullptr);
+enum class HostState : uint8_t {
+  kUnknown,
+  kLive,
+  kStalled,
+  kPartial,
+  kAbsent,
+  kFencing,
+  kFenced,
+  kBanning,
+  kBanned
+};
+std::string_view name_of(HostState state);
+
+struct HostSummary {
+  Head head{};
+  std::optional<std::string> name;  // none if cluster.toml lacks it
+  HostState state{};
+  std::optional<Incarnation> incarnation;  // on the first device that has not been removed
+  std::vector<std::optional<Incarnation>> incarnations;
+  std::vector<unsigned> pending_on;  // the devices that are not known to have its fence or its ban
+  Duration silence{};                // the longest, where it is live and has no grace
+  std::string problem;
+  BlockCount blocks = 0;
+  BlockCount offered = 0;
+  BlockCount awaiting_sweep = 0;
+  uint64_t offers_expired = 0;
+  Duration sweep_wait{};  // the longest
+  std::optional<BlockCount> quota;
+  std::optional<BlockCount> share;
+  uint32_t weight = 1;
+  bool wants_more = false;
+  bool in_grace = false;
+  std::optional<FenceCause> last_fence;
+  Duration since_last_fence = Duration::max();
+  std::vector<WorkerSummary> workers;
+
+  std::string label() const { return name.value_or(std::to_string(raw(head))); }
+};
+
+struct DeviceSummary {
+  std::string address;
+  BlockCount total = 0;
+  Status status{};
+  DeviceId id{};
+  ControlHeader header{};
+  Backing backing{};
+  std::string version;
+  std::string problem;
+  std::optional<Duration> since_memory_lost;
+  bool watched = true;  // false if it has listened for a while, and heard no manager
+
+  bool is_new() const { return status == Status::kOk && header.admitting == 0; }
+  std::string_view state() const;
+};
+
+struct ManagerSummary {
+  LastHeard heard;
+  bool disagrees = false;  // it acts on other devices, managers or weights than this folder has
+
+  bool is_running() const { return heard.silence && *heard.silence < kStalledAfter; }
+  bool is_stalled() const { return heard.silence >= kStalledAfter; }
+  std::string_view state() const { return is_running() ? "running" : is_stalled() ? "stalled" : "unknown"; }
+};
+
+struct Summary {
+  PoolStatus pool;
+  std::vector<HostSummary> hosts;
+  std::vector<DeviceSummary> devices;    // by index
+  std::vector<ManagerSummary> managers;  // likewise
+};
+
+// `reports` is by device, or empty.
+Summary summarize(const cluster::Config& config, PoolStatus pool, std::span<const DeviceReport> reports = {});
+
+// Reads the pool and the devices' reports at once, and summarizes them.
+Task<Summary> read_summary(PoolView& view, Duration timeout = Operator::kTimeout);
+
+// As `tenure status --json` gives them.
+void to_json(nlohmann::json& json, const HostSummary& host);
+void to_json(nlohmann::json& json, const Summary& summary);
 
 template <typename T>
 nlohmann::json or_null(const std::optional<T>& value) {

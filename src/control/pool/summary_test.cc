@@ -16,9 +16,8 @@ TEST(Summary, KeepsApartTwoWorkersThatHaveOneSlotOnDifferentDevices) {
     worker.record.owned = 5;
   }
   std::map<std::string, BlockCount> blocks;
-  const nlohmann::json status = summarize(config, pool);
-  for (const nlohmann::json& worker : status["hosts"][0]["workers"])
-    blocks[worker["name"]] = worker["blocks"];
+  const Summary summary = summarize(config, pool);
+  for (const WorkerSummary& worker : summary.hosts[0].workers) blocks[worker.name] = worker.blocks;
   EXPECT_EQ(blocks, (std::map<std::string, BlockCount>{{"new", 10}, {"old", 5}}));
 }
 

@@ -44,6 +44,7 @@ class TestPool : public Runtime {
   std::vector<Site> sites;
   std::vector<bool> down;  // its traffic is dropped
   Duration round_trip = kRoundTrip;
+  std::array<Duration, kMaxDevices> lag{};  // on top of that
 
  private:
   class TestLink : public Link {
@@ -78,7 +79,8 @@ class TestPool : public Runtime {
 
    private:
     void later(const std::function<void(device::Rig&)>& step) {
-      last_due_ = std::max(last_due_, pool_.now() + pool_.round_trip);  // a link keeps its order
+      last_due_ =
+          std::max(last_due_, pool_.now() + pool_.round_trip + pool_.lag[device_]);  // a link keeps its order
       timers_.push_back(pool_.at(last_due_, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];

@@ -164,6 +164,19 @@ TEST(Local, HasPrivateKeysThatAgree) {
   EXPECT_THAT([&] { config.head_key(Head{2}); }, complains("head-2.key is missing"));
 }
 
+TEST(Local, ReadsKeysInALocaleThatGroupsDigitsWithASpace) {
+  struct Spaced : std::numpunct<char> {
+    char do_thousands_sep() const override { return ' '; }
+    std::string do_grouping() const override { return "\3"; }
+  };
+  const Scratch scratch;
+  const Config config = create_local(scratch.dir(), {});
+  const Key key = config.managers_key();
+  const std::locale before = std::locale::global(std::locale(std::locale::classic(), new Spaced));
+  EXPECT_NO_THROW(EXPECT_EQ(load_config(scratch.dir()).managers_key(), key));
+  std::locale::global(before);
+}
+
 TEST(Local, OpensTheSampleKey) {
   const Scratch scratch;
   const Config config = create_local(scratch.dir(), {});

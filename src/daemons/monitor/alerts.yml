@@ -68,8 +68,9 @@ groups:
           summary: "Device {{ $labels.device }} has used over 90% of its backing memory"
           description: Writes fail once it is used up. Raise `memory_budget`, make room on its tmpfs, or release blocks.
 
+      # An increase needs two scrapes in its range, and Prometheus scrapes once a minute by default.
       - alert: TenurePoolFull
-        expr: sum by (job) (increase(tenure_worker_refusals_total{reason="full"}[1m])) > 0
+        expr: sum by (job) (increase(tenure_worker_refusals_total{reason="full"}[5m])) > 0
         for: 15s
         labels: {severity: warning}
         annotations:
@@ -77,7 +78,7 @@ groups:
           description: See who holds it with `tenure status`. Ask for some back with `tenure extent release`, or add a device.
 
       - alert: TenureHostFenced
-        expr: max without (instance, device) (increase(tenure_fences_total{cause=~"silence|reattached"}[5m])) > 0
+        expr: max without (instance, device) (increase(tenure_fences_total{cause=~"silence|reattached|copied"}[5m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "A host was fenced ({{ $labels.cause }}), and lost its blocks"
@@ -107,11 +108,11 @@ groups:
           description: Start a manager. Claims go on, but a host that dies keeps its blocks.
 
       - alert: TenureDaemonNotReady
-        expr: max without (instance) (tenure_problem{kind=~"not-ready|device-new"}) > 0
+        expr: max without (instance) (tenure_problem{kind=~"not-ready|device-new|device-unwatched|config-differs|pool-drained"}) > 0
         for: 15s
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.subject }} is running, but is not ready"
+          summary: "{{ $labels.subject }} is running, but cannot do all of its job"
           description: Run `tenure health`, which gives the cause and the next step.
 
       # 1 for each of Tenure's targets, also while it is down: those that have answered, or whose job says so.

@@ -76,12 +76,8 @@ class DeviceSite {
   }
 
   void add_managers(Metrics& metrics, const control::DeviceReport& report) const {
-    Duration silence = report.uptime;
-    for (const control::DeviceReport::Notice& notice : report.notices) {
-      if (notice.role == Role::kManager) silence = std::min(silence, notice.age);
-    }
     metrics.gauge({"device_managers_silent_seconds", "How long ago the device last heard from any manager."},
-                  labels(), in_seconds(silence));
+                  labels(), in_seconds(report.managers_silence()));
   }
 
   void add_traffic(Metrics& metrics, const server::ServerCounters& counters) const {

@@ -37,11 +37,10 @@ class ManagerSite {
   Task<Picture> look() {
     const std::shared_ptr<control::PoolView> view = client_.view();
     const DeviceTime began = std::chrono::system_clock::now();
-    control::PoolStatus status;
     Picture picture;
-    picture.status = co_await control::read_summary(*view, kStatusLimit, &status);
+    picture.status = co_await control::read_summary(*view, kStatusLimit);
     std::vector<control::Heads> heads;
-    for (const control::DeviceStatus& device : status.devices) {
+    for (const control::DeviceStatus& device : picture.status.pool.devices) {
       heads.push_back(device.heads);
     }
     picture.now = std::chrono::system_clock::now();

@@ -2,7 +2,6 @@
 
 #include "client/agent_link/messages.h"
 #include "control/pool/health.h"
-#include "control/pool/summary.h"
 
 namespace tenure::monitor {
 namespace {
@@ -11,42 +10,38 @@ using Json = nlohmann::json;
 
 // The causes that a head's record can have.
 constexpr std::array kCauses = {FenceCause::kSilence, FenceCause::kOperator,   FenceCause::kBan,
-                                FenceCause::kReclaim, FenceCause::kReattached, FenceCause::kKeyRevoked};
+                                FenceCause::kReclaim, FenceCause::kReattached, FenceCause::kKeyRevoked,
+                                FenceCause::kCopied};
 
 // Those that await a sweep are left out of "owned", so the states add up to the whole.
-void add_pool(Metrics& metrics, const Json& status) {
+void add_pool(Metrics& metrics, const control::PoolStatus& pool) {
   const Metric blocks{"pool_blocks", "Blocks by state, on the devices that answer."};
-  const BlockCount owned = status["owned"];
-  const BlockCount stale = std::min(status["awaiting_sweep"].get<BlockCount>(), owned);
-  metrics.gauge(blocks, {{"state", "free"}}, status["free"].get<BlockCount>());
-  metrics.gauge(blocks, {{"state", "owned"}}, owned - stale);
-  metrics.gauge(blocks, {{"state", "offered"}}, status["offered"].get<BlockCount>());
+  const BlockCount stale = std::min(pool.stale, pool.owned);
+  metrics.gauge(blocks, {{"state", "free"}}, pool.free);
+  metrics.gauge(blocks, {{"state", "owned"}}, pool.owned - stale);
+  metrics.gauge(blocks, {{"state", "offered"}}, pool.offered);
   metrics.gauge(blocks, {{"state", "awaiting_sweep"}}, stale);
   metrics.gauge({"silence_suspended_seconds", "How much longer nobody is fenced for silence."}, {},
-                status["suspended_s"].get<double>());
+                pool.suspension() / 1.0s);
 }
 
-void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
-  const std::string name = host["name"].is_null() ? host["head"].dump() : host["name"].get<std::string>();
-  const Labels labels(1, {"host", name});
-  for (const auto& [state, field] : {std::pair("owned", "blocks"), std::pair("offered", "offered"),
-                                     std::pair("awaiting_sweep", "awaiting_sweep")}) {
-    metrics.gauge({"host_blocks", "Blocks by host and state."}, {{"host", name}, {"state", state}},
-                  host[field].get<BlockCount>());
+void add_host(Metrics& metrics, const control::HostSummary& host, const Findings* findings) {
+  const Labels labels(1, {"host", host.label()});
+  for (const auto& [state, blocks] : {std::pair("owned", host.blocks), std::pair("offered", host.offered),
+                                      std::pair("awaiting_sweep", host.awaiting_sweep)}) {
+    metrics.gauge({"host_blocks", "Blocks by host and state."}, {labels[0], {"state", state}}, blocks);
   }
   metrics.gauge({"host_live", "Whether the host is live on every device that answers."}, labels,
-                host["state"] == "live");
+                host.state == control::HostState::kLive);
   metrics.gauge({"host_state", "1, with the state that `tenure status` gives the host."},
-                {labels[0], {"state", host["state"]}}, 1);
+                {labels[0], {"state", std::string(name_of(host.state))}}, 1);
   metrics.counter({"offers_expired_total", "Offers to the host that nobody accepted in time."}, labels,
-                  host["offers_expired"]);
-  if (!host["quota"].is_null()) {
-    metrics.gauge({"host_quota_blocks", "The host's quota, if it has one."}, labels,
-                  host["quota"].get<BlockCount>());
-  }
+                  host.offers_expired);
+  if (host.quota)
+    metrics.gauge({"host_quota_blocks", "The host's quota, if it has one."}, labels, *host.quota);
   if (findings == nullptr) return;
 
-  const auto total = [head = host["head"].get<Head>()](const auto& entries) {
+  const auto total = [head = host.head](const auto& entries) {
     BlockCount blocks = 0;
     for (const auto& entry : entries) blocks += entry.head == head ? entry.blocks : 0;
     return blocks;
@@ -57,21 +52,23 @@ void add_host(Metrics& metrics, const Json& host, const Findings* findings) {
                 total(findings->unasked));
 }
 
-void add_daemons(Metrics& metrics, const Json& status) {
-  for (const Json& device : status["devices"]) {
-    if (device["memory_lost_s_ago"].is_null()) continue;
+void add_daemons(Metrics& metrics, const control::Summary& status) {
+  for (size_t index = 0; index < status.devices.size(); ++index) {
+    const std::optional<Duration> age = status.devices[index].since_memory_lost;
+    if (!age) continue;
     metrics.gauge(
         {"device_memory_lost_age_seconds", "How long ago the device last lost its memory, by its log."},
-        {{"device", device["index"].dump()}}, device["memory_lost_s_ago"].get<double>());
+        {{"device", std::to_string(index)}}, in_seconds(*age));
   }
-  for (const Json& manager : status["managers"]) {
-    if (manager["silent_s"].is_null()) continue;
+  for (size_t index = 0; index < status.managers.size(); ++index) {
+    const std::optional<Duration> silence = status.managers[index].heard.silence;
+    if (!silence) continue;
     metrics.gauge({"manager_silent_seconds", "How long ago a device last heard from the manager."},
-                  {{"manager", manager["index"].dump()}}, manager["silent_s"].get<double>());
+                  {{"manager", std::to_string(index)}}, in_seconds(*silence));
   }
-  for (const Json& problem : control::find_problems(status)) {
+  for (const control::Problem& problem : control::find_problems(status)) {
     metrics.gauge({"problem", "1 for each thing that `tenure health` lists."},
-                  {{"kind", problem["kind"]}, {"subject", problem["subject"]}}, 1);
+                  {{"kind", problem.kind}, {"subject", problem.subject}}, 1);
   }
 }
 
@@ -116,8 +113,9 @@ Json map_of(const PoolMap& survey) {
 
 Page to_metrics(const Picture& picture) {
   Metrics metrics("manager");
-  add_pool(metrics, picture.status);
-  for (const Json& host : picture.status["hosts"]) add_host(metrics, host, picture.findings.get());
+  add_pool(metrics, picture.status.pool);
+  for (const control::HostSummary& host : picture.status.hosts)
+    add_host(metrics, host, picture.findings.get());
   add_daemons(metrics, picture.status);
   add_history(metrics, picture.history);
   if (picture.survey) {

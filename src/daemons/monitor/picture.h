@@ -1,8 +1,7 @@
 // The pool as a manager sees it at one moment, and its two renderings.
 #pragma once
 
-#include <nlohmann/json.hpp>
-
+#include "control/pool/summary.h"
 #include "daemons/monitor/check.h"
 #include "daemons/monitor/history.h"
 #include "daemons/monitor/survey.h"
@@ -10,7 +9,7 @@
 namespace tenure::monitor {
 
 struct Picture {
-  nlohmann::json status;  // control::summarize()
+  control::Summary status;
   History history;
   std::shared_ptr<const PoolMap> survey;     // may be null
   std::shared_ptr<const Findings> findings;  // likewise

@@ -1,7 +1,6 @@
 #include "device/log/text.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/strip.h>
 #include <absl/time/time.h>
@@ -10,40 +9,10 @@
 #include <algorithm>
 #include <optional>
 
+#include "core/base/duration.h"
+
 namespace tenure::log {
 namespace {
-
-struct Unit {
-  Duration length;
-  std::string_view names;
-};
-constexpr auto kUnits = std::to_array<Unit>({{1ms, " ms "},
-                                             {1s, " s sec secs second seconds "},
-                                             {1min, " m min mins minute minutes "},
-                                             {1h, " h hr hrs hour hours "},
-                                             {24h, " d day days "},
-                                             {168h, " w week weeks "}});
-
-std::optional<absl::Duration> parse_age(const std::string& text) {
-  std::string rest(absl::StripSuffix(absl::StripPrefix(text, "-"), "ago"));
-  std::erase(rest, ' ');
-  absl::Duration age;
-  do {
-    const size_t letters = rest.find_first_not_of("0123456789.");
-    const size_t next = rest.find_first_of("0123456789.", letters);
-    double count = 0;
-    if (letters == std::string::npos || !absl::SimpleAtod(rest.substr(0, letters), &count)) {
-      return std::nullopt;
-    }
-    const std::string name = fmt::format(" {} ", rest.substr(letters, next - letters));
-    const auto* unit =
-        std::ranges::find_if(kUnits, [&](const Unit& u) { return u.names.find(name) != std::string::npos; });
-    if (unit == kUnits.end()) return std::nullopt;
-    age += count * absl::FromChrono(unit->length);
-    rest.erase(0, next);
-  } while (!rest.empty());
-  return age;
-}
 
 std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
   const absl::TimeZone local = absl::LocalTimeZone();
@@ -114,8 +83,9 @@ DeviceTime parse_time(std::string_view text, DeviceTime now) {
   constexpr Duration kMostClockError = 15min;  // a time may be copied from another machine's output
   const std::string typed = absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(text)));
   if (typed.size() <= kLongest) {
-    const auto age = parse_age(typed);
-    const auto time = age ? absl::FromChrono(now) - *age : parse_moment(typed, absl::FromChrono(now));
+    const auto age = parse_duration(std::string(absl::StripSuffix(absl::StripPrefix(typed, "-"), "ago")));
+    const auto time = age ? absl::FromChrono(now) - absl::Seconds(age->count())
+                          : parse_moment(typed, absl::FromChrono(now));
     if (time && *time > absl::FromChrono(now + kMostClockError)) {
       throw std::invalid_argument(fmt::format("\"{}\" is in the future; {}", text,
                                               typed.starts_with('@')

@@ -2,8 +2,7 @@
 
 #include <fmt/core.h>
 
-#include <charconv>
-
+#include "core/base/duration.h"
 #include "core/base/text.h"
 
 namespace tenure::cli {
@@ -35,21 +34,14 @@ void ChangeOptions::add_timeout(CLI::App& app) {
   add_time(app, "--timeout", timeout, "How long to keep trying (default: 5s)");
 }
 
-Duration parse_duration(std::string_view text) {
-  static const std::map<std::string_view, Duration> kUnits = {
-      {"ms", 1ms}, {"", 1s}, {"s", 1s}, {"sec", 1s}, {"m", 1min}, {"min", 1min}, {"h", 1h}};
-  const std::string typed = lower_case(trimmed(text));
-  double count = 0;
-  const auto [end, error] = std::from_chars(typed.data(), typed.data() + typed.size(), count);
-  const auto unit = kUnits.find(trimmed(end));
-  if (error != std::errc() || unit == kUnits.end() || !(count >= 0)) {
+Duration parse_time_span(std::string_view text) {
+  const bool has_no_unit = parse_number<double>(trimmed(text)).has_value();
+  const auto span = parse_duration(std::string(text) + (has_no_unit ? "s" : ""));
+  if (!span || *span > 24h) {
     throw std::invalid_argument(
-        fmt::format("\"{}\" is not a time; write it like 500ms, 3s, 10m or 1h", text));
+        fmt::format("\"{}\" is not a time of at most 24 hours; write it like 500ms, 3s, 10m or 1h", text));
   }
-  if (count * unit->second > 24h) {
-    throw std::invalid_argument(fmt::format("\"{}\" is more than 24 hours", text));
-  }
-  return std::chrono::round<Duration>(count * unit->second);
+  return std::chrono::round<Duration>(*span);
 }
 
 std::string describe(const cluster::HostConfig& host) {

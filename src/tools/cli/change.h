@@ -36,11 +36,11 @@ struct ChangeOptions {
 };
 
 // "3s", "500 ms", "10m", "1.5h", or seconds. Throws std::invalid_argument.
-Duration parse_duration(std::string_view text);
+Duration parse_time_span(std::string_view text);
 
 template <typename Time>
 CLI::Option* add_time(CLI::App& app, const std::string& name, Time& time, const std::string& help) {
-  return add_parsed(app, name, time, parse_duration, help)->type_name("TIME");
+  return add_parsed(app, name, time, parse_time_span, help)->type_name("TIME");
 }
 
 // "gpu-7 (head 3)"

@@ -10,33 +10,29 @@
 namespace tenure::cli {
 namespace {
 
-using Json = nlohmann::json;
-
 // A host that was fenced a moment ago is about to rejoin, and a device that has just started has yet to hear
 // from the others. So a problem counts only if it is still there after this long.
 constexpr Duration kSettling = 1s;
 
-bool is_any_manager_unknown(const Json& status) {
-  return std::ranges::any_of(status["managers"],
-                             [](const Json& manager) { return manager["state"] == "unknown"; });
-}
-
-Json lasting_problems(Console& console) {
+std::vector<control::Problem> lasting_problems(Console& console) {
   for (const Instant began = Instant::clock::now();; std::this_thread::sleep_for(200ms)) {
-    const Json status = console.loop.run(control::read_summary(*console.view));
-    Json problems = control::find_problems(status);
+    const control::Summary status = console.loop.run(control::read_summary(*console.view));
+    std::vector<control::Problem> problems = control::find_problems(status);
     const Duration waited = Instant::clock::now() - began;
-    const bool known = !is_any_manager_unknown(status) || waited > control::kStalledAfter + kSettling;
+    const bool known =
+        std::ranges::all_of(status.managers,
+                            [](const auto& manager) { return manager.heard.silence.has_value(); }) ||
+        waited > control::kStalledAfter + kSettling;
     if (problems.empty() ? known : waited >= kSettling) return problems;
   }
 }
 
 int health(const Common& common) {
   Console console(common);
-  const Json problems = lasting_problems(console);
+  const std::vector<control::Problem> problems = lasting_problems(console);
   std::vector<std::string> lines;
-  for (const Json& problem : problems) {
-    lines.push_back(fmt::format("{}\n  {}", printable(problem["what"]), printable(problem["next"])));
+  for (const control::Problem& problem : problems) {
+    lines.push_back(fmt::format("{}\n  {}", printable(problem.what), printable(problem.next)));
   }
   report(common, {{"healthy", problems.empty()}, {"problems", problems}},
          problems.empty() ? "Nothing needs an operator." : fmt::to_string(fmt::join(lines, "\n")));

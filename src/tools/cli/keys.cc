@@ -43,6 +43,11 @@ struct PoolUnderRoot {
   std::vector<control::DeviceReport> reports;
 };
 
+void require_whole(const Config& config, const control::PoolStatus& status) {
+  if (status.policy.pool.fits(config.devices.size())) return;
+  throw std::runtime_error("the pool has more devices than cluster.toml lists; bring it up to date");
+}
+
 // The hosts and managers that are at work on that device, and would be shut out without the old root.
 void add_users_of_old_keys(const control::Heads& heads, const control::DeviceReport& report, size_t managers,
                            Daemons& behind) {
@@ -64,9 +69,7 @@ void add_users_of_old_keys(const control::Heads& heads, const control::DeviceRep
 Daemons find_behind(const Config& config, const KeyRotation& rotation) {
   const PoolUnderRoot pool(config, rotation.new_root());
   const Stage stage = rotation.stage();
-  if (!pool.status.policy.pool.fits(config.devices.size())) {
-    throw std::runtime_error("the pool has more devices than cluster.toml lists; bring it up to date");
-  }
+  require_whole(config, pool.status);
   Daemons behind;
   for (const control::Unreached& device : pool.status.unreached)
     behind.insert({Kind::kDevice, raw(device.device)});
@@ -150,7 +153,7 @@ int rotate(const Common& common) {
           supervised ? restart_those_behind(config, rotation) : find_behind(config, rotation);
       if (!behind.empty()) return ask_operator(common, config, rotation.stage(), behind);
     }
-    if (rotation.stage() == Stage::kNone) Console(common).status();  // throws unless the pool answers
+    if (rotation.stage() == Stage::kNone) require_whole(config, Console(common).status());
     rotation.advance();
   } while (rotation.stage() != Stage::kNone);
   const std::vector<std::string> left_out = renew_absent_hosts(config, supervised);

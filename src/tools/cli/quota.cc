@@ -40,20 +40,20 @@ int list_all(const Common& common, Duration timeout) {
   const control::PoolStatus status = console.status(timeout);
   const std::optional<BlockCount> fallback =
       control::HeadPolicy{.quota = status.policy.default_quota}.limit();
-  const auto size = [](const nlohmann::json& blocks) {
-    return blocks.is_null() ? "-" : cluster::format_blocks(blocks);
+  const auto size = [](std::optional<BlockCount> blocks) {
+    return blocks ? cluster::format_blocks(*blocks) : "-";
   };
   constexpr std::string_view kRow = "{:<20} {:>10} {:>10} {:>6} {:>10}{}\n";
   std::string text = fmt::format(kRow, "HOST", "HOLDS", "QUOTA", "WEIGHT", "SHARE", "");
   nlohmann::json hosts = nlohmann::json::array();
-  const nlohmann::json summary = control::summarize(console.config, status);
-  for (const nlohmann::json& host : summary["hosts"]) {
+  const control::Summary summary = control::summarize(console.config, status);
+  for (const control::HostSummary& host : summary.hosts) {
+    const nlohmann::json all = host;
     nlohmann::json& facts = hosts.emplace_back();
     for (const char* field : {"head", "name", "blocks", "quota", "weight", "share", "wants_more"})
-      facts[field] = host[field];
-    text += fmt::format(kRow, host["name"].is_null() ? host["head"].dump() : host["name"].get<std::string>(),
-                        size(host["blocks"]), size(host["quota"]), host["weight"].get<unsigned>(),
-                        size(host["share"]), host["wants_more"] == true ? "  wants more" : "");
+      facts[field] = all[field];
+    text += fmt::format(kRow, host.label(), size(host.blocks), size(host.quota), host.weight,
+                        size(host.share), host.wants_more ? "  wants more" : "");
   }
   return conclude(common, {.recorded = true, .saved = true}, text + default_in_words(fallback),
                   {{"hosts", hosts}, {"default_quota", or_null(fallback)}});

@@ -18,106 +18,102 @@ void add_pids(Json& status, const cluster::Pids& pids) {
   for (Json& manager : status["managers"]) manager["pid"] = or_null(pids.manager(manager["index"]));
 }
 
-std::string size_of(const Json& blocks) { return cluster::format_blocks(blocks.get<BlockCount>()); }
-std::string free_in(const Json& space) { return cluster::format_part(space["free"], space["total"]); }
+using cluster::format_blocks;
 
-std::string seconds(const Json& time) { return fmt::format("{:.0f} s", time.get<double>()); }
+std::string seconds(Duration time) { return fmt::format("{:.0f} s", in_seconds(time)); }
 
-std::string problem_of(const Json& daemon) {
-  return daemon["problem"].is_null() ? "" : ". Not ready: " + printable(daemon["problem"]);
+std::string not_ready(const std::string& problem) {
+  return problem.empty() ? "" : ". Not ready: " + printable(problem);
 }
 
-std::string notes_on(const Json& host) {
+std::string notes_on(const control::HostSummary& host) {
   std::vector<std::string> notes;
-  if (host["state"] == "stalled") notes.push_back("not heard for " + seconds(host["silent_s"]));
-  if (!host["pending_on"].empty()) {
-    notes.push_back(fmt::format("may still use device {}",
-                                fmt::join(host["pending_on"].get<std::vector<unsigned>>(), ", ")));
-  }
-  if (!host["problem"].is_null()) notes.push_back("not ready: " + printable(host["problem"]));
-  if (!host["quota"].is_null()) notes.push_back("quota " + size_of(host["quota"]));
-  if (host["weight"] != 1) notes.push_back(fmt::format("weight {}", host["weight"].get<unsigned>()));
-  if (!host["share"].is_null()) notes.push_back("share " + size_of(host["share"]));
-  if (host["wants_more"] == true) notes.emplace_back("wants more");
-  if (host["offered"] != 0) notes.push_back(size_of(host["offered"]) + " offered");
-  if (host["awaiting_sweep"] != 0) notes.push_back(size_of(host["awaiting_sweep"]) + " awaiting a sweep");
-  if (host["in_grace"] == true) notes.emplace_back("its agent is restarting");
-  if (!host["last_fence"].is_null()) notes.push_back("last fence: " + printable(host["last_fence"]));
+  if (host.state == control::HostState::kStalled) notes.push_back("not heard for " + seconds(host.silence));
+  if (!host.pending_on.empty())
+    notes.push_back(fmt::format("may still use device {}", fmt::join(host.pending_on, ", ")));
+  if (!host.problem.empty()) notes.push_back("not ready: " + printable(host.problem));
+  if (host.quota) notes.push_back("quota " + format_blocks(*host.quota));
+  if (host.weight != 1) notes.push_back(fmt::format("weight {}", host.weight));
+  if (host.share) notes.push_back("share " + format_blocks(*host.share));
+  if (host.wants_more) notes.emplace_back("wants more");
+  if (host.offered != 0) notes.push_back(format_blocks(host.offered) + " offered");
+  if (host.awaiting_sweep != 0) notes.push_back(format_blocks(host.awaiting_sweep) + " awaiting a sweep");
+  if (host.in_grace) notes.emplace_back("its agent is restarting");
+  if (host.last_fence) notes.push_back(fmt::format("last fence: {}", name_of(*host.last_fence)));
   return notes.empty() ? "" : fmt::format("  {}", fmt::join(notes, ", "));
 }
 
-void print_hosts(const Json& hosts) {
+void print_hosts(const std::vector<control::HostSummary>& hosts) {
   size_t width = 4;
-  for (const Json& host : hosts) width = std::max(width, printable(host["name"]).size());
+  for (const control::HostSummary& host : hosts) width = std::max(width, host.label().size());
   fmt::print("\nHEAD  {:{}}  STATE    INCARNATION  {:>10}\n", "NAME", width, "HOLDS");
-  for (const Json& host : hosts) {
-    fmt::print("{:>4}  {:{}}  {:7}  {:>11}  {:>10}{}\n", printable(host["head"]), printable(host["name"]),
-               width, printable(host["state"]), printable(host["incarnation"]), size_of(host["blocks"]),
+  for (const control::HostSummary& host : hosts) {
+    fmt::print("{:>4}  {:{}}  {:7}  {:>11}  {:>10}{}\n", raw(host.head), host.name.value_or("-"), width,
+               name_of(host.state), printable(or_null(host.incarnation)), format_blocks(host.blocks),
                notes_on(host));
-    for (const Json& worker : host["workers"]) {
-      fmt::print("        {:{}}  {:>10}  {} (version {}{})\n", "slot " + printable(worker["slot"]),
-                 width + 20, size_of(worker["blocks"]), printable(worker["name"]),
-                 printable(worker["version"]), worker["state"] == "live" ? "" : ", gone");
+    for (const control::WorkerSummary& worker : host.workers) {
+      fmt::print("        slot {:<{}}  {:>10}  {} (version {}{})\n", raw(worker.slot), width + 15,
+                 format_blocks(worker.blocks), printable(worker.name), printable(worker.version),
+                 worker.live ? "" : ", gone");
     }
   }
 }
 
-void print_device(const Json& device) {
-  std::string state = "unreachable, and left out of these figures";
-  if (device["state"] == "serving" || device["state"] == "draining") {
-    state = fmt::format("{} of {} free", free_in(device), size_of(device["total"]));
-    if (device["backing_budget"] != 0) {
-      state += fmt::format("; {} of {} backing memory used", cluster::format_size(device["backing_used"]),
-                           cluster::format_size(device["backing_budget"]));
-    }
-  }
-  if (device["state"] == "draining") state += ", draining";
-  if (device["state"] == "removed") state = "removed";
-  if (device["state"] == "new") state = explain(Status::kNotReady);
-  if (!device["memory_lost_s_ago"].is_null()) {
-    state += fmt::format("; it lost its memory {} ago", seconds(device["memory_lost_s_ago"]));
-  }
-  fmt::print("Device {} at {}: {}{}\n", printable(device["index"]), printable(device["address"]), state,
-             problem_of(device));
+std::string state_of(const control::DeviceSummary& device) {
+  if (device.status == Status::kRemoved) return "removed";
+  if (device.status != Status::kOk) return "unreachable, and left out of these figures";
+  if (device.is_new()) return std::string(explain(Status::kNotReady));
+  return fmt::format("{} of {} free; {} of {} backing memory used{}",
+                     cluster::format_part(device.header.free, device.total), format_blocks(device.total),
+                     cluster::format_size(device.backing.used), cluster::format_size(device.backing.budget),
+                     device.header.is_draining() ? ", draining" : "");
 }
 
-void print_manager(const Json& manager) {
-  fmt::print(
-      "Manager {}: {}{}{}\n", printable(manager["index"]), printable(manager["state"]),
-      manager["state"] == "stalled" ? " or stopped, not heard for " + seconds(manager["silent_s"]) : "",
-      problem_of(manager));
-}
-
-void print(const Json& status) {
-  fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", size_of(status["total"]),
-             printable(status["total"]), free_in(status), size_of(status["owned"]),
-             size_of(status["offered"]));
-  if (status["suspended_s"] > 0) {
-    fmt::print("Nobody is fenced for silence for another {}.\n", seconds(status["suspended_s"]));
+void print(const control::Summary& status) {
+  const control::PoolStatus& pool = status.pool;
+  fmt::print("{} in {} blocks: {} free, {} owned, {} offered\n", format_blocks(pool.total), pool.total,
+             cluster::format_part(pool.free, pool.total), format_blocks(pool.owned),
+             format_blocks(pool.offered));
+  if (pool.suspension() > 0s)
+    fmt::print("Nobody is fenced for silence for another {}.\n", seconds(pool.suspension()));
+  for (size_t index = 0; index < status.devices.size(); ++index) {
+    const control::DeviceSummary& device = status.devices[index];
+    fmt::print("Device {} at {}: {}{}{}\n", index, device.address, state_of(device),
+               device.since_memory_lost
+                   ? fmt::format("; it lost its memory {} ago", seconds(*device.since_memory_lost))
+                   : "",
+               not_ready(device.problem));
   }
-  std::ranges::for_each(status["devices"], print_device);
-  std::ranges::for_each(status["managers"], print_manager);
-  print_hosts(status["hosts"]);
+  for (const DeviceIndex index : pool.policy.unlisted(status.devices.size())) {
+    fmt::print("Device {}: not in this cluster.toml, and left out of these figures\n", raw(index));
+  }
+  for (size_t index = 0; index < status.managers.size(); ++index) {
+    const control::ManagerSummary& manager = status.managers[index];
+    fmt::print("Manager {}: {}{}{}\n", index, manager.state(),
+               manager.is_stalled() ? " or stopped, not heard for " + seconds(*manager.heard.silence) : "",
+               not_ready(manager.heard.problem));
+  }
+  print_hosts(status.hosts);
 }
 
-Json read(Console& console) {
-  control::PoolStatus pool;
-  Json status = console.loop.run(control::read_summary(*console.view, control::Operator::kTimeout, &pool));
-  console.require_a_device(pool);
+control::Summary read(Console& console) {
+  control::Summary status = console.loop.run(control::read_summary(*console.view));
+  console.require_a_device(status.pool);
   return status;
 }
 
 int status(const Common& common) {
   Console console(common);
-  Json status = read(console);
+  control::Summary status = read(console);
   // When a device has just come back, it has not yet heard the hosts that were waiting for it.
-  if (std::ranges::any_of(status["hosts"], [](const Json& host) { return host["state"] == "stalled"; })) {
+  if (std::ranges::count(status.hosts, control::HostState::kStalled, &control::HostSummary::state) > 0) {
     std::this_thread::sleep_for(500ms);
     status = read(console);
   }
-  add_pids(status, cluster::read_pids(console.config.dir));
   if (common.json) {
-    fmt::print("{}", to_line(status));
+    Json json = status;
+    add_pids(json, cluster::read_pids(console.config.dir));
+    fmt::print("{}", to_line(json));
   } else {
     print(status);
   }

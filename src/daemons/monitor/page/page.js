@@ -3,7 +3,10 @@
 
 const BLOCK_BYTES = 2 ** 21;
 const EVENTS_LISTED = 200;
+const STALE_AFTER_MS = 3500; // with a device stalled, answers come 3 s apart
+const LATE_AFTER_S = 1; // a host beats four times a second
 let data = null;
+let heardAt = 0; // when `data` came
 let highlighted = null; // the head under the pointer
 
 const byId = (id) => document.getElementById(id);
@@ -24,6 +27,14 @@ function size(blocks) {
   const amount = (blocks * BLOCK_BYTES) / 2 ** (20 + 10 * power);
   return blocks ? `${Number(amount.toFixed(amount < 10 ? 2 : amount < 100 ? 1 : 0))} ${units[power]}` : "0";
 }
+
+// A figure that leaves out the devices that do not answer.
+function counted(figure) {
+  if (!data.status.unreachable.length) return figure;
+  return data.status.devices.some((device) => device.free !== undefined) ? `≥ ${figure}` : "unknown";
+}
+
+const isLate = (host) => ["live", "stalled"].includes(host.state) && host.silent_s >= LATE_AFTER_S;
 
 function make(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -61,13 +72,13 @@ function penFor(canvas, height) {
 
 function drawTotals({ status, map }) {
   const totals = {
-    Pool: size(status.total),
-    Owned: size(Math.max(0, status.owned - status.awaiting_sweep)),
-    Free: size(status.free),
-    Offered: size(status.offered),
-    "Awaiting a sweep": size(status.awaiting_sweep),
-    "Largest free extent": map ? size(map.largest_free) : "…",
-    "Rejected accesses": status.devices.reduce((sum, device) => sum + (device.rejections ?? 0), 0).toLocaleString("en"),
+    Pool: counted(size(status.total)),
+    Owned: counted(size(Math.max(0, status.owned - status.awaiting_sweep))),
+    Free: counted(size(status.free)),
+    Offered: counted(size(status.offered)),
+    "Awaiting a sweep": counted(size(status.awaiting_sweep)),
+    "Largest free extent": map ? counted(size(map.largest_free)) : "…",
+    "Rejected accesses": counted(status.devices.reduce((sum, device) => sum + (device.rejections ?? 0), 0).toLocaleString("en")),
   };
   fill("totals", Object.entries(totals).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))));
 }
@@ -106,20 +117,22 @@ function pointAtMap(event) {
 
 function hostRow(host, most) {
   const notes = [
+    isLate(host) && `not heard for ${age(host.silent_s)}`,
     host.awaiting_sweep && `${size(host.awaiting_sweep)} awaiting a sweep`,
     host.offered && `${size(host.offered)} offered`,
     host.quota !== null && `quota ${size(host.quota)}`,
+    host.wants_more && "wants more",
     host.in_grace && "its agent is restarting",
-    host.state === "stalled" && `not heard for ${age(host.silent_s)}`,
     host.pending_on.length && `may still use device ${host.pending_on.join(", ")}`,
     host.state === "fenced" && `cause: ${host.last_fence}`,
     ...host.workers.map((worker) => `${worker.name} ${size(worker.blocks)}`),
   ].filter(Boolean);
   const row = make("tr", "",
     make("td", "", painted("swatch", { background: colourOf(host.head) }), host.name ?? `head ${host.head}`),
-    make("td", host.state, host.state),
+    isLate(host) ? make("td", "stalled", "stalled") : make("td", host.state, host.state),
     make("td", "number", host.incarnation ?? "–"),
-    make("td", "number", size(host.blocks)),
+    make("td", "number", counted(size(host.blocks))),
+    make("td", "number", host.share === null ? "–" : size(host.share)),
     make("td", "", bar(host.blocks / most, colourOf(host.head))),
     Object.assign(make("td", "rest dim", notes.join(", ")), { title: notes.join("\n") }));
   row.dataset.head = host.head;
@@ -129,7 +142,7 @@ function hostRow(host, most) {
 function drawHosts({ status: { hosts } }) {
   const most = Math.max(1, ...hosts.map((host) => host.blocks));
   fill("hosts", hosts.map((host) => hostRow(host, most)));
-  byId("host-count").textContent = `${hosts.filter((host) => host.state === "live").length} of ${hosts.length} live`;
+  byId("host-count").textContent = `${hosts.filter((host) => host.state === "live" && !isLate(host)).length} of ${hosts.length} live`;
 }
 
 function drawDaemons({ status }) {
@@ -219,6 +232,8 @@ function drawEvents(events) {
 function warnings({ status }) {
   const devices = status.devices.filter((device) => !["serving", "removed"].includes(device.state));
   const all = devices.map((device) => `Device ${device.index} is ${device.state}.`);
+  const late = status.hosts.filter(isLate);
+  if (late.length) all.push(late.length > 1 ? `${late.length} hosts are stalled.` : `${nameOf(late[0].head)} is stalled.`);
   if (status.suspended_s > 0) all.push(`Nobody is fenced for silence for ${Math.ceil(status.suspended_s)} s.`);
   return all.join(" ");
 }
@@ -232,7 +247,13 @@ function draw() {
   byId("about").textContent = `version ${data.version}, ${clock(data.now)} UTC`;
 }
 
-function notify(warning) {
+// It runs on a timer of its own, since a request to a stalled manager takes long to fail.
+function notify() {
+  const waited = Date.now() - heardAt;
+  const stale = waited > STALE_AFTER_MS;
+  const warning = !stale ? warnings(data)
+    : `The manager does not answer${data ? `, so this picture is ${age(waited / 1000)} old` : ""}. Try another manager.`;
+  document.body.classList.toggle("stale", stale);
   Object.assign(byId("notice"), { textContent: warning || "● live", className: warning ? "" : "live" });
 }
 
@@ -240,12 +261,13 @@ async function refresh() {
   try {
     if (document.hidden) return;
     data = await (await fetch("page.json", { signal: AbortSignal.timeout(10000) })).json();
-    notify(warnings(data));
+    heardAt = Date.now();
   } catch {
-    notify("The manager does not answer, so this picture is old. Try another manager.");
+    // The figures age, and notify() says so.
   } finally {
     setTimeout(refresh, 1000);
   }
+  notify();
   draw();
 }
 
@@ -258,4 +280,5 @@ byId("map").onmousemove = pointAtMap;
 byId("hosts").onmouseover = (event) => highlight(event.target.closest("tr")?.dataset.head);
 byId("hosts").onmouseleave = () => highlight();
 byId("span").onchange = window.onresize = draw;
+setInterval(() => data && notify(), 250);
 refresh();

@@ -1,0 +1,120 @@
+// Commands and managers on devices that differ: in what they have heard, and in their pace.
+#include <gtest/gtest.h>
+
+#include "control/pool/operator.h"
+#include "control/pool/testing.h"
+#include "daemons/manager/manager.h"
+
+namespace tenure::manager {
+namespace {
+
+using control::Duty;
+
+constexpr Head kHead{5};
+
+struct KeptDisk : ManagerEnvironment {
+  bool save(const control::Policy& saved) override {
+    policy = saved;
+    return true;
+  }
+  control::Policy policy;
+};
+
+class Settling : public testing::Test {
+ protected:
+  std::span<const control::Site> add_devices() {
+    for (int device = 0; device < 3; ++device) pool.add(1024);
+    return pool.sites;
+  }
+  std::unique_ptr<Manager> start(KeptDisk& its) {
+    return std::make_unique<Manager>(pool, ManagerOptions{.devices = pool.sites}, its, its.policy);
+  }
+  static void wipe(device::Rig& rig) {
+    rig.device.reset();
+    unlink(rig.options.memory.c_str());
+    rig.open();
+  }
+  // As when every machine has lost power.
+  std::unique_ptr<Manager> start_cold(KeptDisk& its) {
+    pool.reset_links();
+    for (device::Rig& rig : pool.rigs) wipe(rig);
+    auto manager = start(its);
+    pool.pass(1s);
+    return manager;
+  }
+  bool is_banned() { return pool.run(op.status()).policy.heads[kHead].banned.value() != 0; }
+
+  control::TestPool pool;
+  control::Operator op{pool, add_devices(), {}};
+  KeptDisk disk;
+};
+
+TEST_F(Settling, DrainsOfSeveralDevicesAtOnceAllStand) {
+  const auto manager = start(disk);
+  control::Operator rival(pool, pool.sites, {});
+  Task<control::ChangeOutcome> first = op.set_duty(DeviceIndex{0}, Duty::kDraining);
+  Task<control::ChangeOutcome> second = rival.set_duty(DeviceIndex{1}, Duty::kDraining);
+  ASSERT_TRUE(pool.run(std::move(first)).complete() && pool.run(std::move(second)).complete());
+  pool.pass(2s);
+  const control::PoolStatus status = pool.run(op.status());
+  EXPECT_TRUE(status.policy.drains(0) && status.policy.drains(1));
+  EXPECT_EQ(std::tuple(status.total, status.free, status.shared), std::tuple(1024, 1024, 1024));
+}
+
+TEST_F(Settling, AStalledDeviceDelaysNoFenceOnTheOthers) {
+  pool.rigs[0].attach(raw(kHead));
+  pool.down[1] = true;
+  const control::ChangeOutcome outcome = pool.run(op.fence(kHead, FenceCause::kOperator, 600ms));
+  EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+  ASSERT_EQ(outcome.unreached.size(), 1);
+  EXPECT_EQ(outcome.unreached[0].device, DeviceIndex{1});
+}
+
+TEST_F(Settling, AStalledDeviceDelaysNoNewOne) {
+  const auto manager = start(disk);
+  pool.pass(1500ms);
+  pool.down[1] = true;
+  pool.reset_links();
+  wipe(pool.rigs[2]);
+  pool.pass(600ms);
+  EXPECT_NE(pool.rigs[2].header().admitting, 0);
+}
+
+TEST_F(Settling, ADeviceThatIsOnlySlowStillGetsEachChange) {
+  const auto manager = start(disk);
+  pool.lag[1] = 200ms;
+  EXPECT_TRUE(pool.run(op.ban(kHead, 30s)).complete());
+}
+
+TEST_F(Settling, ADiskFromBeforeATotalLossUndoesNoLaterChange) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.fence(Head{1})).complete() && pool.run(op.ban(kHead)).complete() &&
+              pool.run(op.unban(kHead)).complete());
+  manager.reset();
+  KeptDisk empty;
+  manager = start_cold(empty);
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
+  pool.rigs[0].attach(1);
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_TRUE(is_banned());
+  EXPECT_TRUE(pool.rigs[0].record(1).tenancy.is_live());
+}
+
+TEST_F(Settling, NorDoesTheDiskThatABackupStoodInFor) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.set_silence(5s)).complete());
+  KeptDisk backup = disk;
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
+  manager.reset();
+  manager = start_cold(backup);
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_TRUE(is_banned());
+}
+
+}  // namespace
+}  // namespace tenure::manager
