@@ -63,16 +63,17 @@ def test_stalled_managers_and_a_stalled_host_are_shown(configure):
     assert not claim.release()
 
 
-def test_dead_devices_a_full_pool_and_short_backing_memory_are_shown(configure):
+def test_dead_devices_and_short_backing_memory_are_shown_but_a_full_pool_is_healthy(configure):
     cluster = configure(size="64MiB")
     cluster.set_config("device", 0, memory_budget="16MiB")
     assert problems(cluster) == {("device-unreachable", "Device 0")}
     claim = cluster.start().connect(0).claim(blocks=32)
-    has_problems(cluster, ("pool-full", "The pool"))
+    assert cluster.status()["free"] == 0
+    has_problems(cluster)
     with contextlib.suppress(tenure.Unavailable):
         for block in range(32):
             claim.write(block * BLOCK, b"x" * BLOCK)
-    has_problems(cluster, ("pool-full", "The pool"), ("backing-short", "Device 0"))
+    has_problems(cluster, ("backing-short", "Device 0"))
     claim.release()
     has_problems(cluster)
 
