@@ -1,6 +1,6 @@
 # For `promtool test rules`.
 rule_files: [alerts.yml]
-evaluation_interval: 1m
+evaluation_interval: 25s # as in life, rules are not evaluated at the moment of a scrape
 tests:
   - name: a healthy pool, with quick reclaims and one manager that is cut off
     interval: 1m
@@ -16,6 +16,15 @@ tests:
       - {series: 'tenure_device_reachable{instance="b", device="0"}', values: 0x30}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+
+  - name: refusals, at Prometheus's default of a scrape a minute
+    interval: 1m
+    input_series:
+      - {series: 'tenure_worker_refusals_total{job="tenure", reason="full"}', values: 0+5x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="TenurePoolFull", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{}', value: 1}]
 
   - name: everything goes wrong, and two managers raise each alert once
     interval: 1m
