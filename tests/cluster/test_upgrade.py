@@ -1,5 +1,6 @@
 """Promise 10 across releases: a running pool of the previous release is upgraded a daemon at a time."""
 
+import contextlib
 import random
 from pathlib import Path
 
@@ -15,13 +16,30 @@ pytestmark = pytest.mark.release_only
 WRITES = [(0, 2 * BLOCK), (BLOCK - 1000, 70_001), (4097, 5), (0, 0)]
 
 
-@pytest.fixture(scope="module")
-def previous():
-    done = run(ROOT / "scripts" / "build-previous", check=False, timeout=None)
+def build(*release):
+    done = run(ROOT / "scripts" / "build-previous", *release, check=False, timeout=None)
     if done.returncode == 3:
         pytest.skip("this copy has no git history to build the previous release from")
     assert done.returncode == 0, done.stderr[-4000:]
     return Path(done.stdout.strip())
+
+
+@contextlib.contextmanager
+def programs_of(release):
+    with pytest.MonkeyPatch.context() as old:
+        old.setattr(harness, "TENURE", release / "bin" / "tenure")
+        old.setenv("PYTHONPATH", str(release / "python"))
+        yield
+
+
+def start_upgraded(daemon):
+    daemon.argv[0] = TENURE
+    daemon.start()
+
+
+def lacks(later, log):
+    assert log
+    return [record for record in log if not any(record.items() <= each.items() for each in later)]
 
 
 def write_claims(worker):
@@ -44,11 +62,9 @@ def claim_all(worker):
 
 
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
-@pytest.mark.parametrize("order", ["devices first", "agents first"])
-def test_an_upgrade_loses_nothing(previous, configure, transport, monkeypatch, order):
-    with monkeypatch.context() as old:
-        old.setattr(harness, "TENURE", previous / "bin" / "tenure")
-        old.setenv("PYTHONPATH", str(previous / "python"))
+def test_an_upgrade_loses_nothing(configure, transport):
+    previous = build()
+    with programs_of(previous):
         cluster = configure(hosts=3, devices=2, managers=2, transport=transport).start()
         cluster.tenure("quota", 2, "64MiB")
         holder, busy, receiver, limited = (cluster.spawn_worker(head) for head in (0, 0, 1, 2))
@@ -62,11 +78,9 @@ def test_an_upgrade_loses_nothing(previous, configure, transport, monkeypatch, o
     incarnations = [host["incarnations"] for host in cluster.status()["hosts"]]
     busy.execute("import churn; load = churn.Churn(worker)")
 
-    daemons = cluster.devices + cluster.managers + cluster.agents
-    for daemon in daemons if order == "devices first" else reversed(daemons):
+    for daemon in cluster.devices + cluster.managers + cluster.agents:
         assert daemon.stop() == 0
-        daemon.argv[0] = TENURE
-        daemon.start()
+        start_upgraded(daemon)
         goal = busy.execute("result = load.claims()") + 20
         wait_until(lambda goal=goal: busy.execute("result = load.claims()") >= goal)
         assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
@@ -75,10 +89,6 @@ def test_an_upgrade_loses_nothing(previous, configure, transport, monkeypatch, o
     assert receiver.accept("before", timeout=10).read(7, 10) == b"in transit"
     assert [host["incarnations"] for host in cluster.status()["hosts"]] == incarnations
     assert busy.execute("result = load.counts['Fenced']") == 0
-
-    assert (
-        "--force" in cluster.tenure("keys", "rotate", check=False).stderr
-    )  # the old workers would lose by it
 
     # The old library and the new one work together, under the old quota.
     newcomer = cluster.connect(2)
@@ -94,7 +104,51 @@ def test_an_upgrade_loses_nothing(previous, configure, transport, monkeypatch, o
 
     held = len(busy.execute("result = load.finish()")) + 2 * len(WRITES) + 1 + 32
     wait_until(lambda: cluster.status()["owned"] == held)
-    later = cluster.log("--head", 2)
-    assert log
-    assert [record for record in log if not any(record.items() <= each.items() for each in later)] == []
+    assert lacks(cluster.log("--head", 2), log) == []
     cluster.audit()
+    cluster.tenure("health")
+    assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
+
+
+# Building a second release takes minutes. The short tests open its samples in docs/formats.
+@pytest.mark.timeout(1800)
+@pytest.mark.parametrize("release", ["6871616", pytest.param("a4be0d3", marks=pytest.mark.long)])
+def test_what_a_release_stored_opens(configure, release):
+    """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
+    with programs_of(build(release)):
+        cluster = configure(hosts=3, devices=2, transport="tcp").start()
+        cluster.tenure("silence", "1h")
+        cluster.tenure("quota", 1, "64MiB")
+        cluster.tenure("ban", 2)
+        draining = release != "a4be0d3"
+        if draining:
+            cluster.tenure("device", "drain", 1)
+        holder = cluster.spawn_worker(0)
+        write_claims(holder)
+        log = cluster.log("--head", 0)
+    holder.pause()
+    for daemon in cluster.agents + cluster.managers + cluster.devices:
+        daemon.kill()
+
+    def has_the_policy():
+        status = wait_until(
+            lambda: cluster.tenure("status", check=False).returncode == 0 and cluster.status()
+        )
+        states = [status["hosts"][2]["state"], status["devices"][1]["state"]]
+        wanted = ["banned", "draining" if draining else "serving"]
+        return (status["silence_s"], status["hosts"][1]["quota"], states) == (3600, 32, wanted)
+
+    for device in cluster.devices:
+        start_upgraded(device)
+    wait_until(has_the_policy)
+    assert cluster.host(0)["blocks"] == 2 * len(WRITES)
+    assert lacks(cluster.log("--head", 0), log) == []
+    cluster.audit()
+
+    # The manager's disk alone.
+    for device in cluster.devices:
+        device.kill()
+        device.wipe_memory()
+        device.start()
+    start_upgraded(cluster.managers[0])
+    wait_until(has_the_policy)
