@@ -25,7 +25,7 @@ struct Host : AgentEnvironment {
   void start() { agent.emplace(pool, AgentOptions{.key = key, .devices = pool.sites}, *this, saved); }
   Agent::Admission join(uint64_t use) {
     living.insert(Use{use});
-    const Agent::Admission admission = agent->join({Use{use}, "worker"}, library);
+    const Agent::Admission admission = agent->join({Use{use}, "worker"});
     pool.pass(20ms);
     return admission;
   }
@@ -37,7 +37,6 @@ struct Host : AgentEnvironment {
   control::TestPool& pool;
   State saved;
   Key key{};
-  Agent::Library library = Agent::Library::kCurrent;
   bool full = false;
   std::set<Use> living;
   std::map<Use, Grant> grants;
@@ -116,8 +115,9 @@ TEST_F(AgentTest, WorkersThatStandInGetAShortGraceAndRenewIt) {
 
 TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfAWorkerCannotStandIn) {
   host.join(1);
-  host.library = Agent::Library::kFirstRelease;
   host.join(2);
+  host.start();
+  host.join(1);  // the other is paused, and does not join again
   pool.down[0] = true;
   const Runtime::Timer back = pool.after(10s, [this] { pool.down[0] = false; });
   pool.run(host.agent->stop());
@@ -125,7 +125,7 @@ TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfAWorkerCannotStandIn) {
   EXPECT_FALSE(host.grants.at(Use{1}).agent_stops);
 }
 
-TEST_F(AgentTest, ANewKeyFencesOnlyAWorkerThatWouldTakeItForAFence) {
+TEST_F(AgentTest, ANewKeyFencesNoWorker) {
   for (const uint64_t use : {1, 2}) {
     host.join(use);
     ASSERT_EQ(rig.claim(host.worker(use), use * 100, 100), Status::kOk);
@@ -133,11 +133,10 @@ TEST_F(AgentTest, ANewKeyFencesOnlyAWorkerThatWouldTakeItForAFence) {
   host.key = Key{1};
   host.start();
   host.join(1);
-  host.library = Agent::Library::kFirstRelease;
   host.join(2);
   EXPECT_EQ(host.worker(1).identity().epoch, Epoch{1});
-  EXPECT_EQ(host.worker(2).identity().epoch, Epoch{2});
-  EXPECT_EQ(rig.record(0).owned, 100);
+  EXPECT_EQ(host.worker(2).identity().epoch, Epoch{1});
+  EXPECT_EQ(rig.record(0).owned, 200);
 }
 
 TEST_F(AgentTest, SweepsThoughItRebootsSoonerThanAnyWaitEnds) {
