@@ -50,7 +50,7 @@ void AgentLink::Parts::connect() {
   join();
 }
 
-// If it cannot be sent, the socket is about to report a hang-up.
+// If it cannot be sent, the socket is about to report a hang-up. An agent of version 0.2 needs `stands_in`.
 void AgentLink::Parts::join() {
   post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}});
 }

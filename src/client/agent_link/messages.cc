@@ -4,8 +4,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "core/net/socket.h"
-
 namespace tenure::agent {
 namespace {
 
@@ -24,27 +22,39 @@ std::string read_enclosure(const Fd& file) {
 
 }  // namespace
 
-bool post(const Fd& socket, std::string_view type, Json fields, const Fd& passed) {
+net::Message seal(std::string_view type, Json fields) {
   fields["v"] = kMessageVersion;
   fields["type"] = type;
-  const std::string text = dump(fields);
-  if (text.size() <= net::kMaxMessageBytes / 4) return net::send_message(socket, text, passed);
-  const Fd file(memfd_create("tenure-message", MFD_CLOEXEC));
-  return write(file.get(), text.data(), text.size()) == std::ssize(text) &&
-         net::send_message(socket, kEnclosed, file);
+  std::string text = dump(fields);
+  if (text.size() <= net::kMaxMessageBytes / 4) return {std::move(text)};
+  Fd file(memfd_create("tenure-message", MFD_CLOEXEC));
+  if (write(file.get(), text.data(), text.size()) != std::ssize(text)) return {};
+  return {std::string(kEnclosed), std::move(file)};
+}
+
+bool is_enclosed(const net::Message& message) { return message.text == kEnclosed; }
+
+Letter unseal(net::Message message) {
+  if (is_enclosed(message)) message.text = read_enclosure(message.passed);
+  try {
+    Json fields =
+        Json::parse(message.text, [](int depth, Json::parse_event_t, Json&) { return depth < kMaxDepth; });
+    return {fields.at("type"), fields.at("v"), std::move(fields), std::move(message.passed)};
+  } catch (const Json::exception&) {
+    return {};
+  }
+}
+
+bool post(const Fd& socket, std::string_view type, Json fields, const Fd& passed) {
+  const net::Message message = seal(type, std::move(fields));
+  return !message.text.empty() &&
+         net::send_message(socket, message.text, message.passed ? message.passed : passed);
 }
 
 std::optional<Letter> collect(const Fd& socket) {
   std::optional<net::Message> message = net::receive_message(socket);
   if (!message) return std::nullopt;
-  if (message->text == kEnclosed) message->text = read_enclosure(message->passed);
-  try {
-    Json fields =
-        Json::parse(message->text, [](int depth, Json::parse_event_t, Json&) { return depth < kMaxDepth; });
-    return Letter{fields.at("type"), fields.at("v"), std::move(fields), std::move(message->passed)};
-  } catch (const Json::exception&) {
-    return Letter{};
-  }
+  return unseal(std::move(*message));
 }
 
 Json encode_grant(const Grant& grant) {
@@ -73,15 +83,14 @@ Json encode_grant(const Grant& grant) {
 }
 
 Grant decode_grant(const Json& fields) {
-  Grant grant{fields.at("head"), fields.at("slot"), fields.at("hosts")};
-  grant.agent_stops = fields.value("agent_stops", false);
+  Grant grant{fields.at("head"), fields.at("slot"), fields.at("hosts"), {}, fields.at("agent_stops")};
   for (const Json& device : fields.at("devices")) {
     Ticket ticket{.endpoint = {device.at("address"), device.at("ring_socket")},
                   .first_block = device.at("first_block"),
                   .blocks = device.at("blocks"),
                   .obstacle = device.at("obstacle"),
                   .cause = device.at("cause"),
-                  .removed = device.value("removed", false)};
+                  .removed = device.at("removed")};
     ticket.endpoint.range = {ticket.first_block, ticket.blocks};
     if (device.contains("credential")) {
       const Json& credential = device.at("credential");

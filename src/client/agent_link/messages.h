@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/base/system.h"
+#include "core/net/socket.h"
 #include "core/protocol/grant.h"
 
 namespace tenure::agent {
@@ -24,6 +24,11 @@ struct Letter {
 bool post(const Fd& socket, std::string_view type, Json fields = Json::object(), const Fd& passed = {});
 // Nothing if no message waits.
 std::optional<Letter> collect(const Fd& socket);
+
+// The halves of those two that take time in proportion to a message's size, which only an enclosed one has.
+net::Message seal(std::string_view type, Json fields);
+Letter unseal(net::Message message);
+bool is_enclosed(const net::Message& message);
 
 Json encode_grant(const Grant& grant);
 Grant decode_grant(const Json& fields);  // throws Json::exception

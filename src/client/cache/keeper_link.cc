@@ -4,14 +4,13 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <pthread.h>
-#include <spawn.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <set>
 #include <thread>
 
 #include "core/base/mutex.h"
+#include "core/config/process.h"
 #include "core/net/socket.h"
 
 namespace tenure::cache {
@@ -43,51 +42,15 @@ OpenLinks& open_links() {
   return *kLinks;
 }
 
-// In a session of its own, with none of this process's descriptors or blocked signals.
-pid_t spawn(std::vector<std::string> command, const Path& log) {
-  std::vector<char*> arguments;
-  for (std::string& word : command) arguments.push_back(word.data());
-  arguments.push_back(nullptr);
-  posix_spawn_file_actions_t files;
-  posix_spawn_file_actions_init(&files);
-  posix_spawn_file_actions_addopen(&files, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&files, STDOUT_FILENO, log.c_str(),
-                                   O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW, 0666);
-  posix_spawn_file_actions_adddup2(&files, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);  // its signal mask is empty
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
-  pid_t pid = 0;
-  const int error = posix_spawnp(&pid, arguments[0], &files, &attributes, arguments.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  posix_spawn_file_actions_destroy(&files);
-  if (error == 0) return pid;
+// The process ends as soon as the keeper that it starts has detached, or has found another.
+cluster::Child start_keeper(const std::vector<std::string>& command, const Path& log) try {
+  return cluster::Child(command,
+                        {.output = log, .own_session = true, .die_with_parent = false, .output_mode = 0666});
+} catch (const std::system_error& error) {
   throw NoKeeper(
       fmt::format("no keeper runs, and `{}` cannot start one ({}): run `tenure cache` as a service",
-                  command[0], std::generic_category().message(error)));
+                  command[0], error.code().message()));
 }
-
-// A process that starts a keeper. It ends as soon as that keeper has detached, or has found another.
-class Starter {
- public:
-  explicit Starter(pid_t pid) : pid_(pid) {}
-  Starter(const Starter&) = delete;
-  ~Starter() {
-    if (pid_ == 0) return;
-    kill(pid_, SIGKILL);
-    waitpid(pid_, nullptr, 0);
-  }
-
-  bool has_failed() {
-    if (pid_ != 0 && waitpid(pid_, &status_, WNOHANG) != 0) pid_ = 0;
-    return status_ != 0;
-  }
-
- private:
-  pid_t pid_;
-  int status_ = 0;
-};
 
 }  // namespace
 
@@ -120,12 +83,12 @@ std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::
   const Path log = keeper_file(agent_socket, "log");
   const Instant deadline = Instant::clock::now() + kStartTimeout;
   command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
-  for (std::optional<Starter> starter;; std::this_thread::sleep_for(10ms)) {
+  for (std::optional<cluster::Child> starter;; std::this_thread::sleep_for(10ms)) {
     try {
       return std::make_unique<KeeperLink>(agent_socket);
     } catch (const NoKeeper&) {
-      if (!starter) starter.emplace(spawn(command, log));
-      if (starter->has_failed() || Instant::clock::now() > deadline || interrupted()) {
+      if (!starter) starter = start_keeper(command, log);
+      if (starter->poll().value_or(0) != 0 || Instant::clock::now() > deadline || interrupted()) {
         throw NoKeeper("the keeper did not start: see " + log.string());
       }
     }

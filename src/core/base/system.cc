@@ -31,9 +31,9 @@ Fd::~Fd() {
   if (fd_ >= 0) close(fd_);
 }
 
-Fd open_file(const std::filesystem::path& path, int flags) {
+Fd open_file(const std::filesystem::path& path, int flags, mode_t mode) {
   const std::string what = "cannot open " + path.string();
-  return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, 0600), what));
+  return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, mode), what));
 }
 
 PipeEnds make_pipe() {

@@ -42,8 +42,8 @@ class Fd {
   int fd_ = -1;
 };
 
-// open(2) with O_CLOEXEC. A file that it creates is its owner's alone.
-Fd open_file(const std::filesystem::path& path, int flags);
+// open(2) with O_CLOEXEC.
+Fd open_file(const std::filesystem::path& path, int flags, mode_t mode = 0600);
 
 struct PipeEnds {
   Fd reading;

@@ -30,6 +30,7 @@ void become(char* const* argv, const ChildOptions& options, const Fd& input, con
     dup2(output.get(), STDOUT_FILENO);
     dup2(output.get(), STDERR_FILENO);
   }
+  close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   for (const int fd : options.keep) fcntl(fd, F_SETFD, 0);
   execvp(argv[0], argv);
 }
@@ -41,7 +42,10 @@ Child::Child(const std::vector<std::string>& argv, const ChildOptions& options) 
   std::vector<char*> words(argv.size() + 1);
   for (size_t i = 0; i < argv.size(); ++i) words[i] = const_cast<char*>(argv[i].c_str());
   const Fd input = open_file("/dev/null", O_RDONLY);
-  const Fd output = options.output.empty() ? Fd() : open_file(options.output, O_WRONLY | O_CREAT | O_APPEND);
+  const Fd output =
+      options.output.empty()
+          ? Fd()
+          : open_file(options.output, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, options.output_mode);
 
   // A successful exec closes this pipe; a failed one writes errno to it.
   PipeEnds failure = make_pipe();

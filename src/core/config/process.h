@@ -15,11 +15,12 @@ namespace tenure::cluster {
 
 struct ChildOptions {
   std::filesystem::path output;      // stdout and stderr are appended here; empty: ours
-  std::vector<int> keep;             // descriptors that the child inherits, under the same numbers
+  std::vector<int> keep;             // the other descriptors that the child inherits, under the same numbers
   bool own_session = false;          // out of reach of the terminal's signals
   bool own_group = false;            // likewise, but scheduled as one of our session
   bool die_with_parent = true;       // killed when the *thread* that started it ends
   const cpu_set_t* cores = nullptr;  // where it may run; null: where we may
+  mode_t output_mode = 0600;         // if that file is new
 };
 
 // Destroying one kills it and waits.

@@ -91,6 +91,7 @@ struct alignas(cmsghdr) OneDescriptor {
 Fd listen_unix(const std::filesystem::path& path, mode_t mode, int type) {
   const std::string what = "cannot listen on " + path.string();
   Fd socket = open_socket(AF_UNIX, type);
+  create_directories(absolute(path).parent_path());
   if (std::filesystem::is_socket(path)) std::filesystem::remove(path);
   checked(bind(socket.get(), UnixAddress(path).get(), sizeof(sockaddr_un)), what);
   checked(chmod(path.c_str(), mode), what);

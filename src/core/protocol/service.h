@@ -42,6 +42,7 @@ struct LogPiece {
 static_assert(sizeof(ServiceRequest) == 32);
 
 inline constexpr uint64_t kServicePieceBytes = 256 << 10;  // the most that one call carries
+inline constexpr uint64_t kMostAnswerBytes = 128 << 20;    // of all answers on a device together
 inline constexpr uint64_t kMaxNoticeBytes = 512;
 inline constexpr Duration kNoticeInterval = 500ms;
 

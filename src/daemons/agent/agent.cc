@@ -10,11 +10,6 @@ constexpr Duration kStopPoll = 5ms;
 constexpr Duration kRejoining = 250ms;  // workers that lost their agent connect again every 20 ms
 constexpr Duration kQuickStop = 1s;
 
-uint64_t key_mark_of(const AgentOptions& options) {
-  const Key derived = slot_key(options.key, {.key_generation = options.key_generation});
-  return read_as<uint64_t>(bytes_of(derived)) | 1;
-}
-
 }  // namespace
 
 Agent::Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved)
@@ -54,31 +49,23 @@ void Agent::follow(size_t index, control::Site site) {
   context_->grants_due.notify();
 }
 
-Agent::Admission Agent::join(AgentMember member, Library library) {
-  member.key_mark = key_mark_of(context_->options);
+Agent::Admission Agent::join(const AgentMember& member) {
   const auto known =
       std::ranges::find(state().members, member.use, [](const auto& entry) { return entry.second.use; });
   std::optional<Slot> slot;
-  bool lost_its_key = false;
   if (known == state().members.end()) {
     check_workers();
     slot = vacant_slot();
   } else {
     slot = known->first;
-    lost_its_key = known->second.key_mark != 0 && known->second.key_mark != member.key_mark;
   }
   if (!slot) return Admission::kFull;
 
   State next = state();
   next.members[*slot] = member;
-  // The 0.1.0 library mistakes a new key for a fence and forgets its claims, so its slot must really be
-  // fenced.
-  if (lost_its_key && library == Library::kFirstRelease) {
-    for (auto& [device, attachment] : next.attachments) attachment.seats.erase(*slot);
-  }
   if (!context_->commit(std::move(next))) return Admission::kUnsaved;
   members_changed();
-  joined_[member.use] = library;
+  joined_.insert(member.use);
   sent_.erase(member.use);
   context_->grants_due.notify();
   return Admission::kJoined;
@@ -140,11 +127,6 @@ Task<> Agent::send_grants() {
   }
 }
 
-bool Agent::can_all_stand_in() const {
-  const auto is_current = [](const auto& entry) { return entry.second == Library::kCurrent; };
-  return std::ranges::count_if(joined_, is_current) == std::ssize(state().members);
-}
-
 // An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If a device
 // is away and no worker can ask it for grace later, the agent keeps running until it reaches that device, for
 // at most the length of the grace.
@@ -152,7 +134,7 @@ Task<> Agent::stop() {
   Runtime& runtime = context_->runtime;
   const Instant began = runtime.now();
   check_workers();
-  while (joined_.size() < state().members.size() && runtime.now() < began + kRejoining) {
+  while (!can_all_stand_in() && runtime.now() < began + kRejoining) {
     co_await sleep(runtime, kStopPoll);
   }
   stopping_ = true;

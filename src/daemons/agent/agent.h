@@ -2,6 +2,8 @@
 // Destroying it is a crash, which is always safe.
 #pragma once
 
+#include <set>
+
 #include "client/agent_link/stand_in.h"
 #include "control/pool/site.h"
 #include "core/protocol/grant.h"
@@ -45,10 +47,8 @@ class Agent {
   ~Agent();
 
   enum class Admission : uint8_t { kJoined, kFull, kUnsaved };
-  // The first release's library neither stands in for a stopped agent nor keeps its claims under a new key.
-  enum class Library : uint8_t { kFirstRelease, kCurrent };
   // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
-  Admission join(AgentMember member, Library library = Library::kCurrent);
+  Admission join(const AgentMember& member);
 
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
@@ -67,7 +67,7 @@ class Agent {
  private:
   void follow(size_t index, control::Site site);
   void members_changed();
-  bool can_all_stand_in() const;
+  bool can_all_stand_in() const { return joined_.size() == state().members.size(); }
   Task<> watch_workers();
   Task<> send_grants();
   std::optional<Slot> vacant_slot() const;
@@ -75,7 +75,7 @@ class Agent {
   std::unique_ptr<AgentContext> context_;
   std::vector<std::unique_ptr<DeviceAgent>> devices_;
   std::map<Use, Grant> sent_;
-  std::map<Use, Library> joined_;  // with this run of the agent
+  std::set<Use> joined_;  // with this run of the agent
   bool stopping_ = false;
   Task<> watch_task_;
   Task<> grant_task_;

@@ -21,9 +21,8 @@ Task<> Answerer::answer_all(DeviceIndex device) {
     co_await sleep(links_.runtime(), kRestAfterNothing);
     co_return;
   }
-  Task<Json> asking = holdings_();
-  const Json holdings = co_await asking;
-  const std::string answer = dump(holdings);
+  Task<std::string> asking = holdings_();
+  const std::string answer = co_await asking;
   for (size_t index = 0; index < ids.payload.size() / sizeof(uint64_t); ++index) {
     co_await send(device, read_as<uint64_t>(ids.payload, index), bytes_of_all(answer));
   }

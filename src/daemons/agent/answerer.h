@@ -3,15 +3,14 @@
 
 #include <map>
 
-#include "client/agent_link/messages.h"
 #include "control/pool/service_links.h"
 
 namespace tenure::agent {
 
 class Answerer {
  public:
-  // `holdings` asks the host's workers what they hold.
-  Answerer(control::ServiceLinks& links, std::function<Task<Json>()> holdings)
+  // `holdings` asks the host's workers what they hold, and gives the answer's text.
+  Answerer(control::ServiceLinks& links, std::function<Task<std::string>()> holdings)
       : links_(links), holdings_(std::move(holdings)) {}
 
   // The device has rung, so it may have questions. A ring that this misses is repeated.
@@ -22,7 +21,7 @@ class Answerer {
   Task<> send(DeviceIndex device, uint64_t id, ByteView answer);
 
   control::ServiceLinks& links_;
-  const std::function<Task<Json>()> holdings_;
+  const std::function<Task<std::string>()> holdings_;
   std::map<DeviceIndex, Task<>> tasks_;
 };
 

@@ -6,12 +6,13 @@
 #include <climits>
 
 #include "control/pool/config_watch.h"
-#include "core/net/socket.h"
-#include "core/protocol/records.h"
+#include "core/net/off_loop.h"
+#include "core/runtime/every.h"
 
 namespace tenure::agent {
 namespace {
 
+constexpr mode_t kSocketMode = 0660;
 constexpr Duration kAnswerLimit = 2s;
 constexpr Duration kRestoreInterval = 250ms;
 
@@ -37,11 +38,6 @@ std::string host_name() {
   return name.data();
 }
 
-Fd listen_at(const std::filesystem::path& path) {
-  std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
-  return net::listen_unix(path, 0660);
-}
-
 }  // namespace
 
 Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& config)
@@ -50,16 +46,16 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       places_{.dir = config.dir, .runtime = config.runtime},
       socket_(config.host(head_).socket),
       folder_(config.host(head_).run, head_),
-      listener_(listen_at(socket_)),
+      listener_(net::listen_unix(socket_, kSocketMode)),
       services_(
           loop,
           {{.key_generation = options.key_generation, .head = head_, .role = Role::kAgent}, options.key},
           options.devices),
       agent_(loop, std::move(options), *this, folder_.load()),
-      answerer_(services_, [this] { return ask_workers("holdings"); }),
-      notices_(services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); }) {
+      answerer_(services_, [this] { return list_holdings(); }),
+      notices_(services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); }),
+      restoring_(every(loop, kRestoreInterval, [this] { restore_files(); })) {
   listen();
-  restore_files();
 }
 
 void Daemon::extend(const cluster::Config& config) {
@@ -84,13 +80,12 @@ std::string Daemon::problem() const {
 
 // A logout can empty /dev/shm under a running agent.
 void Daemon::restore_files() {
-  restore_timer_ = loop_.after(kRestoreInterval, [this] { restore_files(); });
   try {
     if (!folder_.is_gone() && exists(socket_)) return;
     cluster::make_runtime_folder(places_);
     if (folder_.is_gone()) folder_.restore(agent_.state());
     if (!exists(socket_)) {
-      Fd listener = listen_at(socket_);
+      Fd listener = net::listen_unix(socket_, kSocketMode);
       listening_.reset();
       listener_ = std::move(listener);
       listen();
@@ -151,19 +146,40 @@ void Daemon::accept() {
 }
 
 void Daemon::receive(std::list<Peer>::iterator peer) {
-  std::optional<Letter> letter = collect(peer->socket);
-  if (!letter) return;
-  if (letter->type.empty()) {
+  std::optional<net::Message> message = net::receive_message(peer->socket);
+  if (!message) return;
+  if (message->text.empty()) {
     drop_unused_lock(*peer);
     peers_.erase(peer);
-    return agent_.check_workers();
+    agent_.check_workers();
+  } else if (is_enclosed(*message)) {
+    peer->reading = read_aside(peer, std::move(*message)).in_background();
+  } else {
+    deliver(*peer, unseal(std::move(*message)));
   }
+}
+
+// A worker's list of blocks can take seconds to read, and the beats share this loop.
+Task<> Daemon::read_aside(std::list<Peer>::iterator peer, net::Message message) {
+  peer->watch.reset();
+  Task<Letter> reading =
+      net::off_loop(loop_, [whole = std::move(message)]() mutable { return unseal(std::move(whole)); });
   try {
-    handle(*peer, *letter);
+    Letter letter = co_await reading;
+    deliver(*peer, std::move(letter));
+  } catch (const std::system_error&) {
+    hang_up(peer->socket);
+  }
+  peer->watch = loop_.watch(peer->socket.get(), [this, peer] { receive(peer); });
+}
+
+void Daemon::deliver(Peer& peer, Letter letter) {
+  try {
+    letter.type.empty() ? hang_up(peer.socket) : handle(peer, letter);
   } catch (const Json::exception& error) {
-    refuse(peer->socket, fmt::format("the agent cannot understand that message: {}", error.what()), true);
+    refuse(peer.socket, fmt::format("the agent cannot understand that message: {}", error.what()), true);
   } catch (const std::system_error& error) {
-    refuse(peer->socket, fmt::format("the agent {}", error.what()), false);
+    refuse(peer.socket, fmt::format("the agent {}", error.what()), false);
   }
 }
 
@@ -172,10 +188,8 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
   } else if (letter.type == "join" && !peer.joined) {
-    join(peer,
-         {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
-          fit(fields.at("version"), sizeof(SlotLabel::version))},
-         fields.value("stands_in", false) ? Agent::Library::kCurrent : Agent::Library::kFirstRelease);
+    join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
+                fit(fields.at("version"), sizeof(SlotLabel::version))});
   } else if (letter.type == "answer") {
     if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
       question.mapped()(std::move(fields.at("answer")));
@@ -186,7 +200,7 @@ void Daemon::handle(Peer& peer, Letter& letter) {
 }
 
 // A worker becomes a member only once it holds its lock, so from then on a free lock means that it is gone.
-void Daemon::join(Peer& peer, const AgentMember& member, Agent::Library library) {
+void Daemon::join(Peer& peer, const AgentMember& member) {
   if (!folder_.is_locked(member.use)) {
     drop_unused_lock(peer);
     peer.use = Use{loop_.random() | 1};
@@ -195,7 +209,7 @@ void Daemon::join(Peer& peer, const AgentMember& member, Agent::Library library)
   }
   if (peer.use != member.use) drop_unused_lock(peer);
   peer.use = member.use;
-  const Agent::Admission admission = agent_.join(member, library);
+  const Agent::Admission admission = agent_.join(member);
   peer.joined = admission == Agent::Admission::kJoined;
   if (admission == Agent::Admission::kFull) {
     refuse(peer.socket,
@@ -233,9 +247,32 @@ Task<Json> Daemon::ask_workers(std::string topic) {
   co_return all;
 }
 
+Task<std::string> Daemon::list_holdings() {
+  Task<Json> asking = ask_workers("holdings");
+  Json holdings = co_await asking;
+  Task<std::string> printing = net::off_loop(loop_, [all = std::move(holdings)] {
+    std::string text = dump(all);
+    if (text.size() <= kMostAnswerBytes) return text;
+    return dump({{"failure",
+                  fmt::format("its workers' lists of blocks come to over {} MiB", kMostAnswerBytes >> 20)}});
+  });
+  try {
+    co_return co_await printing;
+  } catch (const std::system_error& error) {
+    co_return dump({{"failure", fmt::format("its agent {}", error.what())}});
+  }
+}
+
 Task<> Daemon::answer(Peer& peer, std::string topic) {
   Json answers = co_await ask_workers(std::move(topic));
-  post(peer.socket, "answers", std::move(answers));
+  Task<net::Message> sealing =
+      net::off_loop(loop_, [all = std::move(answers)]() mutable { return seal("answers", std::move(all)); });
+  try {
+    const net::Message message = co_await sealing;
+    net::send_message(peer.socket, message.text, message.passed);
+  } catch (const std::system_error&) {
+    hang_up(peer.socket);
+  }
 }
 
 void run_daemon(const cluster::Config& config, Head head, const Companion& companion) {

@@ -35,6 +35,7 @@ class Daemon : private AgentEnvironment {
     Use use{};
     bool joined = false;
     std::map<uint64_t, std::function<void(Json)>> questions;  // that it has not answered, by id
+    Task<> reading;                                           // of a large message
     Task<> query;                                             // its own
   };
 
@@ -49,9 +50,12 @@ class Daemon : private AgentEnvironment {
   void listen();
   void accept();
   void receive(std::list<Peer>::iterator peer);
+  Task<> read_aside(std::list<Peer>::iterator peer, net::Message message);
+  void deliver(Peer& peer, Letter letter);
   void handle(Peer& peer, Letter& letter);
-  void join(Peer& peer, const AgentMember& member, Agent::Library library);
+  void join(Peer& peer, const AgentMember& member);
   void drop_unused_lock(const Peer& peer);
+  Task<std::string> list_holdings();
   Task<> answer(Peer& peer, std::string topic);
   Peer* peer_of(Use use);
 
@@ -70,8 +74,8 @@ class Daemon : private AgentEnvironment {
   std::list<Peer> peers_;
   Answerer answerer_;
   control::NoticeSender notices_;
-  Runtime::Timer restore_timer_;
   bool restore_failed_ = false;
+  Task<> restoring_;
 };
 
 // Starts what runs beside the agent, for as long as the result lives. Workers link this component, and must

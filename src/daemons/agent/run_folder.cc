@@ -30,8 +30,8 @@ Unit below(const Json& number, uint64_t limit) {
 State state_of(const Json& file) {
   State state;
   for (const Json& worker : file.at("workers")) {
-    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {
-        worker.at("use"), worker.at("name"), worker.at("version"), worker.value("key_mark", uint64_t{})};
+    state.members[below<Slot>(worker.at("slot"), kMaxSlots)] = {worker.at("use"), worker.at("name"),
+                                                                worker.at("version")};
   }
   for (const Json& device : file.at("devices")) {
     Attachment& attachment = state.attachments[below<DeviceIndex>(device.at("index"), kMaxDevices)];
@@ -64,7 +64,6 @@ std::string format_state(const State& state, Head head, std::string_view boot) {
   for (const auto& [slot, member] : state.members) {
     workers.push_back(
         {{"slot", slot}, {"use", member.use}, {"name", member.name}, {"version", member.version}});
-    if (member.key_mark != 0) workers.back()["key_mark"] = member.key_mark;
   }
   Json devices = Json::array();
   for (const auto& [index, attachment] : state.attachments) {

@@ -10,8 +10,7 @@ State State::part_of(Slot slot) const {
   return part;
 }
 
-// Incarnations and epochs only rise, so the higher is the newer. Either side may have the higher, since a
-// 0.1.0 agent does not write to the workers' files.
+// Incarnations and epochs only rise, so the higher is the newer.
 void State::merge(const State& part) {
   for (const auto& [slot, member] : part.members) members[slot] = member;
   for (const auto& [device, theirs] : part.attachments) {

@@ -16,7 +16,6 @@ struct AgentMember {
   Use use{};
   std::string name;
   std::string version;
-  uint64_t key_mark = 0;  // tells which of the head's keys its credentials came from; 0 if unknown
   bool operator==(const AgentMember&) const = default;
 };
 

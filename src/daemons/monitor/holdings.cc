@@ -37,6 +37,7 @@ WorkerHoldings parse_worker(const Json& worker) {
 HostHoldings parse_holdings(const std::string& answer) {
   try {
     const Json json = Json::parse(answer);
+    if (json.contains("failure")) return {.failure = json.at("failure")};
     HostHoldings host;
     for (const Json& worker : json.at("workers")) host.workers[worker.at("slot")] = parse_worker(worker);
     return host;

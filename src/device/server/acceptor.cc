@@ -61,9 +61,10 @@ void Acceptor::restore_ring_socket(Instant now) {
   next_restore_ = now + kRestoreInterval;
   try {
     if (exists(options_.ring_socket)) return;
+    options_.make_runtime_folder();
     listen_for_rings();
     spdlog::warn("{} was removed; listening there again", options_.ring_socket.string());
-  } catch (const std::system_error&) {
+  } catch (const std::runtime_error&) {
   }
 }
 

@@ -52,6 +52,7 @@ Pool::Pool(const PoolOptions& options)
       memory_path_(options.device.memory),
       ring_path_(options.server.ring_socket),
       memory_file_(open_file(memory_path_, O_PATH)),
+      tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
                 [this] { return problem(); }},
                device_now()),
@@ -81,8 +82,7 @@ std::string Pool::problem() const {
     return "it cannot write its log, so requests will wait; read its output, and mend its disk";
   if (log_->cannot_sync()) {
     return "it cannot sync its log, so a power loss would cost records, and requests will soon wait; read "
-           "its "
-           "output, and mend its disk";
+           "its output, and mend its disk";
   }
   if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
     return fmt::format(
@@ -96,7 +96,9 @@ std::string Pool::problem() const {
         "in its place",
         ring_path_.string());
   }
-  return "";
+  if (device_now() >= tells_of_rollback_until_) return "";
+  return "its memory had been put back to an older state, so it started again empty; never restore a device "
+         "from a snapshot. This notice lapses after 10 minutes";
 }
 
 ServerOptions Pool::complete(ServerOptions server) {

@@ -15,6 +15,7 @@ struct PoolOptions {
   device::DeviceOptions device;  // all but `lanes`, `id_if_new`, `ring` and those about time
   std::filesystem::path log;
   uint64_t log_bytes = 0;
+  bool was_rolled_back = false;  // so it has just lost its memory
 };
 
 class Pool : private Backend {
@@ -52,6 +53,7 @@ class Pool : private Backend {
   const std::filesystem::path memory_path_;
   const std::filesystem::path ring_path_;
   const Fd memory_file_;  // only to see whether it still has a name
+  const DeviceTime tells_of_rollback_until_;
   std::atomic<bool> log_is_failing_ = false;
   Service service_;
   std::jthread saver_;

@@ -18,8 +18,7 @@ namespace tenure::server {
 class Questions {
  public:
   static constexpr size_t kMostForOneHead = 16;
-  static constexpr uint64_t kMostAnswerBytes = 128 << 20;  // of all answers together
-  static constexpr Duration kKept = 5s;                    // after the asker's last call
+  static constexpr Duration kKept = 5s;  // after the asker's last call
 
   explicit Questions(std::function<void(Head)> ring) : ring_(std::move(ring)) {}
 

@@ -21,7 +21,8 @@ struct LaneCounts {
 
 struct ServerOptions {
   std::string listen = "127.0.0.1:0";
-  std::filesystem::path ring_socket;  // empty: TCP only
+  std::filesystem::path ring_socket;                  // empty: TCP only
+  std::function<void()> make_runtime_folder = [] {};  // before that socket is made again
   Key root_key{};
   // While keys are rotated: a second root, and who is told of each connection that is admitted under it.
   std::optional<Key> next_root_key;

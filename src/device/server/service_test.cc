@@ -98,7 +98,7 @@ TEST_F(ServiceTest, TheAgentIsRungAgainUntilItAnswers) {
 TEST_F(ServiceTest, AnswersTakeBoundedMemoryAndAbandonedOnesGiveItBack) {
   ask(1);
   ask(2);
-  EXPECT_EQ(answer(1, 0, Questions::kMostAnswerBytes, Bytes(1)), Status::kOk);
+  EXPECT_EQ(answer(1, 0, kMostAnswerBytes, Bytes(1)), Status::kOk);
   EXPECT_EQ(answer(2, 0, 1, Bytes(1)), Status::kNoMemory);
   now += Questions::kKept + 1s;
   ask(2);

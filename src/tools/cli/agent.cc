@@ -3,6 +3,7 @@
 #include "daemons/agent/daemon.h"
 #include "daemons/monitor/monitor.h"
 #include "tools/cli/command.h"
+#include "tools/cli/daemon_output.h"
 
 namespace tenure::cli {
 namespace {
@@ -27,6 +28,7 @@ const Command kAgent("agent", "Run a host's agent", [](CLI::App& app) -> Action 
   return [host, given](const Common& common) {
     const cluster::Config config = cluster::load_config(common.dir);
     const Head head = given->empty() ? only_head(config) : config.host(*host).head;
+    log_without_waiting();
     agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Daemon& daemon) {
       return monitor::monitor_agent(loop, config, head, daemon);
     });

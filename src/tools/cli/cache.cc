@@ -3,6 +3,7 @@
 #include "core/config/config.h"
 #include "tenure/tenure.h"
 #include "tools/cli/command.h"
+#include "tools/cli/daemon_output.h"
 
 namespace tenure::cli {
 namespace {
@@ -24,6 +25,7 @@ const Command kCache("cache", "Run the keeper of a host's cache", [](CLI::App& a
     const std::filesystem::path socket = host->empty()
                                              ? agent_socket({.socket = flags->socket})
                                              : cluster::load_config(common.dir).host(flags->host).socket;
+    if (!flags->on_demand) log_without_waiting();  // one on demand writes to a file
     cache::run_keeper(absolute(socket), flags->on_demand);
     return 0;
   };

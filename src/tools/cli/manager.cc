@@ -2,6 +2,7 @@
 #include "daemons/manager/daemon.h"
 #include "daemons/monitor/monitor.h"
 #include "tools/cli/command.h"
+#include "tools/cli/daemon_output.h"
 #include "tools/cli/options.h"
 
 namespace tenure::cli {
@@ -17,6 +18,7 @@ const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action
       throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
     }
     const unsigned chosen = index->value_or(0);
+    log_without_waiting();
     manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager, auto problem) {
       return monitor::monitor_manager(loop, config, chosen, manager, problem);
     });

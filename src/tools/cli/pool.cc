@@ -11,6 +11,7 @@
 #include "device/memory/unmapper.h"
 #include "device/server/configure.h"
 #include "tools/cli/command.h"
+#include "tools/cli/daemon_output.h"
 #include "tools/cli/options.h"
 
 namespace tenure::cli {
@@ -25,22 +26,9 @@ struct PoolArguments {
 
 void prepare_process() {
   net::block_stop_signals();
-  spdlog::default_logger();  // made now, before there are threads that could be the first to use it
+  log_without_waiting();
   // Else glibc raises this as it goes, and keeps the large buffers that idle connections give back.
   mallopt(M_MMAP_THRESHOLD, 128 << 10);
-}
-
-// The server makes its socket again if it is removed, but needs the folder to be there.
-Task<> keep_socket_folder(Runtime& runtime, const cluster::Config& config, cluster::Path socket) {
-  while (!socket.empty()) {
-    co_await sleep(runtime, 250ms);
-    try {
-      if (exists(socket.parent_path())) continue;
-      cluster::make_runtime_folder(config);
-      create_directories(socket.parent_path());
-    } catch (const std::runtime_error&) {  // the device reports the missing socket
-    }
-  }
 }
 
 // A device that is open, and its page.
@@ -63,20 +51,19 @@ int run(const Common& common, const PoolArguments& arguments) {
   server::PoolOptions options = server::options_for(config, index);
   options.server.cuts = arguments.cuts;
   options.device.unmaps = !device::start_unmapper();
+  options.server.make_runtime_folder = [&config] { cluster::make_runtime_folder(config); };
   cluster::make_runtime_folder(config);
-  for (const cluster::Path& folder :
-       {options.log, options.device.memory.parent_path(), options.server.ring_socket.parent_path()}) {
-    if (!folder.empty()) std::filesystem::create_directories(folder);
-  }
+  create_directories(options.log);
+  create_directories(options.device.memory.parent_path());
 
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
   const Task<> tending = every(loop, kLookInterval, [&] {
     if (!running->pool.is_rolled_back()) return;
     spdlog::error("a peer has shown that its memory was put back to an older state; it starts again, empty");
+    options.was_rolled_back = true;
     running.emplace(config, index, options);
   });
-  const Task<> keeping = keep_socket_folder(loop, config, options.server.ring_socket).in_background();
   loop.run_until_stopped();
   spdlog::info("device {} stops; its memory stays", index);
   return 0;
