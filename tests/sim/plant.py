@@ -33,7 +33,7 @@ def main() -> None:
         plant(name, bugs[name], Path(copy))
     for name, bug in bugs.items():
         if bug.get("build", "usual") == options.list:
-            print(name, bug["file"], bug.get("label", "planted"), bug["caught_by"])
+            print(name, bug["file"], bug.get("label", "planted"), bug.get("tests", "-"), bug["caught_by"])
 
 
 if __name__ == "__main__":
