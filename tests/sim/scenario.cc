@@ -15,11 +15,12 @@ constexpr Duration kMostSilence = 31s;   // of one host in all, and a few polls
 constexpr Duration kShutdown = 7s;       // from SIGTERM to the fence, if the workers die too
 constexpr unsigned kRack = 8;            // the fewest heads whose common silence is blamed on the network
 
-enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls };
+enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls, kPeace };
 
 Plot draw_plot(Chance& chance) {
   if (chance.one_in(48)) return chance.one_in(4) ? Plot::kStalls : Plot::kBlackout;
   if (chance.one_in(64)) return Plot::kFlapping;
+  if (chance.one_in(16)) return Plot::kPeace;
   return chance.one_in(12) ? Plot::kRollingRestart : Plot::kStorm;
 }
 
@@ -44,6 +45,7 @@ class Scenario : Stage {
     world.calm_at = plot_ == Plot::kBlackout ? 12s : chance.one_in(16) ? 40s : 2s + chance.up_to(10s);
     if (plot_ == Plot::kFlapping) flap();
     if (plot_ == Plot::kStalls) stall();
+    if (plot_ == Plot::kPeace) keep_the_peace();
     if (plot_ == Plot::kStorm) faults_.storm();
     if (plot_ == Plot::kRollingRestart) faults_.rolling_restart();
     if (plot_ == Plot::kBlackout) faults_.blackout();
@@ -68,6 +70,15 @@ class Scenario : Stage {
       if (server->witness.last_change(block) != change) continue;
       return scheduler.fail("promise 4: block {} of d{} was never swept", raw(block), raw(server->index));
     }
+  }
+
+  // With no fault every refusal can be judged, and with no manager only the devices can explain one.
+  void keep_the_peace() {
+    world.calm_at = 4s + chance.up_to(8s);
+    if (chance.one_in(2)) return;
+    scheduler.after(1s, [this] {
+      for (ManagerHost& manager : cast.managers) manager.kill(world.calm_at);
+    });
   }
 
   void stall() {

@@ -19,8 +19,8 @@ User::User(World& world, Machine machine, Head of)
       pace_(chance_.spread(200ms, 2s)),
       appetite_(chance_.spread(1, std::clamp<uint64_t>(world.blocks / 8, 1, 16))),
       core_(process, is_cache),
-      reserving_(chance_.one_in(3)),
-      evicting_(chance_.one_in(3)) {
+      reserving_(chance_.one_in(3) || world.caching),
+      evicting_(chance_.one_in(3) || world.caching) {
   process.post(chance_.up_to(1ms), [this] { act(); });
   if (!world.trading || chance_.one_in(2)) return;
   core_.extents().on_release_request(
@@ -68,7 +68,8 @@ void User::call_at_random() {
   if (roll < 7 && !held_.empty()) return access(chance_.pick(held_), chance_.one_in(2), some_timeout());
   if (!held_.empty() && chance_.one_in(24)) return join();
   // One that evicts lets go of little else, so that it fills the pool.
-  if (chance_.below((evicting_ ? 16 : 2) * appetite_) < held_.size()) {
+  if (world_.caching ? !held_.empty() && chance_.one_in(8)
+                     : chance_.below((evicting_ ? 16 : 2) * appetite_) < held_.size()) {
     const ClaimRef claim = chance_.pick(held_);
     if (chance_.one_in(3)) return drop(claim, false);
     return chance_.one_in(8) ? release_part(claim, {claim->pool_block(chance_.pick(claim->wins))})

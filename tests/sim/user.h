@@ -123,7 +123,7 @@ class User {
   void claim(const Wish& wish);
   bool take(const Wish& wish);
   void order(const Wish& wish, Time began, unsigned round);
-  void claim_many();
+  void claim_many(size_t count);
   void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result);
   ClaimRef granted(const ClaimRequest& request, worker::Handle handle, Time since);
   void note_asked(const ClaimRequest& request);
@@ -163,6 +163,7 @@ class User {
   size_t calls_open_ = 0;
   std::vector<std::shared_ptr<Asking>> asking_;  // recent claims
   Tally tally_;
+  bool has_been_refused_ = false;  // a single block
   bool has_evicted_ = false;
   bool gives_way_ = false;
   bool closing_ = false;

@@ -16,13 +16,16 @@ bool is_refusal(const Error& error) { return error.failure() < Failure::kFenced;
 }  // namespace
 
 ClaimRequest User::some_request() {
+  if (world_.caching && !chance_.one_in(8)) return {chance_.spread(1, 3)};
   const BlockCount most =
       chance_.one_in(16) ? world_.blocks : std::clamp<BlockCount>(world_.blocks / 4, 2, 8);
   return {chance_.spread(1, most), chance_.one_in(4), chance_.one_in(8)};
 }
 
 void User::claim_at_random() {
-  if (chance_.one_in(12)) return claim_many();
+  if (chance_.one_in(12)) return claim_many(chance_.between(1, 5));
+  // A cache grows by leaps at first, or the storm would be over before the pool is full.
+  if (world_.caching && !has_been_refused_ && chance_.one_in(2)) return claim_many(world_.blocks / 16);
   Wish wish{.request = some_request(), .timeout = some_timeout(), .evicts = evicting_ && !chance_.one_in(4)};
   wish.takes = reserve_ && !wish.request.contiguous && !chance_.one_in(4);
   claim(wish);
@@ -79,8 +82,8 @@ void User::order(const Wish& wish, Time began, unsigned round) {
                               evicts ? worker::Customer::kEvictor : worker::Customer::kCaller));
 }
 
-void User::claim_many() {
-  std::vector<ClaimRequest> requests(chance_.between(1, 5));
+void User::claim_many(size_t count) {
+  std::vector<ClaimRequest> requests(count);
   std::vector<std::shared_ptr<Asking>> asked;
   for (ClaimRequest& request : requests) {
     note_asked(request = some_request());
@@ -114,6 +117,7 @@ void User::judge_answer(const ClaimRequest& request, Asking& asked, Time began,
   }
   world_.scheduler.count("claims not granted");
   if (!is_refusal(result.error())) return;
+  has_been_refused_ |= request.blocks == 1;
   world_.on_refusal({*this, request, result.error().failure(), asked.began, own});
   world_.pressure.press(process.pid);
 }

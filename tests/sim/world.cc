@@ -7,7 +7,8 @@ namespace {
 
 // Mostly so small that workers fight over every block; else a few segments, the last one short; now and then
 // more than one batch.
-BlockCount device_size(Chance& chance) {
+BlockCount device_size(Chance& chance, bool caching) {
+  if (caching) return chance.spread(128, kSegmentBlocks + 128);  // a reserve gets only a small part of it
   if (chance.one_in(64)) return chance.between(kMaxBatch + 1, kMaxBatch + 1024);
   return chance.one_in(3) ? chance.between(kSegmentBlocks - 1, uint64_t{3} * kSegmentBlocks)
                           : chance.spread(2, 64);
@@ -22,14 +23,15 @@ World::World(Scheduler& on, unsigned head_count)
       alibis(on),
       network(on),
       heads(head_count),
-      trading(chance.one_in(2)) {
+      trading(chance.one_in(2)),
+      caching(chance.one_in(5)) {
   for (uint64_t left = chance.one_in(2) ? 1 : chance.between(2, kMostDevices); left > 0; --left) add_device();
 }
 
 void World::add_device() {
   const auto index = static_cast<DeviceIndex>(sites.size());
   const PoolBlock first = sites.empty() ? 0 : sites.back().first_block + sites.back().blocks;
-  sites.push_back({{std::to_string(raw(index))}, first, device_size(chance)});
+  sites.push_back({{std::to_string(raw(index))}, first, device_size(chance, caching)});
   blocks += sites.back().blocks;
   Server& server = servers.emplace_back(scheduler, alibis, root, index, sites.back());
   server.witness.on_gain = [this, index](Head head, Gain gain) { on_gain(index, head, gain); };

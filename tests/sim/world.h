@@ -78,6 +78,7 @@ class World {
   bool devices_changed = false;  // one was wiped, added or removed, so not all may have had each order
   const unsigned heads;
   const bool trading;  // whether there are hand-overs and extents
+  const bool caching;  // whether workers are mostly caches, which fill the pool and then take with `evict`
   std::map<std::string, Parcel> parcels;
   std::function<void(DeviceIndex, Head, Gain)> on_gain;  // as Witness::on_gain
   std::function<void(const Server&)> on_take;
