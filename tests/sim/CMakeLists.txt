@@ -4,6 +4,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(tenure_sim OBJECT ${sources})
 target_link_libraries(tenure_sim PUBLIC tenure_device tenure_worker tenure_agent tenure_manager tenure_audit
                                         tenure_extents absl::hash nlohmann_json::nlohmann_json)
+target_compile_definitions(tenure_sim PRIVATE TENURE_FORMATS="${PROJECT_SOURCE_DIR}/docs/formats")
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/test)
 add_executable(tenure-sim)
 target_link_libraries(tenure-sim PRIVATE tenure_sim)

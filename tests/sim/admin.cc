@@ -27,6 +27,7 @@ Admin::Command::Command(World& world, Machine machine)
 Admin::Admin(World& world, const std::deque<ManagerHost>& managers)
     : world_(world), managers_(managers), machine_(world.new_machine()) {
   world.on_gain = [this](DeviceIndex device, Head head, Gain gain) { judge_gain(device, head, gain); };
+  world.on_memory_lost = [this] { count_copies(); };
   world.on_take = [this](const Server& server) { judge_take(server); };
 }
 

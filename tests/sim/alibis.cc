@@ -19,13 +19,29 @@ void Alibis::ordered(Head head, FenceCause cause, Time until, unsigned orders) {
   warrant = {warrant.count + orders, until};
 }
 
+void Alibis::doubled(Head head, bool is_clone) {
+  doubled_[head] = is_clone;
+  if (is_clone) booted(head);
+}
+
+bool Alibis::is_cloned(Head head) const { return doubled_.contains(head) && doubled_.at(head); }
+
 void Alibis::seated(const Identity& worker, Pid pid) {
+  if (is_cloned(worker.head) || rolled_back_.contains(worker.device))
+    return;  // the device must then keep them apart
   if (seats_.try_emplace(seat_of(worker), pid).first->second == pid) return;
   scheduler_.fail("promise 1: two workers were given {}", describe(worker));
 }
 
 void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat,
                          Time revoked) {
+  if (cause == FenceCause::kCopied) {
+    // Each start of either agent may cost one fence, but they must not unseat each other for ever.
+    if (doubled_.contains(agent.head) && ++used_[{agent.device, agent.head, cause}] <= starts_[agent.head])
+      return;
+    return scheduler_.fail("promise 10: {} was taken for a twin{}", describe(agent),
+                           doubled_.contains(agent.head) ? " too often" : "");
+  }
   if (cause != FenceCause::kSilence) {
     const Warrant& warrant = warrants_[{agent.head, cause}];
     if (attached < warrant.until || ++used_[{agent.device, agent.head, cause}] <= warrant.count) return;
@@ -47,7 +63,7 @@ void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached,
 
 void Alibis::judge_slot_fence(const Identity& worker) {
   const auto seat = seats_.find(seat_of(worker));
-  if (seat == seats_.end() || dead_.contains(seat->second)) return;
+  if (seat == seats_.end() || is_cloned(worker.head) || dead_.contains(seat->second)) return;
   scheduler_.fail("promise 2: {} was fenced while its worker lives", describe(worker));
 }
 

@@ -19,6 +19,11 @@ class Alibis {
   // A command may fence any incarnation that begins by `until`. Managers finish its `orders` later, each
   // once.
   void ordered(Head head, FenceCause cause, Time until, unsigned orders);
+  void agent_started(Head head) { ++starts_[head]; }
+  // A second machine has the head. A clone also has its incarnation and its slots.
+  void doubled(Head head, bool is_clone);
+  // That memory may name a tenancy again, but must let no worker use it.
+  void rolled_back(DeviceId memory) { rolled_back_.insert(memory); }
   void seated(const Identity& worker, Pid pid);
   void died(Pid pid) { dead_.insert(pid); }
 
@@ -42,6 +47,8 @@ class Alibis {
     return {who.device, who.head, who.incarnation, who.slot, who.epoch};
   }
 
+  bool is_cloned(Head head) const;
+
   Scheduler& scheduler_;
   bool strict_ = false;
   std::vector<Impairment> impairments_;
@@ -49,6 +56,9 @@ class Alibis {
   std::map<std::tuple<DeviceId, Head, FenceCause>, unsigned> used_;
   std::map<Seat, Pid> seats_;
   std::set<Pid> dead_;
+  std::set<DeviceId> rolled_back_;
+  std::map<Head, bool> doubled_;
+  std::map<Head, unsigned> starts_;
 };
 
 }  // namespace tenure::sim

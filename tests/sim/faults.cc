@@ -76,7 +76,17 @@ std::vector<Faults::Blow> Faults::process_blows() {
       {"fault: run folder unwritable", [this] { any_host().fail_saves_until(outage_end()); }},
       {"fault: second agent for a head",
        [this] {
-         if (cast_.hosts.size() == world_.heads) cast_.hosts.emplace_back(world_, world_.any_head()).boot();
+         if (cast_.hosts.size() > world_.heads) return;
+         const Head head = world_.any_head();
+         world_.alibis.doubled(head, false);
+         cast_.hosts.emplace_back(world_, head).boot();
+       }},
+      {"fault: host cloned with its memory",
+       [this] {
+         const Host& original = any_host();
+         if (cast_.hosts.size() > world_.heads || !original.has_agent()) return;
+         world_.alibis.doubled(original.head, true);
+         cast_.hosts.emplace_back(world_, original.head).clone(original);
        }},
   };
 }
@@ -114,14 +124,17 @@ std::vector<Faults::Blow> Faults::network_blows() {
 }
 
 std::vector<Faults::Blow> Faults::pool_blows() {
-  const auto kill = [this](bool wipe) {
-    Server& server = any_server();
-    world_.kill(server, outage_end(), wipe);
-    if (wipe) cast_.admin.count_copies();
-  };
+  const auto kill = [this](bool wipe) { world_.kill(any_server(), outage_end(), wipe); };
   return {
       {"fault: device killed", [=] { kill(false); }},
       {"fault: device wiped", [=] { kill(true); }},
+      {"fault: device copied or rolled back",
+       [this] {
+         Server& server = any_server();
+         if (!server.running() || server.is_older_copy()) return;
+         if (!server.has_copy()) return server.take_copy();
+         world_.roll_back(server, outage_end(), false);
+       }},
       {"fault: device paused",
        [this] {
          Server& server = any_server();
@@ -148,6 +161,7 @@ std::vector<Faults::Blow> Faults::pool_blows() {
        [this] {
          if (cast_.hosts.size() > world_.heads) return;
          Host& successor = cast_.hosts.emplace_back(world_, world_.any_head(), 1);
+         world_.alibis.doubled(successor.head, false);
          successor.power_off(outage_end());
          cast_.admin.revoke_keys(successor.head, successor.key_generation);
        }},
@@ -267,7 +281,7 @@ void Faults::reconfigure() {
 }
 
 void Faults::scribble_on_hints(Server& server) {
-  if (!server.running()) return;
+  if (!server.running() || server.is_older_copy()) return;
   const auto store = [&](Address address, uint64_t value) {
     const struct {
       Range range;

@@ -30,6 +30,20 @@ void Host::boot() {
   for (uint64_t left = world_.chance.between(1, 3); left > 0; --left) start_worker();
 }
 
+void Host::clone(const Host& original) {
+  on_ = true;
+  saved_ = original.saved_;
+  parts_ = original.parts_;
+  for (const auto& [use, user] : original.users_) {
+    User& copy = start_worker(use);
+    world_.network.clone(user->process, copy.process);
+    if (!user->grant().devices.empty()) copy.take(user->grant());
+  }
+  start_agent();
+  world_.network.clone(original.daemon_->process, daemon_->process);
+  start_worker();
+}
+
 void Host::power_off(std::optional<Time> boot_at) {
   world_.scheduler.trace("host {} loses power", raw(head));
   on_ = false;
@@ -57,6 +71,7 @@ void Host::start_agent() {
     world_.alibis.booted(head);
     world_.alibis.impair(head, std::nullopt, world_.now() + 1min);
   }
+  world_.alibis.agent_started(head);
   Daemon& daemon = daemon_.emplace(*this);
   daemon.agent.emplace(daemon.process, options, static_cast<AgentEnvironment&>(*this), saved_);
   for (const auto& [use, user] : users_) join(use);
@@ -100,10 +115,15 @@ Task<> Host::stop(std::function<void()> then) {
 
 void Host::start_worker() {
   const agent::Use use{world_.chance.bits() | 1};
+  start_worker(use);
+  join(use);
+}
+
+User& Host::start_worker(agent::Use use) {
   users_[use] = std::make_unique<User>(world_, machine, head);
   stand_ins_.try_emplace(use, users_[use]->process);
   users_[use]->process.crash = [this, use] { kill_worker(use); };
-  join(use);
+  return *users_[use];
 }
 
 // The worker connects, and then the agent takes it in. Either may be paused or dead by then.

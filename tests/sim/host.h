@@ -13,6 +13,10 @@ class Host final : private agent::AgentEnvironment {
 
   bool on() const { return on_; }
   void boot();
+  // In place of a boot: it runs on from where that host is now, as a virtual machine's copy does. Its workers
+  // have the original's slots, but none of their claims. REQUIRES: original.has_agent().
+  void clone(const Host& original);
+  bool has_agent() const { return daemon_.has_value(); }
   // With no `boot_at` it stays off.
   void power_off(std::optional<Time> boot_at);
   void kill_agent(Time restart_at);
@@ -54,6 +58,7 @@ class Host final : private agent::AgentEnvironment {
   void terminate(const std::function<void()>& then);
   Task<> stop(std::function<void()> then);
   void start_worker();
+  User& start_worker(agent::Use use);
   void join(agent::Use use);
   // Runs `event` at `when`, unless the host has lost power since.
   void while_on(Time when, std::function<void()> event);

@@ -53,6 +53,13 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
   connection->server = servers_.at(std::stoul(endpoint.address));
   connection->route = &route(process.machine, connection->server->index);
   connection->credential = credential;
+  connection->hail = {observer.greeting(), connection->server->clock()};
+  if (const auto cloned = cloned_.find(process.pid); cloned != cloned_.end()) {
+    Greeting& own = connection->hail.greeting;
+    for (const auto& [identity, greeting] : cloned->second) {
+      if (identity == credential.identity && own.exclusive != 0 && own.last == LastLink()) own = greeting;
+    }
+  }
   connection->pid = process.pid;
   if (scheduler_.verbose()) {
     connection->name = fmt::format("{}/{}>d{}", process.name, ++dials_, endpoint.address);
@@ -61,6 +68,13 @@ std::unique_ptr<Link> Network::dial(Process& process, const Endpoint& endpoint, 
   connection->observer = &observer;
   send(*connection, Way::kUp, {Kind::kOpen});
   return std::make_unique<ClientEnd>(*this, connection);
+}
+
+void Network::clone(const Process& original, const Process& copy) {
+  for (const auto& connection : connections_) {
+    if (connection->client != &original || connection->hail.greeting.exclusive == 0) continue;
+    cloned_[copy.pid].emplace_back(connection->credential.identity, connection->observer->greeting());
+  }
 }
 
 void Network::send(Connection& connection, Way way, Message message) {
@@ -123,7 +137,7 @@ void Network::to_device(Connection& connection, const Message& message) {
                                 answer.reply, answer.payload, connection.name);
     return send(connection, Way::kDown, std::move(answer));
   }
-  const device::Admission admission = server.admit(connection.credential);
+  const device::Admission admission = server.admit(connection.credential, connection.hail);
   if (scheduler_.verbose()) {
     scheduler_.trace("{} opens as {}: {}", connection.name, describe(connection.credential.identity),
                      name_of(admission.status));
@@ -133,6 +147,7 @@ void Network::to_device(Connection& connection, const Message& message) {
     return send(connection, Way::kDown, {Kind::kClose, {}, {admission.status, admission.cause}});
   }
   connection.session = admission.session;
+  connection.welcome = admission.welcome;
   const ByteView info = bytes_of(server.info());
   send(connection, Way::kDown, {Kind::kOpen, {}, {}, Bytes(info.begin(), info.end())});
 }
@@ -142,6 +157,7 @@ void Network::to_client(Connection& connection, const Message& message) {
   ++connection.progress;
   switch (message.kind) {
     case Kind::kOpen:
+      connection.observer->on_welcome(connection.welcome);
       return connection.observer->on_open(read_as<DeviceInfo>(message.payload));
     case Kind::kFrame: {
       ReplyView reply = message.reply;

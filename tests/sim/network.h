@@ -36,6 +36,8 @@ struct Connection : std::enable_shared_from_this<Connection> {
   Server* server = nullptr;
   Route* route = nullptr;
   Credential credential;
+  device::Hail hail;
+  Welcome welcome;
   Pid pid{};
   std::string name;
 
@@ -69,6 +71,10 @@ class Network {
                              Link::Observer& observer);
   void send(Connection& connection, Way way, Message message);
 
+  // `copy` has the memory of `original`, so each of its channels first shows what the original's would show
+  // now.
+  void clone(const Process& original, const Process& copy);
+
   // The client learns that the connection is broken, and loses the replies on their way. Requests go on.
   void reset(Connection& connection);
   // The device's end closes, and the requests on their way are lost.
@@ -92,6 +98,7 @@ class Network {
   std::map<std::pair<Machine, DeviceIndex>, Route> routes_;
   std::vector<Process*> processes_;
   std::vector<std::shared_ptr<Connection>> connections_;
+  std::map<Pid, std::vector<std::pair<Identity, Greeting>>> cloned_;
   uint32_t pids_ = 0;
   uint64_t dials_ = 0;
 };

@@ -35,7 +35,7 @@ class Scenario : Stage {
   void run() {
     for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
                            &Scenario::lose_a_worker, &Scenario::lose_a_host, &Scenario::claim_within_quota,
-                           &Scenario::share_a_full_pool}) {
+                           &Scenario::share_a_full_pool, &Scenario::roll_back_a_device}) {
       if (!scheduler.failed()) (this->*act)();
     }
   }
@@ -218,6 +218,19 @@ class Scenario : Stage {
   }
 
   void share_a_full_pool() { sim::share_a_full_pool(*this); }
+
+  // While an agent beats, a device finds out that it is an older copy before it lets any worker in.
+  void roll_back_a_device() {
+    const std::vector<User*> able = able_users();
+    const std::vector<Server*> servers = world.in_pool();
+    Server& server = *chance.pick(servers);
+    if (able.empty() || !chance.one_in(4)) return;
+    server.take_copy();
+    scheduler.run_until(world.now() + 600ms);  // two beats
+    world.roll_back(server, world.disturb(world.now() + chance.spread(1ms, 1s)), true);
+    for (User* user : able) user->read_every_claim();
+    scheduler.run_until(world.now() + 3s, [&] { return !server.is_older_copy(); });
+  }
 
   // Whether an agent that was stopped has asked for time.
   bool in_grace(Head head) {

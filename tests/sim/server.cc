@@ -39,9 +39,9 @@ Server::Server(Scheduler& scheduler, Alibis& alibis, const Key& root, DeviceInde
 
 void Server::start() {
   if (running() || retired_) return;
-  const bool fresh = !memory_;
+  const bool fresh = !memory_ || std::exchange(found_out_, false);
   // A file with no name, so that a run which crashes leaves nothing behind.
-  if (fresh) memory_ = Fd(checked(memfd_create("tenure-sim", MFD_CLOEXEC), "memfd_create"));
+  if (!memory_) memory_ = Fd(checked(memfd_create("tenure-sim", MFD_CLOEXEC), "memfd_create"));
   device_.emplace(
       device::DeviceOptions{
           .memory = fmt::format("/proc/self/fd/{}", memory_.get()),
@@ -50,6 +50,7 @@ void Server::start() {
           .memory_budget = memory_budget_,
           .chunk_from = scheduler_.chance.one_in(4) ? 16 : device::DeviceOptions().chunk_from,
           .id_if_new = DeviceId{scheduler_.chance.bits() | 1},
+          .mark_key = Key{2},
           .ring = [this](std::optional<Head> head) { ring(head); }},
       clock());
 
@@ -59,6 +60,10 @@ void Server::start() {
   }
   info_ = device_->info();
   if (!fresh) return;
+  copy_.reset();
+  older_copy_from_.reset();
+  rejections_wiped_ = witness.accesses_rejected();
+  rejections_logged_ = 0;
   witness.new_memory(index, info_.id);
   checker_.emplace(info_);
 }
@@ -71,15 +76,54 @@ void Server::kill() {
 void Server::wipe() {
   kill();
   memory_ = {};
-  rejections_wiped_ = witness.accesses_rejected();
-  rejections_logged_ = 0;
+  found_out_ = false;
 }
 
-device::Admission Server::admit(const Credential& credential) {
+void Server::take_copy() {
+  drain();
+  copy_.emplace(device::Image(fmt::format("/proc/self/fd/{}", memory_.get())), clock());
+}
+
+void Server::roll_back() {
+  kill();
+  const auto& [image, taken] = copy_.value();  // NOLINT(bugprone-unchecked-optional-access)
+  checked(
+      fallocate(memory_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, static_cast<off_t>(image.size)),
+      "fallocate");
+  image.write_pieces(fmt::format("/proc/self/fd/{}", memory_.get()));
+  older_copy_from_ = taken;
+  rolled_back_at_ = clock();
+  copy_.reset();
+  witness.new_memory(index, DeviceId{});
+}
+
+device::Admission Server::admit(const Credential& credential, const device::Hail& hail) {
   if (credential.key != key_of(root_, credential.identity) || credential.identity.device_index != index) {
     scheduler_.fail("{} came to d{} with the wrong key", describe(credential.identity), raw(index));
   }
-  return device_->admit(kLane, credential.identity, clock());
+  if (++undrained_ > kMostUndrained) drain();
+  device::Admission admission = device_->admit(kLane, credential.identity, clock(), hail);
+  if (admission.cause == FenceCause::kCopied) witness.found_twin(credential.identity);
+  judge_marks(credential.identity, hail, admission);
+  return admission;
+}
+
+void Server::judge_marks(const Identity& identity, const device::Hail& hail, device::Admission& admission) {
+  const ProgressMark& mark = hail.greeting.mark;
+  const bool rolled_back = device_->is_rolled_back();
+  if (!older_copy_from_) {
+    if (rolled_back) scheduler_.fail("promise 10: d{} took itself for an older copy", raw(index));
+    return;
+  }
+  const bool is_behind = mark.device == info_.id && *older_copy_from_ < mark.at && mark.at < rolled_back_at_;
+  if (is_behind && !rolled_back) {
+    scheduler_.fail("promise 1: d{} was shown that it is an older copy, and serves on", raw(index));
+  }
+  const bool lets_in =
+      admission.status == Status::kOk && identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
+  if (!rolled_back && !lets_in) return;
+  admission = {Status::kBroken};
+  if (!std::exchange(found_out_, rolled_back)) on_older_copy_ends(rolled_back);
 }
 
 Time Server::execute(const Caller& caller, const device::Session& session, Op op, ByteView request,
@@ -97,7 +141,7 @@ Time Server::execute(const Caller& caller, const device::Session& session, Op op
   scheduler_.mix(bytes_of(header));
   scheduler_.count("requests");
   if (scheduler_.verbose()) scheduler_.trace("{} {}", who, describe(layout, op, request, whole));
-  witness.observe(caller, op, request, whole);
+  if (!older_copy_from_) witness.observe(caller, op, request, whole);
   return done - epoch_;
 }
 
@@ -119,6 +163,7 @@ void Server::drain() {
 
 void Server::append(std::span<const log::Record> records, DeviceTime through) {
   saved_through_ = through;
+  if (older_copy_from_) return;
   const size_t known = checker_->findings().violations.size();
   checker_->feed(records);
   for (const audit::Violation& violation : std::span(checker_->findings().violations).subspan(known)) {

@@ -4,6 +4,7 @@
 #include "control/pool/site.h"
 #include "core/base/system.h"
 #include "device/memory/device.h"
+#include "device/memory/testing_image.h"
 #include "tools/audit/checker.h"
 #include "witness.h"
 
@@ -27,8 +28,16 @@ class Server final : private log::Sink {
   // Kills it, and loses its memory.
   void wipe();
 
+  void take_copy();
+  bool has_copy() const { return copy_.has_value(); }
+  // Kills it, and puts the copy back in the same file. All its claims count as lost from now on.
+  void roll_back();
+  bool is_older_copy() const { return older_copy_from_.has_value(); }
+  DeviceTime rolled_back_at() const { return rolled_back_at_; }
+
+  DeviceTime clock() const { return epoch_ + scheduler_.now(); }
   const DeviceInfo& info() const { return info_; }
-  device::Admission admit(const Credential& credential);
+  device::Admission admit(const Credential& credential, const device::Hail& hail);
   // Returns when the reply may leave.
   Time execute(const Caller& caller, const device::Session& session, Op op, ByteView request,
                ReplyView& reply, Bytes& payload, std::string_view who);
@@ -49,18 +58,24 @@ class Server final : private log::Sink {
   Witness witness;
   Time paused_until{};
   std::function<void(std::optional<Head>)> ring;
+  // An older copy has found out, or else has let a worker in.
+  std::function<void(bool found_out)> on_older_copy_ends;
 
  private:
   DeviceTime saved_through() const override { return saved_through_; }
   void append(std::span<const log::Record> records, DeviceTime through) override;
-  DeviceTime clock() const { return epoch_ + scheduler_.now(); }
   void drain();
+  void judge_marks(const Identity& identity, const device::Hail& hail, device::Admission& admission);
 
   Scheduler& scheduler_;
   const Key root_;
   const DeviceTime epoch_;
   const uint64_t memory_budget_;
   bool retired_ = false;
+  std::optional<std::pair<device::Image, DeviceTime>> copy_;
+  std::optional<DeviceTime> older_copy_from_;
+  DeviceTime rolled_back_at_{};
+  bool found_out_ = false;
   Fd memory_;
   DeviceInfo info_;
   std::optional<device::Device> device_;

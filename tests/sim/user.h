@@ -12,6 +12,7 @@ class User {
   ~User();
 
   void take(const Grant& grant);
+  const Grant& grant() const { return core_.router().grant(); }
   void ring(DeviceIndex device) { core_.extents().ring(raw(device)); }
   // Releases everything, and then calls `done`.
   void close(Runtime::Callback done);

@@ -182,7 +182,9 @@ void Witness::fence(Head head, Incarnation incarnation, FenceCause cause) {
   const std::optional<Identity> agent = live(head);
   if (!agent || agent->incarnation != incarnation) return;
   alibis_.judge_fence(*agent, cause, heads_[head].attached, heads_[head].last_beat, heads_[head].revoked);
-  scheduler_.count(cause == FenceCause::kSilence ? "fences for silence" : "fences for other causes");
+  scheduler_.count(cause == FenceCause::kSilence  ? "fences for silence"
+                   : cause == FenceCause::kCopied ? "fences of twins"
+                                                  : "fences for other causes");
   ends_[{id_, head, incarnation}] = {scheduler_.now(), cause};
   heads_[head].live = false;
   heads_[head].blocks = 0;

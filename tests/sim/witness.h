@@ -35,6 +35,9 @@ class Witness {
   void new_memory(DeviceIndex index, DeviceId id);
   void observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply);
 
+  // The device has turned this party away as a twin, which fences its incarnation.
+  void found_twin(const Identity& who) { fence(who.head, who.incarnation, FenceCause::kCopied); }
+
   // A worker was told that it holds the block. Each win backs one claim.
   std::optional<Win> acknowledge(const Caller& worker, Block block);
   // It has let go, or died.

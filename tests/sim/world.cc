@@ -5,6 +5,8 @@
 namespace tenure::sim {
 namespace {
 
+constexpr Duration kLongestDoubt = 1100ms;
+
 // Mostly so small that workers fight over every block; else a few segments, the last one short; now and then
 // more than one batch.
 BlockCount device_size(Chance& chance, bool caching) {
@@ -81,12 +83,37 @@ std::string World::post(Parcel parcel) {
   return parcels.emplace(fmt::format("t{}", parcels.size()), std::move(parcel)).first->first;
 }
 
+void World::roll_back(Server& server, Time end, bool must_find_out) {
+  scheduler.trace("d{} is rolled back", raw(server.index));
+  devices_changed = true;
+  alibis.rolled_back(server.info().id);
+  server.roll_back();
+  on_memory_lost();
+  kill(server, end, false);
+  server.on_older_copy_ends = [=, this, &server](bool found_out) {
+    if (must_find_out && !found_out)
+      scheduler.fail("promise 1: d{} is an older copy, and has not found out", raw(server.index));
+    scheduler.after(0s, [=, this, &server] {
+      if (!server.is_older_copy()) return;
+      scheduler.count(found_out ? "older copies that found out" : "older copies that nobody could tell");
+      server.kill();
+      if (found_out) server.start();
+      on_memory_lost();
+      kill(server, disturb(now() + 1ms), !found_out);
+    });
+  };
+  scheduler.at(disturb(end + kLongestDoubt), [&server, rolled_back = server.rolled_back_at()] {
+    if (server.is_older_copy() && server.rolled_back_at() == rolled_back) server.on_older_copy_ends(false);
+  });
+}
+
 void World::kill(Server& server, Time end, bool wipe) {
   scheduler.trace("d{} is {}", raw(server.index), wipe ? "wiped" : "killed");
   if (wipe) {
     devices_changed = true;
     server.wipe();
     server.start();  // so that the witness and the oracles have the new memory at once
+    on_memory_lost();
   }
   server.kill();
   network.drop_all(server, !wipe || chance.one_in(2));

@@ -64,6 +64,10 @@ class World {
   // Kills the device's server, and starts it again at `end`.
   void kill(Server& server, Time end, bool wipe);
 
+  // The same, with the copy of its memory. If it does not find that out before it lets a worker in, that
+  // fails the run or, if it need not have, the simulation wipes it.
+  void roll_back(Server& server, Time end, bool must_find_out);
+
   Scheduler& scheduler;
   Chance& chance;
   const Key root;
@@ -81,6 +85,7 @@ class World {
   const bool caching;  // whether workers are mostly caches, which fill the pool and then take with `evict`
   std::map<std::string, Parcel> parcels;
   std::function<void(DeviceIndex, Head, Gain)> on_gain;  // as Witness::on_gain
+  Runtime::Callback on_memory_lost;
   std::function<void(const Server&)> on_take;
   std::function<void(const Refusal&)> on_refusal;
   std::function<void(const User&, BlockCount needed)> on_eviction;
