@@ -204,7 +204,7 @@ class Scenario : Stage {
 
   // The largest claim that fits the quota and some device must be granted.
   void claim_within_quota() {
-    if (std::ranges::none_of(cast.managers, &ManagerHost::running) || !all_grant()) return;
+    if (std::ranges::none_of(cast.managers, &ManagerHost::running)) return;
     for (User* user : users()) {
       const std::optional<BlockCount> quota = cast.admin.sure_quota(user->head);
       if (!quota) continue;
