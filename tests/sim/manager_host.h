@@ -17,6 +17,9 @@ class ManagerHost final : private manager::ManagerEnvironment {
   void fail_saves_until(Time end) { saves_fail_until_ = end; }
   // It reads the list of devices again, after `delay`.
   void reconfigure(Duration delay);
+  void set_weights(const control::Weights& weights) {
+    if (manager_) manager_->set_weights(weights);
+  }
   bool running() const { return manager_.has_value(); }
   bool disk_is_whole() const { return disk_is_whole_; }
   const control::Policy& disk() const { return disks_.back(); }

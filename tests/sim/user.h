@@ -41,9 +41,11 @@ class User {
     BlockCount enough = kMaxPoolBlocks;  // it claims only while it holds less
   };
   void hoard(const Habit& habit);
-  // From now on it answers every request for an amount.
+  // From now on it answers every request.
   void give_way();
   void release_all();
+  void release_one();
+  void close_reserve();
   size_t calls_open() const { return calls_open_; }
 
   bool has_evicted() const { return has_evicted_; }

@@ -43,16 +43,27 @@ void User::give_way() {
   gives_way_ = true;
   core_.extents().on_release_request([this](const ReleaseRequest& request) {
     world_.scheduler.trace("{} is asked for {} blocks", process.name, request.amount);
-    process.post(0s, [this, amount = request.amount] {
+    process.post(0s, [this, request] {
       if (is_cache) small_until_ = world_.now() + kCacheStaysSmall;
-      for (BlockCount given = 0; given < amount && !held_.empty();) {
-        given += held_.front()->wins.size();
-        const BlockCount of_its_own_accord = tally_.let_go;
-        release(ClaimRef(held_.front()));
-        tally_.let_go = of_its_own_accord;
+      const BlockCount of_its_own_accord = tally_.let_go;
+      for (const ClaimRef& claim : std::vector(held_)) {
+        const bool named = std::ranges::count(request.claims, claim->handle->id) > 0;
+        if (request.claims.empty() ? tally_.let_go - of_its_own_accord < request.amount : named)
+          release(claim);
       }
+      tally_.let_go = of_its_own_accord;
     });
   });
+}
+
+void User::release_one() {
+  if (!held_.empty()) release(ClaimRef(held_.front()));
+}
+
+void User::close_reserve() {
+  if (!reserve_) return;
+  core().refill().close(*reserve_, kPatient, answer("close", kPatient, [](Result<>&) {}));
+  reserve_.reset();
 }
 
 void User::release_all() {
