@@ -158,6 +158,7 @@ bool User::make_room(const ClaimRequest& request) {
     if (!evict(*lack, request.blocks)) return false;
     lack = core().lack(request.blocks, request.contiguous);
   }
+  if (!lack) evict(core().lack(0, false).value_or(0), request.blocks);  // it still pays what it owes
   return lack.has_value();
 }
 
