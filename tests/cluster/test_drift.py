@@ -50,6 +50,27 @@ def test_another_pools_policy_is_set_aside_and_named(configure):
     has_problems(cluster)
 
 
+def test_a_manager_that_once_started_with_the_wrong_key_keeps_its_policy(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("ban", 1)
+    for daemon in cluster.managers + cluster.devices:
+        daemon.kill()
+    manager, key = cluster.managers[0], cluster.dir / "keys" / "managers.key"
+    right = key.read_text()
+    key.write_text((configure().dir / "keys" / "managers.key").read_text())
+    manager.start()
+    wait_until(lambda: "another pool's policy" in manager.said())
+    manager.kill()
+    key.write_text(right)
+    for device in cluster.devices:
+        device.wipe_memory()
+        device.start()
+    manager.start()
+    cluster.wait_attached(0)
+    assert cluster.host(1)["state"] == "banned"
+    has_problems(cluster)
+
+
 def test_a_policy_is_stamped_once_and_keeps_its_name_under_new_keys(configure):
     cluster = configure().up()
     cluster.tenure("ban", 1)

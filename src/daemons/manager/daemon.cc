@@ -17,8 +17,10 @@ class Disk : public ManagerEnvironment {
       : file_(folder / "policy.json"),
         foreign_(folder / "policy.of-another-pool.json"),
         policy_{.pool_name = pool_name} {
-    if (!std::filesystem::exists(file_)) return;
-    control::Policy stored = load();
+    // It may be the keys that were another pool's, the last time.
+    if (exists(foreign_) && load(foreign_).pool_name == pool_name) std::filesystem::rename(foreign_, file_);
+    if (!exists(file_)) return;
+    const control::Policy stored = load(file_);
     if (stored.pool_name != 0 && pool_name != 0 && stored.pool_name != pool_name) {
       std::filesystem::rename(file_, foreign_);
       spdlog::warn("{}", problem());
@@ -65,13 +67,13 @@ class Disk : public ManagerEnvironment {
   void report(const std::string& event) override { spdlog::info("{}", event); }
 
  private:
-  control::Policy load() const {
+  static control::Policy load(const cluster::Path& file) {
     try {
-      return control::parse_policy(read_file(file_));
+      return control::parse_policy(read_file(file));
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(
           fmt::format("cannot use {}: {}. Move it away, and this manager will catch up from the devices",
-                      file_.string(), error.what()));
+                      file.string(), error.what()));
     }
   }
 
