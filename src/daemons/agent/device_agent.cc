@@ -8,7 +8,7 @@ namespace {
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
 constexpr Duration kPatience = 2s;
-constexpr unsigned kLooksAtSilence = 20;      // over a second, for the first few follow each other quickly
+constexpr unsigned kLooksAtSilence = 38;  // 3 s, since the first few follow each other quickly
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
