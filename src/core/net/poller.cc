@@ -4,6 +4,8 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include "core/base/cgroup.h"
+
 namespace tenure::net {
 
 Poller::Entry::Entry(Poller& poller, int fd, uint32_t events, Callback callback)
@@ -67,7 +69,7 @@ void Poller::wake() {
 unsigned usable_cores() {
   cpu_set_t cores;
   checked(sched_getaffinity(0, sizeof cores, &cores), "cannot count the cores");
-  return CPU_COUNT(&cores);
+  return static_cast<unsigned>(std::clamp<double>(cpu_quota(), 1, CPU_COUNT(&cores)));
 }
 
 }  // namespace tenure::net

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "core/base/cgroup.h"
 #include "core/base/system.h"
 
 namespace tenure::net {
@@ -14,9 +15,12 @@ inline Instant steady_now() { return std::chrono::steady_clock::now(); }
 // A poller yields now and then, since the peer that it waits for may be waiting for its core. If the core
 // goes to a thread that keeps it, polling is worse than sleeping, for only a sleeper is woken ahead of
 // such a thread. So it then stops for a while, and for longer each time.
+//
+// Polling also counts against a CPU quota, and a process that has used its quota is stopped for tens of
+// milliseconds. So nothing polls unless the quota has a core for that and one to spare.
 class Spinner {
  public:
-  bool allowed(Instant now) const { return now >= resume_at_; }
+  bool allowed(Instant now) const { return kIsAffordable && now >= resume_at_; }
 
   // Call when the poll has found something, or begins.
   void reset(Instant now) { yield_at_ = now + kYieldInterval; }
@@ -33,6 +37,7 @@ class Spinner {
   }
 
  private:
+  static inline const bool kIsAffordable = cpu_quota() >= 2;
   static constexpr Duration kYieldInterval = 10us;
   static constexpr Duration kHogged = 1ms;
   static constexpr Duration kForgetAfter = 20ms;

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "core/base/cgroup.h"
 #include "device/memory/piece.h"
 
 namespace tenure::device {
@@ -11,19 +12,10 @@ namespace {
 
 constexpr uint64_t kMetadataPerBlock = 32;
 
-// Each line of /proc/self/cgroup is "id:controllers:path", and version 2 names no controllers. A container
-// may see only the end of that path, mounted as the top, and so every level is tried.
 uint64_t memory_limit(const std::filesystem::path& root) {
   uint64_t least = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  std::ifstream groups(root / "proc/self/cgroup");
-  for (std::string id, controllers, path; std::getline(groups, id, ':') &&
-                                          std::getline(groups, controllers, ':') &&
-                                          std::getline(groups, path);) {
-    if (!controllers.empty() && controllers != "memory") continue;
-    const char* name = controllers.empty() ? "memory.max" : "memory.limit_in_bytes";
-    std::filesystem::path folder = root / "sys/fs/cgroup" / controllers;
-    for (const std::filesystem::path& level : std::filesystem::path(path)) {
-      folder /= level.relative_path();
+  for (const std::filesystem::path& folder : cgroups_of("memory", root)) {
+    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
       if (uint64_t limit = 0; std::ifstream(folder / name) >> limit) least = std::min(least, limit);
     }
   }
