@@ -13,15 +13,11 @@ auto releasing(std::span<worker::Holding* const> holdings) {
   };
 }
 
-auto accepting(const AcceptRequest& request) {
-  return [&request](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
-    return core.extents().accept(request.tag, request.blocks, left, std::move(done));
+// Only a timeout of 0 means to look once, and not one that ran out on the way to the core.
+auto accepting(const AcceptRequest& request, Timeout timeout) {
+  return [&request, least = std::min<Timeout>(timeout, 1ns)](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+    return core.extents().accept(request.tag, request.blocks, std::max(left, least), std::move(done));
   };
-}
-
-uint64_t incarnation_on(const WorkerCore& core, size_t device) {
-  const auto& tenancy = core.router().tenancy(device);
-  return tenancy ? raw(tenancy->session.identity().incarnation) : 0;
 }
 
 }  // namespace
@@ -118,13 +114,13 @@ Claim Worker::join(const ClaimList& claims) {
 }
 
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
-  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request))).value());
+  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request, timeout))).value());
 }
 
 std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
                                            Timeout timeout) {
   const worker::Cancel cancel =
-      engine_->start<worker::Handle>(timeout, accepting(request), engine_->wrapping_claim(std::move(done)));
+      engine_->start<worker::Handle>(timeout, accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
   return engine_->stopping(cancel);
 }
 
