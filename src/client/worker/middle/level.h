@@ -1,5 +1,5 @@
-// How many blocks a reserve aims to hold. It rises at once and falls by half each second.
-// journal/reserves.md has the rules that lost.
+// How many blocks a reserve aims to hold. It rises at once, and falls by at least half each second.
+// journal/renewal.md has the rules that lost.
 #pragma once
 
 #include <algorithm>
@@ -35,7 +35,8 @@ class Level {
   void review() {
     if (asked_ > 0) needed_ = std::max<BlockCount>(asked_ * kCover / kPeriod, kHeadroom * most_drawn_);
     idle_periods_ = asked_ > 0 ? 0 : idle_periods_ + 1;
-    level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(blocks() / 2, needed_);
+    const BlockCount kept = asked_ > 0 ? std::min(blocks() / 2, kHeadroom * needed_) : blocks() / 2;
+    level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(kept, needed_);
     asked_ = most_drawn_ = 0;
   }
 
