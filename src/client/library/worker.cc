@@ -15,7 +15,8 @@ auto releasing(std::span<worker::Holding* const> holdings) {
 
 // Only a timeout of 0 means to look once, and not one that ran out on the way to the core.
 auto accepting(const AcceptRequest& request, Timeout timeout) {
-  return [&request, least = std::min<Timeout>(timeout, 1ns)](WorkerCore& core, Timeout left, worker::Done<worker::Handle> done) {
+  return [&request, least = std::min<Timeout>(timeout, 1ns)](WorkerCore& core, Timeout left,
+                                                             worker::Done<worker::Handle> done) {
     return core.extents().accept(request.tag, request.blocks, std::max(left, least), std::move(done));
   };
 }
@@ -114,13 +115,14 @@ Claim Worker::join(const ClaimList& claims) {
 }
 
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
-  return std::move(engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request, timeout))).value());
+  return std::move(
+      engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request, timeout))).value());
 }
 
 std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
                                            Timeout timeout) {
-  const worker::Cancel cancel =
-      engine_->start<worker::Handle>(timeout, accepting(request, timeout), engine_->wrapping_claim(std::move(done)));
+  const worker::Cancel cancel = engine_->start<worker::Handle>(timeout, accepting(request, timeout),
+                                                               engine_->wrapping_claim(std::move(done)));
   return engine_->stopping(cancel);
 }
 
