@@ -21,6 +21,11 @@ auto accepting(const AcceptRequest& request, Timeout timeout) {
   };
 }
 
+uint64_t incarnation_on(const WorkerCore& core, size_t device) {
+  const auto& tenancy = core.router().tenancy(device);
+  return tenancy ? raw(tenancy->session.identity().incarnation) : 0;
+}
+
 }  // namespace
 
 std::filesystem::path agent_socket(const ConnectOptions& options) {
