@@ -165,6 +165,7 @@ class FullPool {
     run_until(begin);
     watch(parties, users);
     judge(parties);
+    judge_reserves(users);
   }
 
   void weigh(std::map<Head, Party>& parties) {
@@ -216,6 +217,16 @@ class FullPool {
       // With more devices it may be asked to move blocks between them.
       if (devices > 1 || party.lets_go || party.held < due) continue;
       expect(fmt::format("head {}, at its least,", raw(head)), std::llround(party.least), due);
+    }
+  }
+
+  void judge_reserves(const std::vector<User*>& users) {
+    BlockCount free = 0;
+    for (const Server* server : world_.in_pool()) free += server->witness.room(false);
+    BlockCount reserved = 0;
+    for (User* user : users) reserved += user->blocks_reserved();
+    if (free * 20 < world_.blocks && reserved * 50 > world_.blocks) {
+      scheduler_.fail("reserves hold {} of a contested pool's {} blocks", reserved, world_.blocks);
     }
   }
 

@@ -51,6 +51,7 @@ class User {
   bool has_evicted() const { return has_evicted_; }
   bool answers_requests() const { return gives_way_; }
   BlockCount blocks_held() const;
+  BlockCount blocks_reserved() { return core_.stock().size(~worker::DeviceSet()); }
   struct Tally {
     BlockCount asked = 0;
     BlockCount let_go = 0;  // not to `evict`, nor to a request
