@@ -25,9 +25,9 @@ Order order_for(const ClaimRequest& request, Instant now, Duration timeout, Cust
 }
 
 struct ManyReleases {
-  void count_answer(Result<bool> freed) {
+  void count_answer(Result<bool> freed, uint64_t claims) {
     if (outcome.ok())
-      outcome = freed.ok() ? Result(outcome.value() + (freed.value() ? 1 : 0)) : freed.error();
+      outcome = freed.ok() ? Result(outcome.value() + (freed.value() ? claims : 0)) : freed.error();
     if (--unanswered == 0) done(std::move(outcome));
   }
 
@@ -148,10 +148,11 @@ Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration t
                               Customer customer) {
   check(requests);
   const Instant now = runtime_.now();
-  return AllOf<Handle>::start(requests.size(), std::move(done), [&](size_t index, Done<Handle> each) {
-    room_.asked(requests[index].blocks, requests[index].blocks);
-    return claimer_.order(order_for(requests[index], now, timeout, customer), std::move(each));
-  });
+  return AllOf<Handle>::start(
+      runtime_, now + timeout, requests.size(), std::move(done), [&](size_t index, Done<Handle> each) {
+        room_.asked(requests[index].blocks, requests[index].blocks);
+        return claimer_.order(order_for(requests[index], now, timeout, customer), std::move(each));
+      });
 }
 
 void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done) {
@@ -172,12 +173,35 @@ void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> d
 void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeout, Done<uint64_t> done) {
   const Instant deadline = runtime_.now() + timeout;
   const auto many = std::make_shared<ManyReleases>(std::move(done));
+  const auto awaiting = [&many](uint64_t claims) {
+    ++many->unanswered;
+    return [many, claims](Result<bool> freed) { many->count_answer(std::move(freed), claims); };
+  };
+  // A timer and an error for each claim would outlast the timeout, so a device's claims are one release.
+  struct Together {
+    DeviceTenancy* tenancy;
+    uint64_t claims = 0;
+    std::vector<TableEntry> entries{};
+  };
+  absl::InlinedVector<Together, 2> batches;
   for (Holding* holding : holdings) {
     if (holding == nullptr) continue;
-    ++many->unanswered;
-    release_by(holding, deadline, [many](Result<bool> freed) { many->count_answer(std::move(freed)); });
+    if (holding->let_go || holding->accesses > 0 || holding->extras) {
+      release_by(holding, deadline, awaiting(1));
+      continue;
+    }
+    auto* batch = std::ranges::find(batches, holding->tenancy.get(), &Together::tenancy);
+    if (batch == batches.end()) batch = &batches.emplace_back(Together{holding->tenancy.get()});
+    ++batch->claims;
+    batch->entries.insert(batch->entries.end(), holding->entries.begin(), holding->entries.end());
+    ledger_.remove(*holding);
   }
-  many->count_answer(false);
+  for (const auto& [tenancy, claims, entries] : batches) {
+    room_.let_go(entries.size());
+    tally_.releases += claims;
+    tenancy->outbox.release(entries, deadline, awaiting(claims));
+  }
+  many->count_answer(false, 0);
 }
 
 void WorkerCore::free_later(const Handle& handle) {

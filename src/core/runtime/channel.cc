@@ -59,6 +59,7 @@ bool Channel::has_room(size_t store_bytes) const {
 }
 
 void Channel::join_line(Sender& sender, size_t store_bytes) {
+  if (may_send(store_bytes)) line_timer_ = runtime_.after(0s, [this] { serve_line(); });
   sender.place_ = line_.insert(closing_.value_or(line_.end()), &sender);
   sender.store_bytes_ = store_bytes;
   sender.in_line_ = true;

@@ -62,7 +62,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   void send_data(Op op, const Range& range, ByteView bytes, Handler handler);
   // Whether a sender that is not in line may send now. `store_bytes` is 0 for a load.
   bool may_send(size_t store_bytes) const { return line_.empty() && !closing_ && has_room(store_bytes); }
-  // REQUIRES: !may_send(), and it is not in line. One whose link has just closed goes ahead of the others.
+  // Its turn comes later, never inside this call. One whose link has just closed goes ahead of the others.
+  // REQUIRES: it is not in line.
   void join_line(Sender& sender, size_t store_bytes);
   void leave_line(Sender& sender);
 
@@ -168,6 +169,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   std::deque<Awaited, Recycling<Awaited>> waiting_;
   Sender::Line line_;
   std::optional<Sender::Line::iterator> closing_;  // in on_close: the first of those that were in line before
+  Runtime::Timer line_timer_;
   size_t room_used_ = 0;
   Instant data_moved_at_;
   std::vector<Cas> open_cases_;                    // a request that more CASes may still join

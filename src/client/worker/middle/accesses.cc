@@ -40,11 +40,12 @@ Cancel Accesses::access_many(std::span<const Access> accesses, Duration timeout,
   }
   for (const auto& [holding, offset, buffer] : accesses) check_bounds(*holding, offset, buffer);
   const Deadline deadline = deadline_after(timeout);
-  return AllOf<std::monostate>::start(accesses.size(), std::move(done), [&](size_t index, Done<> each) {
-    const auto& [holding, offset, buffer] = accesses[index];
-    return closed_ ? fail(each, worker_closed())
-                   : transfer(holding, offset, buffer, deadline, std::move(each));
-  });
+  return AllOf<std::monostate>::start(
+      router_.runtime(), deadline.at, accesses.size(), std::move(done), [&](size_t index, Done<> each) {
+        const auto& [holding, offset, buffer] = accesses[index];
+        return closed_ ? fail(each, worker_closed())
+                       : transfer(holding, offset, buffer, deadline, std::move(each));
+      });
 }
 
 size_t Accesses::device_at(uint64_t pool_address, uint64_t length) const {
@@ -126,7 +127,8 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
     const auto failed = std::ranges::find(all.value(), false, &Result<>::ok);
     done(failed == all.value().end() ? std::monostate() : std::move(*failed));
   };
-  return AllOf<std::monostate>::start(by_device.size(), std::move(answer), begin);
+  return AllOf<std::monostate>::start(router_.runtime(), deadline.at, by_device.size(), std::move(answer),
+                                      begin);
 }
 
 }  // namespace tenure::worker

@@ -9,6 +9,8 @@ namespace {
 // the link busy.
 constexpr uint64_t kPieceBytes = 256 << 10;
 constexpr uint64_t kBytesAtOnce = 8 * kPieceBytes;
+// A larger write is left to whoever turns the loop, since its caller may be an event loop with other work.
+constexpr uint64_t kMostSentByCaller = 64 << 10;
 
 uint64_t piece_at(uint64_t offset, uint64_t rest) {
   return std::min(rest, kPieceBytes - offset % kPieceBytes);
@@ -34,7 +36,7 @@ class Transfer final : public Cancellable,
     silence_ = deadline.silence;
     set(session().runtime(), deadline.at);
     if (handle_) turns_before_ = handle_->begin_access();
-    advance();
+    advance(writes() && size_ > kMostSentByCaller);
     return weak_from_this();
   }
 
@@ -80,10 +82,10 @@ class Transfer final : public Cancellable,
     return sent_ < size_ && unanswered_ < kBytesAtOnce;
   }
 
-  void advance() {
+  void advance(bool later = false) {
     while (!in_line() && has_more()) {
       const size_t store_bytes = writes() && !stopped() ? piece_after(sent_).range.length : 0;
-      if (channel().may_send(store_bytes)) {
+      if (!later && channel().may_send(store_bytes)) {
         send();
       } else {
         kept_in_line_ = shared_from_this();
