@@ -82,7 +82,7 @@ class Claim {
   uint64_t release_blocks(std::span<const uint64_t> blocks, Timeout timeout = kDefaultTimeout);
   // Offers the blocks, with their contents and offsets, to a worker of `head` that accepts `tag` within
   // `lifetime`, at most 24 hours. If the give is refused or times out, the claim stays with the caller. Only
-  // if the device falls silent in the last step may a give that timed out still take effect; its error says
+  // a give whose last step the device has not answered by the timeout may still take effect; its error says
   // so.
   void give(unsigned head, const std::string& tag, Timeout timeout = kDefaultTimeout,
             Timeout lifetime = kDefaultOfferLifetime);

@@ -25,7 +25,7 @@ inline Timeout to_timeout(double seconds, const char* name = "timeout") {
   if (!(seconds >= 0)) {
     throw py::value_error(fmt::format("{} must be 0 or more seconds, not {}", name, seconds));
   }
-  return std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, kLongest)));
+  return std::chrono::ceil<Timeout>(std::chrono::duration<double>(std::min(seconds, kLongest)));
 }
 
 // Takes whatever has __index__, such as NumPy's integers.

@@ -1,5 +1,4 @@
 // A Worker's reads and writes: of many claims, by address, and through permits.
-#include "client/worker/middle/accesses.h"
 
 #include "client/library/engine.h"
 
@@ -13,7 +12,7 @@ using Targets = std::span<const worker::Target>;
 
 auto accessing(std::vector<worker::Access> accesses) {
   return [accesses = std::move(accesses)](WorkerCore& core, Timeout left, worker::Done<Results> done) {
-    return worker::Accesses(core.router(), core.closed()).access_many(accesses, left, std::move(done));
+    return core.access_many(accesses, left, std::move(done));
   };
 }
 
@@ -32,8 +31,7 @@ auto accessing(const Permit& permit, uint64_t offset, worker::Buffer buffer) {
 
 auto accessing(std::span<const PermitRun> runs, worker::Buffer buffer) {
   return [runs, buffer = std::move(buffer)](WorkerCore& core, Timeout left, worker::Done<> done) {
-    return worker::Accesses(core.router(), core.closed())
-        .access_permitted(runs, buffer, left, std::move(done), /*patient=*/true);
+    return core.access_permitted(runs, buffer, left, std::move(done), /*patient=*/true);
   };
 }
 

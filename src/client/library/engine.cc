@@ -123,7 +123,7 @@ void Engine::check_process() const {
 Timeout Engine::lock_within(Timeout timeout) {
   timeout = checked_timeout(timeout);
   check_process();
-  return std::max<Duration>(timeout - shared_loop_.lock_to_start(), 0s);
+  return time_left(timeout, shared_loop_.lock_to_start());
 }
 
 Instant Engine::next_interrupt_check() const {

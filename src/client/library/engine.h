@@ -122,7 +122,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     void begin(Duration queued) noexcept override {
       engine.shared_loop_.mutex.assume_held();
       try {
-        cancel = operation(engine.core_, std::max<Duration>(timeout - queued, 0s),
+        cancel = operation(engine.core_, time_left(timeout, queued),
                            [this](Result<T> outcome) { answer(std::move(outcome)); });
         begun = true;
         if (!result) return;
@@ -152,6 +152,11 @@ class Engine : public std::enable_shared_from_this<Engine> {
     bool begun = false;      // until then it must not be finished, since its caller would destroy it
     bool abandoned = false;  // by a caller that was interrupted, so its answer destroys it
   };
+
+  // A timeout that has run out must not become 0, which asks an accept to look once.
+  static Timeout time_left(Timeout timeout, Duration spent) {
+    return std::max<Timeout>(timeout - spent, std::min<Timeout>(timeout, 1ns));
+  }
 
   explicit Engine(const ConnectOptions& options);
   void check_process() const;

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "client/worker/middle/accesses.h"
 #include "client/worker/middle/all_of.h"
 
 namespace tenure::worker {
@@ -254,20 +253,6 @@ void WorkerCore::release_part(const Handle& handle, std::span<const PoolBlock> b
     part.push_back(entry);
   }
   free_when_drained(handle, std::move(part), runtime_.now() + timeout, std::move(done));
-}
-
-Cancel WorkerCore::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
-                          Done<> done) {
-  return Accesses(router_, closed_).access(handle, offset, std::move(buffer), timeout, std::move(done));
-}
-
-Cancel WorkerCore::access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done) {
-  return Accesses(router_, closed_).access_raw(pool_address, std::move(buffer), timeout, std::move(done));
-}
-
-Cancel WorkerCore::access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout,
-                                    Done<> done) {
-  return Accesses(router_, closed_).access_permitted(runs, buffer, timeout, std::move(done));
 }
 
 Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {

@@ -7,19 +7,18 @@
 #pragma once
 
 #include "client/worker/extents/extent_calls.h"
+#include "client/worker/middle/accesses.h"
 #include "client/worker/middle/refill.h"
-#include "client/worker/middle/transfer.h"
 #include "client/worker/router.h"
 #include "client/worker/tally.h"
 #include "core/runtime/job.h"
-#include "tenure/permit.h"
 #include "tenure/request.h"
 
 namespace tenure::worker {
 
 using Outcomes = std::vector<Result<Handle>>;
 
-class WorkerCore {
+class WorkerCore : public Accesses {
  public:
   // The longest that a release which nobody waits for is held, in the hope of a request to travel with or of
   // a claim that renews it. Requests are rare with a reserve, so it is then about until the next refill.
@@ -27,7 +26,7 @@ class WorkerCore {
   static constexpr Duration kHoldWithReserve = 25ms;
 
   explicit WorkerCore(Runtime& runtime, bool is_cache = false)
-      : runtime_(runtime), room_(router_, is_cache, [this] { follow_share(); }) {}
+      : Accesses(router_, closed_), runtime_(runtime), room_(router_, is_cache, [this] { follow_share(); }) {}
   ~WorkerCore();
 
   // The agent's latest word. Claims wait for the first.
@@ -40,9 +39,6 @@ class WorkerCore {
   // Each is granted or refused on its own, and the answer comes when all have been.
   Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
                     Customer customer = Customer::kCaller);
-  Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done);
-  Cancel access_raw(uint64_t pool_address, Buffer buffer, Duration timeout, Done<> done);
-  Cancel access_permitted(std::span<const PermitRun> runs, Buffer buffer, Duration timeout, Done<> done);
   // Lets these go, and puts the blocks that they hold behind one new handle.
   Result<Handle> join(std::span<Holding* const> holdings);
 
@@ -94,8 +90,6 @@ class WorkerCore {
   Jobs& jobs() { return jobs_; }
 
  private:
-  // Throws unless those bytes of the pool lie within one device.
-  size_t device_at(uint64_t pool_address, uint64_t length) const;
   // A callback that sets `flag`, and has `react` run before the runtime next waits.
   Runtime::Callback when(bool& flag);
   void react();

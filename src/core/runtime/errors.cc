@@ -9,11 +9,15 @@
 namespace tenure {
 namespace {
 
-// A connection takes up to two descriptors, as a pipe does.
+// A connection takes up to two descriptors, as a pipe does. Thousands of calls may time out together, so one
+// look serves for a while.
 bool is_out_of_descriptors() {
+  constinit thread_local Instant good_until = Instant::min();
+  if (Instant::clock::now() < good_until) return false;
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC) != 0) return errno == EMFILE || errno == ENFILE;
   for (const int end : ends) close(end);
+  good_until = Instant::clock::now() + 1ms;
   return false;
 }
 

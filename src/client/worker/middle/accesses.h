@@ -16,7 +16,7 @@ struct Access {
 // Each call throws std::invalid_argument before anything is sent, and then drops `done`.
 class Accesses {
  public:
-  Accesses(const Router& router, bool closed) : router_(router), closed_(closed) {}
+  Accesses(const Router& router, const bool& closed) : router_(router), closed_(closed) {}
 
   Cancel access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout, Done<> done) const;
   // Each succeeds or fails on its own, and the answer comes when all have.
@@ -35,7 +35,7 @@ class Accesses {
   std::optional<Error> obstacle_to(const Permit& permit, size_t device) const;
 
   const Router& router_;
-  const bool closed_;
+  const bool& closed_;
 };
 
 }  // namespace tenure::worker

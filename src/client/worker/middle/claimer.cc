@@ -132,7 +132,6 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   for (size_t first = 0; first < order.blocks && wanted(); first = won.size()) {
     need.blocks = order.blocks - won.size();
     if (need.blocks > 0) {
-      won.reserve(order.blocks);
       searched_for_ += static_cast<int64_t>(need.blocks);
       Search::Gather finding = tenancy->search.find(need, won, wanted);
       failure = co_await finding;

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "client/worker/middle/accesses.h"
 #include "client/worker/testing.h"
 #include "client/worker/worker_core.h"
 
@@ -102,7 +101,7 @@ TEST_F(Transfers, ManyAccessesShareOneRoundTrip) {
   std::vector<Access> accesses;
   for (size_t index = 0; index < 1000; ++index)
     accesses.push_back({claim.get(), index * 4096, Source(page).first(4096)});
-  Accesses(core.router(), false).access_many(accesses, 1s, [this](Result<std::vector<Result<>>> results) {
+  core.access_many(accesses, 1s, [this](Result<std::vector<Result<>>> results) {
     succeeded = std::ranges::count(results.value(), true, &Result<>::ok);
   });
   pool.pass(pool.round_trip + 1us);
@@ -115,7 +114,7 @@ TEST_F(Transfers, OnlyAPatientCallOutlastsItsTimeoutAndOnlyWhileDataMoves) {
   std::vector<PermitRun> runs;
   for (size_t index = 0; index < 8; ++index) runs.push_back(run(index, 0, kBlockBytes));
   const auto succeeds = [&](bool patient) {
-    Accesses(core.router(), false).access_permitted(runs, Target(all), 25ms, counting(), patient);
+    core.access_permitted(runs, Target(all), 25ms, counting(), patient);
     pool.pass(200ms);
     EXPECT_EQ(succeeded + std::exchange(failed, 0), 1);
     return std::exchange(succeeded, 0) == 1;
