@@ -8,6 +8,7 @@ namespace {
 
 // While the cache grows quickly, it takes its blocks from a reserve, so that no set waits for a claim.
 constexpr BlockCount kReserveBlocks = 64;
+constexpr BlockCount kReserveDivisor = 64;  // in a small pool, or it would stand in the way of large claims
 constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
 constexpr Duration kProbeTimeout = 1s;
 // A set that finds the cache at its limit evicts, and only so often asks whether the limit has risen.
@@ -46,7 +47,8 @@ std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
       if (room <= 2 * kReserveBlocks) {
         reserve_.reset();
       } else if (!reserve_ && claims_this_tick_ > kClaimsBeforeReserve) {
-        reserve_ = worker_.reserve(kReserveBlocks, 0s);
+        reserve_ = worker_.reserve(
+            std::clamp<BlockCount>(worker_.pool_blocks() / kReserveDivisor, 1, kReserveBlocks), 0s);
       }
       return hold(id, {std::make_shared<Claim>(reserve_ ? reserve_->take(1, patience_)
                                                         : worker_.claim({}, patience_))});
