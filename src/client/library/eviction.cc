@@ -38,13 +38,13 @@ bool Eviction::make_room(std::span<const ClaimRequest> requests) {
   BlockCount blocks = 0;
   const auto ask = [&] {
     return engine_.with_core([&](worker::WorkerCore& core) {
-      // No victim ends for a claim that could not have room anyway.
+      // No victim ends for a claim that could not have room anyway, but the worker still pays what it owes.
       const BlockCount reach = core.reach();
       blocks = 0;
       for (const ClaimRequest& request : requests) {
         if (blocks + request.blocks <= reach) blocks += request.blocks;
       }
-      return blocks == 0 ? std::nullopt : core.lack(blocks, requests.size() == 1 && requests[0].contiguous);
+      return core.lack(blocks, requests.size() == 1 && requests[0].contiguous);
     });
   };
   std::optional<BlockCount> lack = ask();
@@ -53,7 +53,7 @@ bool Eviction::make_room(std::span<const ClaimRequest> requests) {
   for (BlockCount given = 0; lack.value_or(0) > 0 && given < most && !exhausted_; lack = ask()) {
     given += end_victims(*lack);
   }
-  return lack && !exhausted_;
+  return lack && blocks > 0 && !exhausted_;
 }
 
 }  // namespace tenure::library
