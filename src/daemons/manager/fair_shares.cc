@@ -210,6 +210,7 @@ void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
   }
   for (size_t device = 0; device < pool.devices.size(); ++device) {
     const HeadRecord record = seen_[device].heads.of(host.head);
+    host.refused |= seen_[device].answers && control::wants_more(record, seen_[device].heads.now);
     if (!pool.devices[device].counted) {
       if (host.quota) *host.quota -= std::min(*host.quota, record.owned + record.offered);
       continue;

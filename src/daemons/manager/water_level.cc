@@ -38,6 +38,7 @@ struct Tally {
   BlockCount firm = 0;
   BlockCount demand = 0;
   unsigned busy = 0;
+  unsigned growing = 0;
   unsigned pressed = 0;
   unsigned pressing = 0;  // pressed, and claiming right now
   unsigned waiting = 0;
@@ -49,6 +50,7 @@ struct Tally {
     firm += appetite.firm;
     demand += appetite.most;
     busy += record.want > 0 ? 1 : 0;
+    growing += record.want > 1 ? 1 : 0;
     pressed += record.has(kPressed) ? 1 : 0;
     pressing += record.has(kPressed) && record.has(kActive | kWaits) ? 1 : 0;
     waiting += record.has(kWaits) ? 1 : 0;
@@ -169,8 +171,9 @@ class Sharing {
       appetites.push_back({most, host.weight, sum.firm + host.offered});
       weights_ += most > 0 ? host.weight : 0;
     }
+    full_ = control::fair_level(capacity_, appetites).has_value();
+    const std::vector<BlockCount> ceilings = curb_growth(appetites);
     const std::optional<double> level = control::fair_level(capacity_, appetites);
-    full_ = level.has_value();
     const bool is_ample = !full_ && free_ * kShortDivisor >= reachable_;
 
     std::vector<Figures> figures(pool_.hosts.size(), common_);
@@ -182,6 +185,7 @@ class Sharing {
       if (level && all_.busy > sum.busy) {
         share -= std::lround(kGap * static_cast<double>(beyond(std::min(share, sum.held), sum.firm)));
       }
+      share = std::min(share, ceilings[index]);
       its.most_reserved = is_ample ? free_ / 4 : reachable_ / kReservesOfPool / std::max(all_.reserves, 1U);
       if (host.quota) {
         if (*host.quota <= share) its.cause = Figures::Cause::kQuota;
@@ -195,6 +199,29 @@ class Sharing {
       ++index;
     }
     return figures;
+  }
+
+  // A want looks only a moment ahead, so quick hosts would take what slower ones are about to need, and then
+  // have to give it back. So none grows past the share that it would have if those that are being refused
+  // wanted everything. Returns those ceilings, and lowers the appetites to them.
+  std::vector<BlockCount> curb_growth(std::vector<Appetite>& appetites) const {
+    std::vector<Appetite> eventual = appetites;
+    for (size_t index = 0; index < eventual.size(); ++index) {
+      const HostUse& host = pool_.hosts[index];
+      if (host.refused && hosts_[index].growing > 0)
+        eventual[index].most = host.quota.value_or(Figures::kNoShare);
+    }
+    const std::optional<double> level = control::fair_level(capacity_, eventual);
+    std::vector<BlockCount> ceilings(eventual.size(), Figures::kNoShare);
+    for (size_t index = 0; full_ && level && index < eventual.size(); ++index) {
+      const HostUse& host = pool_.hosts[index];
+      ceilings[index] =
+          std::max(hosts_[index].held + host.offered, control::share_at(*level, host.weight, index));
+      // One more, so that a pool whose hosts are all at their ceilings still counts as full, and keeps its
+      // gap.
+      appetites[index].most = std::min(appetites[index].most, ceilings[index] + 1);
+    }
+    return ceilings;
   }
 
   static void divide_host(const HostUse& host, BlockCount share, Figures& figures) {

@@ -33,6 +33,7 @@ struct HostUse {
   uint32_t weight = 1;
   std::optional<BlockCount> quota;  // less what it holds on devices that are not counted
   BlockCount offered = 0;           // to it
+  bool refused = false;             // within the last second
   std::vector<WorkerUse> workers;
 };
 

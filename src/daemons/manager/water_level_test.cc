@@ -90,6 +90,15 @@ TEST_F(WaterLevelTest, AJoinerHasItsWeightedShareWithinTwelveRoundsAndNoBlockMov
   EXPECT_NEAR(first.held, 3000 - 8, 8);
 }
 
+TEST_F(WaterLevelTest, AQuickJoinerDoesNotTakeWhatASlowOneIsAboutToNeed) {
+  worker(0, {.held = kBlocks, .flags = kListens});
+  worker(1, {.want = 9000, .flags = kHungry | kListens});
+  worker(2, {.want = 100, .flags = kHungry | kListens});
+  pool.hosts[2].refused = true;
+  run();
+  EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7899U - 20, 4000U));
+}
+
 TEST_F(WaterLevelTest, OthersShareWhatAFirmHostLeavesAndItIsAskedForASixteenth) {
   worker(0, {.held = 8000, .flags = kListens | kFirm});
   worker(1, {.held = 4000, .flags = kListens});

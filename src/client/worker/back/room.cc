@@ -17,8 +17,8 @@ constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one
 constexpr BlockCount kLargestRepeated = 16;    // a larger claim that is retried counts only once
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
-// A placed claim moves on to the next device when no more room has come for this long. The managers cannot
-// see that the blocks on the first belong to workers that will not move them.
+// The managers cannot see that the blocks where a claim is placed belong to workers that will not move them.
+// So when no more room has come for this long, it moves on to the next device, and wants as much again.
 constexpr Duration kPlaceStalls = 500ms;
 constexpr Duration kBusyLasts = 2s;
 constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
@@ -270,7 +270,8 @@ WorkerRecord Room::next_record() {
 
   WorkerRecord record = now < offer_until_ ? offer_ : WorkerRecord();
   record.held = held();
-  record.want = std::max({want_, pace.denied, BlockCount{now < busy_until_ ? 1U : 0U}});
+  record.want =
+      std::max({want_, pace.denied, claim_.stalls * claim_.blocks, BlockCount{now < busy_until_ ? 1U : 0U}});
   record.claim = claim_.blocks;
   record.flags = flags;
   record.device = static_cast<DeviceIndex>(claim_.device);
@@ -294,7 +295,9 @@ Task<> Room::look_on(size_t device, WorkerRecord record) {
   if (!reply.ok() || closed_) co_return;
 
   // A manager that was paused may have stored older figures over newer ones.
-  const auto fresh = read_as<Figures>(reply.payload);
+  auto fresh = read_as<Figures>(reply.payload);
+  if (raw(fresh.place) >= router_.devices())
+    std::tie(fresh.place, fresh.leave, fresh.move) = std::tuple(DeviceIndex{}, 0U, 0.0F);
   if (reply.now - fresh.polled >= kFiguresLast) co_return;
   const Instant until = sent + kFiguresLast - (reply.now - fresh.polled);
   if (figures_ && (until <= figures_until_ || fresh.polled == figures_->polled)) co_return;
@@ -302,7 +305,7 @@ Task<> Room::look_on(size_t device, WorkerRecord record) {
   const bool was_ample = !std::exchange(figures_, fresh);
   figures_until_ = until;
   const size_t place = raw(fresh.place);
-  const BlockCount there = place < router_.devices() ? router_.held(place) : 0;
+  const BlockCount there = router_.held(place);
   spare_ = int64_t{fresh.free[place]} - fresh.leave;
   keep_ = fresh.move > 0
               ? less(there, static_cast<BlockCount>(std::ceil(fresh.move * static_cast<double>(there))))
@@ -319,7 +322,10 @@ void Room::review_place(const Figures& fresh) {
   const bool placed = fresh.leave == claim_.blocks && (claim_.flags & kInPlace) == 0;
   const bool stalled = placed && fresh.free[place] <= claim_.most_free;
   if (stalled && now < claim_.rose_at + kPlaceStalls) return;
-  if (stalled) claim_.device = (place + 1) % router_.devices();
+  if (stalled) {
+    claim_.device = (place + 1) % router_.devices();
+    claim_.stalls = std::min(claim_.stalls + 1, router_.devices() - 1);
+  }
   claim_.most_free = placed && !stalled ? fresh.free[place] : 0;
   claim_.rose_at = now;
 }

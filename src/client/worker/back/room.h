@@ -64,6 +64,7 @@ class Room {
     Instant rose_at;
     Instant until;
     BlockCount most_free = 0;  // where it is placed, since `rose_at`
+    size_t stalls = 0;
   };
   // Since the last look.
   struct Pace {
