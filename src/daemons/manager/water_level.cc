@@ -186,7 +186,7 @@ class Sharing {
         share -= std::lround(kGap * static_cast<double>(beyond(std::min(share, sum.held), sum.firm)));
       }
       share = std::min(share, ceilings[index]);
-      its.most_reserved = is_ample ? free_ / 4 : reachable_ / kReservesOfPool / std::max(all_.reserves, 1U);
+      its.most_reserved = (is_ample ? free_ / 4 : reachable_ / kReservesOfPool) / std::max(all_.reserves, 1U);
       if (host.quota) {
         if (*host.quota <= share) its.cause = Figures::Cause::kQuota;
         share = std::min(share, *host.quota);

@@ -15,6 +15,7 @@ constexpr Duration kShortestLookInterval = 20ms;
 constexpr BlockCount kRamp = 3;
 constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one which holds nothing may want
 constexpr BlockCount kLargestRepeated = 16;    // a larger claim that is retried counts only once
+constexpr BlockCount kSmallReserve = 256;
 constexpr Duration kRefusalStands = 1s;
 constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
 // The managers cannot see that the blocks where a claim is placed belong to workers that will not move them.
@@ -66,7 +67,7 @@ int64_t Room::bounded_allowance(BlockCount blocks) const {
   return only_there ? std::min(left, std::max<int64_t>(spare_, 0)) : left;
 }
 
-// With no manager it cannot know how many reserves there are, and allows for two on each host.
+// With no figures it cannot know how many reserves there are, and allows for two on each host.
 BlockCount Room::most_reserved() const {
   if (figures()) return figures_->most_reserved;
   BlockCount free = 0;
@@ -75,7 +76,9 @@ BlockCount Room::most_reserved() const {
     free += router_.tenancy(device)->search.free();
     blocks += router_.grant().devices[device].blocks;
   }
-  return blocks == 0 ? kMaxClaimBlocks : std::max(free / 4, blocks / 100 / router_.grant().hosts);
+  if (blocks == 0) return kMaxClaimBlocks;
+  return std::max(std::min(free / 4, kSmallReserve),
+                  std::max(free / 4, blocks / 50) / 2 / router_.grant().hosts);
 }
 
 Dues Room::take_dues(BlockCount idle) {
