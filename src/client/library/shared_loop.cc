@@ -327,7 +327,8 @@ void SharedLoop::make_way() {
   const Instant since = starter_waits_since_.load(std::memory_order_relaxed);
   if (since == Instant::max() || loop.now() < since + kLongWait) return;
   mutex.unlock();
-  const Instant end = loop.now() + kLongestBurst;
+  // No longer than it has waited, or a steady stream of calls would keep the loop from its replies.
+  const Instant end = loop.now() + std::min(loop.now() - since, kLongestBurst);
   uint64_t seen = 0;
   do {
     seen = starts_;
