@@ -31,7 +31,12 @@ class PythonEvict {
     if (!victim_) throw py::error_already_set();
     if (victim_.is_none()) return std::nullopt;
     victim_ = to_claim(std::move(victim_), "evict must return a Claim or None");
-    return &Boxed<BoundClaim>::unbox(victim_)->claim;
+    Claim& claim = Boxed<BoundClaim>::unbox(victim_)->claim;
+    if (victim_.ref_count() > 1) return &claim;
+    // A borrowed claim is dropped twice, which is needless when the program has kept no reference.
+    Claim owned = std::move(claim);
+    victim_ = py::object();
+    return owned;
   }
 
   py::object callable_;
