@@ -20,25 +20,19 @@ void Census::recount(DeviceTime now) {
     for (uint8_t slot = 0; slot < kMaxSlots; ++slot) memory_.slot(head, Slot{slot}).owned = 0;
   }
 
-  const Layout& layout = memory_.layout();
-  for (Segment segment{}; raw(segment) < layout.segments(); segment = segment + 1) {
-    const std::span words(&memory_.word(first_block_of(segment)), layout.blocks_in(segment));
-    Occupancy occupancy = 0;
-    for (auto run = words.begin(); run != words.end();) {
-      const Owner owner = run->owner();
-      const auto end = std::find_if(run, words.end(), [&](Word word) { return word.owner() != owner; });
-      const int64_t length = end - std::exchange(run, end);
-      if (owner == Owner()) continue;
-      occupancy += length;
-      HeadRecord& record = memory_.head(owner.head());
-      if (standing_of(owner, record.tenancy) == Standing::kFenced) {
-        record.stale += length;
-      } else {
-        count_live(owner, length);
-      }
+  const std::span words(&memory_.word(Block{}), memory_.layout().blocks);
+  for (auto run = words.begin(); run != words.end();) {
+    const Owner owner = run->owner();
+    const auto end = std::find_if(run, words.end(), [&](Word word) { return word.owner() != owner; });
+    const int64_t length = end - std::exchange(run, end);
+    if (owner == Owner()) continue;
+    lanes_[0].taken += length;
+    HeadRecord& record = memory_.head(owner.head());
+    if (standing_of(owner, record.tenancy) == Standing::kFenced) {
+      record.stale += length;
+    } else {
+      count_live(owner, length);
     }
-    memory_.at(layout.occupancy, raw(segment)) = occupancy;
-    lanes_[0].taken += occupancy;
   }
 
   for (Head head{}; raw(head) < heads; head = head + 1) {
@@ -47,16 +41,22 @@ void Census::recount(DeviceTime now) {
   }
 }
 
+bool Census::has_quota(const OwnerChange& transfer) const {
+  const Head head = transfer.to.head();
+  const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;
+  return transfer.to != Owner() && !stays_on_head &&
+         get(memory_.policy(head).share).limit() != Share::kNoLimit;
+}
+
 uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole) {
   if (transfer.to == Owner() || transfer.is_renewal()) return words;
-  const Head head = transfer.to.head();
-  const BlockCount limit = get(memory_.policy(head).share).limit();
-  const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;
-  if (limit == Share::kNoLimit || stays_on_head) {
+  if (!has_quota(transfer)) {
     count_live(transfer.to, words);
     return words;
   }
 
+  const Head head = transfer.to.head();
+  const BlockCount limit = get(memory_.policy(head).share).limit();
   const std::lock_guard lock(quota_locks_[raw(head)]);
   const HeadRecord& record = memory_.head(head);
   // Words may be moving either way between the two counts. Reading one on both sides never misses them.
@@ -69,11 +69,10 @@ uint32_t Census::reserve(const OwnerChange& transfer, uint32_t words, bool whole
   return allowed;
 }
 
-void Census::complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words) {
+void Census::complete(const Call& call, const OwnerChange& transfer, uint32_t words) {
+  if (transfer.is_renewal()) return;
   const int64_t count = words;
   const int64_t taken = (transfer.from == Owner() ? count : 0) - (transfer.to == Owner() ? count : 0);
-  Occupancy& occupancy = memory_.at(memory_.layout().occupancy, raw(segment));
-  put(occupancy, occupancy + taken);
   int64_t& lane_taken = lanes_[raw(call.lane)].taken;
   put(lane_taken, lane_taken + taken);
 

@@ -1,4 +1,4 @@
-// The counts that follow from the table: for each segment, head and slot, and of free blocks.
+// The counts that follow from the table: for each head and slot, and of free blocks.
 //
 // Words are counted for their new owner before they change, and for their old owner until after.
 // So a count of 0 proves that no word names that party, which is what lets a slot or low bits be reused.
@@ -15,12 +15,9 @@ class Census {
   // Counts everything afresh from the table. REQUIRES: nothing else runs.
   void recount(DeviceTime now);
 
-  // A draining device grants and renews nothing.
-  bool is_over_share(const OwnerChange& transfer, uint32_t /*words*/, DeviceTime /*now*/) const {
-    return (transfer.from == Owner() || transfer.is_renewal()) && is_draining();
-  }
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
+  bool has_quota(const OwnerChange& transfer) const;
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
   // If they are wanted `whole`, that is all or none.
   uint32_t reserve(const OwnerChange& transfer, uint32_t words, bool whole = false);
@@ -28,8 +25,7 @@ class Census {
   void cancel(const OwnerChange& transfer, uint32_t words) {
     if (transfer.to != Owner() && !transfer.is_renewal()) count_live(transfer.to, -int64_t{words});
   }
-  // After a transfer. REQUIRES: the segment's lock.
-  void complete(const Call& call, const OwnerChange& transfer, Segment segment, uint32_t words);
+  void complete(const Call& call, const OwnerChange& transfer, uint32_t words);
 
   // Counts the words of a head's drained incarnation as stale, and returns how many they are.
   BlockCount retire(Head head, DeviceTime now);

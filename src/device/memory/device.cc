@@ -37,7 +37,7 @@ struct Device::Parts {
               .unmaps = options.unmaps},
              options.chunk_from),
         bodies(memory, Data::bodies_of(memory)),
-        table(memory, staging, census, summaries, data),
+        table(memory, staging, census, summaries, data, latency),
         control(memory, staging, census, bodies),
         gate(memory, lanes),
         progress(memory, options.mark_key, now),
@@ -49,7 +49,7 @@ struct Device::Parts {
   GateVerdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
   Status load(const Call& call, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
-  Status swap(const Call& call, ByteView batch, Answer& answer);
+  Status swap(const Call& call, ByteView bytes, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
   void fence_twins(Lane lane, const Identity& twin, DeviceTime now);
@@ -118,6 +118,7 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
                           : is_summary(range)
                               ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
                               : control.load(call, range, out);
+    summaries.show_occupancy(range.address, out);
     if (status == Status::kOk) status = result;
   }
   return status;
@@ -129,25 +130,15 @@ Status Device::Parts::store(const Call& call, ByteView payload) {
   return is_data(range) ? table.store(call, range, bytes) : control.store(call, range, bytes);
 }
 
-Status Device::Parts::swap(const Call& call, ByteView batch, Answer& answer) {
-  // A release meets several cache misses for each block. This way they overlap.
-  constexpr uint32_t kPrefetched = 8;
-  const Region<Word>& words = memory.layout().table;
-  const auto count = static_cast<uint32_t>(batch.size() / sizeof(Cas));
-  for (uint32_t index = 0, fetched = 0; index < count;) {
-    for (fetched = std::max(fetched, index); fetched < std::min(index + kPrefetched, count); ++fetched) {
-      const Address word = read_as<Cas>(batch, fetched).address;
-      if (!words.contains(word)) continue;
-      table.prefetch(static_cast<Block>(words.index_of(word)));
-      latency.prefetch(word);
-    }
-    const auto cas = read_as<Cas>(batch, index);
+Status Device::Parts::swap(const Call& call, ByteView bytes, Answer& answer) {
+  Table::Batch batch{bytes};
+  for (uint32_t index = 0; index < batch.size;) {
+    const Cas cas = batch[index];
     const size_t missed = answer.size();
-    if (words.contains(cas.address)) {
-      index = call.chained ? table.swap_chained(call, batch, index, answer)
-                           : table.swap(call, batch, index, answer);
+    if (memory.layout().table.contains(cas.address)) {
+      index = table.swap(call, batch, index, answer);
     } else if (memory.layout().marks.contains(cas.address)) {
-      index = summaries.swap_marks(call, batch, index, answer);
+      index = summaries.swap_marks(call, bytes, index, answer);
     } else {
       control.swap(call, cas, index++, answer);
       if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);

@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "core/base/prefetch.h"
+#include "device/memory/memory.h"
 
 namespace tenure::device {
 namespace {
@@ -29,17 +29,11 @@ Latency::Latency(std::string_view profile, const Layout& layout)
       first_line_(layout.header.start),
       table_end_(layout.offer_bodies.start),
       marks_(layout.marks.start),
-      busy_until_((raw(table_end_) - raw(first_line_) + layout.marks.count * sizeof(Mark)) / kLineBytes) {}
+      busy_until_((raw(table_end_) - raw(first_line_) + layout.marks.count * sizeof(Mark)) / kLineBytes, is_large(layout)) {}
 
 Duration Latency::transfer(size_t bytes) const {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * profile_.nanoseconds_per_byte));
 }
-
-DeviceTime& Latency::line_of(Address word) const {
-  if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
-  return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
-}
-void Latency::prefetch(Address word) const { prefetch_to_write(&line_of(word)); }
 
 // A batch waits for all its lines and then holds them for one CAS's time, so it never queues behind itself.
 // Two lanes that get here within nanoseconds of each other may both go first; the model can bear that.

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "core/base/prefetch.h"
 #include "device/memory/call.h"
 #include "device/memory/sync.h"
 
@@ -26,11 +27,14 @@ class Latency {
   // When a well-formed request is done. `reply_bytes` is the size of its answer.
   DeviceTime charge(const Call& call, Op op, ByteView payload, size_t reply_bytes);
 
-  void prefetch(Address word) const;
+  void prefetch(Address word) const { prefetch_to_write(&line_of(word)); }
 
  private:
   Duration transfer(size_t bytes) const;
-  DeviceTime& line_of(Address word) const;
+  DeviceTime& line_of(Address word) const {
+    if (word >= marks_) word = table_end_ + (raw(word) - raw(marks_));
+    return busy_until_[(raw(word) - raw(first_line_)) / kLineBytes];
+  }
   DeviceTime take_lines(ByteView batch, DeviceTime now);
 
   Profile profile_;

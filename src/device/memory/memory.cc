@@ -142,7 +142,7 @@ Memory::Memory(const DeviceOptions& options)
     checked(ftruncate(file_.get(), 0), "cannot wipe memory");
     extend();
   }
-  map_ = map({0, plan_.old_bodies.offset});
+  map_ = {file_, {0, plan_.old_bodies.offset}};
   if (is_new_) {
     superblock() = {.info = {{}, options.first_block, options.blocks},
                     .birth = birth_of(file_),
@@ -156,7 +156,8 @@ Memory::Memory(const DeviceOptions& options)
     put(superblock().format.version, kMemoryVersion);
   }
   prepare(options);
-  tail_ = map({plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset});
+  tail_ = {file_, {plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset}};
+  if (is_large(layout_)) tail_.warm(0, layout_.blocks * sizeof(Piece));
   table_ = &at(layout_.table, 0);
   superblock().clock_origin = options.clock_origin;
   if (is_new_) put(superblock().info.id, options.id_if_new);
@@ -182,10 +183,24 @@ void Memory::prepare(const DeviceOptions& options) {
   need(allocate_file(plan_.control, control_offset(layout_.slots.start) - plan_.control) &&
        allocate_file(hot, hot_end - hot));
   superblock().lanes_backed = lanes;
-  // From 1 TiB up that is every head. A small device backs the rest when they turn up, and so opens quickly.
   need(back(static_cast<Head>(std::min(layout_.segments(), kMaxHeads) - 1)));
-  // Only saves claims their first page faults, so failure is harmless.
-  if (layout_.segments() >= kMaxHeads) madvise(map_.as<std::byte>(hot), hot_end - hot, MADV_POPULATE_WRITE);
+  if (is_large(layout_)) map_.warm(hot, hot_end - hot);
+}
+
+Memory::Metadata::Metadata(const Fd& file, FileRange range)
+    : room_(range.bytes + kHugePageBytes),
+      start_(room_.as<std::byte>(-reinterpret_cast<uintptr_t>(room_.bytes().data()) % kHugePageBytes)) {
+  if (mmap(start_, range.bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get(),
+           static_cast<off_t>(range.offset)) == MAP_FAILED) {
+    throw_errno("cannot map memory");
+  }
+}
+
+// It only saves claims their page faults and their walks of the page table, so failure is harmless.
+void Memory::Metadata::warm(uint64_t offset, uint64_t bytes) const {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
+  madvise(start_ + offset, bytes, MADV_POPULATE_WRITE);
+  madvise(start_ + offset, bytes, kCollapse);
 }
 
 std::array<Memory::HeadArray, 6> Memory::head_arrays() const {

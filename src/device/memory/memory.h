@@ -14,7 +14,6 @@
 namespace tenure::device {
 
 inline constexpr uint32_t kMemoryVersion = 3;
-inline constexpr uint64_t kHugePageBytes = 2 << 20;
 
 // What ties memory to one file and one boot. A copy has another.
 struct Birth {
@@ -97,6 +96,10 @@ struct FileRange {
   uint64_t bytes = 0;
   uint64_t end() const { return offset + bytes; }
 };
+
+// From 1 TiB up, all that a CAS touches has its memory from the start, on huge pages if the kernel has them.
+// A small device gets memory as it goes, and so opens quickly.
+inline bool is_large(const Layout& layout) { return layout.segments() >= kMaxHeads; }
 
 // Where each part lies in the file. All that layout 1 had is where it was, so that an upgrade moves little.
 struct FilePlan {
@@ -187,6 +190,22 @@ class Memory {
     Address at(uint64_t head) const { return start + head * stride; }
   };
 
+  // A mapping that starts on a huge page, as it must to use any.
+  class Metadata {
+   public:
+    Metadata() = default;
+    Metadata(const Fd& file, FileRange range);
+    template <typename T>
+    T* as(uint64_t offset = 0) const {
+      return reinterpret_cast<T*>(start_ + offset);
+    }
+    void warm(uint64_t offset, uint64_t bytes) const;
+
+   private:
+    Mapping room_;
+    std::byte* start_ = nullptr;
+  };
+
   uint64_t ring_offset(Lane lane) const { return plan_.rings + raw(lane) * plan_.ring_bytes; }
   uint64_t control_offset(Address address) const {
     return address < layout_.annex() ? plan_.control + (raw(address) - raw(layout_.header.start))
@@ -209,8 +228,8 @@ class Memory {
   Fd lock_;  // never mapped, since a mapping would keep the lock until the last of it was taken down
   Fd file_;
   bool is_new_ = false;
-  Mapping map_;
-  Mapping tail_;
+  Metadata map_;
+  Metadata tail_;
   Word* table_ = nullptr;
   std::mutex backing_;
 };

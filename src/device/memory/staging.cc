@@ -22,21 +22,6 @@ void Staging::recover(const std::function<bool(Lane, const log::Record&)>& finis
   }
 }
 
-DeviceTime Staging::begin(const Call& call, log::Record record, DeviceTime after) {
-  StagingRing& ring = memory_.ring(call.lane);
-  const DeviceTime earliest = std::max(call.now, std::max({after, ring.last_stamp, floor()}) + 1ns);
-  record.stamp =
-      earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
-  memory_.record(call.lane, ring.written) = record;
-  put(ring.last_stamp, record.stamp);
-  put(ring.written, ring.written + 1);
-  if (log::is_rejection(record)) {
-    put(ring.rejections, ring.rejections + (record.op == Op::kCas ? std::max(record.length, 1U) : 1));
-  }
-  std::atomic_signal_fence(std::memory_order_seq_cst);  // a kill must not find the effect without the record
-  return record.stamp;
-}
-
 void Staging::begin_between_all(const Call& call, const log::Record& record) {
   raise_floor(begin(call, record, newest_stamp()));
 }
@@ -47,13 +32,7 @@ uint64_t Staging::rejections() const {
   return sum;
 }
 
-// The floor only rises. If it has fallen, someone is writing an older copy over the memory, and no answer
-// from that memory can be trusted.
-DeviceTime Staging::floor() const {
-  const DeviceTime least = get(floor_set_);
-  const DeviceTime found = get(memory_.superblock().floor);
-  if (found >= least) [[likely]]
-    return found;
+void Staging::stop_overwritten() const {
   put(memory_.superblock().info.id, DeviceId{});
   std::fputs("tenure: the device's memory was overwritten; it will start again as a new, empty device\n",
              stderr);
@@ -86,24 +65,36 @@ uint64_t Staging::first_above(Lane lane, DeviceTime stamp) const {
   return low;
 }
 
-void Staging::merge(std::vector<Cursor> cursors) {
-  const auto front = [this](const Cursor& cursor) -> const log::Record& {
-    return memory_.record(cursor.lane, cursor.next);
+// Takes the oldest records, as many as stay in the cache until the sink has coded them.
+std::span<const log::Record> Staging::merge(Cursors& cursors) {
+  constexpr size_t kMostRecords = 4000;
+  const auto front_of = [&](Lane lane) {
+    const Cursor& cursor = cursors[raw(lane)];
+    __builtin_prefetch(&memory_.record(lane, cursor.next + 16));
+    return cursor.next < cursor.end ? memory_.record(lane, cursor.next).stamp : DeviceTime::max();
   };
-  std::erase_if(cursors, [](const Cursor& cursor) { return cursor.next >= cursor.end; });
-  std::vector<DeviceTime> stamps;
-  stamps.reserve(cursors.size());
-  for (const Cursor& cursor : cursors) stamps.push_back(front(cursor).stamp);
-
-  merged_.clear();
-  for (size_t open = cursors.size(); open > 0;) {
-    const size_t oldest = std::min_element(stamps.begin(), stamps.end()) - stamps.begin();
-    Cursor& cursor = cursors[oldest];
-    merged_.push_back(front(cursor));
-    const bool spent = ++cursor.next == cursor.end;
-    stamps[oldest] = spent ? DeviceTime::max() : front(cursor).stamp;
-    open -= spent ? 1 : 0;
+  std::array<DeviceTime, kMaxLanes> fronts;
+  std::array<Lane, kMaxLanes> lanes;
+  size_t open = 0;
+  uint64_t waiting = 0;
+  for (const Lane lane : rings_) {
+    if (cursors[raw(lane)].next >= cursors[raw(lane)].end) continue;
+    waiting += cursors[raw(lane)].end - cursors[raw(lane)].next;
+    lanes[open] = lane;
+    fronts[open++] = front_of(lane);
   }
+  merged_.resize(std::min<uint64_t>(waiting, kMostRecords));
+  for (log::Record& record : merged_) {
+    size_t oldest = 0;
+    DeviceTime least = fronts[0];
+    for (size_t i = 1; i < open; ++i) {  // with no branch, since the answer is as good as random
+      oldest = fronts[i] < least ? i : oldest;
+      least = std::min(least, fronts[i]);
+    }
+    record = memory_.record(lanes[oldest], cursors[raw(lanes[oldest])].next++);
+    fronts[oldest] = front_of(lanes[oldest]);
+  }
+  return merged_;
 }
 
 size_t Staging::drain(log::Sink& sink, DeviceTime now) {
@@ -115,16 +106,22 @@ size_t Staging::drain(log::Sink& sink, DeviceTime now) {
   lanes_.drain(Lanes::Concern::kEveryone);  // so every record up to `through` is settled
 
   // A server that was killed just after an append has left records that the sink already has.
-  std::vector<Cursor> cursors;
-  cursors.reserve(rings_.size());
+  Cursors cursors;
+  size_t records = 0;
   for (const Lane lane : rings_) {
-    cursors.push_back({lane, first_above(lane, saved), first_above(lane, through)});
+    const Cursor cursor = cursors[raw(lane)] = {first_above(lane, saved), first_above(lane, through)};
+    records += cursor.end - cursor.next;
   }
-  merge(cursors);
-  if (through > saved) sink.append(merged_, through);
-  given = through;
-  for (const Cursor& cursor : cursors) put(memory_.ring(cursor.lane).drained, cursor.end);
-  return merged_.size();
+  size_t left = records;
+  do {
+    const std::span slice = merge(cursors);
+    left -= slice.size();
+    const DeviceTime reached = left == 0 ? through : slice.back().stamp;
+    if (reached > saved) sink.append(slice, reached);
+    given = reached;
+    for (const Lane lane : rings_) put(memory_.ring(lane).drained, cursors[raw(lane)].next);
+  } while (left > 0);
+  return records;
 }
 
 }  // namespace tenure::device

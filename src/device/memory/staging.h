@@ -8,6 +8,7 @@
 
 #include <vector>
 
+#include "core/base/prefetch.h"
 #include "device/memory/lanes.h"
 #include "device/memory/memory.h"
 
@@ -28,7 +29,30 @@ class Staging {
   }
 
   // Stages a record with a stamp above `after`, and returns the stamp. REQUIRES: room, and in a section.
-  DeviceTime begin(const Call& call, log::Record record, DeviceTime after = {});
+  DeviceTime begin(const Call& call, const log::Record& record, DeviceTime after = {}) {
+    draft(call.lane) = record;
+    return begin_draft(call, after);
+  }
+  // The same, for a record that is made in place.
+  log::Record& draft(Lane lane) const { return memory_.record(lane, memory_.ring(lane).written); }
+  DeviceTime begin_draft(const Call& call, DeviceTime after) {
+    StagingRing& ring = memory_.ring(call.lane);
+    log::Record& record = draft(call.lane);
+    const uint64_t number = ring.written;
+    const DeviceTime earliest = std::max(call.now, std::max({after, ring.last_stamp, floor()}) + 1ns);
+    const DeviceTime stamp =
+        earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
+    prefetch_to_write(&memory_.record(call.lane, number + 8));  // the log's thread had it last
+    record.stamp = stamp;
+    put(ring.last_stamp, stamp);
+    put(ring.written, number + 1);
+    if (log::is_rejection(record)) {
+      put(ring.rejections, ring.rejections + (record.op == Op::kCas ? std::max(record.length, 1U) : 1));
+    }
+    std::atomic_signal_fence(
+        std::memory_order_seq_cst);  // a kill must not find the effect without the record
+    return stamp;
+  }
   // The same, above every record so far and below every record to come.
   void begin_between_all(const Call& call, const log::Record& record);
   void settle(Lane lane) { put(memory_.ring(lane).settled, memory_.ring(lane).written); }
@@ -44,18 +68,26 @@ class Staging {
   size_t drain(log::Sink& sink, DeviceTime now);
 
  private:
-  // The part of a ring that one drain takes.
+  // The part of a ring that one drain has yet to take.
   struct Cursor {
-    Lane lane;
-    uint64_t next;
-    uint64_t end;
+    uint64_t next = 0;
+    uint64_t end = 0;
   };
+  using Cursors = std::array<Cursor, kMaxLanes>;
 
   DeviceTime newest_stamp() const;
-  DeviceTime floor() const;
+  // The floor only rises. If it has fallen, someone is writing an older copy over the memory, and no answer
+  // from that memory can be trusted.
+  DeviceTime floor() const {
+    const DeviceTime least = get(floor_set_);
+    const DeviceTime found = get(memory_.superblock().floor);
+    if (found < least) stop_overwritten();
+    return found;
+  }
+  [[noreturn]] void stop_overwritten() const;
   void raise_floor(DeviceTime stamp);
   uint64_t first_above(Lane lane, DeviceTime stamp) const;
-  void merge(std::vector<Cursor> cursors);
+  std::span<const log::Record> merge(Cursors& cursors);
 
   Memory& memory_;
   Lanes& lanes_;

@@ -60,7 +60,7 @@ Summaries::Summaries(Memory& memory, Staging& staging)
     : memory_(memory),
       layout_(memory.layout()),
       staging_(staging),
-      groups_(layout_.marks.count),
+      groups_(layout_.marks.count, is_large(layout_)),
       in_segment_(layout_.segments()),
       in_zone_(size_t{kMaxLanes} * (zones() + kZonePadding)),
       known_gaps_(layout_.segments()) {
@@ -83,11 +83,6 @@ void Summaries::rebuild() {
   }
 }
 
-void Summaries::record_change(const Call& call, Block first, uint32_t blocks, bool freed) {
-  set_used(call.lane, first, blocks, !freed);
-  note_work(call);
-}
-
 void Summaries::note_work(const Call& call) {
   LaneChanges& lane = changes_[raw(call.lane)];
   if (lane.party != party_of(call.caller)) put(lane.by_another, lane.latest);
@@ -95,11 +90,11 @@ void Summaries::note_work(const Call& call) {
   put(lane.latest, call.now);
 }
 
-void Summaries::set_used(Lane lane, Block first, uint32_t blocks, bool used) {
+[[gnu::flatten]] void Summaries::set_used(Lane lane, Block first, uint32_t blocks, bool used) {
   int marked = 0;
   for_each_group(first, blocks, [&](uint32_t index, uint32_t bits) {
     Group& group = groups_[index];
-    put(group.used, used ? group.used | bits : group.used & ~bits, std::memory_order_seq_cst);
+    put(group.used, used ? group.used | bits : group.used & ~bits);
     marked -= unmark(group.mark, bits);
   });
   changed(lane, raw(segment_of(first)), static_cast<int>(used ? blocks : -blocks), marked);
@@ -176,6 +171,20 @@ Status Summaries::load(const Call& call, const Range& range, BlockCount free, st
     fill(entries, [](uint64_t) { return FreeBlock{FreeBlock::kNone, 0, {}}; });
   }
   return Status::kOk;
+}
+
+void Summaries::show_occupancy(Address address, std::span<std::byte> out) const {
+  const Region<Occupancy>& region = layout_.occupancy;
+  const Address end = std::min(address + out.size(), region.end());
+  for (Address at = std::max(address, region.start); at < end;) {
+    const auto segment = static_cast<Segment>(region.index_of(at));
+    const Occupancy used = hidden_from(View::kAll, get(in_segment_[raw(segment)])) -
+                           (kSegmentBlocks - layout_.blocks_in(segment));
+    for (const Address start = region.at(raw(segment)); at < std::min(end, start + sizeof used);
+         at = at + 1) {
+      out[raw(at) - raw(address)] = bytes_of(used)[raw(at) - raw(start)];
+    }
+  }
 }
 
 Duration Summaries::quiet_for(const Call& call) const {

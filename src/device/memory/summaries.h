@@ -16,7 +16,8 @@ class Summaries {
   // Builds them afresh from the table. REQUIRES: nothing else runs.
   void rebuild();
   // Adjacent blocks of one segment were claimed or freed. REQUIRES: the segment's lock.
-  void record_change(const Call& call, Block first, uint32_t blocks, bool freed);
+  void set_used(Lane lane, Block first, uint32_t blocks, bool used);
+  void note_work(const Call& call);  // for Room::quiet
   // Their claim was refused, so its marks would only hide them from a host that may have them.
   void drop_marks(Lane lane, Block first, uint32_t blocks);
   void prefetch(Block block) const {
@@ -27,6 +28,8 @@ class Summaries {
 
   // REQUIRES: whole records of one region.
   Status load(const Call& call, const Range& range, BlockCount free, std::span<std::byte> out);
+  // Fills in whatever part of the segments' occupancy a load from `address` covers.
+  void show_occupancy(Address address, std::span<std::byte> out) const;
   // Runs the CAS of a mark at `first` and those of adjacent marks after it, and returns the index of the
   // next.
   uint32_t swap_marks(const Call& call, ByteView batch, uint32_t first, Answer& misses);
@@ -51,8 +54,6 @@ class Summaries {
     uint32_t next_to_tidy;  // a segment
   };
 
-  void note_work(const Call& call);
-  void set_used(Lane lane, Block first, uint32_t blocks, bool used);
   bool change_mark(Lane lane, uint32_t group, uint64_t& expect, uint64_t desired);
   void changed(Lane lane, uint32_t segment, int used, int marked);
   void drop_some_lapsed(const Call& call);

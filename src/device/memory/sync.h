@@ -3,6 +3,8 @@
 
 #include <absl/base/thread_annotations.h>
 
+#include <sys/mman.h>
+
 #include <atomic>
 #include <thread>
 
@@ -13,6 +15,7 @@ namespace tenure::device {
 
 inline constexpr size_t kLineBytes = 64;
 inline constexpr size_t kPageBytes = 4096;
+inline constexpr size_t kHugePageBytes = 2 << 20;
 
 constexpr uint64_t round_down(uint64_t number, uint64_t unit) { return number - number % unit; }
 constexpr uint64_t round_up(uint64_t number, uint64_t unit) { return round_down(number + unit - 1, unit); }
@@ -81,7 +84,9 @@ template <typename T>
 requires std::is_trivially_copyable_v<T>
 class SparseArray {
  public:
-  explicit SparseArray(size_t count) : zeros_(count * sizeof(T)) {}
+  explicit SparseArray(size_t count, bool huge = false) : zeros_(round_up(count * sizeof(T), huge ? kHugePageBytes : 1)) {
+    if (huge) madvise(zeros_.bytes().data(), zeros_.bytes().size(), MADV_HUGEPAGE);
+  }
   T& operator[](size_t index) const { return zeros_.as<T>()[index]; }
 
  private:

@@ -11,6 +11,8 @@ Status compare(const Cas& cas, Word seen) {
   return desired == seen.passed_to(desired.owner()) ? Status::kOk : Status::kDenied;
 }
 
+bool parity_of(Word word) { return word.generation() % 2 != 0; }
+
 // Lets others have the lock until the condition, which reads what the lock protects, holds.
 // The analysis of locks cannot follow one that a lambda takes.
 template <typename Lock, typename Condition>
@@ -109,21 +111,15 @@ class Table::Access {
   SegmentState& high_;
 };
 
-Table::Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data)
+Table::Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data,
+             const Latency& latency)
     : memory_(memory),
       staging_(staging),
       census_(census),
       summaries_(summaries),
       data_(data),
-      segments_(memory.layout().segments()) {}
-
-void Table::prefetch(Block block) const {
-  prefetch_to_write(&memory_.word(block));
-  data_.prefetch(address_of(block));
-  prefetch_to_write(&state_of(block));
-  summaries_.prefetch(block);
-  prefetch_to_write(&memory_.at(memory_.layout().occupancy, raw(segment_of(block))));
-}
+      latency_(latency),
+      segments_(memory.layout().segments(), is_large(memory.layout())) {}
 
 Status Table::load(const Call& call, const Range& range, std::span<std::byte> out) {
   Access access(*this, call, Op::kLoad, range);
@@ -142,136 +138,137 @@ Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   return Status::kOk;
 }
 
-uint32_t Table::swap(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
-  const Region<Word>& table = memory_.layout().table;
-  const auto segment_at = [&](uint32_t index) {
-    return table.index_of(read_as<Cas>(batch, index).address) / kSegmentBlocks;
-  };
-  const uint64_t current = segment_at(first);
-  SegmentState& segment = segments_[current];
-  const std::lock_guard locked(segment.lock);
-
-  uint32_t index = first;
-  do {
-    Run run = await_run(call, batch, index, segment);
-    if (run.status == Status::kOk) {
-      const uint32_t allowed = census_.reserve(run.transfer, run.words);
-      if (allowed == 0) run.status = Status::kQuota;
-      if (allowed != 0) run.words = allowed;
-    }
-    carry_out(call, run, index, misses);
-    index += run.words;
-  } while (index < batch.size() / sizeof(Cas) && segment_at(index) == current);
-  return index;
-}
-
-uint32_t Table::swap_chained(const Call& call, ByteView batch, uint32_t first, Answer& misses) {
-  const Region<Word>& table = memory_.layout().table;
-  const auto leader = read_as<Cas>(batch, first);
+[[gnu::flatten]] uint32_t Table::swap(const Call& call, Batch& batch, uint32_t first, Answer& misses) {
+  fetch_ahead(batch, first);
+  const Region<Word> table = memory_.layout().table;
+  OwnerChange transfer{Word(batch[first].expect).owner(), Word(batch[first].desired).owner()};
   const auto is_alike = [&](const Cas& cas) {
-    return table.contains(cas.address) && Word(cas.expect).owner() == Word(leader.expect).owner() &&
-           Word(cas.desired).owner() == Word(leader.desired).owner();
+    return table.contains(cas.address) && Word(cas.expect).owner() == transfer.from &&
+           Word(cas.desired).owner() == transfer.to;
   };
   uint32_t end = first + 1;
-  while (end < batch.size() / sizeof(Cas) && is_alike(read_as<Cas>(batch, end))) ++end;
+  while (end < batch.size && is_alike(batch[end])) ++end;
 
-  for (uint32_t index = first; index < end;) {
-    SegmentState& segment = state_of(Block{} + table.index_of(read_as<Cas>(batch, index).address));
+  // A fence of the caller waits for this request, so what concerns only the caller is judged and counted
+  // once.
+  const auto is_free_or_own = [&](Owner owner) { return owner == Owner() || call.caller.is_slot(owner); };
+  const bool is_own = is_free_or_own(transfer.from) && is_free_or_own(transfer.to);
+  const Status own_verdict = is_own ? judge(call, transfer) : Status::kDenied;
+  const bool reserves_all = call.chained || (is_own && !census_.has_quota(transfer));
+  uint32_t reserved = 0;
+  uint32_t passed = 0;
+
+  log::Record common = call.record(Op::kCas, Status::kOk);
+  common.after = transfer.to;
+  for (uint32_t index = first; index < end; fetch_ahead(batch, index)) {
+    SegmentState& segment = state_of(Block{} + table.index_of(batch[index].address));
     const std::lock_guard locked(segment.lock);
-    Run run = await_run(call, batch.first(end * sizeof(Cas)), index, segment);
-    if (index == first && run.status == Status::kOk &&
-        census_.reserve(run.transfer, end - first, true) == 0) {
-      run.status = Status::kQuota;
+    Run run;
+    ++segment.waiting_swaps;
+    wait_holding(segment.lock, [&] {
+      run = run_at(batch, index, end);
+      run.status = call.verdict(run.status == Status::kOk, run.status);
+      if (run.status == Status::kOk) run.status = is_own ? own_verdict : judge(call, transfer);
+      return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
+    });
+    --segment.waiting_swaps;
+
+    if (run.status == Status::kOk && reserved == 0) {
+      reserved = census_.reserve(transfer, reserves_all ? end - index : run.words, call.chained);
+      if (reserved == 0) run.status = Status::kQuota;
     }
-    if (run.status != Status::kOk) {
+    if (run.status == Status::kOk) {
+      run.words = std::min(run.words, reserved);
+      if (transfer.is_renewal()) note_parities(call.lane, run.first, run.words);
+    } else if (call.chained) {
       run.words = 1;
-      if (index > first)
-        census_.cancel({Word(leader.expect).owner(), Word(leader.desired).owner()}, end - index);
-      end = index;
+      end = index + 1;
     }
-    carry_out(call, run, index, misses);
+
+    log::Record& record = staging_.draft(call.lane) = common;
+    record.address = raw(table.at(raw(run.first)));
+    record.length = run.words;
+    record.before = run.found;
+    record.result = run.status;
+    segment.last_stamp = staging_.begin_draft(call, segment.last_stamp);
+    if (run.status == Status::kOk) [[likely]] {
+      apply(call.lane, run.first, run.words, transfer.from, transfer.to);
+      reserved -= run.words;
+      passed += run.words;
+      if (!is_own) complete(call, transfer, std::exchange(passed, 0));
+    } else {
+      refuse(call, run, index, misses);
+    }
+    staging_.settle(call.lane);
     index += run.words;
   }
+  if (reserved != 0) census_.cancel(transfer, reserved);
+  if (passed != 0) complete(call, transfer, passed);
   return end;
 }
 
-// `index` is the run's place in its request. REQUIRES: the segment's lock.
-void Table::carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses) {
+void Table::complete(const Call& call, const OwnerChange& transfer, uint32_t words) {
+  census_.complete(call, transfer, words);
+  if (transfer.from == Owner() || transfer.to == Owner()) summaries_.note_work(call);
+}
+
+// A CAS meets several cache misses. This way they overlap with those of others.
+void Table::fetch_ahead(Batch& batch, uint32_t index) const {
+  constexpr uint32_t kAhead = 16;
   const Region<Word>& table = memory_.layout().table;
-  SegmentState& segment = state_of(run.first);
-  log::Record record = call.record(Op::kCas, run.status, raw(table.at(raw(run.first))), run.words);
-  if (run.over_share && census_.is_draining()) record.result = Status::kDraining;
-  record.before = run.transfer.from;
-  record.after = run.transfer.to;
-  const bool renews = run.status == Status::kOk && run.transfer.is_renewal();
-  if (renews) note_parities(call.lane, run);
-  segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
-  if (renews) {
-    for (uint32_t i = 0; i < run.words; ++i) renew(call.lane, run.first + i);
-  } else if (run.status == Status::kOk) {
-    apply(call.lane, run.first, run.words, run.transfer.from, run.transfer.to);
-    census_.complete(call, run.transfer, segment_of(run.first), run.words);
-    if (run.transfer.from == Owner() || run.transfer.to == Owner()) {
-      summaries_.record_change(call, run.first, run.words, run.transfer.to == Owner());
-    }
-  } else {
-    if (run.status == Status::kQuota) summaries_.drop_marks(call.lane, run.first, run.words);
-    for (uint32_t i = 0; i < run.words; ++i) {
-      misses.append(Miss{index + i, run.status, run.over_share, {}, memory_.word(run.first + i).bits()});
-    }
+  for (index = std::max(index, std::exchange(batch.fetched, std::min(index + kAhead, batch.size)));
+       index < batch.fetched; ++index) {
+    const Cas cas = batch[index];
+    if (!table.contains(cas.address)) continue;
+    const Block block = Block{} + table.index_of(cas.address);
+    prefetch_to_write(&memory_.word(block));
+    prefetch_to_write(&state_of(block));
+    latency_.prefetch(cas.address);
+    if (!Word(cas.expect).is_free()) data_.prefetch(address_of(block));
+    if (Word(cas.expect).owner() != Word(cas.desired).owner()) summaries_.prefetch(block);
   }
-  staging_.settle(call.lane);
 }
 
-// The next run, once nothing that it would change is pinned.
-Table::Run Table::await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const {
-  Run run;
-  ++segment.waiting_swaps;
-  wait_holding(segment.lock, [&] {
-    run = next_run(call, batch, first);
-    return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
-  });
-  --segment.waiting_swaps;
-  return run;
-}
-
-Table::Run Table::next_run(const Call& call, ByteView batch, uint32_t first) const {
-  const auto leader = read_as<Cas>(batch, first);
+// Its status is only that of the compare.
+Table::Run Table::run_at(const Batch& batch, uint32_t first, uint32_t end) const {
+  const Cas leader = batch[first];
   const auto block = static_cast<Block>(memory_.layout().table.index_of(leader.address));
   const Word* words = &memory_.word(block);
-  const Owner from = words[0].owner();
-  const Owner to = Word(leader.desired).owner();
-  const Status compared = compare(leader, words[0]);
-
-  const size_t longest =
-      std::min<size_t>(batch.size() / sizeof(Cas) - first, kSegmentBlocks - raw(block) % kSegmentBlocks);
-  uint32_t length = 1;
-  for (; length < longest; ++length) {
-    const auto cas = read_as<Cas>(batch, first + length);
-    if (cas.address != leader.address + length * sizeof(Word) || words[length].owner() != from ||
-        Word(cas.desired).owner() != to || compare(cas, words[length]) != compared) {
+  Run run{block, 1, words[0].owner(), compare(leader, words[0])};
+  const uint32_t longest = std::min<uint32_t>(end - first, kSegmentBlocks - raw(block) % kSegmentBlocks);
+  for (; run.words < longest; ++run.words) {
+    const Cas cas = batch[first + run.words];
+    if (cas.address != leader.address + run.words * sizeof(Word) || words[run.words].owner() != run.found ||
+        compare(cas, words[run.words]) != run.status) {
       break;
     }
   }
-
-  const Status status = call.verdict(compared == Status::kOk, compared);
-  if (status != Status::kOk) return {block, length, {from, to}, status};
-  const OwnerChange transfer = transfer_of(from, to);
-  const Status verdict = call.verdict(may_transfer(call.caller, transfer));
-  if (verdict == Status::kOk && census_.is_over_share(transfer, length, call.now)) {
-    return {block, length, transfer, Status::kQuota, true};
-  }
-  return {block, length, transfer, verdict};
+  return run;
 }
 
-OwnerChange Table::transfer_of(Owner from, Owner to) const {
-  OwnerChange transfer{from, to};
-  if (from != Owner()) {
+// Also fills in how both sides stand.
+Status Table::judge(const Call& call, OwnerChange& transfer) const {
+  if (call.standing != Status::kOk) return call.standing;
+  if (const Owner from = transfer.from; from != Owner()) {
     transfer.from_incarnation = standing_of(from, get(memory_.head(from.head()).tenancy));
     transfer.from_slot = get(memory_.slot(from.head(), from.slot()).tenancy).standing();
   }
-  if (to != Owner()) transfer.to_incarnation = standing_of(to, get(memory_.head(to.head()).tenancy));
-  return transfer;
+  if (const Owner to = transfer.to; to != Owner()) {
+    transfer.to_incarnation = standing_of(to, get(memory_.head(to.head()).tenancy));
+  }
+  if (!may_transfer(call.caller, transfer)) return Status::kDenied;
+  const bool grants = transfer.from == Owner() || transfer.is_renewal();
+  return grants && census_.is_draining() ? Status::kDraining : Status::kOk;
+}
+
+// `index` is the run's place in its request.
+[[gnu::noinline]] void Table::refuse(const Call& call, const Run& run, uint32_t index, Answer& misses) {
+  const bool drained = run.status == Status::kDraining;
+  const Status status = drained ? Status::kQuota : run.status;
+  if (status == Status::kQuota) summaries_.drop_marks(call.lane, run.first, run.words);
+  for (uint32_t i = 0; i < run.words; ++i) {
+    misses.append(Miss{index + i, status, drained, {}, memory_.word(run.first + i).bits()});
+  }
 }
 
 bool Table::is_pinned(Block first, uint32_t blocks) const {
@@ -281,35 +278,33 @@ bool Table::is_pinned(Block first, uint32_t blocks) const {
   return false;
 }
 
-// Safe to repeat, wherever a kill cut it short.
 void Table::apply(Lane lane, Block first, uint32_t words, Owner from, Owner to) {
-  if (to == Owner()) {
-    for (uint32_t i = 0; i < words; ++i) data_.blank(address_of(first + i), lane);
-  }
-  for (Word& word : std::span(&memory_.word(first), words)) {
-    if (word.owner() == from) put(word, word.passed_to(to));
-  }
+  for (uint32_t i = 0; i < words; ++i) pass(lane, first + i, from, to);
+  if (from == Owner() || to == Owner()) summaries_.set_used(lane, first, words, from == Owner());
+}
+
+// The word changes last, so a kill leaves it either done or safe to do again.
+void Table::pass(Lane lane, Block block, Owner from, Owner to) {
+  if (to == Owner()) data_.blank(address_of(block), lane);
+  if (to == from) data_.blank_but_keep(address_of(block), lane);
+  Word& word = memory_.word(block);
+  put(word, word.passed_to(to));
 }
 
 // A renewal leaves the owner as it was, so after a kill only the generation tells whether it was done.
-void Table::note_parities(Lane lane, const Run& run) {
+void Table::note_parities(Lane lane, Block first, uint32_t words) {
   StagingRing::Parities& parities = memory_.ring(lane).parities;
-  for (uint32_t i = 0; i < run.words; ++i) parities[i] = memory_.word(run.first + i).generation() % 2 != 0;
-}
-
-void Table::renew(Lane lane, Block block) {
-  data_.blank_but_keep(address_of(block), lane);
-  Word& word = memory_.word(block);
-  put(word, word.passed_to(word.owner()));
+  for (uint32_t i = 0; i < words; ++i) parities[i] = parity_of(memory_.word(first + i));
 }
 
 // The killed lane still held the segment's lock, so nobody has touched these words since.
 void Table::redo(Lane lane, const log::Record& record) {
   const auto first = static_cast<Block>(memory_.layout().table.index_of(Address{record.address}));
-  if (record.before != record.after) return apply(lane, first, record.length, record.before, record.after);
   for (uint32_t i = 0; i < record.length; ++i) {
-    if ((memory_.word(first + i).generation() % 2 != 0) == memory_.ring(lane).parities[i])
-      renew(lane, first + i);
+    const Word word = memory_.word(first + i);
+    const bool is_done = record.before == record.after ? parity_of(word) != memory_.ring(lane).parities[i]
+                                                       : word.owner() != record.before;
+    if (!is_done) pass(lane, first + i, record.before, record.after);
   }
 }
 

@@ -8,24 +8,28 @@
 
 #include "device/memory/census.h"
 #include "device/memory/data.h"
+#include "device/memory/latency.h"
 #include "device/memory/summaries.h"
 
 namespace tenure::device {
 
 class Table {
  public:
-  Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data);
+  // A request's CASes.
+  struct Batch {
+    Cas operator[](uint32_t index) const { return read_as<Cas>(bytes, index); }
 
-  // Runs the CAS at `first` and those after it in the same segment, and returns the index of the next.
-  // Appends a Miss for each that fails.
-  uint32_t swap(const Call& call, ByteView batch, uint32_t first, Answer& misses);
+    ByteView bytes;
+    uint32_t size = bytes.size() / sizeof(Cas);
+    uint32_t fetched = 0;  // what those before this will touch is on its way to the cache
+  };
 
-  // The same for a chain: runs the CAS at `first` and those after it between the same two owners, up to the
-  // first miss.
-  uint32_t swap_chained(const Call& call, ByteView batch, uint32_t first, Answer& misses);
+  Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data,
+        const Latency& latency);
 
-  // Starts fetching all that a CAS of that block will touch.
-  void prefetch(Block block) const;
+  // Runs the CAS at `first` and those after it between the same two owners, and returns the index of the
+  // next. Appends a Miss for each that fails. A chain stops at its first.
+  uint32_t swap(const Call& call, Batch& batch, uint32_t first, Answer& misses);
 
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   Status store(const Call& call, const Range& range, ByteView bytes);
@@ -46,21 +50,21 @@ class Table {
   struct Run {
     Block first{};
     uint32_t words = 0;
-    OwnerChange transfer;
+    Owner found;
     Status status = Status::kOk;
-    bool over_share = false;  // with kQuota
   };
 
   class Access;
 
-  Run await_run(const Call& call, ByteView batch, uint32_t first, SegmentState& segment) const;
-  Run next_run(const Call& call, ByteView batch, uint32_t first) const;
-  void carry_out(const Call& call, const Run& run, uint32_t index, Answer& misses);
-  OwnerChange transfer_of(Owner from, Owner to) const;
+  void fetch_ahead(Batch& batch, uint32_t index) const;
+  Run run_at(const Batch& batch, uint32_t first, uint32_t end) const;
+  Status judge(const Call& call, OwnerChange& transfer) const;
+  void complete(const Call& call, const OwnerChange& transfer, uint32_t words);
+  void refuse(const Call& call, const Run& run, uint32_t index, Answer& misses);
   bool is_pinned(Block first, uint32_t blocks) const;
   void apply(Lane lane, Block first, uint32_t words, Owner from, Owner to);
-  void note_parities(Lane lane, const Run& run);
-  void renew(Lane lane, Block block);
+  void note_parities(Lane lane, Block first, uint32_t words);
+  void pass(Lane lane, Block block, Owner from, Owner to);
   SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }
 
   Memory& memory_;
@@ -68,6 +72,7 @@ class Table {
   Census& census_;
   Summaries& summaries_;
   Data& data_;
+  const Latency& latency_;
   SparseArray<SegmentState> segments_;
 };
 
