@@ -11,6 +11,7 @@ namespace {
 // Reads of fresh claims are no part of any workload, so there are few.
 constexpr uint64_t kStampsPerFreshRead = 16;
 constexpr size_t kLateWrites = 8;
+constexpr Duration kTakesOutlastDevice = 1s;  // at most, as docs/reserves.md promises
 
 // Every word differs from zero and from its neighbours, and a whole block is filled at the speed of memory.
 void fill_with_stamp(Bytes& bytes, uint64_t stamp, uint64_t offset) {
@@ -197,7 +198,7 @@ void Holdings::on_claim(ClaimId id, const TargetAnswer& answer) {
     }
     entries_[id].times_stamp = recorder_.claim(call, answer);
     // A claim that was under way across a fence may belong to either side of it, so it cannot be kept.
-    if (call.sent >= view->changed_at)
+    if (call.sent >= view->changed_at && (!is_take(call) || call.sent >= view->stale_takes_until))
       return hold(id, static_cast<DeviceIndex>(view - views_.begin()), blocks);
   } else {
     if (answer.outcome == Outcome::kLost && recorder_.was_hit()) recorder_.note_fence(answer.at);
@@ -218,8 +219,7 @@ void Holdings::hold(ClaimId id, DeviceIndex device, std::span<const PoolBlock> b
   entry.life = view.life;
   entry.state = State::kHeld;
   // A reserve claimed its blocks at some earlier time, perhaps before a fence.
-  const bool taken = job_.reserve > 0 && !kind_of(entry).contiguous;
-  ledger_.enter(entry.life, blocks, taken ? Instant() : entry.call.sent);
+  ledger_.enter(entry.life, blocks, is_take(entry.call) ? Instant() : entry.call.sent);
   ledger_[entry.life].held += entry.call.blocks;
   const bool reads_first = entry.stamp % kStampsPerFreshRead == 0;
   if (reads_first) entry.times_stamp = false;
@@ -332,7 +332,9 @@ void Holdings::look_for_fences() {
     if (incarnation == view.incarnation && wipes == view.wipes) continue;
     write_late(view.life);
     if (view.life != LifeId::kNone) lose(view.life, wipes != view.wipes);
-    view = {view.end, incarnation, wipes, now()};
+    if (wipes != view.wipes)
+      view.stale_takes_until = run_state_.outages[device].from.load() + kTakesOutlastDevice;
+    view = {view.end, incarnation, wipes, now(), view.stale_takes_until};
   }
 }
 

@@ -98,7 +98,8 @@ class Holdings {
     uint64_t incarnation = 0;
     uint32_t wipes = 0;
     Instant changed_at;
-    LifeId life{};  // none until the first grant
+    Instant stale_takes_until;  // a reserve may still serve blocks of the memory that was wiped
+    LifeId life{};              // none until the first grant
   };
 
   std::optional<ClaimId> evict(size_t kind);
@@ -119,6 +120,9 @@ class Holdings {
   // A take waits for nothing, so only its writes can hold a closed loop back.
   size_t work_of_access(const Entry& entry) const {
     return kind_of(entry).touches_all || kind_of(entry).replaces() ? 1 : 0;
+  }
+  bool is_take(const TimedCall& call) const {
+    return job_.reserve > 0 && !job_.workload.kinds[call.kind].contiguous;
   }
   Wish wish_of(ClaimId id) const;
   std::span<const PoolBlock> blocks_of(ClaimId id);

@@ -120,7 +120,7 @@ class Bench : public testing::Test {
       }
     }
 
-    const WorkerJob job;
+    WorkerJob job;
     const Demand demand;
     FakeClient client;
     Recorder recorder;
@@ -281,6 +281,18 @@ TEST_F(Bench, AClaimUnderWayAcrossAFenceIsNotKept) {
   EXPECT_EQ(a.holdings.holding(0), 0);
   a.claim(1);
   EXPECT_EQ(first_life().name.incarnation, Incarnation{2});
+}
+
+TEST_F(Bench, ATakeIsNotKeptWithinASecondOfItsDevicesLastAnswerBeforeAWipe) {
+  a.job.reserve = kAutoReserve;
+  Outage& outage = board.run_state().outages[0];
+  for (const Duration ago : {-1h, 1h}) {
+    outage.from = now() - ago;
+    ++outage.wipes;
+    a.holdings.settle();
+    a.claim(3);
+    EXPECT_EQ(a.holdings.holding(0), ago < 0s ? 0 : 3);
+  }
 }
 
 TEST_F(Bench, ARefusalWithRoomCountsAsTheSlowestClaimUnlessContiguous) {
