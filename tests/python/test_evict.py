@@ -162,8 +162,10 @@ def test_a_take_checks_its_arguments_however_they_are_passed(small):
         (ValueError, "negative", lambda: reserve.try_take(-1)),
         (TypeError, "integer", lambda: reserve.take(1.0, evict=None)),
         (ValueError, "timeout", lambda: reserve.take(1, -1)),
-        (TypeError, "incompatible", lambda: reserve.take(size=1)),
-        (TypeError, "incompatible", lambda: reserve.try_take(1, None)),
+        (TypeError, "'size' is unknown", lambda: reserve.take(size=1)),
+        (TypeError, "given twice", lambda: reserve.take(1, blocks=1)),
+        (TypeError, "real number", lambda: reserve.take(timeout="1")),
+        (TypeError, "at most 1", lambda: reserve.try_take(1, None)),
         (TypeError, "Reserve", lambda: tenure.Reserve.take(None)),
     ]:
         with pytest.raises(error, match=words):

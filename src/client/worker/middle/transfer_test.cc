@@ -141,10 +141,9 @@ class Permits : public testing::Test {
     }
     ASSERT_EQ(runs.size(), 2);
   }
-  std::optional<Failure> access(Buffer buffer) {
+  std::optional<Failure> access(const Buffer& buffer) {
     std::optional<Result<>> result;
-    core.access_permitted(runs, std::move(buffer), 1s,
-                          [&result](Result<> outcome) { result = std::move(outcome); });
+    core.access_permitted(runs, buffer, 1s, [&result](Result<> outcome) { result = std::move(outcome); });
     pool.pass(100ms);
     return result.value().ok()
                ? std::nullopt
