@@ -168,9 +168,6 @@ def claims_never_hang(case):
         claims = [call for call in process.calls if call.op == "claim" and call.timeout > HANG]
         if claims:
             excused = excuses.host_disturbed(process.head) | excuses.stalls(process)
-            # Under a quota, a claim may wait for the managers to move its parts.
-            quotas = Spans((each.start, each.gone) for each in excuses.quotas(process.head))
-            excused |= quotas & excuses.managers_out(False)
             until = recorded_until(process)
             for call in claims:
                 end = max(call.start, min(call.end, until))

@@ -1638,6 +1638,13 @@ def crashes_long_before_a_reboot(s, bad):
     s.fault("reboot", "host", head=0)
 
 
+@story("claims-never-hang")
+def waits_under_a_quota_for_a_manager_that_is_out(s, bad):
+    s.order("quota", blocks=6)
+    s.fault("pause", "manager", 4, meanwhile=True, index=0)
+    s.a.fail_claim("Refused", "quota", count=5, takes=0.9 + 0.2 * bad)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)
