@@ -9,6 +9,7 @@ from check_contents import readings
 from check_recovery import longest_run
 from check_shares import kept_from
 from excuses import spans
+from grounds import most_kept
 from history import ENDINGS, NEVER, UNSYNCED, proves_holding
 from promises import promise, verdict
 from spans import Spans
@@ -20,7 +21,7 @@ SETTLED = 2.0  # and a fault's
 HANG = 1.0
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
-# that rivals had for a moment, or that were kept for a host below its share.
+# that rivals had for a moment.
 Refusal = namedtuple("Refusal", "call free contested alone")
 
 
@@ -45,7 +46,8 @@ def free_times(history):
 def unrest(case):
     history, excuses = case.history, case.excuses
     losses = history.select("host", "power-loss")
-    found = spans(history.faults) | Spans((loss.start - UNSYNCED, loss.end) for loss in losses)
+    found = spans(fault for fault in history.faults if fault.target != "manager")
+    found |= Spans((loss.start - UNSYNCED, loss.end) for loss in losses)
     for head in history.heads:
         limits = excuses.quotas(head) + excuses.bans(head)
         found |= excuses.may_fence(head) | Spans((each.start, each.gone) for each in limits)
@@ -82,9 +84,9 @@ class Contest:
 
 
 def refusals(case):
-    """Those with no fault near. Only under the brim's workload do the tapes list every block's fate."""
+    """Those with no fault near but a manager's. Only two workloads' tapes list every block's fate."""
     history = case.history
-    if not history.by_op["brim"] or any(history.calls("set", "add", "give", "reserve")):
+    if not any(history.calls("brim", "hoard")) or any(history.calls("set", "add", "give", "reserve")):
         return []
     changes = defaultdict(list)
     for call in history.calls("claim", "close", *ENDINGS):
@@ -108,33 +110,53 @@ def refusals(case):
         for block, (since, until) in free.items():
             if since <= start and until > end:
                 by_device[history.device_of(block)].append(block)
-        found.append(
-            Refusal(call, by_device, contest.blocks(call, start, end) + kept_from(case, call), alone)
-        )
+        found.append(Refusal(call, by_device, contest.blocks(call, start, end), alone))
     return found
+
+
+def brim_refusals(case):
+    return case.derive(refusals) if case.history.by_op["brim"] else []
+
+
+def judge_room(case, refusal, kept):
+    """`kept` says how many free blocks may have been kept for others."""
+    call, free, contested, alone = refusal
+    sizes = [end - start for start, end in itertools.pairwise(case.history.edges)]
+
+    def is_right(withheld):
+        if alone and call.contiguous and call.detail == "fragmented":
+            return withheld or max(map(longest_run, free)) < call.count
+        needed = (max(call.count, 0 if alone else BRIM * size) for size in sizes)
+        return all(len(blocks) - withheld < need for blocks, need in zip(free, needed, strict=True))
+
+    right = is_right(contested) or is_right(contested + kept(case, call, sum(map(len, free))))
+    return verdict(right, f"the devices had {[*map(len, free)]} blocks free, less {contested} at most", call)
+
+
+def is_for_room(call):
+    return call.detail == "full" or not call.contiguous
 
 
 @promise
 def full_means_full(case):
     """Amid rivals, a claim is refused as `full` only if each device has too few free, or under 0.3%."""
-    sizes = [end - start for start, end in itertools.pairwise(case.history.edges)]
-    for call, free, contested, alone in case.derive(refusals):
-        if (call.detail == "full" or not call.contiguous) and not alone:
-            room = [len(blocks) - contested for blocks in free]
-            right = all(left < max(call.count, BRIM * size) for left, size in zip(room, sizes, strict=True))
-            yield verdict(right, f"the devices had at least {room} blocks free", call)
+    for refusal in brim_refusals(case):
+        if is_for_room(refusal.call) and not refusal.alone:
+            yield judge_room(case, refusal, kept_from)
 
 
 @promise
 def last_blocks_granted(case):
     """As soon as rivals have stopped, a worker is refused nothing that fits, on any device."""
-    for call, free, contested, alone in case.derive(refusals):
-        if alone:
-            if call.contiguous and call.detail == "fragmented":
-                room = 0 if contested else max(map(longest_run, free))
-            else:
-                room = max(map(len, free)) - contested
-            yield verdict(room < call.count, f"these blocks were free: {[each[:20] for each in free]}", call)
+    return (judge_room(case, refusal, kept_from) for refusal in brim_refusals(case) if refusal.alone)
+
+
+@promise
+def refusals_have_grounds(case):
+    """Only a manager keeps free blocks from a claim, for a worker that has less or for a larger claim."""
+    for refusal in case.derive(refusals):
+        if is_for_room(refusal.call):
+            yield judge_room(case, refusal, most_kept)
 
 
 def passed_on(case):

@@ -4,6 +4,7 @@ import bisect
 from collections import defaultdict
 
 from excuses import spans
+from grounds import most_kept, weights
 from history import NEVER, host_in
 from promises import promise, verdict
 from spans import Spans
@@ -27,10 +28,10 @@ def wants(case):
     return defaultdict(Spans, {head: Spans(map(tuple, pairs)) for head, pairs in found.items()})
 
 
-def least_share(history, head):
+def least_share(case, head):
     """A host's share if every host wants more and every device answers."""
-    weights = defaultdict(lambda: 1, {note.of: note.weight for note in history.calls("weight")})
-    return history.edges[-1] * weights[head] // sum(weights[each] for each in history.heads)
+    history, weight = case.history, case.derive(weights)
+    return history.edges[-1] * weight[head] // sum(weight[each] for each in history.heads)
 
 
 def grants_by_host(case):
@@ -63,17 +64,17 @@ def most_held(case, head, start, end):
     )
 
 
-def kept_from(case, call):
-    """The most free blocks that the devices may have kept from that claim, for hosts below their share."""
+def kept_from(case, call, free):
+    """The most free blocks that may have been kept from that claim. None are, within its host's share."""
     history, start = case.history, call.earliest - MEMORY
     rivals = [
         h for h in history.heads if h != call.head and case.derive(wants)[h].touches(call.start, call.end)
     ]
     held = most_held(case, call.head, call.earliest - 1, call.latest) if rivals else 0
-    if not rivals or held + call.count <= least_share(history, call.head):
+    if not rivals or held + call.count <= least_share(case, call.head):
         return 0
     asked = sum(each.count for head in rivals for each in claims_between(case, head, start, call.latest))
-    return asked + history.edges[-1] // 1000 + 1
+    return min(asked + history.edges[-1] // 1000 + 1, most_kept(case, call, free))
 
 
 def calm(case):
@@ -102,7 +103,7 @@ def fair_shares(case):
     for note in case.history.calls("hoard"):
         for start, _ in case.derive(calm).between(note.since, note.start)[-1:]:
             if case.derive(calm).touches(note.start, note.start) and stalls.after(start, WITHIN) < note.start:
-                share = least_share(case.history, note.head)
+                share = least_share(case, note.head)
                 yield verdict(note.held >= 0.9 * share, f"the host's share is at least {share}", note)
 
 
@@ -150,5 +151,5 @@ def only_the_rich_are_asked(case):
         start = note.earliest - MEMORY
         stalled = case.excuses.stalls(note.process).measure(start, note.start) > 0.5
         if note.process in case.derive(hoarders) and not (~case.derive(calm)).touches(start, note.latest):
-            held, share = most_held(case, note.head, start, note.latest), least_share(case.history, note.head)
+            held, share = most_held(case, note.head, start, note.latest), least_share(case, note.head)
             yield verdict(stalled or held >= share, f"it held at most {held} of a share of {share}", note)

@@ -67,6 +67,12 @@ class Excuses:
         each = [spans(self.select("manager", index=index)) for index in self.history.managers]
         return functools.reduce(Spans.__and__ if every else Spans.__or__, each) | self.link_out("manager")
 
+    def managers_surely_out(self):
+        """A listed fault encloses the manager's end and its next start."""
+        each = (spans(self.select("manager", index=index)) for index in self.history.managers)
+        out = functools.reduce(Spans.__and__, each)
+        return Spans((start + 0.2, end - 1) for start, end in out if end - start > 1.2)
+
     def agent_hindered(self, head):
         return (self.agent_out(head) | self.device_out()).extended(RETRY + BEAT) | self.stalls()
 

@@ -55,6 +55,7 @@ class Call:
 
     error = detail = message = value = claim = timeout = None
     wait = shortage = False
+    victims = ()
 
     def __init__(self, process, fields):
         self.__dict__ = fields

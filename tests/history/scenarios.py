@@ -347,11 +347,20 @@ def hurry_the_polls(turn):
         turn.linger(1.8, 2.2)
 
 
+def do_without_managers(turn):
+    """No share binds then, so every refusal is the devices'."""
+    with contextlib.ExitStack() as stack:
+        for number, manager in enumerate(turn.managers):
+            stack.enter_context(turn.down("kill", "manager", manager, index=number))
+        turn.linger(4, 6)
+
+
 def play_at_the_brim(stage, seconds):
     """Rounds of faults, each after a calm in which refusals can be judged."""
     end = now() + seconds
     for number in itertools.takewhile(lambda _: now() < end, itertools.count()):
         time.sleep(8)
+        do_without_managers(Turn(stage, stage.seed))
         nemesis.play(stage, 18, nemesis.DECK + AT_THE_BRIM, f"{stage.seed} round {number}")
 
 

@@ -1436,9 +1436,9 @@ def reserve_stays_in_a_full_pool(s, bad):
     s.a.call("in_hand", value=int(bad), ceiling=4)
 
 
-def watch_for(s, seconds, **fields):
-    for _ in range(seconds):
-        s.wait(1)
+def watch_for(s, steps, step=1, **fields):
+    for _ in range(steps):
+        s.wait(step)
         s.status(**fields)
 
 
@@ -1602,7 +1602,7 @@ def asked_while_there_is_room(s, bad):
 def asked_within_its_share(s, bad):
     s.a.call("hoard", since=s.now, held=0)
     watch_for(s, 5, workers={"a": 7 if bad else 12})
-    s.b.fail_claim("Refused", "full")
+    s.b.fail_claim("Refused", "full", count=9)
     s.a.hear(amount=1, shortage=True)
     s.wait(0.1)
     s.a.call("hoard", since=s.now, held=8)
@@ -1643,6 +1643,26 @@ def waits_under_a_quota_for_a_manager_that_is_out(s, bad):
     s.order("quota", blocks=6)
     s.fault("pause", "manager", 4, meanwhile=True, index=0)
     s.a.fail_claim("Refused", "quota", count=5, takes=0.9 + 0.2 * bad)
+
+
+@story("last-blocks-granted", "refusals-have-grounds")
+def room_is_kept_with_no_manager(s, bad):
+    fill_but_for(s, 9)
+    if bad:
+        s.fault("kill", "manager", 5, meanwhile=True, index=0)
+    watch_for(s, 2, workers={"a": 15})
+    s.b.fail_claim("Refused", "full", count=2)
+    s.wait(0.1)
+    s.a.fail_claim("Refused", "full")
+
+
+@story("last-blocks-granted", "refusals-have-grounds")
+def more_is_kept_than_the_poor_host_wants(s, bad):
+    fill_but_for(s, *range(9, 15))
+    for _ in range(8):  # claims that timed out, and so may have found no room
+        s.b.fail_claim("Unavailable", timeout=0.001)
+        watch_for(s, 1, workers={"a": 10}, step=0.25)
+    s.a.fail_claim("Refused", "full", count=2 - bad)
 
 
 def tell(function, bad, skew=0.0):
