@@ -6,10 +6,11 @@ from collections import defaultdict, namedtuple
 import cells
 from promises import promise, verdict
 from spans import Spans
+from tape import STALL, TICK
 
 GIFT_TAGS = ("gift", "hasty")
 GIFT_LIFETIME = 60.0
-COMMIT_TIME = 0.1  # what a give leaves for the answer to its last step, if its timeout is twice that
+RESOLVED = 0.1  # an open outcome is known by then, if the device answers
 LONG_WAIT = 0.5  # an accept that waits this long in vain shows that nothing was on offer
 Offer = namedtuple("Offer", "call blocks giver")  # an add with no answer may have offered any blocks
 # For each accepted claim, its give or add and the claim that was given; and the accepts that match nothing.
@@ -142,18 +143,18 @@ def origins(case):
     return {claim.grant: call for claim, call in case.derive(sources).offers.items()}
 
 
-def passing_accepts(case, offer):
-    """Those that would have taken the offer if it had stood: they waited in vain, or took a later one."""
+def passing_accepts(case, offer, made):
+    """Those that would have taken the offer, had it stood after `made`: they found none, or a later one."""
     history, call = case.history, offer.call
     outcasts = {name for fault in history.select("policy host", "revoke twin") for name in fault.names}
     for accept in case.derive(accepts_by_tag)[call.to, call.tag]:
-        if accept.earliest < call.latest or accept.latest > call.earliest + lifetime(call):
+        if accept.earliest < made.latest or accept.latest > call.earliest + lifetime(call):
             continue
         if accept.ok:
             other = case.derive(origins).get(accept)
             passes = (
                 other
-                and other.earliest + lifetime(other) > call.latest + lifetime(call)
+                and other.earliest + lifetime(other) > made.latest + lifetime(call)
                 and history.device_of(accept.blocks[0]) == history.device_of(offer.blocks[0])
                 and not hiders(case, call, accept)
             )
@@ -193,7 +194,9 @@ def judge_arrivals(case, op):
             continue
         if offer.call in arrived:
             yield None
-        elif (accept := next(passing_accepts(case, offer), None)) and not may_be_gone(case, offer, accept):
+            continue
+        accept = next(passing_accepts(case, offer, offer.call), None)
+        if accept and not may_be_gone(case, offer, accept):
             yield verdict(False, "nobody got the offer, and this accept did not find it", offer.call, accept)
 
 
@@ -212,9 +215,33 @@ def refused_give_keeps(case):
             yield None  # `holder-keeps` and `writes-stay` judge what becomes of it
         elif give.error in ("Refused", "Unavailable") and not give.cancelled:
             cut_short = excuses.host_disturbed(give.head) | excuses.host_disturbed(give.to) | excuses.stalls()
-            hasty = "timed out during" in (give.message or "") and give.timeout < 2 * COMMIT_TIME
+            # Its last step has half of a short timeout, and a device may be that slow with no stall measured.
+            hasty = "timed out during" in (give.message or "") and give.timeout / 2 < TICK + STALL
             if give.error == "Refused" or not (hasty or cut_short.touches(give.earliest, give.latest)):
                 yield verdict(False, "it does not say that the claim stays", give)
+
+
+@promise
+def open_gives_resolve(case):
+    """11. After a give whose outcome is open, either the giver has the claim again or a receiver gets it."""
+    history, excuses = case.history, case.excuses
+    arrived = set(case.derive(sources).offers.values())
+    for claim in history.claims:
+        yield from (None for give in claim.calls if give.left_open and give not in claim.endings)
+    for offer in (offer for offer in possible_offers(case) if offer.call.left_open):
+        give, claim = offer.call, offer.giver
+        release = next((end for end in claim.endings if end.op == "release" and end.start > give.end), None)
+        if give in arrived:
+            yield None
+        elif (
+            release
+            and release.value is False
+            and excuses.stalls(give.process).after(give.end, RESOLVED) < release.start
+            and not excuses.host_disturbed(give.head).touches(claim.last_proof.earliest, release.latest)
+        ):
+            accept = next(passing_accepts(case, offer, release), None)
+            if accept and not may_be_gone(case, offer, accept):
+                yield verdict(False, "the giver has lost it, and it is not on offer", give, release, accept)
 
 
 @promise

@@ -135,10 +135,7 @@ def release_once(case):
             if not index or call.op == "drop":
                 continue
             earlier = claim.endings[:index]
-            # A give with no known outcome may have left the claim with its giver.
-            spent = [
-                end for end in earlier if (end.end < call.start and end.op != "give") or proves_holding(end)
-            ]
+            spent = [end for end in earlier if end.end < call.start or proves_holding(end)]
             left = set(claim.touched(call)).difference(*map(claim.touched, spent))
             taken = call.value if call.op == "release_blocks" else 1
             right = not proves_holding(call) or taken <= len(left)

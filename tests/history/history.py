@@ -78,6 +78,11 @@ class Call:
         return self.op == "give" and "stays with the giver" in (self.message or "")
 
     @property
+    def left_open(self):
+        """A give that ended without knowing whether it had made its offer."""
+        return self.op == "give" and self.error in ("Unavailable", "no return") and not self.left_claim
+
+    @property
     def head(self):
         return self.process.head
 
@@ -157,10 +162,14 @@ class Claim:
         ]
         self.process = grant.process
         self.head = grant.head
-        self.endings = [call for call in calls if call.op in ENDINGS and not call.left_claim]
         self.proofs = [call for call in calls if proves_holding(call)]
+        self.endings = [call for call in calls if call.op in ENDINGS and not self.outlived(call)]
         # A call that worked shows that the claim had not been fenced when the call began.
         self.last_proof = self.proofs[-1] if self.proofs else grant
+
+    def outlived(self, give):
+        """The give left the claim with its giver, as it said or as a later call shows."""
+        return give.left_claim or (give.left_open and any(give.end < proof.start for proof in self.proofs))
 
     def touched(self, call):
         if call.op in ACCESSES:

@@ -1665,6 +1665,39 @@ def more_is_kept_than_the_poor_host_wants(s, bad):
     s.a.fail_claim("Refused", "full", count=2 - bad)
 
 
+@story("release-once")
+def released_after_a_give_that_was_fenced(s, bad):
+    claim = s.a.claim(1)
+    s.fault("pause", "agent", 5, head=0)
+    s.a.give(claim, 1, error="Fenced")
+    s.a.release(claim, bad)
+
+
+def give_in_haste(s, timeout=0.001):
+    claim = s.a.claim(1)
+    s.a.give(claim, 1, timeout=timeout, error="Unavailable", message="timed out during a hand-over")
+    s.wait(0.2)
+    return claim
+
+
+@story("refused-give-keeps")
+def left_open_with_time_to_spare(s, bad):
+    s.a.give(s.a.claim(2), 1, error="Unavailable", message="the claim stays with the giver")
+    s.a.release(give_in_haste(s, 0.1 if bad else 0.01))
+
+
+@story("open-gives-resolve")
+def neither_kept_nor_offered(s, bad):
+    s.a.release(give_in_haste(s), not bad)
+    s.b.call("accept", takes=1, tag="gift", error="Unavailable")
+
+
+@story("hand-over-whole")
+def both_kept_and_offered(s, bad):
+    s.a.release(give_in_haste(s), bad)
+    s.b.accept("gift", 1)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)

@@ -332,6 +332,8 @@ class User:
                 self.read(claim, cells.HEAD, 1, 0.5)
                 self.held.append(claim)
                 return
+            if isinstance(failure, tenure.Unavailable) and self.random.random() < 0.7:
+                self.phases.resting.wait(0.15)  # for the outcome, which the release then shows
             if failure:
                 self.release(claim, 0.5)
         self.load.ending.append(claim)
