@@ -10,6 +10,7 @@ from spans import Spans
 
 LATENESS = 0.2  # on the way into a call and out of it together, apart from the stalls that were measured
 USUAL_LATENESS = 0.025
+ONE_MORE_LOOK = 0.09  # just under the 100 ms that an accept with a timeout of 0 may take
 PROMPT = 1.0  # a claim leaves a silent device after about a tenth of this
 ERRORS = {
     "claim": {"Refused", "Fenced", "Unavailable"},
@@ -56,6 +57,14 @@ def deadlines(case):
     """Every call ends by its timeout."""
     for call, late in case.derive(lateness):
         yield verdict(late <= LATENESS, f"it ended {late:.3f} s later than stalls explain", call)
+
+
+@promise
+def hand_overs_end_on_time(case):
+    """A give or an accept does not wait past its timeout for a device, however short that timeout is."""
+    for call, late in case.derive(lateness):
+        if call.op in ("give", "accept") and call.timeout:
+            yield verdict(late <= ONE_MORE_LOOK, f"it ended {late:.3f} s later than stalls explain", call)
 
 
 @promise

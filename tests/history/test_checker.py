@@ -673,6 +673,11 @@ def last_call_is_late(s, bad):
     s.a.exits = False
 
 
+@story("hand-overs-end-on-time")
+def accept_waits_for_its_answer(s, bad):
+    s.a.call("accept", tag="gift", timeout=0.001, takes=0.101 if bad else 0.002, error="Unavailable")
+
+
 @story("deadlines-are-sharp")
 def always_a_little_late(s, bad):
     for _ in range(20):
