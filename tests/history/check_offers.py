@@ -122,8 +122,8 @@ def given_up(case):
     return defaultdict(list, {key: list(filter(gave_up, each)) for key, each in pairs})
 
 
-def hiders(case, offer, accept):
-    """Other workers' cancelled accepts that may have been putting that offer back meanwhile."""
+def hiders(case, offer, blocks, accept):
+    """Other workers' accepts that may have won that offer as they ended, and were putting it back."""
     seconds = 2 * (accept.end - accept.start + offer.end - offer.start)  # the rest of an accept, and an offer
     return [
         miss
@@ -131,6 +131,7 @@ def hiders(case, offer, accept):
         if offer.earliest < miss.latest
         and miss.earliest < accept.latest
         and miss.process is not accept.process
+        and (offer.op == "add" or len(blocks) <= (getattr(miss, "most", None) or len(blocks)))
         and accept.earliest < case.excuses.stalls(miss.process).after(miss.latest, seconds)
     ]
 
@@ -156,7 +157,7 @@ def passing_accepts(case, offer, made):
                 other
                 and other.earliest + lifetime(other) > made.latest + lifetime(call)
                 and history.device_of(accept.blocks[0]) == history.device_of(offer.blocks[0])
-                and not hiders(case, call, accept)
+                and not hiders(case, call, offer.blocks, accept)
             )
         else:
             passes = accept.error == "Unavailable" and accept.end - accept.start >= LONG_WAIT

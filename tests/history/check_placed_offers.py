@@ -57,13 +57,13 @@ def named_gifts(case):
 
 
 def may_be_hidden(case, rivals, older, accept):
-    """Others' cancelled accepts can have hidden that offer and the rivals before it, one each."""
+    """Others' unfinished accepts can have hidden that offer and the rivals before it, one each."""
     ahead = [
-        give
+        (give, its_accept.blocks)
         for give, its_accept in rivals
         if give is older or (give.latest < older.earliest and accept.latest < its_accept.earliest)
     ]
-    return len({miss for give in ahead for miss in hiders(case, give, accept)}) >= len(ahead)
+    return len({miss for offer in ahead for miss in hiders(case, *offer, accept)}) >= len(ahead)
 
 
 def judge_order(case, same_device):

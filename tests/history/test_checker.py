@@ -985,6 +985,23 @@ def two_passed_over_for_one_put_back(s, bad):
     pass_over(s, [1, 2, 3], [s.process("other", "worker", 1)] * (2 - bad))
 
 
+@story("oldest-offer-first")
+def passed_over_after_a_timeout_in_the_last_step(s, bad):
+    pass_over(s, [1, 2], [s.process("other", "worker", 1)], 0.05 * bad, "timed out in its last step")
+
+
+@story("oldest-offer-first")
+def passed_over_for_an_accept_that_could_not_take_it(s, bad):
+    take_two_gifts(s, False, [6, 7])
+    for blocks in ((1, 2), (3,)):
+        s.a.write(claim := s.a.claim(*blocks), blocks[0])
+        s.a.give(claim, 1)
+    other = s.process("other", "worker", 1)
+    other.call("accept", takes=0.0001, tag="gift", most=2 - bad, error="Unavailable", message="cancelled")
+    for blocks in ((3,), (1, 2)):
+        s.b.read(s.b.accept("gift", *blocks), blocks[0])
+
+
 @story("oldest-across-devices")
 def first_device_first(s, bad):
     take_two_gifts(s, bad, [9, 2])
