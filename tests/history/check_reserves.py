@@ -1,6 +1,7 @@
 """Reserves. The other checks judge each claim that is taken from one as any other."""
 
 import bisect
+from collections import defaultdict
 
 from check_contents import readings
 from check_fencing import wrongful_losses
@@ -8,7 +9,9 @@ from check_policy import is_within
 from promises import promise, verdict
 
 IDLE = 5.0  # a reserve empties when nothing has been taken for so long
-YIELDS = 2.0  # and within this, when no device has 1/32 free
+YIELDS = 2.0  # and within this, when its blocks are wanted
+MOST = 0.02  # of a contested pool, for all reserves together
+LOOK = 0.25  # a worker records what its reserve has at least this often
 
 
 @promise
@@ -60,25 +63,70 @@ def idle_reserves_empty(case):
             yield verdict(not call.value, f"nothing had been taken since {last:.6f}", call)
 
 
+def looks_by_process(case):
+    found = defaultdict(list)
+    for call, _ in case.derive(last_uses):
+        found[call.process].append(call)
+    return found
+
+
+def looks_between(case, process, start, end):
+    looks = case.derive(looks_by_process)[process]
+    first, last = (bisect.bisect(looks, moment, key=lambda call: call.start) for moment in (start, end))
+    return looks[first:last]
+
+
+def is_hindered(case, process, start, end):
+    stalled = case.excuses.stalls(process).measure(start, end) > 0.5
+    opened = any(
+        each.process is process and start < each.end and each.start < end
+        for each in case.history.calls("reserve")
+    )
+    return stalled or opened or case.excuses.host_disturbed(process.head).touches(start, end)
+
+
+@promise
+def reserves_stay_small(case):
+    """All reserves together hold at most 2% of a pool that has been all but full for 3 s."""
+    history = case.history
+    for last in range(0, len(history.statuses) if history.by_op["in_hand"] else 0, 3):
+        end = history.statuses[last].earliest
+        start = end - YIELDS - 1
+        statuses = history.statuses[bisect.bisect(history.status_starts, start) : last]
+        # The statuses are samples, so they must show well under the 1/32 at which a pool is contested.
+        short = all(64 * each.get("free", 0) < each["total"] for s in statuses for each in s.value["devices"])
+        if short and len(statuses) > 10 and not any(status.value["unreachable"] for status in statuses):
+            looks = [
+                look
+                for process in list(case.derive(looks_by_process))
+                for look in looks_between(case, process, end - LOOK, end)[-1:]
+                if not is_hindered(case, process, start, end)
+            ]
+            held = sum(look.value for look in looks)
+            if looks:
+                yield verdict(held <= MOST * statuses[-1].value["total"], f"they had {held} blocks", *looks)
+
+
+def debts(case):
+    """Each worker with a reserve, and the calls between which it was asked for an amount without a break."""
+    history = case.history
+    for process in list(case.derive(looks_by_process)):
+        for ask in history.calls("ask_by_size"):
+            if ask.ok and ask.to == process.head and ask.lifetime > YIELDS + LOOK:
+                yield process, ask, ask
+        first = last = None
+        for note in (note for note in history.calls("heard") if note.process is process and note.shortage):
+            first, last = first if last and note.start < last.start + 0.5 else note, note
+            if last.start > first.start + YIELDS:
+                yield process, first, last
+                last = None
+
+
 @promise
 def reserves_yield(case):
-    """A reserve empties within 2 s when no device has 1/32 of its blocks free."""
-    history, excuses = case.history, case.excuses
-    for call, _ in case.derive(last_uses):
-        start = call.earliest - YIELDS - 1
-        first, last = (bisect.bisect(history.status_starts, moment) for moment in (start, call.latest))
-        statuses = history.statuses[first:last]
-        # The statuses are samples, so they must show well under that.
-        short = all(64 * each.get("free", 0) < each["total"] for s in statuses for each in s.value["devices"])
-        opened = any(
-            start < each.end and each.start < call.end
-            for each in history.calls("reserve")
-            if each.process is call.process
-        )
-        stalled = excuses.stalls(call.process).measure(start, call.end) > 0.5
-        if (
-            short
-            and len(statuses) > 10
-            and not (opened or stalled or excuses.host_disturbed(call.head).touches(start, call.latest))
-        ):
-            yield verdict(not call.value, "the pool had been short for 3 s", call, statuses[0], statuses[-1])
+    """A reserve empties within 2 s when it is asked to, or when its worker is above its share."""
+    for process, first, last in debts(case):
+        start, end = first.earliest, first.latest + YIELDS + LOOK
+        looks = looks_between(case, process, start, end)
+        if looks and looks[-1].start > end - LOOK and not is_hindered(case, process, start - 1, end):
+            yield verdict(not all(look.value for look in looks), "it kept blocks", first, last, looks[-1])

@@ -1449,13 +1449,32 @@ def idle_reserve_stays(s, bad):
     s.a.call("in_hand", value=int(bad), ceiling=4)
 
 
-@story("reserves-yield")
+@story("reserves-stay-small")
 def reserve_stays_in_a_full_pool(s, bad):
     for _ in range(20):
         s.wait(0.2)
+        s.a.release(s.a.claim(1, op="take"))
+        s.a.call("in_hand", value=int(bad), ceiling=4)
         s.status()
-    s.a.claim(1, op="take")
-    s.a.call("in_hand", value=int(bad), ceiling=4)
+
+
+@story("reserves-yield")
+def reserve_ignores_a_request(s, bad):
+    s.a.call("reserve")
+    s.wait(1.5)
+    s.operator.call("ask_by_size", to=0, blocks=4, lifetime=3.0)
+    for look in range(14):
+        s.wait(0.2)
+        s.a.call("in_hand", value=4 * (bad or look < 9), ceiling=4)
+
+
+@story("reserves-yield")
+def reserve_stays_above_the_share(s, bad):
+    for look in range(14):
+        s.a.release(s.a.claim(1, op="take"))
+        s.a.hear(amount=5, shortage=True)
+        s.wait(0.2)
+        s.a.call("in_hand", value=4 * (bad or look < 9), ceiling=4)
 
 
 def watch_for(s, steps, step=1, **fields):

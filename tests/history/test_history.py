@@ -109,7 +109,7 @@ def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, s
     needless |= set() if RESERVES in shape else set(all_promises(["reserves"]))
     # Requests to defragment are seen only in the pool that has several segments on each device.
     rare = {"defragmenting-takes-nothing"} if shape[2] != "6GiB" else set()
-    assert missed - rare - {"reserves-yield"} == needless - {"reserves-yield"}
+    assert missed - rare - {"reserves-stay-small"} == needless - {"reserves-stay-small"}
 
 
 @pytest.mark.long
@@ -136,7 +136,7 @@ def test_a_pool_at_the_brim_keeps_every_promise(configure, tmp_path, shape):
     how = {"make": scenarios.BrimStage, "play": scenarios.play_at_the_brim}
     missed = exercise(configure, tmp_path / "history", shape, 130, **how)
     # The tapes do not say which blocks a reserve has, so refusals are judged only without one.
-    wanted = all_promises(["reserves" if RESERVES in shape else "brim"])
+    wanted = set(all_promises(["reserves" if RESERVES in shape else "brim"])) - {"reserves-yield"}
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
