@@ -1,7 +1,9 @@
-"""Claims that wait, and batches. The other checks judge each of their claims as any other."""
+"""Claims that wait, and batches. The other checks judge each of their items as any other call."""
 
+import functools
 from collections import defaultdict
 
+from check_contents import readings
 from promises import promise, verdict
 
 
@@ -35,3 +37,34 @@ def batches_count_releases(case):
             most += not lost and not any(end.op == "release" and end.end < call.start for end in others)
         calls = [call for _, call in batch]
         yield verdict(least <= calls[0].released <= most, f"it should count {least} to {most}", *calls)
+
+
+@promise
+def batched_accesses_are_right(case):
+    """Each item of `write_many` and `read_many` reaches its own claim, offset and buffer."""
+    for _, right, claim, read, writes in case.derive(readings):
+        if any(call.batch is not None for call in [read, *writes]):
+            yield verdict(right, "the read showed other bytes", claim.grant, read, *writes[-3:])
+
+
+@promise
+def batched_accesses_fail_alone(case):
+    """An item on a healthy device works, though another of its batch has ended or its device is silent."""
+    excuses = case.excuses
+    failed = {(c.process, c.batch) for c in case.history.calls("read", "write") if c.batch and not c.ok}
+    trouble = functools.cache(
+        lambda head, device: (excuses.host_hindered(head) | excuses.device_out(device)).extended(1.0)
+    )
+    for claim in case.history.claims:
+        for call in claim.calls:
+            if (
+                call.op in ("read", "write")
+                and (call.process, call.batch) in failed
+                and call.timeout >= 0.2
+                and call.error != "no return"
+                and not (call.cancelled or call.detail == "memory")
+                and not any(end.start < call.end for end in claim.endings)
+                and not trouble(claim.head, claim.device).touches(claim.grant.earliest, call.latest)
+                and not excuses.stalls(claim.process).touches(call.start, call.end)
+            ):
+                yield verdict(call.ok, "nothing was wrong with this item", claim.grant, call)

@@ -1,7 +1,5 @@
 """Two machines for one head, revoked keys, and a pool that grows."""
 
-import copy
-
 from check_fencing import first_sign_of_loss, outlived
 from check_ownership import holder
 from excuses import Excuses
@@ -55,9 +53,7 @@ def one_machine_a_head(case):
 
 
 def without_twins(case):
-    history = copy.copy(case.history)
-    history.faults = [fault for fault in history.faults if fault.kind != "twin"]
-    return Excuses(history)
+    return Excuses(case.history.without("twin"))
 
 
 @promise

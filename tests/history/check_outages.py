@@ -95,7 +95,7 @@ def events_list_lost_memory(case):
     for device in history.devices:
         dumps = [dump for dump in answers(case, "losses") if dump.device == device]
         moments = [moment for dump in dumps for moment in dump.value]
-        wipes = history.select("device", "wipe power-loss", device=device)
+        wipes = history.select("device", "wipe power-loss rollback", device=device)
         unsaved = spans(history.select("device", "wipe-disk power-loss", device=device))
         for wipe in wipes:
             if dumps and wipe.end < dumps[-1].earliest and not unsaved.touches(wipe.end + 1e-6, wipe.end + 1):
@@ -141,4 +141,6 @@ def health_raises_no_false_alarm(case):
     unrest = unrest.extended(5)
     for call in answers(case, "health"):
         if not unrest.touches(call.earliest, call.latest):
-            yield verdict(kinds_in(call) <= {"pool-full", "backing-short"}, "nothing was wrong", call)
+            copied = spans(history.select("host", "clone")).touches(call.earliest - 600, call.latest)
+            true = {"pool-full", "backing-short", *["host-copied"] * copied}
+            yield verdict(kinds_in(call) <= true, "nothing was wrong", call)

@@ -115,7 +115,7 @@ def who_knows_past_owners(case):
     for call in answers(case, "who"):
         device = history.device_of(call.block)
         first = next((since for _, _, since, _ in call.owners if since), NEVER)
-        gaps = spans(history.select("device", "wipe-disk power-loss", device=device))
+        gaps = spans(history.select("device", "wipe-disk power-loss rollback", device=device))
         wipes = spans(history.select("device", WIPES, device=device))  # they take the log's last moments
         out = case.excuses.device_out(device)
         if out.touches(call.earliest, call.latest):
@@ -133,6 +133,22 @@ def who_knows_past_owners(case):
                     for state, head, since, end in call.owners
                 )
                 yield verdict(right, "this claim is missing", call, *hold.claim.story())
+
+
+@promise
+def claims_have_own_generations(case):
+    """`tenure who` lists each claim of a block apart, even one that its last holder got by renewal."""
+    for call in answers(case, "who"):
+        holds = case.derive(lasting_holds)[call.block]
+        device = case.history.device_of(call.block)
+        gaps = spans(case.history.select("device", f"{WIPES} wipe-disk", device=device))
+        for state, _, since, until in call.owners:
+            if state == "owned" and since and until and not gaps.touches(since, until + 1):
+                within = [
+                    h.claim.grant for h in holds if since + CLOCKS < h.until and h.since < until - CLOCKS
+                ]
+                if within:
+                    yield verdict(len(within) == 1, f"the owner from {since:.6f} has them all", call, *within)
 
 
 def logged_fences(case):
@@ -168,7 +184,10 @@ def events_give_true_causes(case):
             if cause == "silence":
                 right = excuses.silent(head, device).touches(start, end)
             else:
-                what = ("policy", ORDERS[cause]) if cause in ORDERS else ("host", "reboot power-loss twin")
+                what = (
+                    ("policy", ORDERS[cause]) if cause in ORDERS else ("host", "reboot power-loss twin clone")
+                )
+                what = ("host", "clone") if cause == "copied" else what
                 # The cause began before the fence, and the host has been open to one since it ended.
                 right = any(
                     fault.start < end and start < last

@@ -4,12 +4,14 @@ import bisect
 from collections import defaultdict
 
 from excuses import spans
-from grounds import most_kept, weights
+from grounds import STALE, found_no_room, most_kept, weights
 from history import NEVER, host_in
 from promises import promise, verdict
 from spans import Spans
 
 WITHIN = 3.0  # a host that asks fast enough has nine tenths of its share by then
+STEADY = 10.0
+WINDOW = 2.0
 MEMORY = 3.0  # a host wants more for a second after a refusal, and a manager's limit lasts for another
 
 
@@ -21,9 +23,7 @@ def wants(case):
         earlier = found[call.head]
         if earlier and call.earliest < earlier[-1][1]:
             earlier[-1][1] = max(end, earlier[-1][1])
-        elif (
-            not call.ok or call.wait or call.op != "claim"
-        ):  # a keeper's and a reserve's claims go unrecorded
+        elif found_no_room(call) or call.op != "claim":  # a keeper's and a reserve's claims go unrecorded
             earlier.append([call.earliest, end])
     return defaultdict(Spans, {head: Spans(map(tuple, pairs)) for head, pairs in found.items()})
 
@@ -120,6 +120,84 @@ def waiting_claims_get_room(case):
             and stalls.measure(call.start, call.end) < 0.3
         ):
             yield verdict(call.ok, "the others could have made room", call)
+
+
+def steady(case):
+    """After 10 s in which every cache has been free to grow, with no fault."""
+    history, excuses = case.history, case.excuses
+    unrest = spans(history.faults)
+    for head in history.heads:
+        unrest |= excuses.host_disturbed(head)
+        unrest |= Spans((each.start, each.gone) for each in excuses.quotas(head) + excuses.drains())
+    notes = defaultdict(list)
+    for note in history.calls("demand"):
+        notes[note.process].append(note)
+    for process, each in notes.items():
+        killed = history.select("worker", name=process.name)
+        ends = [*(note.start for note in each[1:]), process.last_seen if killed else NEVER]
+        unrest |= Spans((n.start, n.start if n.grows else end) for n, end in zip(each, ends, strict=True))
+    first = min((each[0].start for each in notes.values()), default=NEVER)
+    return ~(unrest | Spans([(-NEVER, first)])).extended(STEADY)
+
+
+def max_min_shares(total, demands, weight):
+    shares, left = {}, sorted(demands, key=lambda head: demands[head] / weight[head])
+    while left:
+        part = total * weight[left[0]] / sum(weight[head] for head in left)
+        shares[left[0]] = min(part, demands[left[0]])
+        total -= shares[left.pop(0)]
+    return shares
+
+
+def dues(case):
+    """For each steady 2 s in which nobody stalled for long: its statuses, and each host's due."""
+    history, found = case.history, []
+    stalls = Spans(pair for note in history.calls("demand") for pair in case.excuses.stalls(note.process))
+    asks = sorted(history.calls("claim", "take"), key=lambda call: call.start)
+    for start, end in case.derive(steady):
+        for index in range(bisect.bisect(history.status_starts, start), len(history.statuses), 3):
+            begin = history.statuses[index].earliest
+            statuses = history.statuses[index : bisect.bisect(history.status_starts, begin + WINDOW)]
+            if begin + WINDOW > min(end, history.status_starts[-1]):
+                break
+            if stalls.measure(begin, begin + WINDOW) > WINDOW / 2:
+                continue
+            first, last = (
+                bisect.bisect(asks, at, key=lambda call: call.start) for at in (begin, begin + WINDOW)
+            )
+            held, asked, slack = {}, {}, {}
+            for head in history.heads:
+                own = [call for call in asks[first:last] if call.head == head and not call.follows_drop]
+                held[head], asked[head] = host_in(statuses[0], head)["blocks"], sum(c.count for c in own)
+                parts = len({call.process for call in own}) + len(history.devices)
+                slack[head] = parts * max((call.count for call in own), default=0)
+            wants = {head: held[head] + 2 * asked[head] for head in held}
+            shares = max_min_shares(history.edges[-1], wants, case.derive(weights))
+            due = {h: 0.9 * min(held[h] + asked[h], shares[h]) - slack[h] for h in held}
+            found.append((statuses, due))
+    return found
+
+
+@promise
+def hosts_hold_their_due(case):
+    """12. Under steady demand, in any 2 s each host at some moment holds its due."""
+    for statuses, due in case.derive(dues):
+        for head in due:
+            held = max(host_in(status, head)["blocks"] for status in statuses)
+            what = f"head {head} held at most {held} of a due of {due[head]:.0f}"
+            yield verdict(held >= due[head], what, statuses[0], statuses[-1])
+
+
+@promise
+def dues_are_not_asked_for(case):
+    """12. Under steady demand, no host is asked to go below its due."""
+    for statuses, due in case.derive(dues):
+        for note in shortages(case):
+            if statuses[0].latest + STALE < note.start < statuses[-1].earliest:
+                left = max(host_in(status, note.head)["blocks"] for status in statuses) - note.amount
+                yield verdict(
+                    left >= due[note.head], f"that leaves {left} of a due of {due[note.head]:.0f}", note
+                )
 
 
 def shortages(case):

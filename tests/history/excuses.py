@@ -214,6 +214,10 @@ class Excuses:
             return functools.reduce(
                 Spans.__or__, (self.may_fence(head, each) for each in self.history.devices)
             )
+        return self.may_fence_otherwise(head, device) | self.silent(head, device)
+
+    def may_fence_otherwise(self, head, device):
+        """For any cause but silence."""
         unfinished = (self.device_out() | self.managers_out(False)).extended(RETRY + BEAT) | self.stalls()
         orders = [
             (order.start, order.end if order.complete else unfinished.after(order.end, 1.0))
@@ -221,11 +225,11 @@ class Excuses:
         ]
         boots = [
             (boot.start, self.agent_hindered(head).after(boot.end, 1.0))
-            for boot in self.select("host", "reboot power-loss twin", head=head)
+            for boot in self.select("host", "reboot power-loss twin clone", head=head)
         ]
         bans = [(ban.start, ban.gone) for ban in self.bans(head)]
         wipes = spans(self.select("device", WIPES, device=device))
-        return Spans([*orders, *boots, *bans, *wipes, *self.silent(head, device)])
+        return Spans([*orders, *boots, *bans, *wipes])
 
     def deaf(self, process):
         """When news of a fence may not have reached that worker."""

@@ -1,6 +1,7 @@
 """A recorded history: processes, their calls and claims, and the faults."""
 
 import bisect
+import copy
 import itertools
 import json
 import math
@@ -14,15 +15,15 @@ NEVER = math.inf
 UNSYNCED = 60.0  # the kernel writes a file back well within this, and no offer stands for longer
 ACCESSES = ("read", "write", "read_bytes", "write_bytes")
 GRANTS = ("claim", "take", "accept")
-WIPES = "wipe power-loss remove"
-ENDINGS = ("release", "release_blocks", "give", "drop")
+WIPES = "wipe power-loss remove rollback"
+ENDINGS = ("release", "release_blocks", "give", "drop", "evict")
 FAULT_KINDS = {
     "worker": {"kill", "stop", "pause"},
     "keeper": {"kill", "stop", "pause"},
     "agent": {"kill", "stop", "pause"},
-    "host": {"reboot", "pause", "power-loss", "shutdown", "twin", "add"},
+    "host": {"reboot", "pause", "power-loss", "shutdown", "twin", "clone", "add"},
     "manager": {"kill", "stop", "pause", "wipe-disk"},
-    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss", "add", "remove"},
+    "device": {"kill", "stop", "pause", "wipe-disk", "wipe", "power-loss", "rollback", "add", "remove"},
     "link": {"reset", "lose-replies", "hold-requests", "hold-replies", "cut", "slow", "stray"},
     "policy": {"fence", "reclaim", "ban", "unban", "quota", "revoke", "silence", "suspend", "resume"}
     | {"drain", "undrain", "rotate"},
@@ -36,6 +37,7 @@ FAULT_FIELDS = {
 }
 KIND_FIELDS = {
     "twin": {"names", "leaves"},
+    "clone": {"names", "leaves"},
     "revoke": {"names"},
     "silence": {"seconds"},
     "suspend": {"seconds"},
@@ -53,9 +55,9 @@ class BadInput(Exception):
 class Call:
     """Its fields are those of its records. `start` and `end` are by its own machine's clock."""
 
-    error = detail = message = value = claim = timeout = None
-    wait = shortage = False
-    victims = ()
+    error = detail = message = value = claim = timeout = insert = batch = None
+    wait = shortage = follows_drop = False
+    victims = ()  # the notes of this call's `evict`; one that gave nothing has no claim
 
     def __init__(self, process, fields):
         self.__dict__ = fields
@@ -143,6 +145,20 @@ class Process:
                 fields[record["done"]].update(record)
         self.calls = sorted((Call(self, each) for each in fields.values()), key=lambda call: call.start)
         self.last_seen = self.calls[-1].start if self.calls else -NEVER
+        self.tie_victims()
+
+    def tie_victims(self):
+        """A victim is noted before the library gets it, and is dead by the next note or the call's end."""
+        notes = defaultdict(list)
+        for call in self.calls:
+            if call.op == "evict":
+                notes[call.insert].append(call)
+        for call in self.calls:
+            if call.op in GRANTS and call.insert in notes:
+                call.victims = notes[call.insert]
+                ends = [*(note.start for note in call.victims[1:]), call.end]
+                for note, end in zip(call.victims, ends, strict=True):
+                    note.end = end
 
 
 class Claim:
@@ -233,6 +249,12 @@ class History:
                 calls[call.claim].append(call)
         grants = (call for call in process.calls if call.op in GRANTS and call.ok)
         return [Claim(grant, calls[grant.claim], self.device_of(grant.blocks[0])) for grant in grants]
+
+    def without(self, kind):
+        """The same history with no fault of that kind listed."""
+        other = copy.copy(self)
+        other.faults = [fault for fault in self.faults if fault.kind != kind]
+        return other
 
     def device_of(self, block):
         return bisect.bisect_right(self.edges, block) - 1

@@ -15,9 +15,9 @@ SERIES = re.compile(
 )
 
 
-def run_json(options, folder, *words):
+def run_json(tenure, folder, *words):
     """What the command printed, and its exit code. It raises if there is no answer."""
-    argv = [options.tenure, *map(str, words), "--json", "--dir", folder]
+    argv = [tenure, *map(str, words), "--json", "--dir", folder]
     env = {key: value for key, value in os.environ.items() if key != "LD_PRELOAD"}
     done = subprocess.run(argv, capture_output=True, text=True, check=False, env=env)
     if not done.stdout:
@@ -46,14 +46,18 @@ def jobs(tape, options, phases):
     def check(chance):
         folder, head = chance.choice([options.dir, options.afar]), chance.choice([None, None, *options.heads])
         words = ["check"] if head is None else ["check", "--head", head]
-        tape.call("check", lambda: run_json(options, folder, *words), of=head, afar=folder == options.afar)
+        tape.call(
+            "check", lambda: run_json(options.tenure, folder, *words), of=head, afar=folder == options.afar
+        )
 
     def who(chance):
         block = chance.randrange(options.blocks)
-        tape.call("who", lambda: run_json(options, options.dir, "who", block), with_owners, block=block)
+        tape.call(
+            "who", lambda: run_json(options.tenure, options.dir, "who", block), with_owners, block=block
+        )
 
     def health(_):
-        tape.call("health", lambda: run_json(options, options.dir, "health"))
+        tape.call("health", lambda: run_json(options.tenure, options.dir, "health"))
 
     def metrics(chance):
         port = chance.choice(options.scraped)

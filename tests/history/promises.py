@@ -11,11 +11,12 @@ Violation = namedtuple("Violation", "what evidence")
 Outcome = namedtuple("Outcome", "exercised violations")
 
 PROMISES = {}
-# The quick form judges the first list. The rest need the long scenarios' faults and calls.
+# The usual load and faults exercise the first list. The rest need the scenarios' faults and calls.
 BASIC_TOPICS = ("ownership", "contents", "fencing", "recovery", "offers", "requests", "policy", "calls")
 BASIC_TOPICS += ("bytes", "batches", "reserves")
+QUICK_TOPICS = (*BASIC_TOPICS, "inserts", "copies")
 TOPICS = (*BASIC_TOPICS, "membership", "silence", "quotas", "placed_offers", "cancelling", "budget", "brim")
-TOPICS += ("tenants", "reports", "outages", "upkeep", "shares")
+TOPICS += ("tenants", "reports", "outages", "upkeep", "shares", "inserts", "copies")
 
 
 def promise(check):

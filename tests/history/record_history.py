@@ -36,6 +36,7 @@ class Recorder:
         shared = {
             key: getattr(self.options, key) for key in ("dir", "seed", "heads", "tenure", "brim", "reserves")
         }
+        shared["origin"] = self.options.inserts and self.options.until
         self.actors.append(Actor(self.out, name, role, head, **shared, **more))
 
     def sleep_until(self, offset):
@@ -106,6 +107,7 @@ def parse():
     timed.add_argument("--seed", type=int, default=1)
     timed.add_argument("--heads", type=heads, metavar="H,H,...", help="the hosts that record (default: all)")
     timed.add_argument("--brim", action="store_true", help="keeps the pool all but full; give it to all")
+    timed.add_argument("--inserts", action="store_true", help="caches keep the pool full; give it to all")
     timed.add_argument("--reserves", action="store_true", help="workers take most claims from a reserve")
 
     parser = argparse.ArgumentParser(description=__doc__)

@@ -19,6 +19,7 @@ import zlib
 from concurrent.futures import Future
 
 import brim_load
+import insert_load
 import inspector
 import share_load
 import tenant_load
@@ -76,6 +77,7 @@ def join(tape, options, phases):
     kind = wide_load.WideLoad if options.wide else brim_load.BrimLoad if options.brim else Load
     kind = tenant_load.TenantLoad if options.tenant else kind
     kind = share_load.ShareLoad if options.habit else kind
+    kind = insert_load.InsertLoad if options.origin else kind
     return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
 
 
@@ -98,7 +100,7 @@ def worker(tape, options, phases):
 
 def census(tape, options, phases):
     load = join(tape, options, phases)
-    leave(load, User(load, 0).take_all(512 if options.brim or options.habit else 65536))
+    leave(load, User(load, 0).take_all(512 if options.brim or options.habit or options.origin else 65536))
 
 
 def cache(tape, options, phases):
@@ -198,10 +200,9 @@ def operator(tape, options, phases):
     pool = keep_trying(tape, phases, "open", lambda: status(options))
     heads = options.heads or [host["head"] for host in pool["hosts"]]
     watching = start_all([watch])
+    without_offers = options.brim or options.tenant or options.habit or options.origin
     for number in itertools.count():
-        if phases.resting.wait(
-            None if options.brim or options.tenant or options.habit else 0.08
-        ):  # those are judged without offers
+        if phases.resting.wait(None if without_offers else 0.08):
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
@@ -245,7 +246,7 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    loads = dict.fromkeys(("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves"), False)
+    loads = dict.fromkeys(("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves", "origin"), False)
     options = argparse.Namespace(**(loads | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()

@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import json
 import re
 import shutil
 import time
@@ -40,18 +39,6 @@ class WideStage(Stage):
             self.cluster.set_config("device", index, memory_budget=self.budget * BLOCK)
             self.tape.note("budget", device=index, blocks=self.budget)
         return super().lay_routes() + [f"{front}:{back}" for front, back in self.spare_routes]
-
-    def status(self):
-        done = self.command("status", "--json")
-        return json.loads(done.stdout) if done.returncode == 0 else None
-
-    def incarnations(self, head):
-        """The identity of each device that answers, and the head's incarnation there if it is live on all."""
-        status = self.status() or {"hosts": []}
-        for host in status["hosts"]:
-            if host["head"] == head and host["state"] == "live" and all(host["incarnations"]):
-                return set(zip((each["id"] for each in status["devices"]), host["incarnations"], strict=True))
-        return set()
 
     def is_listed(self, head, folder):
         return any(
@@ -116,6 +103,9 @@ class Twin:
     def boot(self, role):
         self.agent.kill()
         self.agent.wipe_memory()
+        return self.resume(role)
+
+    def resume(self, role):
         self.stage.starter.submit(self.agent.start).result()
         self.actors.append(self.stage.spawn(role, self.turn.head, self.dir))
         return self.actors[-1]
@@ -160,15 +150,18 @@ def two_machines_one_head(turn):
         fields |= {"names": [worker.name], "leaves": now()}
         twin.end()
         turn.kill(worker)
+        await_first_machine(turn, twins, fields["leaves"])
 
-        def is_back():
-            current = turn.stage.incarnations(turn.head)
-            return twins and current and current.isdisjoint(twins)
 
-        # Other faults may hold up the fence for silence, or have given the first machine a device back.
-        wait_until(lambda: is_back() or now() > fields["leaves"] + 6)
-        if not is_back():
-            turn.insist("fence")
+def await_first_machine(turn, twins, since):
+    def is_back():
+        current = turn.stage.incarnations(turn.head)
+        return twins and current and current.isdisjoint(twins)
+
+    # Other faults may hold up the fence for silence, or have given the first machine a device back.
+    wait_until(lambda: is_back() or now() > since + 6)
+    if not is_back():
+        turn.insist("fence")
 
 
 def revoke(turn, names):
@@ -314,10 +307,6 @@ def suspend(turn):
     insist(turn, "suspend", "silence", "--suspend", "10m", head=None, seconds=600)
     stay_silent(turn, PAST_SILENCE)
     insist(turn, "resume", "silence", "--resume", head=None)
-
-
-def play_changes(stage, seconds):
-    nemesis.play(stage, seconds, nemesis.DECK + CHANGES)
 
 
 @nemesis.card(copies=6, deck=AT_THE_BRIM)

@@ -71,6 +71,11 @@ class Stage:
             self.spawn("inspector", None, afar=self.afar, scraped=self.scraped, blocks=self.pool_blocks)
         wait_until(lambda: all(actor.tape.exists() for actor in self.actors), 120)
 
+    def weigh(self, weights):
+        for head, weight in enumerate(weights):
+            self.cluster.set_config("host", head, weight=weight)
+            self.tape.note("weight", of=head, weight=weight)
+
     def lay_routes(self):
         return [self.reroute(index) for index in range(len(self.cluster.devices))]
 
@@ -167,9 +172,24 @@ class Stage:
     def command(self, *arguments, direct=True):
         return run(TENURE, *arguments, "--dir", self.direct if direct else self.cluster.dir, check=False)
 
-    def device_state(self, index):
+    def status(self):
         done = self.command("status", "--json")
-        return json.loads(done.stdout)["devices"][index]["state"] if done.returncode == 0 else "unreachable"
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def device_entry(self, index):
+        status = self.status()
+        return status["devices"][index] if status else {"state": "unreachable"}
+
+    def device_state(self, index):
+        return self.device_entry(index)["state"]
+
+    def incarnations(self, head):
+        """The identity of each device that answers, and the head's incarnation there if it is live on all."""
+        status = self.status() or {"hosts": []}
+        for host in status["hosts"]:
+            if host["head"] == head and host["state"] == "live" and all(host["incarnations"]):
+                return set(zip((each["id"] for each in status["devices"]), host["incarnations"], strict=True))
+        return set()
 
     def save_log(self, device, audit=True):
         save_log(self.tape, lambda *words: self.command(*words, direct=False), device, audit)

@@ -32,6 +32,16 @@ class Teller:
         self.call(op, claim=number, blocks=list(blocks), **asked)
         return number
 
+    def insert(self, *blocks, victims=(), late=False, **fields):
+        """A take whose `evict` gives those claims, of which None is nothing. With no blocks it is refused."""
+        number, start = next(self.story.numbers), self.story.wait(0.001)
+        for victim in victims:
+            self.call("evict", takes=0, insert=number, claim=victim, late=late)
+        outcome = {} if blocks else {"count": 1, "error": "Refused", "detail": "full"}
+        claim = self.claim(*blocks, **({"op": "take", "insert": number} | outcome | fields))
+        self.records[-1]["start"] = start
+        return claim
+
     def fail_claim(self, error, detail=None, **fields):
         self.call(
             "claim",
@@ -101,7 +111,7 @@ class Story:
     def order(self, kind, **fields):
         self.fault(kind, "policy", **({"head": 0, "complete": True} | fields))
 
-    def status(self, workers=None, pool=None, hosts=2, **of_head_0):
+    def status(self, workers=None, pool=None, hosts=2, free=0, **of_head_0):
         listed = [{"name": name, "blocks": blocks} for name, blocks in (workers or {}).items()]
         host = {
             "incarnations": [1, 1],
@@ -119,7 +129,7 @@ class Story:
             "free": 2 * DEVICE_BLOCKS - owned,
             "owned": owned,
             "offered": 0,
-            "devices": [{"id": "x", "total": DEVICE_BLOCKS}] * 2,
+            "devices": [{"id": "x", "total": DEVICE_BLOCKS, "free": free}] * 2,
             "managers": [{}],
             "unreachable": [],
             "hosts": [host | {"head": head} for head in range(hosts)],

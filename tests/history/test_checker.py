@@ -1,5 +1,7 @@
 """For each promise, one story told twice: the checker must pass the good telling and catch the bad one."""
 
+import itertools
+
 import pytest
 from history import BadInput, load
 from promises import all_promises, judge, report
@@ -1737,6 +1739,224 @@ def neither_kept_nor_offered(s, bad):
 def both_kept_and_offered(s, bad):
     s.a.release(give_in_haste(s), bad)
     s.b.accept("gift", 1)
+
+
+@story("victims-die-at-once")
+def victim_of_a_refused_insert_lives_on(s, bad):
+    victim = s.a.claim(1)
+    s.a.insert(victims=[victim, None])
+    s.a.read(victim, **failing("NotOwner", not bad))
+
+
+@story("victims-die-at-once", "release-once")
+def victim_is_released(s, bad):
+    victim = s.a.claim(1)
+    s.a.insert(2, victims=[victim])
+    s.a.release(victim, bad)
+
+
+@story("renewed-blocks-are-blank")
+def victim_keeps_its_contents(s, bad):
+    victim = s.a.claim(1)
+    s.a.write(victim, 7)
+    s.a.read(s.a.insert(1, victims=[victim]), 7 * bad)
+
+
+@story("renewed-blocks-are-blank")
+def dropped_block_keeps_its_contents(s, bad):
+    s.a.write(claim := s.a.claim(1), 7)
+    s.a.call("drop", claim=claim)
+    s.a.read(s.a.claim(1), 7 * bad)
+
+
+@story("claims-have-own-generations")
+def renewal_is_not_a_new_owner(s, bad):
+    moments, victims = [s.now], []
+    for _ in range(2):
+        victims = [s.a.insert(1, victims=victims)]
+        s.wait(0.1)
+        s.a.read(victims[0])
+        moments.append(s.wait(0.001))
+    owners = [["owned", 0, *pair] for pair in itertools.pairwise(moments[:: 1 + bad])]
+    s.operator.call("who", block=1, value={"state": "free", "exit": 0}, owners=owners)
+
+
+def start_caching(s, *workers):
+    for worker in workers:
+        worker.call("demand", grows=True)
+
+
+@story("evicting-inserts-are-granted")
+def refused_with_victims_to_spare(s, bad):
+    start_caching(s, s.a)
+    s.a.insert(2, victims=[s.a.claim(1)])
+    s.a.insert(victims=[] if bad else [None])
+
+
+@story("evictions-are-needed")
+def evicts_in_an_empty_pool(s, bad):
+    start_caching(s, s.a)
+    watch_for(s, 2, free=8)
+    claim = s.a.claim(1)
+    for _ in range(60):
+        if not bad:
+            s.a.release(claim)
+        claim = s.a.insert(1, victims=[claim] * bad)
+    watch_for(s, 1, free=8)
+
+
+@story("drops-make-room")
+def dropped_blocks_go_to_others(s, bad):
+    for _ in range(1000):
+        s.a.fail_claim("Refused", "full", follows_drop=True) if bad else s.a.release(
+            s.a.claim(1, follows_drop=True)
+        )
+
+
+@story("takes-spare-late-claims")
+def take_empties_a_silent_device(s, bad):
+    victims = [s.a.claim(block) for block in range(4 + bad)]
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.wait(0.5)
+    s.a.insert(9, victims=victims, late=True)
+
+
+@story("late-is-true")
+def overdue_device_is_not_late(s, bad):
+    claim = s.a.claim(1)
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.wait(0.5)
+    s.a.read(claim, takes=0.2, timeout=0.2, error="Unavailable")
+    s.a.call("late", claim=claim, value=not bad)
+
+
+@story("late-is-true")
+def always_late(s, bad):
+    claim = s.a.claim(1)
+    for _ in range(50):
+        s.a.read(claim)
+        s.a.call("late", claim=claim, value=bad)
+
+
+@story("inserts-pass-silent-devices")
+def insert_waits_out_the_silence(s, bad):
+    start_caching(s, s.a)
+    victim = s.a.claim(9)
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.wait(0.2)
+    s.a.insert(9, victims=[victim], takes=0.5 if bad else 0.06)
+
+
+@story("takes-need-an-answer")
+def take_from_a_device_that_is_long_silent(s, bad):
+    s.fault("pause", "device", 3, meanwhile=True, device=0)
+    s.wait(1.5)
+    s.a.claim(1 if bad else 9, op="take")
+
+
+@story("drains-stop-takes")
+def take_from_a_drained_device(s, bad):
+    drain_device(s)
+    s.a.claim(10, op="take")
+    s.wait(1.1)
+    s.a.claim(9 if bad else 1, op="take")
+
+
+@story("silence-stops-takes")
+def wakes_and_takes_from_before(s, bad):
+    s.fault("pause", "host", 5, meanwhile=True, head=0)
+    s.wait(2.9)
+    s.status()
+    s.wait(0.2)
+    s.status(state="fenced", last_fence="silence")
+    s.wait(2)
+    s.a.read(s.a.claim(1, op="take"), **failing("Fenced", bad))
+
+
+@story("batched-accesses-are-right")
+def items_are_swapped(s, bad):
+    claims = s.a.claim(1), s.a.claim(9)
+    for claim, stamp in zip(claims, (7, 8), strict=True):
+        s.a.write(claim, stamp, batch=1)
+    s.a.read(claims[0], 7 + bad)
+
+
+@story("batched-accesses-fail-alone")
+def silent_device_fails_the_whole_batch(s, bad):
+    claims = s.a.claim(1), s.a.claim(9)
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.a.read(claims[0], timeout=0.2, batch=1, error="Unavailable")
+    s.a.read(claims[1], timeout=0.2, batch=1, **failing("Unavailable", bad))
+
+
+def compete(s, held, asked=0):
+    """Both hosts of a pool of 1,000 blocks keep inserting, and `a` holds that many."""
+    start_caching(s, s.a, s.b)
+    for _ in range(70):
+        s.wait(0.2)
+        for worker in (s.a, s.b):
+            worker.fail_claim("Refused", "full", count=10)
+        if asked:
+            s.a.hear(amount=asked, shortage=True)
+        s.status(workers={"a": held})
+        s.operator.records[-1]["value"]["hosts"][1]["blocks"] = 1000 - held
+    for status in (each["value"] for each in s.operator.records if each.get("op") == "status"):
+        status |= {"total": 1000, "free": 1000 - status["owned"], "devices": [{"id": "x", "total": 500}] * 2}
+
+
+@story("hosts-hold-their-due")
+def one_host_stays_poor(s, bad):
+    compete(s, 400 if bad else 430)
+
+
+@story("dues-are-not-asked-for")
+def asked_for_a_fifth_of_its_share(s, bad):
+    compete(s, 500, 100 if bad else 50)
+
+
+def clone(s):
+    s.fault("clone", "host", 9, True, head=0, names=["clone"], leaves=s.now + 6)
+    worker = s.process("clone", "worker", 0)
+    worker.call("connect")
+    return worker
+
+
+@story("clones-share-no-block")
+def both_take_one_cas_for_their_own(s, bad):
+    other = clone(s)
+    s.a.read(claim := s.a.claim(1))
+    other.release(other.claim(2 - bad))
+    s.a.release(claim)
+
+
+@story("clones-share-no-block")
+def reads_the_clones_bytes(s, bad):
+    other = clone(s)
+    other.write(other.claim(2), 7)
+    s.a.read(s.a.claim(1), 7 * bad)
+
+
+@story("clones-are-found")
+def both_stay_in_the_pool(s, bad):
+    other = clone(s)
+    claims = s.a.claim(1), other.claim(2)
+    s.wait(4)
+    s.a.read(claims[0])
+    other.read(claims[1], **failing("Fenced", not bad))
+
+
+@story("clones-are-found")
+def clone_goes_unnamed(s, bad):
+    clone(s)
+    s.wait(4)
+    s.machine.call("clone_health", value={"problems": [] if bad else [{"kind": "host-copied"}]})
+
+
+@story("rollbacks-fence-holders")
+def device_carries_on_as_the_old_one(s, bad):
+    claim = s.a.claim(1)
+    s.fault("rollback", "device", device=0)
+    s.a.read(claim, error="NotOwner" if bad else "Fenced")
 
 
 def tell(function, bad, skew=0.0):

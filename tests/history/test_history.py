@@ -9,13 +9,15 @@ import sys
 import time
 from pathlib import Path
 
+import copies
+import insert_scenarios
 import nemesis
 import pytest
 import scenarios
 import upkeep
 from actors import HERE
 from check_history import check
-from promises import BASIC_TOPICS, TOPICS, all_promises
+from promises import BASIC_TOPICS, QUICK_TOPICS, TOPICS, all_promises
 from stage import Stage
 
 from harness import TENURE, run
@@ -52,6 +54,9 @@ RECOVERING = [("tcp", 2, "2GiB", 81), ("shm", 3, "3GiB", 82)]
 MAINTAINED = [("tcp", 3, "576MiB", 91, False), ("shm", 3, "576MiB", 92, True)]
 # And what makes a host give blocks up, and the hosts' weights.
 SHARED = [("tcp", 2, "8GiB", 101, "answers", (1, 1, 2)), ("shm", 4, "8GiB", 102, "evicts", (1, 1, 1))]
+# And the hosts' weights.
+INSERTING = [("tcp", 1, "8GiB", 111, ()), ("tcp", 4, "8GiB", 112, (1, 2, 1)), ("shm", 2, "8GiB", 113, ())]
+DUES = {"hosts-hold-their-due", "dues-are-not-asked-for"}  # only the caches' demand is steady
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
@@ -96,7 +101,13 @@ def name(shape):
 
 @pytest.mark.parametrize("shape", QUICK, ids=name)
 def test_a_short_history_keeps_every_promise(configure, tmp_path, shape):
-    assert exercise(configure, tmp_path / "history", shape, 20, BASIC_TOPICS).isdisjoint(ALWAYS_EXERCISED)
+    assert exercise(configure, tmp_path / "history", shape, 20, QUICK_TOPICS).isdisjoint(ALWAYS_EXERCISED)
+
+
+def test_a_short_history_of_inserts_and_copies_keeps_every_promise(configure, tmp_path):
+    how = {"make": insert_scenarios.InsertStage, "play": insert_scenarios.play_briefly}
+    missed = exercise(configure, tmp_path / "history", ("tcp", 2, "2GiB", 19), 0, QUICK_TOPICS, **how)
+    assert missed.isdisjoint([*ALWAYS_EXERCISED, "victims-die-at-once", "renewed-blocks-are-blank"])
 
 
 @pytest.mark.long
@@ -116,7 +127,7 @@ def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, s
 @pytest.mark.parametrize("shape", CHANGING, ids=name)
 def test_a_pool_that_changes_keeps_every_promise(configure, tmp_path, shape):
     make = functools.partial(scenarios.WideStage, grows_by=shape[4])
-    missed = exercise(configure, tmp_path / "history", shape, 240, make=make, play=scenarios.play_changes)
+    missed = exercise(configure, tmp_path / "history", shape, 240, make=make, play=copies.play_changes)
     wanted = set(all_promises(["membership", "quotas", "placed_offers", "cancelling"]))
     wanted -= {"oldest-across-devices"} if shape[1] + shape[4] == 1 else set()
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted, "longer-timeout-holds", "suspension-holds"])
@@ -184,7 +195,22 @@ def test_upkeep_under_load_keeps_every_promise(configure, tmp_path, shape):
 def test_fair_shares_keep_every_promise(configure, tmp_path, shape):
     make = functools.partial(upkeep.ShareStage, habit=shape[4], weights=shape[5])
     missed = exercise(configure, tmp_path / "history", shape, 70, make=make, play=upkeep.play_shares)
-    assert not missed.intersection(["one-owner", "holder-keeps", "no-leak", *all_promises(["shares"])])
+    assert not missed.intersection(
+        ["one-owner", "holder-keeps", "no-leak", *set(all_promises(["shares"])) - DUES]
+    )
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", INSERTING, ids=name)
+def test_inserts_into_a_full_pool_keep_every_promise(configure, tmp_path, shape):
+    make = functools.partial(insert_scenarios.InsertStage, weights=shape[4])
+    missed = exercise(
+        configure, tmp_path / "history", shape, 50, make=make, play=insert_scenarios.play_inserts
+    )
+    wanted = set(all_promises(["inserts", "copies"])) - {"late-is-true"} | {"hosts-hold-their-due"}
+    if shape[1] == 1:
+        wanted -= {"inserts-pass-silent-devices", "drains-stop-takes"}
+    assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
 @pytest.mark.long

@@ -33,9 +33,7 @@ class ShareStage(BrimStage):
     def __init__(self, cluster, out, seed, habit, weights):
         super().__init__(cluster, out, seed)
         self.more_options = {"habit": habit, "devices": len(cluster.devices)}
-        for head, weight in enumerate(weights):
-            cluster.set_config("host", head, weight=weight)
-            self.tape.note("weight", of=head, weight=weight)
+        self.weigh(weights)
 
 
 def play_shares(stage, seconds):

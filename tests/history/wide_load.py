@@ -35,6 +35,9 @@ class TightUser(User):
             first, count = first - first % cells.PER_BLOCK, cells.PER_BLOCK
         return super().write(claim, first, count, min(timeout, LONGEST))
 
+    def write_many(self, items, timeout):
+        super().write_many(items, min(timeout, LONGEST))
+
 
 class AsyncUser(User):
     """Makes the same calls through `tenure.aio`, and cancels many."""
@@ -112,6 +115,14 @@ class AsyncWorker:
         claims = [each.claim for each in claims]
         self.canceller.kept += claims
         return self.canceller.run("release", self.worker.release_many(claims, timeout))
+
+    def write_many(self, items, timeout):
+        items = [(each.claim, *rest) for each, *rest in items]
+        return self.canceller.run("write", self.worker.write_many(items, timeout))
+
+    def read_many(self, items, timeout):
+        items = [(each.claim, *rest) for each, *rest in items]
+        return self.canceller.run("read_into", self.worker.read_many(items, timeout))
 
     def accept(self, tag, timeout, blocks):
         call = self.worker.accept(tag, timeout, blocks=blocks)

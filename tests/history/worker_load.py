@@ -1,7 +1,9 @@
 """A worker's workload. It judges nothing: it only makes calls and records them."""
 
 import collections
+import contextlib
 import functools
+import itertools
 import os
 import random
 import signal
@@ -29,6 +31,7 @@ class Load:
         self.scale = 1 if options.roomy or options.reserves else self.scale
         self.ending = collections.deque(maxlen=16)  # claims that any thread may release, or use too late
         self.reserve = None
+        self.inserts = itertools.count()
 
     def user(self, number):
         return User(self, number)
@@ -62,8 +65,8 @@ def accepted(claim):
     return {"claim": claim.id, "blocks": claim.held_blocks, "layout": claim.blocks}
 
 
-def try_take(reserve, count):
-    if claim := reserve.try_take(count):
+def try_take(reserve, count, evict=None):
+    if claim := reserve.try_take(count, evict=evict):
         return claim
     raise LookupError("too few are in hand")
 
@@ -94,6 +97,7 @@ class User:
 
     def mix(self):
         steps = {self.take: 20, self.use: 30, self.end: 14, self.use_ended: 12, self.batch: 2}
+        steps[self.use_many] = 4
         # A raw store may rightly change any block of its host, a cached value too.
         steps[self.trespass] = 0 if self.load.options.has_cache else 16
         while not self.phases.resting.is_set():
@@ -112,7 +116,9 @@ class User:
                 self.held.append(claim)
             for claim in list(self.held):
                 access = self.random.choice([self.read, self.read, self.write])
-                if isinstance(access(claim, *self.some_cells(claim), 0.2), tenure.Fenced):
+                failure = access(claim, *self.some_cells(claim), 0.2)
+                self.load.tape.note("late", claim=claim.id, value=claim.late)
+                if isinstance(failure, tenure.Fenced):
                     self.retire(claim)
             if self.held and self.random.random() < 0.03:
                 self.fork(self.held[0])
@@ -162,9 +168,12 @@ class User:
             return
         count = self.random.choice([1, 1, 1, 2, 2, 3, 4, 8, 20]) * self.random.randint(1, self.load.scale)
         wait = self.random.random() < 0.04
-        claim = self.claim(
-            count, self.random.random() < 0.3, min(self.timeout(), 0.2 if wait else PATIENT), wait
-        )
+        asked = count, self.random.random() < 0.3, min(self.timeout(), 0.2 if wait else PATIENT), wait
+        if self.load.reserve is not None and self.random.random() < 0.3:
+            with self.evictor(lambda: self.held.pop(0) if self.held else None) as (evict, number):
+                claim = self.claim(*asked, insert=number, evict=evict)
+        else:
+            claim = self.claim(*asked)
         if claim:
             self.held.append(claim)
             self.read(claim, *self.some_cells(claim), self.timeout())
@@ -187,6 +196,14 @@ class User:
             access = self.random.choice([self.read, self.write])
             if isinstance(access(claim, *self.some_cells(claim), self.timeout()), tenure.Fenced):
                 self.retire(claim)
+
+    def use_many(self):
+        """In one batch, with a claim that has ended among them."""
+        claims = self.held + list(self.load.ending)[-1:]
+        items = [
+            (claim, *self.some_cells(claim)) for claim in claims for _ in range(self.random.randint(0, 2))
+        ]
+        self.random.choice([self.read_many, self.write_many])(items, self.timeout())
 
     def end(self):
         if not self.held:
@@ -256,15 +273,36 @@ class User:
 
     # Calls. Accesses return their exception, or None.
 
-    def claim(self, count, contiguous, timeout, wait=False):
+    @contextlib.contextmanager
+    def evictor(self, choose):
+        """An `evict` for one call, and the number that ties its victims to that call."""
+        number, victims = next(self.load.inserts), []
+
+        def evict():
+            claim = choose()
+            self.load.tape.note("evict", insert=number, claim=claim and claim.id, late=claim and claim.late)
+            if victims and self.random.random() < 0.1:  # it is dead already, and no lock is held
+                self.read(victims[-1], cells.HEAD, 1, 0.01)
+            victims.extend(filter(None, [claim]))
+            return claim
+
+        yield evict, number
+        if victims and self.random.random() < 0.2:
+            self.read(victims[-1], cells.HEAD, 1, 0.2)
+            self.release(victims[-1], 0.2)
+
+    def claim(self, count, contiguous, timeout, wait=False, insert=None, **how):
         fields = {"count": count, "contiguous": contiguous, "timeout": timeout}
+        fields |= {} if insert is None else {"insert": insert}
         reserve = self.load.reserve
         if reserve is None or contiguous or wait or self.random.random() < 0.2:
-            claim = functools.partial(self.worker.claim, count, contiguous, timeout, wait=wait)
+            claim = functools.partial(self.worker.claim, count, contiguous, timeout, wait=wait, **how)
             return self.call("claim", claim, granted, wait=wait, **fields)[0]
         if self.random.random() < 0.8:
-            return self.call("take", lambda: reserve.take(count, timeout), granted, **fields)[0]
-        return self.call("take", lambda: try_take(reserve, count), granted, **(fields | {"timeout": 0}))[0]
+            return self.call("take", lambda: reserve.take(count, timeout, **how), granted, **fields)[0]
+        return self.call(
+            "take", lambda: try_take(reserve, count, **how), granted, **(fields | {"timeout": 0})
+        )[0]
 
     def claim_many(self, counts, contiguous, timeout):
         """Returns those that were granted."""
@@ -298,10 +336,42 @@ class User:
             count=count,
             timeout=timeout,
         )
+        self.watch(buffer, failure)
+        return failure
+
+    def watch(self, buffer, failure):
         if isinstance(failure, tenure.Unavailable):
             buffer[:] = b"\xa5" * len(buffer)
             self.abandoned.append((time.monotonic() + 2, buffer))
-        return failure
+
+    def read_many(self, items, timeout):
+        """Each item is a claim, its first cell and a count of cells."""
+        buffers = [bytearray(b"\xee") * cells.size(first, count) for _, first, count in items]
+        each = [{"claim": claim.id, "first": first, "count": count} for claim, first, count in items]
+
+        def read():
+            asked = [(claim, cells.offset(first), buffers[at]) for at, (claim, first, _) in enumerate(items)]
+            failures = self.worker.read_many(asked, timeout)
+            for buffer, failure in zip(buffers, failures, strict=True):
+                self.watch(buffer, failure)
+            return [failure or at for at, failure in enumerate(failures)]
+
+        def words(at):
+            return {"words": cells.words(buffers[at], *items[at][1:])}
+
+        self.load.tape.call_each("read", read, words, [fields | {"timeout": timeout} for fields in each])
+
+    def write_many(self, items, timeout):
+        each, asked = [], []
+        for claim, first, count in items:
+            stamp = self.random.getrandbits(48)
+            each.append(
+                {"claim": claim.id, "first": first, "count": count, "stamp": stamp, "timeout": timeout}
+            )
+            asked.append((claim, cells.offset(first), cells.fill(stamp, first, count)))
+        self.load.tape.call_each("write", lambda: self.worker.write_many(asked, timeout), lambda _: {}, each)
+        for *_, data in asked:
+            data[:] = b"\xdd" * len(data)
 
     def write(self, claim, first, count, timeout):
         stamp = self.random.getrandbits(48)

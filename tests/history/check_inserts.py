@@ -1,0 +1,262 @@
+"""Inserts that evict, and reserves at any fill. The other checks judge each of their claims as any other."""
+
+import bisect
+import itertools
+from collections import defaultdict
+
+from check_contents import readings
+from check_fencing import first_sign_of_loss
+from check_policy import is_within
+from excuses import spans
+from history import ACCESSES, proves_holding
+from promises import promise, verdict
+from spans import Spans
+
+MOST_LATE = 4  # claims of a late device that one take may end
+LOCAL = 1.0  # a take is local only for so long after a request that its device answered
+SIGNAL = 0.1  # a listed pause encloses the real one by no more than this
+OVERDUE = 0.1  # a device is late by 51 ms
+MOVES_ON = 0.25
+ENOUGH = 50  # calls, for a rule about most of them
+
+
+def victims_of(call):
+    return [note for note in call.victims if note.claim is not None]
+
+
+def claims_by_id(case):
+    return {(claim.process, claim.grant.claim): claim for claim in case.history.claims}
+
+
+def pauses(case, device):
+    """When that device was surely paused."""
+    listed = case.history.select("device", "pause", device=device)
+    margin = SIGNAL + case.history.skew
+    pairs = ((case.excuses.stalls().after(each.start, margin), each.end - margin) for each in listed)
+    return Spans((start, end) for start, end in pairs if start < end) & ~case.excuses.stalls()
+
+
+def covers(moments, start, end):
+    return moments.between(start, end) == [(start, end)]
+
+
+def all_pauses(case):
+    return [pauses(case, device) for device in case.history.devices]
+
+
+def inserts(case):
+    """The calls of the caches' workload that had an `evict`."""
+    caches = {note.process for note in case.history.calls("demand")}
+    calls = case.history.calls("claim", "take")
+    return [call for call in calls if call.insert is not None and call.process in caches]
+
+
+def had_victims(call):
+    return len(victims_of(call)) == len(call.victims)
+
+
+def unrest(case, head):
+    """Anything but a full pool that may keep room from that host."""
+    excuses = case.excuses
+    limits = Spans((each.start, each.gone) for each in excuses.quotas(head) + excuses.drains())
+    return excuses.host_disturbed(head) | limits.extended(2)
+
+
+def all_unrest(case):
+    return {head: unrest(case, head) for head in case.history.heads}
+
+
+@promise
+def victims_die_at_once(case):
+    """A claim that `evict` has given reaches nothing and cannot be released, whatever becomes of the call."""
+    for claim in case.history.claims:
+        eviction = next((end for end in claim.endings if end.op == "evict"), None)
+        for call in claim.calls if eviction else ():
+            if call.start > eviction.end and call.op in (*ACCESSES, "release"):
+                yield verdict(
+                    not proves_holding(call), "the victim still worked", claim.grant, eviction, call
+                )
+
+
+def renewed(case):
+    """The claims that got a block which their own worker had evicted or dropped."""
+    last, found = {}, set()
+    for claim in sorted(case.history.claims, key=lambda claim: claim.grant.end):
+        for block in claim.blocks:
+            before, last[block] = last.get(block), claim
+            if before and before.process is claim.process and before.endings:
+                found |= {claim} if before.endings[0].op in ("evict", "drop") else set()
+    return found
+
+
+@promise
+def renewed_blocks_are_blank(case):
+    """6. A block that goes from a victim or a dropped claim to the same worker's next one reads as zeros."""
+    claims = case.derive(renewed)
+    for kind, right, claim, read, _ in case.derive(readings):
+        if kind == "fresh" and claim in claims:
+            yield verdict(right, "a new claim showed something other than zeros", claim.grant, read)
+
+
+@promise
+def evicting_inserts_are_granted(case):
+    """With no fault, an insert whose `evict` has claims to give is not refused, however full the pool is."""
+    for call in case.derive(inserts):
+        judged = call.error in (None, "Refused") and had_victims(call)
+        if judged and not case.derive(all_unrest)[call.head].touches(call.earliest, call.latest):
+            yield verdict(call.ok, "it could have evicted", call, *call.victims)
+
+
+def roomy(case):
+    """When every device has been half empty for a second."""
+
+    def has_room(status):
+        return all(2 * each.get("free", 0) > each["total"] for each in status.value["devices"])
+
+    runs = (list(run) for has, run in itertools.groupby(case.history.statuses, has_room) if has)
+    return Spans(
+        (run[0].latest + 1, run[-1].earliest) for run in runs if run[0].latest + 1 < run[-1].earliest
+    )
+
+
+@promise
+def evictions_are_needed(case):
+    """While half of the pool is free and nothing is wrong, only a late refill evicts, which is rare."""
+    by_process = defaultdict(list)
+    for call in case.derive(inserts):
+        stalled = case.excuses.stalls(call.process).touches(call.start - 0.5, call.end)
+        disturbed = case.derive(all_unrest)[call.head].touches(call.earliest - 1, call.latest)
+        if covers(case.derive(roomy), call.earliest, call.latest) and not (stalled or disturbed):
+            by_process[call.process].append(call)
+    for calls in by_process.values():
+        if len(calls) >= ENOUGH:
+            evicting = [call for call in calls if call.victims]
+            what = f"{len(evicting)} of {len(calls)} inserts evicted"
+            yield verdict(10 * len(evicting) <= len(calls), what, calls[0], *evicting[:5])
+
+
+@promise
+def drops_make_room(case):
+    """In a full pool, most claims that follow a refusal and a dropped claim of their size are granted."""
+    by_process = defaultdict(list)
+    for call in case.history.calls("claim"):
+        judged = call.follows_drop and call.error in (None, "Refused")
+        if judged and not case.derive(all_unrest)[call.head].touches(call.earliest, call.latest):
+            by_process[call.process].append(call)
+    for calls in by_process.values():
+        if len(calls) >= 20 * ENOUGH:  # a worker above its share is refused until it has dropped the excess
+            refused = [call for call in calls if not call.ok]
+            what = f"{len(refused)} of {len(calls)} were refused"
+            yield verdict(2 * len(refused) < len(calls), what, calls[0], *refused[:5])
+
+
+@promise
+def takes_spare_late_claims(case):
+    """A take ends at most four claims of a device that is late."""
+    for call in case.history.calls("take"):
+        late = [note for note in victims_of(call) if note.late]
+        claims = (case.derive(claims_by_id).get((call.process, note.claim)) for note in late)
+        paused = [case.derive(all_pauses)[claim.device] for claim in filter(None, claims)]
+        if count := sum(covers(each, call.earliest - OVERDUE, call.latest) for each in paused):
+            yield verdict(count <= MOST_LATE, f"it ended {count}", call, *late)
+
+
+@promise
+def late_is_true(case):
+    """`claim.late` is true while an answer of a paused device is overdue, and as a rule not otherwise."""
+    calm = []
+    for claim in case.history.claims:
+        for access, note in itertools.pairwise(claim.calls):
+            if note.op != "late" or access.op not in ACCESSES:
+                continue
+            stalled = case.excuses.stalls(claim.process).touches(access.start, note.end)
+            if access.ok and not case.excuses.host_disturbed(claim.head).touches(note.earliest, note.latest):
+                calm.append(note)
+            elif (
+                access.error == "Unavailable"
+                and access.end - access.start > OVERDUE
+                and covers(case.derive(all_pauses)[claim.device], access.earliest, note.latest)
+                and not stalled
+                and not case.excuses.host_hindered(claim.head).touches(access.earliest - 1, note.latest)
+            ):
+                yield verdict(note.value, "its device was overdue", claim.grant, access, note)
+    if len(calm) >= ENOUGH:
+        late = [note for note in calm if note.value]
+        yield verdict(2 * len(late) < len(calm), f"{len(late)} of {len(calm)} were late", calm[0], *late[:5])
+
+
+@promise
+def inserts_pass_silent_devices(case):
+    """While one of several devices is paused, an insert that has victims elsewhere is granted at once."""
+    history, excuses = case.history, case.excuses
+    for device, paused in enumerate(case.derive(all_pauses) if len(history.devices) > 1 else ()):
+        others = spans(fault for fault in history.select("device") if fault.device != device)
+        others |= Spans((each.start, each.gone) for each in excuses.drains())
+        trouble = {}
+        for head in history.heads:
+            quotas = Spans((each.start, each.gone) for each in excuses.quotas(head))
+            trouble[head] = (others | quotas | excuses.host_hindered(head)).extended(2.0)
+        for call in case.derive(inserts):
+            if not paused.touches(call.earliest, call.earliest) or call.error == "no return":
+                continue
+            claims = (case.derive(claims_by_id).get((call.process, note.claim)) for note in call.victims)
+            elsewhere = all(claim and claim.device != device for claim in claims)
+            if elsewhere and not trouble[call.head].touches(call.earliest, call.latest):
+                took = call.end - call.start - excuses.stalls(call.process).measure(call.start, call.end)
+                right = took <= MOVES_ON and call.error != "Refused"
+                yield verdict(right, f"it ended so after {took:.3f} s", call, *call.victims)
+
+
+def takes(case):
+    return [claim for claim in case.history.claims if claim.grant.op == "take"]
+
+
+@promise
+def takes_need_an_answer(case):
+    """No take gives blocks of a device that has answered nothing for a second."""
+    for device, paused in enumerate(case.derive(all_pauses)):
+        for start, end in paused:
+            for call in case.history.calls("take"):
+                if start + LOCAL < call.earliest and call.latest < end:
+                    right = not call.ok or case.history.device_of(call.blocks[0]) != device
+                    yield verdict(right, f"the device has been paused since {start:.6f}", call)
+
+
+@promise
+def drains_stop_takes(case):
+    """Takes from a drained device stop within a second."""
+    for drain in case.excuses.drains():
+        for claim in case.derive(takes):
+            due = case.excuses.stalls(claim.process).after(drain.since, LOCAL)
+            if is_within(drain, claim.grant) and claim.grant.earliest > due:
+                right = claim.device != drain.fault.device
+                yield verdict(right, "the take has that device's blocks", drain.fault, claim.grant)
+
+
+@promise
+def silence_stops_takes(case):
+    """A host that was fenced for silence gets no take from before, not even as it wakes."""
+    excuses = case.excuses
+    by_place = defaultdict(list)
+    for claim in sorted(case.derive(takes), key=lambda claim: claim.grant.earliest):
+        by_place[claim.head, claim.device].append(claim)
+    for fence, _ in excuses.seen_fences():
+        silences = excuses.silent(fence.head, fence.device).between(fence.before, fence.by)
+        if not silences:
+            continue
+        _, end = next(excuses.silent(fence.head, fence.device).onward(silences[-1][0]))
+        others = excuses.may_fence_otherwise(fence.head, fence.device)
+        others |= Spans(pair for pair in excuses.silent(fence.head, fence.device) if pair[0] > end)
+        claims = by_place[fence.head, fence.device]
+        first = bisect.bisect(claims, fence.by, key=lambda claim: claim.grant.earliest)
+        for claim in itertools.takewhile(lambda c, end=end: c.grant.earliest < end + 2, claims[first:]):
+            signs = [] if claim.proofs else first_sign_of_loss(claim) or []
+            until = max(call.latest for call in [claim.grant, *signs])
+            again = any(
+                claim.grant.earliest < each.by and fence.by < each.before < until
+                for each in excuses.barriers_of(fence.head, fence.device)
+            )
+            if (claim.proofs or signs) and not (again or others.touches(fence.before - 1, until)):
+                yield verdict(
+                    not signs, "the take's blocks were lost already", fence.evidence, claim.grant, *signs
+                )

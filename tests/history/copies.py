@@ -1,0 +1,68 @@
+"""The scenarios of copies: a host that is cloned with its memory, and a device that is put back in time."""
+
+import shutil
+import time
+from pathlib import Path
+
+import nemesis
+from inspector import run_json
+from scenarios import CHANGES, POLICY, Twin, await_first_machine
+from tape import now
+
+from harness import TENURE, run, wait_until
+
+COPIES = []
+
+
+@nemesis.card("host", "cluster.toml", deck=COPIES)
+def clone_host(turn):
+    """Both agents have one incarnation, and a worker joins each at once, so both may pick the same slot."""
+    stage, clone = turn.stage, Twin(turn)
+    turn.kill(turn.random.choice(stage.living(turn.head, "worker")))
+    turn.linger(0.2, 0.4)
+    with turn.fault("clone", "host", head=turn.head) as fields:
+        shutil.copytree(turn.agent.memory, clone.agent.memory, ignore=sockets_in)
+        worker = clone.resume("worker")
+        stage.populate(turn.head)
+        wait_until(lambda: worker.has_noted("connect") or worker.has_noted("claim"), 120, "the worker starts")
+        time.sleep(4.5)
+        stage.tape.call("clone_health", lambda: run_json(TENURE, stage.direct, "health"), of=turn.head)
+        incarnations = stage.incarnations(turn.head)
+        fields |= {"names": [worker.name], "leaves": now()}
+        clone.end()
+        turn.kill(worker)
+        await_first_machine(turn, incarnations, fields["leaves"])
+
+
+def sockets_in(folder, names):
+    return [name for name in names if Path(folder, name).is_socket()]
+
+
+@nemesis.card("device", POLICY, deck=COPIES)
+def roll_device_back(turn):
+    """Its memory is written over the very file. Its disk is as old, or empty, so nothing on it can tell."""
+    stage, device = turn.stage, turn.device
+    memory, disk = device.memory.with_suffix(".older"), device.disk.with_suffix(".older")
+    with turn.down("stop", "device", device, device=turn.index):
+        run("cp", "--sparse=always", device.memory, memory)
+        run("cp", "-a", device.disk, disk)
+    turn.linger(1, 2)
+    identity = stage.device_entry(turn.index).get("id")
+    with turn.fault("rollback", "device", device=turn.index):
+        device.stop()
+        stage.save_log(turn.index, audit=False)
+        run("cp", "--sparse=always", memory, device.memory)
+        memory.unlink()
+        device.wipe_disk()
+        disk.rename(device.disk) if turn.random.random() < 0.7 else shutil.rmtree(disk)
+        stage.starter.submit(device.start).result()
+        wait_until(lambda: stage.device_entry(turn.index).get("id"), 120, "the device answers")
+        due = now() + 5  # if it keeps its identity, the check shows what follows
+        wait_until(lambda: stage.device_entry(turn.index).get("id", identity) != identity or now() > due)
+        wait_until(
+            lambda: stage.device_state(turn.index) in ("serving", "draining"), 120, "the device serves"
+        )
+
+
+def play_changes(stage, seconds):
+    nemesis.play(stage, seconds, nemesis.DECK + CHANGES + 2 * COPIES)

@@ -1,0 +1,57 @@
+"""The scenarios of caches that keep a pool full."""
+
+import time
+
+import nemesis
+import upkeep
+from copies import COPIES, clone_host, roll_device_back
+from insert_load import EASE, PERIOD
+from nemesis import PAST_SILENCE, Turn
+from scenarios import BrimStage, hold_up_releases
+from tape import now
+
+AMID_INSERTS = [(hold_up_releases, ())] * 4 + COPIES
+
+
+class InsertStage(BrimStage):
+    def __init__(self, cluster, out, seed, weights=()):
+        super().__init__(cluster, out, seed)
+        self.origin = now() + 1
+        self.more_options = {"origin": self.origin, "pace": 0.004}
+        self.weigh(weights)
+
+    def sleep_until(self, phase):
+        time.sleep((self.origin + phase - now()) % PERIOD)
+
+
+def outsleep_a_fence(turn):
+    with turn.paused("host", turn.host_processes(), head=turn.head):
+        time.sleep(PAST_SILENCE)
+
+
+def silence_a_device(turn):
+    with turn.paused("device", [turn.device.process], device=turn.index):
+        time.sleep(2)
+
+
+def play_in_turn(stage, seed, *plays):
+    """One at a time, so that nothing excuses them."""
+    for number, play in enumerate(plays):
+        play(Turn(stage, f"{seed} {number}"))
+        time.sleep(1.5)
+
+
+def play_briefly(stage, _seconds):
+    time.sleep(EASE + 2)
+    play_in_turn(stage, stage.seed, silence_a_device, roll_device_back, clone_host)
+
+
+def play_inserts(stage, seconds):
+    """A period of calm, one of single faults, and then the deck until the next calm."""
+    plays = [silence_a_device, outsleep_a_fence, silence_a_device, roll_device_back, clone_host]
+    plays += [upkeep.drain_and_undrain] * (len(stage.serving) > 1)
+    time.sleep(PERIOD + 2 * EASE)
+    play_in_turn(stage, stage.seed, *plays)
+    nemesis.play(stage, seconds, nemesis.DECK + AMID_INSERTS)
+    stage.sleep_until(0)
+    time.sleep(PERIOD - 1)
