@@ -1,5 +1,7 @@
 """The scenarios of copies: a host that is cloned with its memory, and a device that is put back in time."""
 
+import contextlib
+import os
 import shutil
 import time
 from pathlib import Path
@@ -38,21 +40,34 @@ def sockets_in(folder, names):
     return [name for name in names if Path(folder, name).is_socket()]
 
 
+def written_parts(path):
+    """The offset and the bytes of each part of a sparse file that is no hole."""
+    parts, end = [], 0
+    with path.open("rb", buffering=0) as file, contextlib.suppress(OSError):  # ENXIO after the last
+        while True:
+            at = os.lseek(file.fileno(), end, os.SEEK_DATA)
+            end = os.lseek(file.fileno(), at, os.SEEK_HOLE)
+            parts.append((at, os.pread(file.fileno(), end - at, at)))
+    return parts
+
+
 @nemesis.card("device", POLICY, deck=COPIES)
 def roll_device_back(turn):
     """Its memory is written over the very file. Its disk is as old, or empty, so nothing on it can tell."""
     stage, device = turn.stage, turn.device
-    memory, disk = device.memory.with_suffix(".older"), device.disk.with_suffix(".older")
+    disk = device.disk.with_suffix(".older")
     with turn.down("stop", "device", device, device=turn.index):
-        run("cp", "--sparse=always", device.memory, memory)
+        memory = written_parts(device.memory)
         run("cp", "-a", device.disk, disk)
     turn.linger(1, 2)
     identity = stage.device_entry(turn.index).get("id")
     with turn.fault("rollback", "device", device=turn.index):
         device.stop()
         stage.save_log(turn.index, audit=False)
-        run("cp", "--sparse=always", memory, device.memory)
-        memory.unlink()
+        blanks = [(at, bytes(len(data))) for at, data in written_parts(device.memory)]
+        with device.memory.open("r+b", buffering=0) as file:
+            for at, data in blanks + memory:
+                os.pwrite(file.fileno(), data, at)
         device.wipe_disk()
         disk.rename(device.disk) if turn.random.random() < 0.7 else shutil.rmtree(disk)
         stage.starter.submit(device.start).result()
