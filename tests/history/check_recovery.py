@@ -13,12 +13,18 @@ Census = namedtuple("Census", "claims start end held")
 
 @promise
 def totals_add_up(case):
-    """5. Free, owned and offered blocks add up to the pool, in every status."""
+    """5. Free, owned and offered blocks add up to the pool, less what is free on a draining device."""
     for status in case.history.statuses_from(-NEVER):
         pool = status.value
         devices = max(len(pool["devices"]), case.history.devices_at(status.earliest))
         right = pool["free"] + pool["owned"] + pool["offered"] == pool["total"]
-        right &= pool["total"] in case.history.totals_at(status, devices)
+        withheld = sum(
+            device["free"]
+            for index, device in enumerate(pool["devices"])
+            if device.get("state") == "draining"
+            and case.excuses.maybe_drained(index).touches(status.earliest, status.latest)
+        )
+        right &= pool["total"] + withheld in case.history.totals_at(status, devices)
         yield verdict(right, "the counts do not add up", status)
 
 

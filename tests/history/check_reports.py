@@ -218,6 +218,15 @@ def metrics_add_up(case):
             right = pool.total() in history.totals_at(call, history.devices_at(call.earliest))
             stalled = excuses.stalls().measure(call.earliest - 3, call.latest) > 0.5
             right |= pool.total() in sums and (stalled or hindered.touches(call.earliest, call.latest))
+            for device in history.devices:  # a draining one's free blocks are left out
+                if excuses.maybe_drained(device).touches(call.earliest - 3, call.latest):
+                    size = len(history.blocks_on(device))
+                    whole = (
+                        sums
+                        if hindered.touches(call.earliest, call.latest)
+                        else history.totals_at(call, len(history.devices))
+                    )
+                    right |= any(0 <= each - pool.total() <= size for each in whole)
             yield verdict(right, f"they are {dict(pool)}", call)
 
 

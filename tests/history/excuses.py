@@ -111,6 +111,9 @@ class Excuses:
         each = (self.settings(None, "drain undrain", device) for device in self.history.devices)
         return [setting for settings in each for setting in settings if setting.fault.kind == "drain"]
 
+    def maybe_drained(self, device):
+        return Spans((each.start, each.gone) for each in self.drains() if each.fault.device == device)
+
     def known_to_managers(self, moment):
         """When every manager has had a second to read a change that was complete at that moment."""
         hindered = (self.managers_out(False) | self.device_out()).extended(RETRY + BEAT) | self.stalls()

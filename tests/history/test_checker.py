@@ -1959,6 +1959,19 @@ def device_carries_on_as_the_old_one(s, bad):
     s.a.read(claim, error="NotOwner" if bad else "Fenced")
 
 
+@story("totals-add-up")
+def draining_device_leaves_out_held_blocks(s, bad):
+    drain_device(s)
+    devices = [{"id": "x", "total": 8, "free": 8}, {"id": "x", "total": 8, "free": 6, "state": "draining"}]
+    s.status(pool={"devices": devices, "free": 8, "owned": 2 - bad, "total": 10 - bad})
+
+
+@story("metrics-add-up")
+def leaves_out_more_than_the_draining_device(s, bad):
+    drain_device(s)
+    scrape(s, 6 - bad, 2, 2)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)
