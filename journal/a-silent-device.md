@@ -46,5 +46,5 @@ Second, one worker with 500,000 asynchronous releases waiting for a device that 
 | 0.1.0 | 174 ms | 479 ms | 479 ms | 6, 531, 539 |
 | After | 7 to 9 ms | 5 to 25 ms | 551 to 556 ms | 6, 148, 13 |
 
-Most of the 148 MiB is the callers' callbacks. Freeing them was not enough, since malloc kept 129 MiB. The background thread now calls
-`malloc_trim` once, after a backlog of 16,384 calls or more has drained.
+Most of the 148 MiB is the callers' callbacks. Freeing them was not enough, since malloc kept 129 MiB. The background thread then called
+`malloc_trim` once, after a backlog of 16,384 calls or more had drained. That went when [the queues were bounded](a-line-for-room.md).

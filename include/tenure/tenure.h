@@ -240,7 +240,7 @@ struct ConnectOptions {
   // True: the worker can recompute what it holds, and leaves nearly all of its host's share or quota to the
   // host's other workers when they need it. It should claim with an Evict, or listen with
   // on_release_request(). This is off by default because only the program knows what is cheap to lose. See
-  // journal/water-level.md.
+  // journal/python-takes.md.
   bool cache = false;
 };
 
