@@ -4,25 +4,20 @@
 #include <spdlog/spdlog.h>
 
 #include "core/config/config.h"
-#include "core/runtime/runtime.h"
+#include "core/runtime/every.h"
 
 namespace tenure::control {
 
 class ConfigWatch {
  public:
   ConfigWatch(Runtime& runtime, cluster::Path dir, std::function<void(const cluster::Config&)> changed)
-      : runtime_(runtime), dir_(std::move(dir)), changed_(std::move(changed)) {
-    schedule();
-  }
+      : dir_(std::move(dir)),
+        changed_(std::move(changed)),
+        looking_(every(runtime, 500ms, [this] { look(); })) {}
 
  private:
-  void schedule() {
-    timer_ = runtime_.after(500ms, [this] { look(); });
-  }
-
   // The first look always loads, since the file may have changed while the daemon was starting.
   void look() {
-    schedule();
     std::error_code missing;
     const auto written = std::filesystem::last_write_time(dir_ / cluster::kConfigFile, missing);
     if (std::exchange(written_, written) == written) return;
@@ -33,11 +28,10 @@ class ConfigWatch {
     }
   }
 
-  Runtime& runtime_;
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
   std::optional<std::filesystem::file_time_type> written_;
-  Runtime::Timer timer_;
+  Task<> looking_;
 };
 
 }  // namespace tenure::control

@@ -122,6 +122,9 @@ void check(const LocalSpec& spec);
 // Writes the configuration and keys of a cluster on this machine, on free loopback ports.
 Config create_local(const Path& dir, const LocalSpec& spec);
 
+// `memory` may name any file, so this leaves alone one that is not a device's: see docs/formats/memory.md.
+void remove_memory(const DeviceConfig& device);
+
 // Removes what a stopped cluster keeps outside its folder: its memory above all.
 // Throws, having removed nothing, if a device or an agent is still running.
 void release_memory(const Config& config);

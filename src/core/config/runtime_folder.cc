@@ -57,14 +57,6 @@ void refuse_if_running(const Config& config) {
   }
 }
 
-// `memory` may name any file, and a device leaves alone one that is not its kind. See docs/formats/memory.md.
-bool is_device_memory(const Path& file) {
-  std::string magic(kMemoryMagic.size(), '\0');
-  if (!is_regular_file(file)) return false;
-  std::ifstream(file).read(magic.data(), std::ssize(magic));
-  return magic == kMemoryMagic || is_empty(file);
-}
-
 Path hashed(const Path& dir) {
   std::array<unsigned char, crypto_generichash_BYTES_MIN> hash;
   crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(dir.c_str()),
@@ -137,10 +129,17 @@ void make_runtime_folder(const Config& config) {
   }
 }
 
+void remove_memory(const DeviceConfig& device) {
+  if (!is_regular_file(device.memory)) return;
+  std::string magic(kMemoryMagic.size(), '\0');
+  std::ifstream(device.memory).read(magic.data(), std::ssize(magic));
+  if (magic == kMemoryMagic || is_empty(device.memory)) remove(device.memory);
+}
+
 void release_memory(const Config& config) {
   refuse_if_running(config);
   for (const DeviceConfig& device : config.devices) {
-    if (is_device_memory(device.memory)) remove(device.memory);
+    remove_memory(device);
     if (is_socket(device.ring_socket)) remove(device.ring_socket);
   }
   for (const HostConfig& host : config.hosts) {

@@ -51,9 +51,11 @@ class Disk : public ManagerEnvironment {
     }
   }
 
-  // Writes the file again if it is removed.
+  // Writes the file again if it is removed, but not if it has moved along with the cluster's folder.
   void restore() {
-    if (std::error_code unreadable; has_file_ && !exists(file_, unreadable)) save(policy_);
+    std::error_code unreadable;
+    if (has_file_ && !exists(file_, unreadable) && exists(file_.parent_path().parent_path(), unreadable))
+      save(policy_);
   }
 
   std::string problem() const {

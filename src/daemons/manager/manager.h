@@ -41,7 +41,6 @@ class Manager {
 
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;
-  const control::Policy& policy() const { return policy_; }
 
  private:
   Task<> keep_policy();

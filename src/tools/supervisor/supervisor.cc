@@ -125,7 +125,7 @@ void Supervisor::adopt_config() {
     if (entry.child) entry.child->stop(kDaemonPatience);
     pids_.processes.erase(daemon);
     if (daemon.kind == Kind::kDevice && daemon.index < config_.devices.size())
-      remove(config_.devices[daemon.index].memory);
+      remove_memory(config_.devices[daemon.index]);
   }
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
   cluster::publish_pids(config_.dir, pids_);
