@@ -84,7 +84,7 @@ void Refill::tend(bool hold_ends) {
   const BlockCount level = level_.blocks();
   int64_t growth = pay(claimer_.growth(1), now);
   const bool may_refill = now >= resting_until_ && growth >= 0 && !claimer_.needs_reserve();
-  if (size() <= level / 4 && opening_ == 0) hurried_until_ = now + kHurryLasts;
+  if (size() <= level / (now < hurried_until_ ? 2 : 4) && opening_ == 0) hurried_until_ = now + kHurryLasts;
   batch_is_late_ |= claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + kLateBatch;
 
   // The last few blocks of a share are not worth a search.

@@ -30,8 +30,9 @@ void Vouching::ask(Duration age, const Runtime::Callback& heard) {
                                      {layout.policy.at(head), sizeof(PolicyRecord)}}};
   session_.claims().send(Op::kLoad, bytes_of_all(ranges), {}, [this, heard](const ReplyView& reply) {
     asking_ = false;
-    session_.should_retry(reply.status, reply.cause);
+    const bool unanswered = session_.should_retry(reply.status, reply.cause);
     if (reply.status == Status::kOk) hear(sent_, reply);
+    if (unanswered) sent_ = Instant::min();  // so that the stock serves as soon as the device is back
     heard();
   });
 }
