@@ -101,7 +101,7 @@ class Pass {
 // Whether `owner` names a fenced incarnation. The sweep mark plays no part, since any host can raise it.
 bool awaits_sweep(const HeadRecord& record, Owner owner) {
   const Incarnation newest = record.tenancy.fenced_through();
-  if (record.tenancy.in_use() && owner.names(owner.head(), record.tenancy.number())) return false;
+  if (standing_of(owner, record.tenancy) != Standing::kFenced) return false;
   const uint32_t age = Owner::low_bits(Incarnation{raw(newest) - owner.incarnation_bits()});
   return age < raw(newest);
 }

@@ -6,7 +6,7 @@
 
 #include <array>
 
-#include "core/base/units.h"
+#include "core/protocol/word.h"
 
 namespace tenure {
 
@@ -30,6 +30,11 @@ class Tenancy {
  private:
   uint64_t bits_ = 0;
 };
+
+// How the incarnation that a word names stands, given its head's tenancy. Any but the newest is fenced.
+constexpr Standing standing_of(Owner owner, Tenancy<Incarnation> tenancy) {
+  return owner.names(owner.head(), tenancy.number()) ? tenancy.standing() : Standing::kFenced;
+}
 
 enum class FenceCause : uint8_t {
   kNone,
@@ -75,7 +80,7 @@ struct ControlHeader {
       admitting;      // managers CAS: one of the above once it has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
   std::array<uint64_t, 122> managers;  // managers store and CAS; the device gives these no meaning
-  uint64_t kept;  // managers store: room for heads below their fair share; see fairness.h
+  uint64_t unused;                     // managers of version 0.2 store
 };
 
 // Device: the memory behind its data blocks, in bytes. A store fails with kNoMemory when it would take `used`

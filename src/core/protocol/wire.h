@@ -105,7 +105,7 @@ inline ByteView entries_of(ByteView cas_request) {
 struct Miss {
   uint32_t index;
   Status status;    // kMismatch, kDenied or kQuota
-  bool over_share;  // with kQuota: room is short, and it is the head's fair share that stands in the way
+  bool over_share;  // with kQuota: the device is draining, so every head's share of it is 0
   std::array<uint8_t, 2> zero;
   uint64_t seen;
 };

@@ -20,9 +20,8 @@ Task<Status> scan_table(control::ManagerPort& port, Visit visit) {
 }
 
 bool is_stale(Owner owner, const control::Heads& heads) {
-  if (raw(owner.head()) >= heads.records.size()) return false;
-  const Tenancy<Incarnation> tenancy = heads.records[raw(owner.head())].tenancy;
-  return !tenancy.is_live() || !owner.names(owner.head(), tenancy.number());
+  return raw(owner.head()) < heads.records.size() &&
+         standing_of(owner, heads.records[raw(owner.head())].tenancy) != Standing::kLive;
 }
 
 }  // namespace tenure::monitor

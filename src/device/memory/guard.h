@@ -26,11 +26,6 @@ struct Caller {
   }
 };
 
-// How the incarnation that a word names stands, given its head's tenancy. Any but the newest is fenced.
-inline Standing standing_of(Owner owner, Tenancy<Incarnation> tenancy) {
-  return owner.names(owner.head(), tenancy.number()) ? tenancy.standing() : Standing::kFenced;
-}
-
 // A table CAS whose compare has passed, with what the control area says of both sides.
 struct OwnerChange {
   Owner from;

@@ -100,8 +100,7 @@ Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock 
   const Owner owner = present.owner = read(port.layout.table, block - port.site.first_block).owner();
   if (owner == Owner()) return present;
 
-  const auto tenancy = read(port.layout.heads, raw(owner.head())).tenancy;
-  present.fenced = !tenancy.is_live() || !owner.names(owner.head(), tenancy.number());
+  present.fenced = standing_of(owner, read(port.layout.heads, raw(owner.head())).tenancy) != Standing::kLive;
   if (present.fenced || owner.state() != BlockState::kOwned) return present;
   const uint64_t slot = Layout::slot_index(owner.head(), owner.slot());
   present.fenced = !read(port.layout.slots, slot).tenancy.is_live();
