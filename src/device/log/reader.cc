@@ -53,6 +53,7 @@ class Reader::Cursor {
   }
 
   std::optional<Batch> next() {
+    if (std::exchange(began_again_, false)) return Batch{.gap = Break::kDiskLost};
     while (position_ < end()) {
       if (auto batch = read_chunk()) {
         begun_ = true;
@@ -70,8 +71,13 @@ class Reader::Cursor {
   }
 
   void refresh() {
+    const Position reached = end();
     read_tip();
     loaded_until_ = 0;
+    if (end() < reached) {  // an older copy has been written over the file
+      seek(start());
+      began_again_ = true;
+    }
     if (position_ < end() || !file_.is_displaced() || !std::filesystem::exists(place_.folder / kFileName))
       return;
     file_ = File(place_);
@@ -141,6 +147,7 @@ class Reader::Cursor {
   Codec codec_;
   std::vector<Record> records_;
   bool begun_ = false;
+  bool began_again_ = false;
   bool in_gap_ = false;
   Break last_gap_ = Break::kNone;
 };

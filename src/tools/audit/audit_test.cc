@@ -72,6 +72,30 @@ TEST_F(AuditOfALog, RecordsThatVanishWithoutAReasonFailIt) {
   EXPECT_FALSE(close_and_audit().held());
 }
 
+// Its memory and its disk are put back together, and it then starts again as a new device.
+TEST_F(AuditOfALog, FollowsADeviceThatIsRolledBack) {
+  write(1000);
+  const std::filesystem::path file = folder_.path() / log::kFileName;
+  const std::string older = read_file(file);
+  write(2000);
+  std::stop_source done;
+  const Report report = follow_log(folder_.path(), done.get_token(), [&](const Report& so_far) {
+    if (so_far.findings.records < 3000) return;
+    sink_.reset();
+    std::ofstream(file, std::ios::in | std::ios::binary) << older;
+    traffic_ = log::testing::Traffic(kDevice, 8, traffic_.now() + 1s);
+    sink_ = log::open_writer(folder_.path(), {DeviceId{8}, kDevice.first_block, kDevice.blocks},
+                             log::testing::kSmallLog);
+    write(500);
+    sink_.reset();
+    done.request_stop();
+  });
+  EXPECT_TRUE(report.held());
+  EXPECT_EQ(report.findings.last, traffic_.now());
+  EXPECT_EQ(report.gaps.back().kind, Break::kNewMemory);
+  EXPECT_TRUE(close_and_audit().held());
+}
+
 TEST_F(AuditOfALog, ALostDiskAndAWipeAreExplained) {
   write(1000);
   traffic_.take(100);
