@@ -31,13 +31,17 @@ def command(directory: str, *words: object) -> str:
 
 
 @contextlib.contextmanager
-def cluster(link: str) -> Iterator[str]:
+def cluster(link: str, memory: Path | None) -> Iterator[str]:
     with tempfile.TemporaryDirectory() as directory:
         transport = "shm" if link == "shm" else "tcp"
         shape = [f"--hosts={WRITERS + 1}", "--size=1TiB", f"--transport={transport}"]
         command(directory, "up", "--configure-only", *shape)
+        config = Path(directory, "cluster.toml")
+        if memory:
+            config.write_text(
+                config.read_text().replace("[[device]]\n", f'[[device]]\nmemory = "{memory}"\n')
+            )
         if link == "encrypted":
-            config = Path(directory, "cluster.toml")
             config.write_text("encrypt_loopback = true\n" + config.read_text())
         command(directory, "up", "--detach")
         try:
@@ -143,6 +147,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("links", nargs="+", choices=["shm", "tcp", "encrypted", "bare"])
     parser.add_argument("--reclaim", type=int, metavar="WHOLE", help="also reclaim, with so many whole")
+    parser.add_argument("--memory", type=Path, help="the device's file, such as one on hugetlbfs")
     arguments = parser.parse_args()
     with multiprocessing.Pool(WRITERS) as others:
         for link in arguments.links:
@@ -150,7 +155,7 @@ def main() -> None:
                 sent = others.map(send_blocks, [time.monotonic() + 0.3] * WRITERS, 1)
                 print(f"bare: {sum(sent) / SECONDS:.0f} blocks/s", flush=True)
                 continue
-            with cluster(link) as directory, tenure.connect(directory, WRITERS) as worker:
+            with cluster(link, arguments.memory) as directory, tenure.connect(directory, WRITERS) as worker:
                 alone = bystander(worker, time.monotonic() + 0.5)
                 for keep in (False, True):
                     sizes = (first_writes(worker, *shape, keep) for shape in ((BLOCK, 100), (32 * MIB, 9)))
