@@ -123,6 +123,16 @@ TEST_F(CrashTest, RunOfRenewalsBlanksAndRaisesEachGenerationOnce) {
   EXPECT_EQ(outcomes, (Outcomes{"1a2.1a", "2.3.2."}));
 }
 
+TEST_F(CrashTest, ScatteredRenewalsHappenOnceEachAndInOrder) {
+  std::vector<Cas> renewals = passing(alice.holder(), 0, 3);
+  std::ranges::reverse(renewals);
+  const Outcomes outcomes = kill_everywhere(alice, Op::kCas, bytes_of_all(renewals), [&] {
+    return fmt::format("{}{}{}", after.word(2).generation(), after.word(1).generation(),
+                       after.word(0).generation());
+  });
+  EXPECT_EQ(outcomes, (Outcomes{"111", "211", "221", "222"}));
+}
+
 TEST_F(CrashTest, StoreIntoAKeptPageShowsNothingFromBeforeTheRenewal) {
   ASSERT_EQ(claim(alice, 0), kOk);
   const std::pair<Range, std::array<char, 8>> store{{block(0) + 2, 8}, {'b'}};

@@ -159,6 +159,7 @@ Memory::Memory(const DeviceOptions& options)
   tail_ = {file_, {plan_.roots.offset, plan_.file_bytes() - plan_.roots.offset}};
   if (is_large(layout_)) tail_.warm(0, layout_.blocks * sizeof(Piece));
   table_ = &at(layout_.table, 0);
+  for (size_t i = 0; i < kMaxLanes; ++i) rings_[i] = map_.as<StagingRing>(plan_.rings + i * plan_.ring_bytes);
   superblock().clock_origin = options.clock_origin;
   if (is_new_) put(superblock().info.id, options.id_if_new);
 }

@@ -136,9 +136,11 @@ class Memory {
   HeadNotes& notes(Head head) const { return map_.as<HeadNotes>(plan_.notes)[raw(head)]; }
   // REQUIRES: a backed head.
   HeadTokens& tokens(Head head) const { return in_tail<HeadTokens>(plan_.tokens.offset)[raw(head)]; }
-  StagingRing& ring(Lane lane) const { return *map_.as<StagingRing>(ring_offset(lane)); }
-  log::Record& record(Lane lane, uint64_t number) const {
-    return map_.as<log::Record>(ring_offset(lane) + kPageBytes)[number & (plan_.ring_records - 1)];
+  StagingRing& ring(Lane lane) const { return *rings_[raw(lane)]; }
+  log::Record& record(Lane lane, uint64_t number) const { return record(ring(lane), number); }
+  log::Record& record(StagingRing& ring, uint64_t number) const {
+    auto* records = reinterpret_cast<log::Record*>(reinterpret_cast<std::byte*>(&ring) + kPageBytes);
+    return records[number & (plan_.ring_records - 1)];
   }
 
   // REQUIRES: backed metadata.
@@ -206,7 +208,6 @@ class Memory {
     std::byte* start_ = nullptr;
   };
 
-  uint64_t ring_offset(Lane lane) const { return plan_.rings + raw(lane) * plan_.ring_bytes; }
   uint64_t control_offset(Address address) const {
     return address < layout_.annex() ? plan_.control + (raw(address) - raw(layout_.header.start))
                                      : plan_.annex.offset + (raw(address) - raw(layout_.annex()));
@@ -231,6 +232,7 @@ class Memory {
   Metadata map_;
   Metadata tail_;
   Word* table_ = nullptr;
+  std::array<StagingRing*, kMaxLanes> rings_{};
   std::mutex backing_;
 };
 

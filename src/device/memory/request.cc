@@ -70,6 +70,7 @@ std::optional<Needs> needs_of_cas(const Layout& layout, ByteView payload) {
   for (uint32_t i = 0; i < *entries; ++i) {
     const auto cas = read_as<Cas>(payload, i);
     const Address address = cas.address;
+    if (layout.table.contains(address) && raw(address) % sizeof(Word) == 0) continue;
     expiries += is_expiry(layout, cas) ? 1 : 0;
     if (raw(address) % sizeof(Word) != 0 || address < layout.header.start ||
         (address >= layout.table.end() && !layout.marks.contains(address))) {

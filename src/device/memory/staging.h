@@ -30,20 +30,13 @@ class Staging {
 
   // Stages a record with a stamp above `after`, and returns the stamp. REQUIRES: room, and in a section.
   DeviceTime begin(const Call& call, const log::Record& record, DeviceTime after = {}) {
-    draft(call.lane) = record;
-    return begin_draft(call, after);
-  }
-  // The same, for a record that is made in place.
-  log::Record& draft(Lane lane) const { return memory_.record(lane, memory_.ring(lane).written); }
-  DeviceTime begin_draft(const Call& call, DeviceTime after) {
     StagingRing& ring = memory_.ring(call.lane);
-    log::Record& record = draft(call.lane);
     const uint64_t number = ring.written;
     const DeviceTime earliest = std::max(call.now, std::max({after, ring.last_stamp, floor()}) + 1ns);
     const DeviceTime stamp =
         earliest + Duration((raw(call.lane) - earliest.time_since_epoch().count()) & (kMaxLanes - 1));
-    prefetch_to_write(&memory_.record(call.lane, number + 8));  // the log's thread had it last
-    record.stamp = stamp;
+    prefetch_to_write(&memory_.record(ring, number + 8));  // the log's thread had it last
+    (memory_.record(ring, number) = record).stamp = stamp;
     put(ring.last_stamp, stamp);
     put(ring.written, number + 1);
     if (log::is_rejection(record)) {
@@ -55,7 +48,10 @@ class Staging {
   }
   // The same, above every record so far and below every record to come.
   void begin_between_all(const Call& call, const log::Record& record);
-  void settle(Lane lane) { put(memory_.ring(lane).settled, memory_.ring(lane).written); }
+  void settle(Lane lane) {
+    StagingRing& ring = memory_.ring(lane);
+    put(ring.settled, ring.written);
+  }
 
   // For a record that a restart has no need to act on.
   DeviceTime note(const Call& call, const log::Record& record, DeviceTime after = {}) {

@@ -35,6 +35,7 @@ uint32_t left(uint32_t whole, View view, uint64_t hidden) {
 
 // Calls `visit` with each group that some adjacent blocks lie in, and their bits there.
 void for_each_group(Block first, uint32_t blocks, auto visit) {
+  if (blocks == 1) return visit(raw(first) / Mark::kBlocks, Mark::bit_of(first));
   for (uint32_t at = raw(first), end = at + blocks; at < end; at += Mark::kBlocks - at % Mark::kBlocks) {
     const uint64_t bits = (uint64_t{1} << std::min(end - at, Mark::kBlocks)) - 1;
     visit(at / Mark::kBlocks, static_cast<uint32_t>(bits << at % Mark::kBlocks));
@@ -62,7 +63,8 @@ Summaries::Summaries(Memory& memory, Staging& staging)
       staging_(staging),
       groups_(layout_.marks.count, is_large(layout_)),
       in_segment_(layout_.segments()),
-      in_zone_(size_t{kMaxLanes} * (zones() + kZonePadding)),
+      lane_stride_(zones() + kZonePadding),
+      in_zone_(kMaxLanes * lane_stride_),
       known_gaps_(layout_.segments()) {
   share_of_zone(Lane{}, zones() - 1) =
       hidden_by(static_cast<int>((zones() * kZoneSegments - layout_.segments()) * kSegmentBlocks), 0);
@@ -210,7 +212,7 @@ void Summaries::drop_some_lapsed(const Call& call) {
 }
 
 Summaries::Hidden& Summaries::share_of_zone(Lane lane, uint32_t zone) const {
-  return in_zone_[size_t{raw(lane)} * (zones() + kZonePadding) + zone];
+  return in_zone_[raw(lane) * lane_stride_ + zone];
 }
 
 uint32_t Summaries::shown_in_zone(uint32_t zone, View view) const {

@@ -73,6 +73,7 @@ class Summaries {
   SparseArray<Group> groups_;
   SparseArray<Hidden> in_segment_;
   // Every CAS changes one of few zones, so each lane has its own share of their counts, which loads add up.
+  size_t lane_stride_;
   SparseArray<Hidden> in_zone_;
   std::atomic<uint64_t> lanes_with_shares_ = 1;      // a bit for each
   SparseArray<std::array<uint64_t, 2>> known_gaps_;  // by segment and view; 0 after any change there

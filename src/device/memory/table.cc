@@ -138,95 +138,140 @@ Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   return Status::kOk;
 }
 
-[[gnu::flatten]] uint32_t Table::swap(const Call& call, Batch& batch, uint32_t first, Answer& misses) {
-  fetch_ahead(batch, first);
+uint32_t Table::swap(const Call& call, Batch& batch, uint32_t first, Answer& misses) {
   const Region<Word> table = memory_.layout().table;
-  OwnerChange transfer{Word(batch[first].expect).owner(), Word(batch[first].desired).owner()};
+  const OwnerChange asked{Word(batch[first].expect).owner(), Word(batch[first].desired).owner()};
   const auto is_alike = [&](const Cas& cas) {
-    return table.contains(cas.address) && Word(cas.expect).owner() == transfer.from &&
-           Word(cas.desired).owner() == transfer.to;
+    return table.contains(cas.address) && Word(cas.expect).owner() == asked.from &&
+           Word(cas.desired).owner() == asked.to;
   };
-  uint32_t end = first + 1;
-  while (end < batch.size && is_alike(batch[end])) ++end;
+  fetch_ahead(batch, first);
+  Stretch stretch{asked, first, first + 1};
+  while (stretch.end < batch.size && is_alike(batch[stretch.end])) ++stretch.end;
 
   // A fence of the caller waits for this request, so what concerns only the caller is judged and counted
   // once.
   const auto is_free_or_own = [&](Owner owner) { return owner == Owner() || call.caller.is_slot(owner); };
-  const bool is_own = is_free_or_own(transfer.from) && is_free_or_own(transfer.to);
-  const Status own_verdict = is_own ? judge(call, transfer) : Status::kDenied;
-  const bool reserves_all = call.chained || (is_own && !census_.has_quota(transfer));
-  uint32_t reserved = 0;
-  uint32_t passed = 0;
-
-  log::Record common = call.record(Op::kCas, Status::kOk);
-  common.after = transfer.to;
-  for (uint32_t index = first; index < end; fetch_ahead(batch, index)) {
-    SegmentState& segment = state_of(Block{} + table.index_of(batch[index].address));
-    const std::lock_guard locked(segment.lock);
-    Run run;
-    ++segment.waiting_swaps;
-    wait_holding(segment.lock, [&] {
-      run = run_at(batch, index, end);
-      run.status = call.verdict(run.status == Status::kOk, run.status);
-      if (run.status == Status::kOk) run.status = is_own ? own_verdict : judge(call, transfer);
-      return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
-    });
-    --segment.waiting_swaps;
-
-    if (run.status == Status::kOk && reserved == 0) {
-      reserved = census_.reserve(transfer, reserves_all ? end - index : run.words, call.chained);
-      if (reserved == 0) run.status = Status::kQuota;
+  if (is_free_or_own(asked.from) && is_free_or_own(asked.to)) stretch.verdict = judge(call, stretch.transfer);
+  while (stretch.next < stretch.end) {
+    swap_run(call, batch, stretch, misses);
+    if (!stretch.verdict) {
+      complete(call, stretch);
+    } else if (stretch.reserved > 0) {
+      swap_lone_words(call, batch, stretch);
     }
-    if (run.status == Status::kOk) {
-      run.words = std::min(run.words, reserved);
-      if (transfer.is_renewal()) note_parities(call.lane, run.first, run.words);
-    } else if (call.chained) {
-      run.words = 1;
-      end = index + 1;
-    }
-
-    log::Record& record = staging_.draft(call.lane) = common;
-    record.address = raw(table.at(raw(run.first)));
-    record.length = run.words;
-    record.before = run.found;
-    record.result = run.status;
-    segment.last_stamp = staging_.begin_draft(call, segment.last_stamp);
-    if (run.status == Status::kOk) [[likely]] {
-      apply(call.lane, run.first, run.words, transfer.from, transfer.to);
-      reserved -= run.words;
-      passed += run.words;
-      if (!is_own) complete(call, transfer, std::exchange(passed, 0));
-    } else {
-      refuse(call, run, index, misses);
-    }
-    staging_.settle(call.lane);
-    index += run.words;
+    fetch_ahead(batch, stretch.next);
   }
-  if (reserved != 0) census_.cancel(transfer, reserved);
-  if (passed != 0) complete(call, transfer, passed);
-  return end;
+  if (stretch.reserved != 0) census_.cancel(asked, stretch.reserved);
+  complete(call, stretch);
+  return stretch.end;
 }
 
-void Table::complete(const Call& call, const OwnerChange& transfer, uint32_t words) {
-  census_.complete(call, transfer, words);
-  if (transfer.from == Owner() || transfer.to == Owner()) summaries_.note_work(call);
+void Table::swap_run(const Call& call, const Batch& batch, Stretch& stretch, Answer& misses) {
+  const Region<Word>& table = memory_.layout().table;
+  const OwnerChange& transfer = stretch.transfer;
+  SegmentState& segment = state_of(Block{} + table.index_of(batch[stretch.next].address));
+  const std::lock_guard locked(segment.lock);
+  Run run;
+  ++segment.waiting_swaps;
+  wait_holding(segment.lock, [&] {
+    run = run_at(batch, stretch.next, stretch.end);
+    run.status = call.verdict(run.status == Status::kOk, run.status);
+    if (run.status == Status::kOk)
+      run.status = stretch.verdict ? *stretch.verdict : judge(call, stretch.transfer);
+    return run.status != Status::kOk || segment.pins == 0 || !is_pinned(run.first, run.words);
+  });
+  --segment.waiting_swaps;
+
+  // Under a quota, counting words that may yet miss could get another slot refused.
+  if (run.status == Status::kOk && stretch.reserved == 0) {
+    const bool all = call.chained || (stretch.verdict && !census_.has_quota(transfer));
+    stretch.reserved = census_.reserve(transfer, all ? stretch.end - stretch.next : run.words, call.chained);
+    if (stretch.reserved == 0) run.status = Status::kQuota;
+  }
+  if (run.status == Status::kOk) {
+    run.words = std::min(run.words, stretch.reserved);
+    stretch.reserved -= run.words;
+    stretch.passed += run.words;
+  } else {
+    if (call.chained) {
+      run.words = 1;
+      stretch.end = stretch.next + 1;
+    }
+    refuse(call, run, stretch.next, misses);
+  }
+  carry_out(call, run, transfer.to, segment);
+  stretch.next += run.words;
+}
+
+// What swap_run would do, for the usual case: words that are allowed, counted and not adjacent, and that win
+// at once. It takes a third of the instructions, and stops before any other.
+[[gnu::flatten]] void Table::swap_lone_words(const Call& shared_call, Batch& shared_batch, Stretch& stretch) {
+  const Call call = shared_call;  // copies can stay in registers
+  Batch batch = shared_batch;
+  const Region<Word> table = memory_.layout().table;
+  const Owner to = stretch.transfer.to;
+  const uint32_t end = std::min(stretch.end, stretch.next + stretch.reserved);
+  uint32_t index = stretch.next;
+  for (fetch_ahead(batch, index); index < end; ++index) {
+    if (batch.fetched < batch.size) fetch(batch[batch.fetched++]);
+    const Cas cas = batch[index];
+    if (index + 1 < end && batch[index + 1].address == cas.address + sizeof(Word)) break;
+    const Block block = Block{} + table.index_of(cas.address);
+    SegmentState& segment = state_of(block);
+    const std::lock_guard locked(segment.lock);
+    const Word word = memory_.word(block);
+    if (compare(cas, word) != Status::kOk || segment.pins != 0) break;
+    carry_out(call, {block, 1, word.owner()}, to, segment);
+  }
+  stretch.reserved -= index - stretch.next;
+  stretch.passed += index - stretch.next;
+  stretch.next = index;
+  shared_batch.fetched = batch.fetched;
+}
+
+// Logs a run, and applies it if it won. REQUIRES: the segment's lock.
+void Table::carry_out(const Call& call, const Run& run, Owner to, SegmentState& segment) {
+  const bool won = run.status == Status::kOk;
+  // A renewal leaves the owner as it was, so after a kill only the generation tells whether it was done.
+  for (uint32_t i = 0; won && run.found == to && i < run.words; ++i) {
+    memory_.ring(call.lane).parities[i] = parity_of(memory_.word(run.first + i));
+  }
+  log::Record record =
+      call.record(Op::kCas, run.status, raw(memory_.layout().table.at(raw(run.first))), run.words);
+  record.before = run.found;
+  record.after = to;
+  segment.last_stamp = staging_.begin(call, record, segment.last_stamp);
+  if (won) {
+    for (uint32_t i = 0; i < run.words; ++i) pass(call.lane, run.first + i, run.found, to);
+    if (run.found == Owner() || to == Owner())
+      summaries_.set_used(call.lane, run.first, run.words, to != Owner());
+  }
+  staging_.settle(call.lane);
+}
+
+void Table::complete(const Call& call, Stretch& stretch) {
+  if (stretch.passed == 0) return;
+  census_.complete(call, stretch.transfer, std::exchange(stretch.passed, 0));
+  if (stretch.transfer.from == Owner() || stretch.transfer.to == Owner()) summaries_.note_work(call);
 }
 
 // A CAS meets several cache misses. This way they overlap with those of others.
 void Table::fetch_ahead(Batch& batch, uint32_t index) const {
   constexpr uint32_t kAhead = 16;
+  batch.fetched = std::max(batch.fetched, index);
+  while (batch.fetched < std::min(index + kAhead, batch.size)) fetch(batch[batch.fetched++]);
+}
+
+void Table::fetch(const Cas& cas) const {
   const Region<Word>& table = memory_.layout().table;
-  for (index = std::max(index, std::exchange(batch.fetched, std::min(index + kAhead, batch.size)));
-       index < batch.fetched; ++index) {
-    const Cas cas = batch[index];
-    if (!table.contains(cas.address)) continue;
-    const Block block = Block{} + table.index_of(cas.address);
-    prefetch_to_write(&memory_.word(block));
-    prefetch_to_write(&state_of(block));
-    latency_.prefetch(cas.address);
-    if (!Word(cas.expect).is_free()) data_.prefetch(address_of(block));
-    if (Word(cas.expect).owner() != Word(cas.desired).owner()) summaries_.prefetch(block);
-  }
+  if (!table.contains(cas.address)) return;
+  const Block block = Block{} + table.index_of(cas.address);
+  prefetch_to_write(&memory_.word(block));
+  prefetch_to_write(&state_of(block));
+  latency_.prefetch(cas.address);
+  if (!Word(cas.expect).is_free()) data_.prefetch(address_of(block));
+  if (Word(cas.expect).owner() != Word(cas.desired).owner()) summaries_.prefetch(block);
 }
 
 // Its status is only that of the compare.
@@ -262,7 +307,7 @@ Status Table::judge(const Call& call, OwnerChange& transfer) const {
 }
 
 // `index` is the run's place in its request.
-[[gnu::noinline]] void Table::refuse(const Call& call, const Run& run, uint32_t index, Answer& misses) {
+void Table::refuse(const Call& call, const Run& run, uint32_t index, Answer& misses) {
   const bool drained = run.status == Status::kDraining;
   const Status status = drained ? Status::kQuota : run.status;
   if (status == Status::kQuota) summaries_.drop_marks(call.lane, run.first, run.words);
@@ -278,23 +323,12 @@ bool Table::is_pinned(Block first, uint32_t blocks) const {
   return false;
 }
 
-void Table::apply(Lane lane, Block first, uint32_t words, Owner from, Owner to) {
-  for (uint32_t i = 0; i < words; ++i) pass(lane, first + i, from, to);
-  if (from == Owner() || to == Owner()) summaries_.set_used(lane, first, words, from == Owner());
-}
-
 // The word changes last, so a kill leaves it either done or safe to do again.
 void Table::pass(Lane lane, Block block, Owner from, Owner to) {
   if (to == Owner()) data_.blank(address_of(block), lane);
   if (to == from) data_.blank_but_keep(address_of(block), lane);
   Word& word = memory_.word(block);
   put(word, word.passed_to(to));
-}
-
-// A renewal leaves the owner as it was, so after a kill only the generation tells whether it was done.
-void Table::note_parities(Lane lane, Block first, uint32_t words) {
-  StagingRing::Parities& parities = memory_.ring(lane).parities;
-  for (uint32_t i = 0; i < words; ++i) parities[i] = parity_of(memory_.word(first + i));
 }
 
 // The killed lane still held the segment's lock, so nobody has touched these words since.

@@ -54,16 +54,28 @@ class Table {
     Status status = Status::kOk;
   };
 
+  // CASes that follow each other in a request, and ask for the same change of owner.
+  struct Stretch {
+    OwnerChange transfer;
+    uint32_t next = 0;
+    uint32_t end = 0;
+    std::optional<Status> verdict;  // the guard's, if one serves for all
+    uint32_t reserved = 0;          // words that are counted for the receiver, and have not passed
+    uint32_t passed = 0;            // words that have, and are still counted for the giver
+  };
+
   class Access;
 
+  void swap_run(const Call& call, const Batch& batch, Stretch& stretch, Answer& misses);
+  void swap_lone_words(const Call& shared_call, Batch& shared_batch, Stretch& stretch);
+  void carry_out(const Call& call, const Run& run, Owner to, SegmentState& segment);
+  void complete(const Call& call, Stretch& stretch);
   void fetch_ahead(Batch& batch, uint32_t index) const;
+  void fetch(const Cas& cas) const;
   Run run_at(const Batch& batch, uint32_t first, uint32_t end) const;
   Status judge(const Call& call, OwnerChange& transfer) const;
-  void complete(const Call& call, const OwnerChange& transfer, uint32_t words);
   void refuse(const Call& call, const Run& run, uint32_t index, Answer& misses);
   bool is_pinned(Block first, uint32_t blocks) const;
-  void apply(Lane lane, Block first, uint32_t words, Owner from, Owner to);
-  void note_parities(Lane lane, Block first, uint32_t words);
   void pass(Lane lane, Block block, Owner from, Owner to);
   SegmentState& state_of(Block block) const { return segments_[raw(segment_of(block))]; }
 
