@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kUsualEarning = 25us;
 constexpr Duration kEagerEarning = 200us;
 constexpr Duration kEagerGap = 300us;
+// A worker that claims over a ring at least this often finds the thread awake, at the price of one core.
+constexpr Duration kRingGap = 1ms;
 constexpr int kGapsAveraged = 16;
 
 // Once its sockets have been quiet for a while, a lane looks at them only at intervals.
@@ -255,10 +257,12 @@ Duration Lane::note_traffic(Client& client, Instant now) {
   client.moved = true;
   // Daemons are in no such hurry, and their steady trickle would keep an idle device awake.
   if (purpose_ == Purpose::kWatch || client.connection.identity().role != Role::kWorker) return 0s;
-  if (pipe.ring() != nullptr) return kEagerEarning;
-  sockets_busy_until_ = now + kSocketsQuiet;
   const Duration gap = std::min(now - std::exchange(client.last_moved, now), kGapsAveraged * kEagerGap);
   client.usual_gap += (gap - client.usual_gap) / kGapsAveraged;
+  if (pipe.ring() != nullptr) {
+    return purpose_ == Purpose::kClaims && client.usual_gap < kRingGap ? 2 * kRingGap : kEagerEarning;
+  }
+  sockets_busy_until_ = now + kSocketsQuiet;
   return client.usual_gap < kEagerGap ? kEagerEarning : kUsualEarning;
 }
 
