@@ -2,13 +2,14 @@
 
 #include <fmt/core.h>
 
+#include "control/pool/policy.h"
+
 namespace tenure::agent {
 namespace {
 
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
 constexpr Duration kPatience = 2s;
-constexpr unsigned kLooksAtSilence = 38;  // 3 s, since the first few follow each other quickly
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
@@ -104,15 +105,22 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
 // kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
 Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   const uint64_t head = raw(context_.options.head);
-  const std::array<Range, 3> ranges{{{layout_.header.start + offsetof(ControlHeader, admitting), 8},
-                                     {layout_.policy.at(head) + offsetof(PolicyRecord, banned), 8},
-                                     {layout_.heads.at(head), sizeof(HeadRecord)}}};
+  const std::array<Range, 3> ranges{
+      {{layout_.header.start, sizeof(ControlHeader)},
+       {layout_.policy.at(head) + offsetof(PolicyRecord, banned), sizeof(Setting)},
+       {layout_.heads.at(head), sizeof(HeadRecord)}}};
   const Reply reply = co_await channel.load(ranges);
   if (!reply.ok()) {
     context_.rivals.erase(index_);
     co_return Look{reply.status};
   }
-  const Look look{Status::kOk, channel.device().id, read_as<HeadRecord>(ByteView(reply.payload).subspan(16))};
+  struct Seen {
+    ControlHeader header;
+    Setting banned;
+    HeadRecord record;
+  };
+  const auto seen = read_as<Seen>(reply.payload);
+  const Look look{Status::kOk, channel.device().id, seen.record};
 
   State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);
@@ -131,9 +139,13 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
                                               : static_cast<FenceCause>(look.record.cause);
   }
   // The device checks these two as well. Looking first keeps its log of rejections for real trouble.
-  if (read_as<uint64_t>(reply.payload, 0) == 0) co_return Look{Status::kNotReady};
-  if (read_as<Setting>(reply.payload, 1).value() != 0) co_return Look{Status::kBanned};
-  if (has_rival && watch_rival(look.record)) {
+  if (seen.header.admitting == 0) co_return Look{Status::kNotReady};
+  if (seen.banned.value() != 0) co_return Look{Status::kBanned};
+  // An agent that starts from an older run folder takes its own host's incarnation for a rival's, but nobody
+  // beats for that. It fences it as a manager would.
+  const control::Policy policy = control::ManagersBoard::of(seen.header).pool_policy();
+  const Duration silence = has_rival ? watch_rival(look.record) : 0s;
+  if (!has_attached_ && silence >= policy.pool.silence() && reply.now >= policy.suspension_end(raw(index_))) {
     const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
                       FenceCause::kSilence};
     co_await channel.call(Op::kFence, bytes_of(fence));
@@ -148,14 +160,16 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   co_return Look{answer.ok() ? Status::kMismatch : answer.status};
 }
 
-// Returns whether there is no rival after all. An agent that starts from an older run folder does not know
-// its own host's incarnation, but nobody beats for that.
-bool DeviceAgent::watch_rival(const HeadRecord& record) {
+// Returns for how long it has been silent, counting only the time in which the device answered.
+Duration DeviceAgent::watch_rival(const HeadRecord& record) {
   const auto [rival, is_new] = context_.rivals.try_emplace(index_, false);
-  const bool changed = std::exchange(rivals_beat_, record.beat) != record.beat;
-  rival->second |= changed && !is_new;
-  looks_at_that_beat_ = changed || is_new ? 0 : looks_at_that_beat_ + 1;
-  return !has_attached_ && !rival->second && looks_at_that_beat_ >= kLooksAtSilence;
+  const Instant now = context_.runtime.now();
+  const bool is_same = !is_new && record.tenancy == rival_.tenancy;
+  const bool is_silent = is_same && record.beat == rival_.beat;
+  rival->second |= is_same && !is_silent;
+  rival_ = {record.tenancy, record.beat, now,
+            is_silent ? rival_.silence + std::min(now - rival_.seen_at, kLongestRetry) : 0s};
+  return rival_.silence;
 }
 
 // An Attach whose outcome is unknown may still arrive, so its repeat keeps the nonce. A copy of this process

@@ -26,7 +26,7 @@ class DeviceAgent {
   Task<> run();
   Task<Look> attach();
   Task<Look> try_to_attach(Channel& channel);
-  bool watch_rival(const HeadRecord& record);
+  Duration watch_rival(const HeadRecord& record);
   std::optional<Attach> prepare(const Look& look, uint64_t salt);
   void set_obstacle(Status obstacle);
   void report(const std::string& event) const;
@@ -40,8 +40,12 @@ class DeviceAgent {
   FenceCause cause_ = FenceCause::kNone;
   std::unique_ptr<IncarnationKeeper> keeper_;
   bool has_attached_ = false;  // in this run of the agent
-  uint64_t rivals_beat_ = 0;
-  unsigned looks_at_that_beat_ = 0;
+  struct {
+    Tenancy<Incarnation> tenancy;
+    uint64_t beat = 0;
+    Instant seen_at;
+    Duration silence{};
+  } rival_;
   Task<> task_;
 };
 
