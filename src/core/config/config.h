@@ -69,10 +69,16 @@ struct HeadKey {
 struct Config {
   Path dir;
   Path keys;
-  Path runtime;                           // on tmpfs, and this folder's alone
-  Transport transport = Transport::kTcp;  // of workers; daemons and commands always use TCP
+  Path runtime;  // on tmpfs, and this folder's alone
+  // Of workers; daemons and commands always use TCP. kShm makes a claim four times as quick. It is off
+  // because it works only where every worker runs on its devices' machine, as under `tenure up`, which turns
+  // it on. See journal/transport-switches.md.
+  Transport transport = Transport::kTcp;
   std::string latency = "switched";
-  bool encrypt_loopback = false;  // traffic that leaves the machine always is
+  // Traffic that leaves the machine always is encrypted. This is off because loopback does not, and it adds
+  // over 20 µs to a claim. Turn it on behind a tunnel or proxy that does not encrypt, which looks local.
+  // See journal/transport-switches.md.
+  bool encrypt_loopback = false;
   std::vector<DeviceConfig> devices;
   std::vector<ManagerConfig> managers;
   std::vector<HostConfig> hosts;
