@@ -30,10 +30,11 @@ void Candidates::mark(DeviceTime now, Duration life) {
   });
 }
 
-BlockCount Candidates::usable(BlockCount blocks, Instant when) const {
+BlockCount Candidates::usable(BlockCount blocks, Instant when, Origin up_to) const {
   BlockCount sum = 0;
   for (const Batch& batch : batches_) {
-    if (batch.until > when) sum += runs_ ? batch.blocks.size() / blocks * blocks : batch.blocks.size();
+    if (batch.until > when && batch.origin <= up_to)
+      sum += runs_ ? batch.blocks.size() / blocks * blocks : batch.blocks.size();
   }
   return sum;
 }

@@ -26,7 +26,7 @@ class Candidates {
   void mark(DeviceTime now, Duration life);
 
   // How many of them claims of that size could still use at that time.
-  BlockCount usable(BlockCount blocks, Instant when) const;
+  BlockCount usable(BlockCount blocks, Instant when, Origin up_to = Origin::kMarked) const;
   // Appends that many to `out` and makes them mine, or leaves `out` as it was.
   bool take(BlockCount blocks, Instant now, Entries& out);
 

@@ -1,10 +1,15 @@
 #include "client/worker/back/device_choice.h"
 
+#include <random>
+
 namespace tenure::worker {
 namespace {
 
 constexpr size_t kOwnDevices = 2;
 constexpr Duration kNewsLasts = 1s;  // that a device has no room
+constexpr Duration kReviewInterval = 5ms;
+constexpr Duration kCongestion = 20ms;
+constexpr BlockCount kAmplePart = 32;  // with this part of it free, a device is never cramped
 constexpr Duration kUnbackedLasts = 10s;
 
 }  // namespace
@@ -14,43 +19,81 @@ std::optional<size_t> DeviceChoice::choose(const Need& need, DeviceSet tried, co
   const DeviceSet open = answering & ~tried;
   if (open.none()) return std::nullopt;
   if (router_.devices() == 1) return 0;
-  const DeviceSet prompt = open & router_.prompt();
+  if (order_.size() != router_.devices()) arrange();
+  if (need.since >= next_review_) review(need.since, outlook);
 
   // Near its share, the blocks that it has just freed are the ones that nobody else is after.
-  for (const size_t device : members(outlook.contested && !outlook.in_turn ? prompt : DeviceSet())) {
-    if (search(device).has_at_hand(need) && has_room(device, need, outlook)) return device;
+  if (outlook.contested && !outlook.in_turn) {
+    const DeviceSet on_time = open & router_.prompt();
+    const auto freed = [&](size_t device) { return on_time[device] ? search(device).just_freed(need) : 0; };
+    const size_t device = std::ranges::max(order_, {}, freed);
+    if (freed(device) >= need.blocks && has_room(device, need, outlook)) return device;
   }
+  const DeviceSet prompt = open & router_.prompt() & ~congested_;
   const bool skips_one = outlook.in_turn && tried.none() && std::exchange(second_, !second_);
-  std::optional<size_t> found;
-  for (size_t step = 0; step < router_.devices(); ++step) {
-    const size_t device = nth(step);
-    if (!prompt[device] || !has_room(device, need, outlook)) continue;
-    if (std::exchange(found, device) || !skips_one) break;
+  for (const DeviceSet devices : {prompt & ~cramped_, prompt & cramped_}) {
+    std::optional<size_t> found;
+    for (const size_t device : order_) {
+      if (!devices[device] || !has_room(device, need, outlook)) continue;
+      if (std::exchange(found, device) || !skips_one) break;
+    }
+    if (found) return found;
   }
-  if (found) return found;
 
   // What it knows may be old, so it asks its own devices, and the one where room is being made for the claim.
   DeviceSet worth;
   for (size_t step = 0; step < router_.devices() && worth.count() < kOwnDevices; ++step) {
-    worth[nth(step)] = answering[nth(step)];
+    worth[order_[step]] = answering[order_[step]];
   }
   if (outlook.figures != nullptr && outlook.figures->leave > 0) worth.set(raw(outlook.figures->place));
-  for (const size_t device : members(open & ~prompt))
+  for (const size_t device : members(open & ~prompt & ~(outlook.contested ? congested_ : DeviceSet())))
     worth[device] = worth[device] || has_room(device, need, outlook);
   if ((worth & prompt).none() && may_ask_all(need, open, outlook)) worth.set();
   for (const DeviceSet devices : {worth & prompt, worth & open}) {
-    for (size_t step = 0; step < router_.devices(); ++step) {
-      if (devices[nth(step)]) return nth(step);
+    for (const size_t device : order_) {
+      if (devices[device]) return device;
     }
   }
   return std::nullopt;
 }
 
-// Each head walks the others from a place of its own, so that one device's workers spread over them all.
-size_t DeviceChoice::nth(size_t step) const {
+// The second follows from the head, so that one device's workers spread evenly over the others. The rest are
+// shuffled: in any common order, the workers of all full devices would pile up on the next one.
+void DeviceChoice::arrange() {
   const size_t devices = router_.devices();
-  const size_t skip = step == 0 ? 0 : 1 + (raw(router_.grant().head) / devices + step) % (devices - 1);
-  return (usual() + skip) % devices;
+  const Grant& grant = router_.grant();
+  order_.assign(1, usual());
+  for (size_t step = 1; step < devices; ++step) {
+    order_.push_back((usual() + 1 + (raw(grant.head) / devices + step) % (devices - 1)) % devices);
+  }
+  std::mt19937 chance(Layout::slot_index(grant.head, grant.slot));
+  std::shuffle(order_.begin() + kOwnDevices, order_.end(), chance);
+}
+
+// Free blocks gather on a device that queues, and if every worker followed them it would never recover. Nor
+// should all race for the last blocks of one device while the others have more.
+void DeviceChoice::review(Instant now, const Outlook& outlook) {
+  next_review_ = now + kReviewInterval;
+  const DeviceSet answering = router_.answering();
+  Duration quickest = kNewsLasts;
+  for (const size_t device : members(answering))
+    quickest = std::min(quickest, search(device).look_took().value_or(quickest));
+  congested_ = cramped_ = {};
+  BlockCount sum = 0;
+  for (const size_t device : members(answering)) {
+    congested_[device] = search(device).look_took() > 2 * quickest + kCongestion;
+    if (!congested_[device]) sum += free_on(device, outlook);
+    if (congested_[device] && search(device).looked_at() + kNewsLasts < now) search(device).probe();
+  }
+  for (const size_t device : members(answering)) {
+    const BlockCount ample = router_.grant().devices[device].blocks / kAmplePart;
+    cramped_[device] = free_on(device, outlook) < std::min(sum / answering.count() / 2, ample);
+  }
+}
+
+BlockCount DeviceChoice::free_on(size_t device, const Outlook& outlook) const {
+  const bool newer = outlook.figures != nullptr && search(device).looked_at() < outlook.figures_at;
+  return newer ? outlook.figures->free[device] : search(device).free();
 }
 
 bool DeviceChoice::has_room(size_t device, const Need& need, const Outlook& outlook) const {
@@ -61,7 +104,7 @@ bool DeviceChoice::has_room(size_t device, const Need& need, const Outlook& outl
   const Figures* figures = outlook.figures;
   if (figures != nullptr && figures->cause == Figures::Cause::kMemory && figures->free[device] < need.blocks)
     return false;
-  if (there.has_at_hand(need)) return true;
+  if (there.just_freed(need) >= need.blocks) return true;
   if (figures != nullptr && there.looked_at() < outlook.figures_at)
     return figures->free[device] >= need.blocks;
   if (there.free() >= need.blocks) return true;

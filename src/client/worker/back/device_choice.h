@@ -37,12 +37,18 @@ class DeviceChoice {
     Instant until = Instant::min();
   };
 
-  size_t nth(size_t step) const;
+  void arrange();
+  void review(Instant now, const Outlook& outlook);
+  BlockCount free_on(size_t device, const Outlook& outlook) const;
   bool has_room(size_t device, const Need& need, const Outlook& outlook) const;
   bool may_ask_all(const Need& need, DeviceSet devices, const Outlook& outlook);
   Search& search(size_t device) const { return router_.tenancy(device)->search; }
 
   const Router& router_;
+  std::vector<size_t> order_;
+  DeviceSet congested_;  // far slower than the quickest
+  DeviceSet cramped_;    // with under half of the mean room
+  Instant next_review_ = Instant::min();
   std::array<Refusal, kMaxDevices> refusals_{};
   Instant asked_all_for_ = Instant::min();  // that order's Need::since
   bool second_ = false;                     // whose turn it is

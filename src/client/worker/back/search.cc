@@ -12,9 +12,10 @@ constexpr BlockCount kAheadClaims = 4;
 // A device is tight with under this part of it free. A worker then marks nothing, and takes back what it
 // frees.
 constexpr BlockCount kTight = 64;
-// With no shares, the last blocks would keep every worker searching. A claim gives them up after a few races.
+// Until shares bind, races for this last part would keep every worker searching. So a claim that has lost one
+// gives it up.
 constexpr BlockCount kLastPart = 512;
-constexpr unsigned kMostRaces = 3;
+constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
 
@@ -30,8 +31,7 @@ void Search::Gather::await_suspend(std::coroutine_handle<> coroutine) {
 bool Search::settle(Gather& claim, Instant now) {
   const Need& need = claim.need;
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
-  if (need.lost_races >= kMostRaces && free() < session_.layout().blocks / kLastPart)
-    claim.failure = Failure::kFull;
+  if (need.outraced && is_at_last_blocks()) claim.failure = Failure::kFull;
   if (claim.failure) return true;
 
   Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
@@ -39,6 +39,7 @@ bool Search::settle(Gather& claim, Instant now) {
   if (!shelf.found.take(need.blocks, now, claim.out)) return (claim.failure = refusal(need)).has_value();
   change_ -= static_cast<int64_t>(need.blocks);
   shelf.taken += need.blocks;
+  trusted_for_ = std::min(trusted_for_ + trusted_for_ / 64 + 10us, kAheadTime);
   shelf.lately = std::max(shelf.lately, need.blocks);
   if (++shelf.claims % 16 == 0) shelf.largest = std::exchange(shelf.lately, 0);
   if (!shelf.looking) plan_ahead(shelf, now);
@@ -48,15 +49,16 @@ bool Search::settle(Gather& claim, Instant now) {
 void Search::missed(Need& need, BlockCount blocks) {
   change_ += static_cast<int64_t>(blocks);  // the last look may not have counted them as free
   Shelf& shelf = shelves_[kind_of(need)];
+  trusted_for_ /= 2;  // so about one claim in fifty misses
   if (need.contiguous) shelf.finder.note_lost_race();
-  // One miss may be chance. Two mean that the candidates are stale.
-  if (++need.lost_races > 1) shelf.found.drop_if([](const auto&) { return true; });
+  need.outraced |= std::exchange(need.missed, true);
+  if (need.outraced || is_at_last_blocks()) shelf.found.drop_if([](const auto&) { return true; });
 }
 
 void Search::freed(std::span<const TableEntry> entries) {
   if (free() >= session_.layout().blocks / kTight) return;
   // A worker that evicts runs for runs gets them back whole.
-  const Instant until = session_.runtime().now() + unmarked_life();
+  const Instant until = session_.runtime().now() + kFreedLast + 2 * round_trip_;
   Shelf& shelf = shelves_[last_kind_];
   offers::Piece piece;
   for (const TableEntry& entry : entries.first(std::min<size_t>(entries.size(), Finder::kLargestSmall))) {
@@ -79,7 +81,7 @@ BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
   return most < shelf.largest ? 0 : std::clamp(wish, shelf.largest, most);
 }
 
-Duration Search::unmarked_life() const { return 20ms + 2 * round_trip_; }
+bool Search::is_at_last_blocks() const { return free() < session_.layout().blocks / kLastPart; }
 
 // Where it cannot mark, a worker still loads a few small candidates, which it trusts only briefly.
 void Search::plan_ahead(Shelf& shelf, Instant now) {
@@ -92,7 +94,7 @@ void Search::plan_ahead(Shelf& shelf, Instant now) {
   const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
   // A busy worker marks much, so its marks must soon lapse if it stops.
   const Duration slow = Mark::kLongest * static_cast<int64_t>(burst) / static_cast<int64_t>(burst + steady);
-  const Duration life = marks ? std::max(slow, 2 * kAheadTime) : unmarked_life();
+  const Duration life = marks ? std::max(slow, 2 * kAheadTime) : trusted_for_;
   const BlockCount at_hand = shelf.found.usable(shelf.largest, now + std::min(life, shelf.life) / 2);
   if (at_hand >= part_of((runs ? burst / 2 : burst) + steady / 4)) return;
   shelf.ahead = part_of(burst + steady);
@@ -157,7 +159,9 @@ void Search::hear(const ReplyView& reply) {
   room_ = read_as<tenure::Room>(reply.payload);
   change_ -= look.change;
   looked_at_ = look.sent;
-  round_trip_ = std::min(session_.runtime().now() - look.sent, Mark::kLongest / 8);
+  look_took_ = session_.runtime().now() - look.sent;
+  // One slow look, such as the one that dials, says little about the next.
+  round_trip_ = std::min({*look_took_, 2 * round_trip_ + 250us, Mark::kLongest / 8});
   ByteView bytes = reply.payload.subspan(sizeof room_);
   for (Shelf& shelf : shelves_) {
     if (shelf.looking) learn(shelf, bytes, reply.now);
@@ -181,7 +185,7 @@ void Search::stock(Shelf& shelf, std::vector<offers::Piece> pieces, DeviceTime n
   BlockCount found = 0;
   for (offers::Piece& piece : pieces) {
     found += piece.size();
-    shelf.found.add({std::move(piece), session_.runtime().now() + unmarked_life(), Origin::kSeen});
+    shelf.found.add({std::move(piece), session_.runtime().now() + trusted_for_, Origin::kSeen});
   }
   serve_waiters(shelf);
   if (std::exchange(shelf.ahead, 0) > 0 && shelf.reach < Reach::kMarkedToo && markable(shelf, 1) > 0) {
@@ -201,9 +205,8 @@ std::optional<Failure> Search::refusal(const Need& need) const {
 }
 
 void Search::serve_waiters(Shelf& shelf) {
-  const Instant now = session_.runtime().now();
   for (Gather* claim : std::exchange(shelf.waiters, {})) {
-    settle(*claim, now) ? claim->waiter.resume() : shelf.waiters.push_back(claim);
+    settle(*claim, looked_at_) ? claim->waiter.resume() : shelf.waiters.push_back(claim);
   }
 }
 

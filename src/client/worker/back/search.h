@@ -13,8 +13,9 @@ namespace tenure::worker {
 struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
-  Instant since;  // what was seen before this is no ground for refusing it
-  unsigned lost_races = 0;
+  Instant since;          // what was seen before this is no ground for refusing it
+  bool missed = false;    // on this device, though its candidates may only have been old
+  bool outraced = false;  // on any: it missed again
 };
 
 class Search final : private Runtime::Alarm {
@@ -39,8 +40,9 @@ class Search final : private Runtime::Alarm {
   Gather find(const Need& need, Entries& out, absl::FunctionRef<bool()> wanted) {
     return {*this, need, out, wanted};
   }
-  bool has_at_hand(const Need& need) const {
-    return shelves_[kind_of(need)].found.usable(need.blocks, need.since) >= need.blocks;
+  // How many of the blocks that it has just freed the claim could take back.
+  BlockCount just_freed(const Need& need) const {
+    return shelves_[kind_of(need)].found.usable(need.blocks, need.since, Candidates::Origin::kFreed);
   }
   // Some of those CASes lost a race.
   void missed(Need& need, BlockCount blocks);
@@ -56,6 +58,7 @@ class Search final : private Runtime::Alarm {
   // The device's free blocks, by the last look and the worker's own claims and releases since it was sent.
   BlockCount free() const { return std::max<int64_t>(static_cast<int64_t>(room_.free) + change_, 0); }
   Instant looked_at() const { return looked_at_; }
+  std::optional<Duration> look_took() const { return look_took_; }
   void probe();
 
  private:
@@ -90,7 +93,7 @@ class Search final : private Runtime::Alarm {
   std::optional<Failure> refusal(const Need& need) const;
   void plan_ahead(Shelf& shelf, Instant now);
   BlockCount markable(const Shelf& shelf, BlockCount wish) const;
-  Duration unmarked_life() const;
+  bool is_at_last_blocks() const;
   Reach widest() const;
 
   void look_soon();
@@ -116,8 +119,10 @@ class Search final : private Runtime::Alarm {
 
   tenure::Room room_{session_.layout().blocks, session_.layout().blocks, {}};
   Instant looked_at_ = Instant::min();
+  std::optional<Duration> look_took_;
   Duration round_trip_{};
-  int64_t change_ = 0;  // that this worker has made to room_.free
+  Duration trusted_for_ = 32ms;  // candidates with no mark
+  int64_t change_ = 0;           // that this worker has made to room_.free
 
   std::set<Block> avoided_;
   Instant avoided_until_ = Instant::min();

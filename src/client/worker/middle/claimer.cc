@@ -153,6 +153,7 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
     if (open.waited_out) waiting_.pass_on();
     co_return;
   }
+  open.outraced |= need.outraced;
   const bool behind = !in_step || in_step != tenancy->outbox.step();
   co_await give_back(*tenancy, std::move(won));
   while (behind && !tenancy->outbox.step() && !session.lost()) co_await session.reachable();

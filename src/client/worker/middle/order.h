@@ -40,12 +40,13 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   void ring() override { book.time_out(*this); }
 
   bool answered() const { return !done; }
-  Need need() const { return {order.blocks, order.contiguous, since}; }
+  Need need() const { return {order.blocks, order.contiguous, since, false, outraced}; }
   // Forgets what the devices have said.
   void start_over(Instant now) {
     since = now;
     tried = under_way;
     refusal.reset();
+    outraced = false;
   }
 
   Book& book;
@@ -57,6 +58,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   DeviceSet under_way;
   std::optional<Failure> refusal;   // the gravest of this round
   std::optional<Error> waited_out;  // the latest refusal of an order that waits for room
+  bool outraced = false;            // in this round
   unsigned quota_moves_left = 3;    // another of the host's workers may take what was moved
   bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
   bool tried_own = false;           // the reserve and the outbox have given way to it
