@@ -49,7 +49,7 @@ int run(int argc, char** argv) {
   app.add_option("--packets", conditions.packets_per_second,
                  "That each device serves in a second. By default nothing queues");
   app.add_option("--slowdown", conditions.slowdown, "How many times longer the last device takes");
-  app.add_option("--managers", conditions.managers);
+  app.add_flag("!--no-manager", conditions.manager, "No shares bind, and claims race for the last blocks");
   CLI11_PARSE(app, argc, argv);
 
   conditions.round_trip = 1us * microseconds;

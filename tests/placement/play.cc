@@ -2,6 +2,7 @@
 
 #include "bench/demand.h"
 #include "client/worker/worker_core.h"
+#include "daemons/manager/manager.h"
 #include "tests/placement/network.h"
 
 namespace tenure::placement {
@@ -15,6 +16,7 @@ struct Run {
   bench::Demand demand{workload};
   std::optional<Instant> start{};  // of the first phase
   PhaseFigures figures{.kinds = std::vector<KindFigures>(workload.kinds.size())};
+  std::vector<device::Client> agents{};  // of each host on each device
   BlockCount held = 0;
   uint64_t unanswered = 0;
 };
@@ -153,21 +155,41 @@ class Player {
 void join(Run& run, std::deque<Player>& players) {
   const BlockCount each = run.workload.blocks / run.workload.devices;
   while (run.network.rigs.size() < run.workload.devices) run.network.add(each);
-  std::vector<device::Client> agents(run.workload.devices);
   for (uint32_t index = 0; index < run.workload.workers(); ++index) {
     Grant grant;
     grant.head = run.workload.head_of(index);
     grant.slot = run.workload.slot_of(index);
-    for (size_t device = 0; device < agents.size(); ++device) {
+    grant.hosts = run.workload.hosts;
+    for (size_t device = 0; device < run.workload.devices; ++device) {
       device::Rig& rig = run.network.rigs[device];
-      if (grant.slot == Slot{}) agents[device] = rig.attach(raw(grant.head));
-      const Credential credential{rig.join(agents[device], raw(grant.slot)).identity()};
+      if (grant.slot == Slot{}) run.agents.push_back(rig.attach(raw(grant.head)));
+      const device::Client& agent = run.agents[size_t{raw(grant.head)} * run.workload.devices + device];
+      const Credential credential{rig.join(agent, raw(grant.slot)).identity()};
       grant.devices.push_back({run.network.sites[device].endpoint, device * each, each, credential});
       rig.drain();
     }
     players.emplace_back(run, index, grant);
   }
 }
+
+// The beats take no part of the network.
+Task<> beat(Run& run) {
+  for (uint64_t count = 1;; ++count) {
+    for (size_t index = 0; index < run.agents.size(); ++index) {
+      device::Rig& rig = run.network.rigs[index % run.workload.devices];
+      const Address record = rig.layout.heads.at(index / run.workload.devices);
+      run.agents[index]
+          .at(device::kStart + run.network.now().time_since_epoch())
+          .store(record + offsetof(HeadRecord, beat), count);
+      rig.drain();
+    }
+    co_await sleep(run.network, 1s);
+  }
+}
+
+struct NoDisk : manager::ManagerEnvironment {
+  bool save(const control::Policy& /*policy*/) override { return true; }
+};
 
 worker::Traffic traffic_of(const std::deque<Player>& players) {
   worker::Traffic sum;
@@ -207,6 +229,12 @@ std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& condi
   Run run{workload};
   std::deque<Player> players;
   join(run, players);
+  const Task<> beating = beat(run).in_background();
+  NoDisk disk;
+  std::optional<manager::Manager> manager;
+  if (conditions.manager)
+    manager.emplace(run.network, manager::ManagerOptions{.devices = run.network.sites}, disk,
+                    control::Policy());
   run.network.round_trip = Conditions().round_trip;
   while (std::ranges::count_if(players, &Player::fill) > 0) run.network.pass(1us * players.size());
   run.network.pass(200ms);

@@ -10,7 +10,7 @@ struct Conditions {
   Duration round_trip = 150us;
   unsigned packets_per_second = 0;  // that a device serves. With 0 nothing queues, and round trips never vary
   unsigned slowdown = 1;            // of the last device
-  unsigned managers = 1;
+  bool manager = true;
 };
 
 // Times, in order. A cache's grant is timed from its first try, over all its refusals and evictions.

@@ -288,6 +288,48 @@ TEST(Runs, ThatManyWorkersAskForAtOnceTakeFewRoundTrips) {
   EXPECT_EQ(std::ranges::count_if(outcomes, &Outcome::granted), std::ssize(outcomes));
 }
 
+TEST(Runs, ABatchOfThemTakesAFewLooks) {
+  control::TestPool pool;
+  pool.add(32 * kBlocks);
+  TestWorker worker(pool, 0);
+  std::vector<const Outcome*> outcomes;
+  while (outcomes.size() < 16384) outcomes.push_back(&worker.begin({2 + outcomes.size() % 16, true}));
+  pool.pass(16 * kRoundTrip);
+  EXPECT_EQ(std::ranges::count_if(outcomes, &Outcome::granted), std::ssize(outcomes));
+}
+
+TEST(Runs, ShortOnesAreNotCutFromASegmentThatWasReadiedForALongOne) {
+  control::TestPool pool;
+  pool.add(32 * kBlocks);
+  TestWorker worker(pool, 0);
+  std::set<PoolBlock> segments;
+  for (int count = 0; count < 56; ++count) {
+    pool.run(worker.release(worker.claim(kSegmentBlocks, true).won().entries));
+    pool.pass(3s);
+    pool.run(worker.release(worker.claim(kSegmentBlocks, true).won().entries));
+    pool.pass(1ms);
+    segments.insert(blocks_of(worker.claim(36, true)).front() / kSegmentBlocks);
+  }
+  EXPECT_LE(segments.size(), 16);
+}
+
+// Whatever the worker sees free, a rival takes first.
+TEST_F(FullDevice, AClaimGivesUpTheLastBlocksOnceItHasLostARaceForThem) {
+  EXPECT_EQ(other.claim(1).refusal(), "full");
+  const device::Client rival = rig.worker(2);
+  release_range(0, 4);
+  const uint64_t before = other.traffic().cases.sent;
+  const Outcome& outcome = other.begin({4});
+  for (int turn = 0; turn < 100 && !outcome.result; ++turn) {
+    pool.pass(kRoundTrip / 2);
+    ASSERT_EQ(rig.claim(rival, 0, 4), Status::kOk);
+    ASSERT_EQ(rig.release(rival, 0, 4), Status::kOk);
+  }
+  EXPECT_EQ(outcome.refusal(), "full");
+  EXPECT_EQ(other.traffic().cases.sent - before, 8);
+  EXPECT_TRUE(other.claim(4).granted());
+}
+
 RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {
   control::TestPool pool;
   const device::Rig& rig = pool.add(4 * kSegmentBlocks);

@@ -1,0 +1,63 @@
+// Whole workloads on the simulated clock. Each runs at its full size, and at an eighth for every build.
+#include <gtest/gtest.h>
+
+#include "tests/placement/play.h"
+
+namespace tenure::placement {
+namespace {
+
+// The parameter divides the pool, the hosts and all rates, so that each worker's lot stays the same.
+class Scaled : public testing::TestWithParam<unsigned> {
+ protected:
+  static bench::Workload load(const std::string& name) {
+    bench::Workload workload = bench::load_workload(TENURE_WORKLOADS "/" + name);
+    workload.blocks /= GetParam();
+    workload.hosts /= GetParam();
+    for (bench::Phase& phase : workload.phases) phase.rate /= GetParam();
+    return workload;
+  }
+};
+
+TEST_P(Scaled, EvictingWorkersKeepUpInAFullPoolThoughDevicesQueueAndOneIsSlow) {
+  constexpr Duration kRoundTrip = 3ms;
+  const bench::Workload workload = load("evicting-hall.toml");
+  const std::vector<PhaseFigures> phases = play(workload, {kRoundTrip, 70000 / GetParam(), 3});
+  for (const PhaseFigures& phase : phases) EXPECT_EQ(phase.kinds[0].timeouts, 0) << phase.name;
+
+  const PhaseFigures& full = phases.back();
+  const double inserts = workload.phases.back().rate * workload.phases.back().seconds;
+  EXPECT_GT(full.held, 0.985);
+  EXPECT_GT(full.kinds[0].grants.size(), 0.98 * inserts);
+  EXPECT_LT(full.unanswered, 0.02 * inserts);
+  EXPECT_LT(full.missed, 0.05);
+  EXPECT_LT(full.kinds[0].grants.percentile(0.99) / kRoundTrip, 50);
+}
+
+TEST_P(Scaled, WithNoManagerTheyAreRefusedAfterBoundedWork) {
+  constexpr Duration kRoundTrip = 3ms;
+  bench::Workload workload = load("evicting-hall.toml");
+  workload.phases[2].seconds = 2;
+  const PhaseFigures full = play(workload, {kRoundTrip, 70000 / GetParam(), 1, false}).back();
+  const double inserts = workload.phases.back().rate * workload.phases.back().seconds;
+  EXPECT_GT(full.held, 0.995);
+  EXPECT_GT(full.kinds[0].grants.size(), 0.98 * inserts);
+  EXPECT_LT(full.kinds[0].refusals.percentile(0.999) / kRoundTrip, 30);
+}
+
+TEST_P(Scaled, GigabyteClaimsAreGrantedBesideShortRunsInANearlyFullPool) {
+  for (const char* name : {"three-sizes.toml", "ragged.toml"}) {
+    bench::Workload workload = load(name);
+    workload.phases.erase(workload.phases.begin(), workload.phases.end() - 1);
+    workload.phases.back().seconds = 12;
+    const PhaseFigures tight = play(workload, {}).back();
+    const KindFigures& extents = tight.kinds.back();
+    EXPECT_GT(tight.held, 0.85) << name;
+    EXPECT_GT(extents.grants.size(), 99 * extents.refusals.size()) << name;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, Scaled, testing::Values(8));
+INSTANTIATE_TEST_SUITE_P(Whole, Scaled, testing::Values(1));
+
+}  // namespace
+}  // namespace tenure::placement
