@@ -51,8 +51,10 @@ void Search::missed(Need& need, BlockCount blocks) {
   Shelf& shelf = shelves_[kind_of(need)];
   trusted_for_ /= 2;  // so about one claim in fifty misses
   if (need.contiguous) shelf.finder.note_lost_race();
-  need.outraced |= std::exchange(need.missed, true);
-  if (need.outraced || is_at_last_blocks()) shelf.found.drop_if([](const auto&) { return true; });
+  need.outraced |= need.afresh;
+  // One miss may be chance. Two mean that the candidates are stale.
+  need.afresh = std::exchange(need.missed, true) || is_at_last_blocks();
+  if (need.afresh) shelf.found.drop_if([](const auto&) { return true; });
 }
 
 void Search::freed(std::span<const TableEntry> entries) {

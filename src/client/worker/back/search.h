@@ -14,8 +14,9 @@ struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
   Instant since;          // what was seen before this is no ground for refusing it
-  bool missed = false;    // on this device, though its candidates may only have been old
-  bool outraced = false;  // on any: it missed again
+  bool missed = false;    // on this device
+  bool afresh = false;    // its candidates there are all newer than that miss
+  bool outraced = false;  // on any device, it has missed even such candidates
 };
 
 class Search final : private Runtime::Alarm {

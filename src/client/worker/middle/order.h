@@ -40,7 +40,9 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   void ring() override { book.time_out(*this); }
 
   bool answered() const { return !done; }
-  Need need() const { return {order.blocks, order.contiguous, since, false, outraced}; }
+  Need need() const {
+    return {.blocks = order.blocks, .contiguous = order.contiguous, .since = since, .outraced = outraced};
+  }
   // Forgets what the devices have said.
   void start_over(Instant now) {
     since = now;
