@@ -92,6 +92,7 @@ TEST_P(PoolTest, StoppingSavesTheLogAndKeepsTheMemory) {
   EXPECT_EQ(std::tuple(last.op, last.head, last.address), std::tuple(Op::kStore, kHead, 64));
 
   pool_.emplace(options_);
+  worker_id_.purpose = Purpose::kBulk;  // a second channel for claims would be a twin's
   const Reply reply = call(connect(worker_, worker_id_), Op::kLoad, Range{Address{64}, sizeof stamp});
   ASSERT_TRUE(reply.ok());
   EXPECT_EQ(read_as<uint64_t>(reply.payload), stamp);
@@ -99,7 +100,19 @@ TEST_P(PoolTest, StoppingSavesTheLogAndKeepsTheMemory) {
 
 TEST_P(PoolTest, ASecondServerIsRefusedAndDisturbsNothing) {
   EXPECT_ANY_THROW(Pool{options_});
+  worker_id_.purpose = Purpose::kBulk;
   EXPECT_TRUE(call(connect(worker_, worker_id_), Op::kLoad, Range{Address{0}, 8}).ok());
+}
+
+TEST_P(PoolTest, AWorkersChannelCarriesOnAfterARestartButItsTwinDoesNot) {
+  pool_.reset();
+  pool_.emplace(options_);
+  const Range block{Address{0}, 8};
+  call(*worker_, Op::kLoad, block);  // it may find the old link broken
+  ASSERT_TRUE(call(*worker_, Op::kLoad, block).ok());
+  std::optional<Channel> twin;
+  EXPECT_EQ(call(connect(twin, worker_id_), Op::kLoad, block).cause, FenceCause::kCopied);
+  EXPECT_EQ(call(*worker_, Op::kLoad, block).cause, FenceCause::kCopied);
 }
 
 }  // namespace
