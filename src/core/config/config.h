@@ -31,7 +31,7 @@ struct DeviceConfig {
   Path log;                    // a folder: the device's disk
   Path ring_socket;            // empty unless the transport is kShm
   uint64_t log_bytes = 0;      // 0: to suit the device
-  uint64_t memory_budget = 0;  // 0: no limit but tmpfs's
+  uint64_t memory_budget = 0;  // 0: to suit the machine
   unsigned threads = 0;        // for claims; 0: to suit the machine
   bool removed = false;        // it is listed only so that later devices keep their index and block numbers
 };
