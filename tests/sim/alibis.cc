@@ -36,8 +36,10 @@ void Alibis::seated(const Identity& worker, Pid pid) {
 void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat,
                          Time revoked) {
   if (cause == FenceCause::kCopied) {
-    // Each start of either agent may cost one fence, but they must not unseat each other for ever.
-    if (doubled_.contains(agent.head) && ++used_[{agent.device, agent.head, cause}] <= starts_[agent.head])
+    // Finding the twin costs a fence, and each start of either agent may cost one. But they must not unseat
+    // each other for ever.
+    if (doubled_.contains(agent.head) &&
+        ++used_[{agent.device, agent.head, cause}] <= 1 + starts_[agent.head])
       return;
     return scheduler_.fail("promise 10: {} was taken for a twin{}", describe(agent),
                            doubled_.contains(agent.head) ? " too often" : "");
