@@ -74,7 +74,14 @@ std::vector<Faults::Ambush> Faults::ambushes() {
        [this](Connection& on, Message& request) {
          if (request.op != Op::kCas || !is_chain(request.payload)) return;
          kill_in_mid_batch(on, request, world_.end_of(1ms));
-         then(on, [this](Process& sender) { pause(sender, world_.end_of(3s + chance_.up_to(4s))); });
+         const bool withdraws = chance_.one_in(2);
+         const Time end = world_.end_of(withdraws ? 20ms : 3s + chance_.up_to(4s));
+         then(on, [=, this](Process& sender) { pause(sender, end); });
+         if (!withdraws) return;
+         world_.scheduler.after(2ms, [this, who = on.credential.identity] {
+           if (who.role == Role::kWorker && !world_.calm())
+             cast_.admin.cut_offers_short(who.device_index, who.head);
+         });
        }},
       {"fault: device killed in mid-batch",
        [this](Connection& on, Message& request) { kill_in_mid_batch(on, request, outage_end()); }},
