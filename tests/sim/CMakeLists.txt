@@ -49,9 +49,9 @@ foreach(bug IN LISTS bugs)
   add_executable(${name} EXCLUDE_FROM_ALL ${name}.cc)
   target_compile_options(${name} PRIVATE -w -O1)
   add_dependencies(planted ${name})
-  if(CMAKE_MATCH_4 STREQUAL "-")
+  if(NOT EXISTS ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_4})
     target_link_libraries(${name} PRIVATE tenure_sim)
-    add_test(NAME ${name} COMMAND ${name} --seeds 50000 --jobs 2 --control $<TARGET_FILE:tenure-sim>
+    add_test(NAME ${name} COMMAND ${name} --also ${CMAKE_MATCH_4} --seeds 50000 --jobs 2 --control $<TARGET_FILE:tenure-sim>
                                   --until "${CMAKE_MATCH_5}")
   else()
     target_sources(${name} PRIVATE ${PROJECT_SOURCE_DIR}/${CMAKE_MATCH_4})

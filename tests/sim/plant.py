@@ -33,7 +33,8 @@ def main() -> None:
         plant(name, bugs[name], Path(copy))
     for name, bug in bugs.items():
         if bug.get("build", "usual") == options.list:
-            print(name, bug["file"], bug.get("label", "planted"), bug.get("tests", "-"), bug["caught_by"])
+            how = bug.get("tests", bug.get("seed", "1"))
+            print(name, bug["file"], bug.get("label", "planted"), how, bug["caught_by"])
 
 
 if __name__ == "__main__":
