@@ -237,9 +237,9 @@ struct ConnectOptions {
   bool background_thread = true;
   // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would.
   std::function<bool()> interrupted;
-  // True: the worker can recompute what it holds, and leaves nearly all of its host's share or quota to the
-  // host's other workers when they need it. It should claim with an Evict, or listen with
-  // on_release_request(). This is off by default because only the program knows what is cheap to lose. See
+  // True: the worker can recompute what it holds, and yields to its host's other workers. One that evicts
+  // beside it then gets nearly all of the host's share, not half. It should claim with an Evict, or listen
+  // with on_release_request(). It is off by default because only the program knows what is cheap to lose. See
   // journal/python-takes.md.
   bool cache = false;
 };

@@ -39,6 +39,8 @@ constexpr int32_t kPinnedForRocm = 11;
 
 const char* type_of(py::handle object) { return Py_TYPE(object.ptr())->tp_name; }
 
+bool is_tensor(py::handle object) { return py::hasattr(object, "__dlpack__"); }
+
 // A format is the struct module's, with the names of fields between colons.
 bool has_pointers(std::string_view format) {
   bool in_name = false;
@@ -88,8 +90,7 @@ PythonBuffer PythonBuffer::to_fill(py::handle object) {
 }
 
 PythonBuffer::PythonBuffer(py::handle object) {
-  const bool tensor = PyObject_CheckBuffer(object.ptr()) == 0 && py::hasattr(object, "__dlpack__");
-  tensor ? open_tensor(object) : open_buffer(object);
+  PyObject_CheckBuffer(object.ptr()) == 0 && is_tensor(object) ? open_tensor(object) : open_buffer(object);
 }
 
 void PythonBuffer::open_buffer(py::handle object) {
@@ -99,7 +100,11 @@ void PythonBuffer::open_buffer(py::handle object) {
     pointers = view_->format != nullptr && has_pointers(view_->format);
   } else {  // some of NumPy's types have no format, such as times and bfloat16
     PyErr_Clear();
-    if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) throw py::error_already_set();
+    if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) {
+      const py::error_already_set error;
+      if (is_tensor(object)) return open_tensor(object);  // its buffer protocol may lack its type
+      throw py::error_already_set(error);
+    }
     pointers = py::bool_(py::getattr(py::getattr(object, "dtype", py::none()), "hasobject", py::none()));
   }
   if (pointers) {

@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import ctypes
+import mmap
 import pickle
 import sys
 
@@ -73,6 +74,16 @@ def test_a_tensor_goes_in_and_out_in_place_and_is_let_go(one_cluster, worker, op
     asyncio.run(tenure.aio.Claim(claim).read_into(0, Tensor(target)))
     assert (target == source).all()
     assert (sys.getrefcount(source), sys.getrefcount(target)) == references
+
+
+def test_a_tensor_whose_buffer_protocol_fails_goes_by_dlpack(worker):
+    class Both(mmap.mmap):
+        __dlpack__ = Tensor(np.full(3, 7, np.uint8)).__dlpack__
+
+    claim, both = worker.claim(), Both(-1, 1)
+    both.close()
+    claim.write(0, both)
+    assert claim.read(0, 4) == bytes([7, 7, 7, 0])
 
 
 def test_a_versioned_tensor_has_the_size_that_its_type_gives(worker):
