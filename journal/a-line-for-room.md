@@ -24,6 +24,9 @@ no CPU once the calls have ended. With that bound the library no longer calls `m
 A transfer's window was 8 pieces, so 32 runs of 4 KiB took 4 round trips. It is now 2 MiB, and they take 1. `write_many` is then just one transfer for each item,
 all begun under one hold of the lock.
 
+Single accesses did not slow down. One comparison had writes of 64 KiB going from 32 to 60 µs, but alternating both libraries on one device showed that each runs at either 32 or 50 µs
+from one process to the next.
+
 ## Writes that held an event loop
 
 The figures are for 160 gathered writes of 2 MiB under asyncio, on a busy machine of 32 cores. Each is how long the loop was held at a stretch, out of the whole transfer, in ms.

@@ -14,6 +14,9 @@ median and range of five alternating runs on a busy machine of 32 cores. Every r
 | Python calls `take` directly | `take(1, 10.0)` | 272 (227 to 329) | 313 (251 to 356) |
 | | `take()` | 256 (191 to 279) | 235 (227 to 275) |
 
+On a quiet machine, in three runs beside 0.2.0, one thread took 280, 336 and 332 ns: 6.2, 6.5 and 7.4 times the built-in call, against 31 to 33 times. Four threads took 3.9 to 4.3 times,
+against 59 to 110. A reserve that sizes itself was faster still, at 3.0 to 3.8 times.
+
 Keeping the GIL is safe because a drop takes only the stock's spin lock. It was all of the gap on four threads, but a small part of the gap on one. The binding is now
 about 5% of a profile, and the rest is the stock and its refills.
 
@@ -28,6 +31,21 @@ Matching the keywords by hand was no more code, and it costs 301.
   never takes the GIL. Repeating the rounds of eviction in Python would have been a second copy of their rules. Instead `claim_many_async` takes an executor, and the next round
   reaches the loop through the same queue as an outcome does.
 - **A daemon thread can be inside `evict` when the interpreter exits.** It sleeps until the process ends, as [one that asks for the GIL](python-binding.md#exit) does.
+
+## Each interface
+
+These are medians of one run over TCP, on the busy machine. Writes of 32 pages and of 4,096 are one `write_many`. Takes and claims evict, in a full pool.
+
+| | C++ | C | Python | asyncio |
+|---|---|---|---|---|
+| 32 pages of 64 B, µs | 35 | 33 | 32 | 36 |
+| 32 pages of 4 KiB, µs | 102 | 118 | 123 | 212 |
+| 4,096 pages of 4 KiB, ms | 14 | 14 | 16 | 17 |
+| 32 pages of 2 MiB, ms | 22 | 20 | 24 | 24 |
+| A claim, µs | 20 | 20 | 23 | 26 |
+| A take, ns | 257 | 285 | 806 | 1,302 |
+
+The takes were the worst gap, and moving victims narrowed it after this run. What is left is asyncio's batch of 128 KiB, which suspends, and so pays for two wake-ups.
 
 ## The `cache` flag
 
