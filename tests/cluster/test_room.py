@@ -160,3 +160,26 @@ def test_claims_leave_a_device_whose_backing_memory_is_used_up(configure):
         if not written(held[-1]):
             held.pop().release()
     assert len(held) >= 23
+
+
+@pytest.mark.parametrize("quota", ["none", "2GiB"])
+def test_a_raised_quota_counts_at_once_for_workers_that_shared_the_old_one(configure, quota):
+    cluster = configure().start()
+    cluster.tenure("quota", 0, "1GiB")
+    first = fill(cluster.connect(0), answers=True)
+    with Hoarder(cluster.connect(0), answers=True) as second:
+        wait_until(lambda: second.held >= 250)
+    cluster.tenure("quota", 0, quota)
+    assert first.worker.claim(100).release()
+
+
+def test_a_run_that_finds_no_place_limits_no_other_claim(configure):
+    cluster = configure().start()
+    asker, other = cluster.connect(0), cluster.connect(1)
+    held = asker.claim_many([1] * 2048)
+    asker.release_many([claim for claim in held if claim.blocks[0] % 2])
+    end = time.monotonic() + 1
+    while time.monotonic() < end:
+        with pytest.raises(tenure.Refused):
+            asker.claim(512, contiguous=True)
+        assert other.claim(1000).release()

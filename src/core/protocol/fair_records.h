@@ -7,6 +7,7 @@
 //  3. Each worker loads its head's Figures. It claims up to its share, and gives back what lies above it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "core/base/units.h"
@@ -16,6 +17,7 @@ namespace tenure {
 inline constexpr Duration kLookInterval = 100ms;  // of workers and managers, while room is short
 inline constexpr Duration kFiguresLast = 500ms;   // and so do records
 
+constexpr BlockCount beyond(BlockCount count, BlockCount limit) { return count - std::min(count, limit); }
 constexpr size_t home_of(Head head, size_t devices) { return raw(head) % devices; }
 
 // That slot's worker stores it, from `held` on. Counts are in blocks.
@@ -33,6 +35,7 @@ struct WorkerRecord {
     kForQuota = 512,  // the claim fits its host's quota, but no device's part of it
     kInPlace = 1024,  // the claim needs its room on `device`, and nowhere else
   };
+  static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;
   bool has(unsigned any) const { return (flags & any) != 0; }
 
   DeviceTime stored{};  // device
@@ -55,9 +58,14 @@ struct Figures {
 
   DeviceTime polled{};         // when the manager read the records
   uint32_t most_reserved = 0;  // in each of the head's reserves
-  uint32_t leave = 0;          // smaller claims leave this many free on `place`, for one that needs them
+  uint32_t leave = 0;          // other claims leave this many free on `place`, for one that needs them
   float move = 0;              // the part of its blocks there that each worker should move elsewhere
-  uint16_t counted = 0;        // a bit for each device whose blocks count in a share
+  uint32_t placed = 0;         // the bit of that claim's slot, if it is this head's
+  uint32_t kept =
+      0;  // if not 0, a worker that gives nothing back may pass its share while more than this is free
+  uint32_t quota = 0;  // the head's, if that is the cause
+  uint32_t zero = 0;
+  uint16_t counted = 0;  // a bit for each device whose blocks count in a share
   DeviceIndex place{};
   Cause cause{};
   std::array<uint32_t, kMaxDevices> free{};  // that the device could grant and back
@@ -67,6 +75,6 @@ struct Figures {
 // The end of a head's request area, where workers of 0.2.0 store a word for each slot. Nothing reads it.
 inline constexpr uint64_t kOldWantsBytes = 264;
 
-static_assert(sizeof(WorkerRecord) == 32 && sizeof(Figures) == 216);
+static_assert(sizeof(WorkerRecord) == 32 && sizeof(Figures) == 232);
 
 }  // namespace tenure

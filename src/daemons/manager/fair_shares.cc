@@ -81,7 +81,11 @@ Task<> FairShares::play_round() {
   if (read_from_.size() < pool.hosts.size()) co_return;
   co_await on_each(&FairShares::read_slots, pool);
   for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device));
-  for (HostUse& host : pool.hosts) add_counts(host, pool);
+  std::vector<BlockCount> quotas;
+  for (HostUse& host : pool.hosts) {
+    quotas.push_back(host.quota.value_or(0));
+    add_counts(host, pool);
+  }
   note_quota_wants(pool);
 
   std::vector<Figures> all = share_room(pool);
@@ -89,6 +93,7 @@ Task<> FairShares::play_round() {
     const Head head = pool.hosts[index++].head;
     const auto [device, time] = read_from_.at(head);
     figures.polled = time;
+    figures.quota = quotas[index - 1];
     bound_ |= std::ranges::min(figures.shares) != Figures::kNoShare;
     control::ManagerPort& port = replicas_.ports()[device];
     std::ignore = port.reader.store(port.layout.figures.at(raw(head)), bytes_of(figures));

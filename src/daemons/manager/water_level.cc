@@ -17,14 +17,17 @@ constexpr double kGap = 0.0025;
 // A firm worker is asked for this part of its blocks at a time. Its own blocks hold the level down, so the
 // plain level would empty it as soon as it paid again.
 constexpr BlockCount kGentleDivisor = 16;
-// Each look moves this part of what a placed claim lacks. The figures lag, so the whole would overshoot.
+// Each look moves this part of what a placed claim lacks, and a little of the claim so that it ends. The
+// figures lag, so the whole would overshoot.
 constexpr double kMove = 0.5;
-// A claim up to this size finds its room in the gap, and is placed only if that is spread too thin.
+constexpr double kMoveAtLeast = 1.0 / 16;
+// A claim up to this size finds its room wherever another is released.
 constexpr BlockCount kLargestUnplaced = 16;
+// Wants are guesses, so they keep no more than this free from workers that are never asked for anything.
+constexpr BlockCount kMostKeptDivisor = 160;
+constexpr BlockCount kMostKeptAtLeast = 1024;
 constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves together
 constexpr BlockCount kReservesOfQuota = 8;
-
-BlockCount beyond(BlockCount count, BlockCount limit) { return count - std::min(count, limit); }
 
 // Within a host, caches yield to all, and workers that give back yield to those that cannot.
 Appetite appetite_of(const WorkerRecord& record) {
@@ -50,7 +53,7 @@ struct Tally {
     firm += appetite.firm;
     demand += appetite.most;
     busy += record.want > 0 ? 1 : 0;
-    growing += record.want > 1 ? 1 : 0;
+    growing += record.want > 1 && record.has(kActive | kWaits) ? 1 : 0;
     pressed += record.has(kPressed) ? 1 : 0;
     pressing += record.has(kPressed) && record.has(kActive | kWaits) ? 1 : 0;
     waiting += record.has(kWaits) ? 1 : 0;
@@ -85,13 +88,17 @@ class Sharing {
           worker.recorded ? figures[host].shares[raw(worker.slot)] : host_shares_[host] - hosts_[host].firm;
       return BlockCount{worker.record.held} + worker.record.claim > share;
     });
-    place_largest_claim();
+    const auto [placed_host, placed_slot] = place_largest_claim();
     figures = divide();
+    if (placed_slot != 0) figures[placed_host].placed = placed_slot;
     unsigned modest_pressing = 0;
     for (size_t host = 0; host < figures.size(); ++host)
       modest_pressing += is_modest(host) ? hosts_[host].pressing : 0;
     for (size_t host = 0; host < figures.size(); ++host)
       lift_idle_limits(host, modest_pressing, figures[host]);
+    const BlockCount kept =
+        holds_back_ ? 0 : std::max(capacity_ / kMostKeptDivisor, kMostKeptAtLeast) + awaited_;
+    for (Figures& its : figures) its.kept = its.cause == Figures::Cause::kHosts ? kept : 0;
     return figures;
   }
 
@@ -142,23 +149,37 @@ class Sharing {
     return std::nullopt;
   }
 
-  void place_largest_claim() {
+  // Returns its host, and the bit of its slot.
+  std::pair<size_t, uint32_t> place_largest_claim() {
+    std::pair<size_t, uint32_t> placed;
     const BlockCount most_free = std::ranges::max(common_.free);
-    for (const HostUse& host : pool_.hosts) {
-      for (const auto& [slot, recorded, record] : host.workers) {
-        if (!recorded || record.claim <= common_.leave || record.has(kForQuota)) continue;
+    for (size_t host = 0; host < pool_.hosts.size(); ++host) {
+      for (auto& [slot, recorded, record] : pool_.hosts[host].workers) {
+        if (!recorded || record.claim == 0 || record.has(kForQuota)) continue;
         const size_t device = device_for(record).value();
         const BlockCount at_hand = record.has(kInPlace) ? common_.free[device] : most_free;
         const bool spread = at_hand < record.claim && record.claim <= free_;
-        if (record.claim <= kLargestUnplaced && !spread) continue;
+        if (record.claim <= kLargestUnplaced && !(spread && record.has(kInPlace))) {
+          // No device has enough for it, so it needs room beyond what is free.
+          if (at_hand < record.claim) record.want = std::max<BlockCount>(record.want, free_);
+          continue;
+        }
+        if (!record.has(kWaits | kActive | kInPlace)) continue;  // it may never come again
+        // Among equals, the host that holds least goes first.
+        if (std::pair(record.claim, hosts_[placed.first].held) <= std::pair(common_.leave, hosts_[host].held))
+          continue;
         const auto lack = static_cast<double>(beyond(record.claim, common_.free[device]));
+        const auto yielding = static_cast<double>(pool_.devices[device].yielding);
+        placed = {host, 1U << raw(slot)};
         common_.leave = record.claim;
+        awaited_ = record.has(kWaits) ? record.claim : 0;
         common_.place = static_cast<DeviceIndex>(device);
         common_.move =
-            spread ? static_cast<float>(kMove * lack / static_cast<double>(pool_.devices[device].yielding))
-                   : 0;
+            spread ? static_cast<float>((kMove * lack + kMoveAtLeast * record.claim) / yielding) : 0;
       }
     }
+    count();
+    return placed;
   }
 
   // Divides the pool among the hosts, and each host's share among its workers.
@@ -239,28 +260,35 @@ class Sharing {
     }
   }
 
-  // Such a host is limited only because firm blocks hold the level down, so only for the sake of its like.
-  bool is_modest(size_t host) const {
-    return hosts_[host].held * weights_ < capacity_ * pool_.hosts[host].weight;
+  BlockCount even_share(size_t host) const {
+    return capacity_ * pool_.hosts[host].weight / std::max<uint64_t>(weights_, 1);
   }
+  bool is_modest(size_t host) const { return hosts_[host].held < even_share(host); }
 
   // Figures are always a little old. So a share binds a worker only if that helps another, or saves it from
   // asking the devices before each eviction. Otherwise the devices decide.
-  void lift_idle_limits(size_t index, unsigned modest_pressing, Figures& figures) const {
+  void lift_idle_limits(size_t index, unsigned modest_pressing, Figures& figures) {
     const HostUse& host = pool_.hosts[index];
     const Tally& sum = hosts_[index];
     const bool over_quota = host.quota && sum.held > *host.quota;
     const Tally siblings = full_ || host.quota ? sum : Tally();
     const Tally& everyone = full_ ? all_ : siblings;
-    const bool other_host =
-        full_ && (is_modest(index) ? modest_pressing > sum.pressing : all_.pressed > sum.pressed);
     for (const auto& [slot, recorded, record] : host.workers) {
+      if (!recorded) continue;
+      uint32_t& share = figures.shares[raw(slot)];
       Tally own;
       if (!record.has(kEvicts)) own.add(record);
-      const bool bound = record.has(kCache | kEvicts | kListens)
-                             ? everyone.pressed > own.pressed || over_quota
-                             : other_host || siblings.waiting > own.waiting;
-      if (recorded && !bound) figures.shares[raw(slot)] = Figures::kNoShare;
+      if (record.has(WorkerRecord::kGivesBack)) {
+        if (everyone.pressed == own.pressed && !over_quota) share = Figures::kNoShare;
+        holds_back_ |= appetite_of(record).most > share;
+      } else if (siblings.waiting > own.waiting) {
+        continue;
+      } else if (everyone.pressed == siblings.pressed) {
+        share = Figures::kNoShare;
+      } else if (is_modest(index) && modest_pressing == sum.pressing) {
+        // Only firm blocks hold the level below an even share, and no host like this one is competing.
+        share = std::max<BlockCount>(share, record.held + even_share(index) - sum.held);
+      }
     }
   }
 
@@ -268,7 +296,9 @@ class Sharing {
   BlockCount capacity_ = 0;
   BlockCount reachable_ = 0;
   BlockCount free_ = 0;
+  BlockCount awaited_ = 0;  // by the placed claim, if it waits
   Figures common_;
+  bool holds_back_ = false;  // a worker that gives back. Others must not take what that one leaves
   Tally all_;
   std::vector<Tally> hosts_;
   // Of the latest division:

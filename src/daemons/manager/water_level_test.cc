@@ -99,6 +99,16 @@ TEST_F(WaterLevelTest, AQuickJoinerDoesNotTakeWhatASlowOneIsAboutToNeed) {
   EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7899U - 20, 4000U));
 }
 
+TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBackIsHeldBack) {
+  worker(0, {.held = 8000, .want = 9000, .flags = kHungry | kFirm});
+  WorkerRecord& other = worker(1, {.held = 100, .want = 9000, .flags = kHungry | kFirm});
+  run();
+  EXPECT_EQ(figures[0].kept, 1024);
+  other.flags = kHungry | kListens;
+  run();
+  EXPECT_EQ(figures[0].kept, 0);
+}
+
 TEST_F(WaterLevelTest, OthersShareWhatAFirmHostLeavesAndItIsAskedForASixteenth) {
   worker(0, {.held = 8000, .flags = kListens | kFirm});
   worker(1, {.held = 4000, .flags = kListens});
@@ -136,7 +146,7 @@ TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
   pool.devices[1].yielding = 1000;
   const Figures theirs = share_room(pool)[0];
   EXPECT_EQ(std::pair(theirs.place, theirs.leave), std::pair(DeviceIndex{2}, 2000U));
-  EXPECT_NEAR(theirs.move * 2250, (2000 - 750) / 2.0, 1);
+  EXPECT_NEAR(theirs.move * 2250, (2000 - 750) / 2.0 + 2000 / 16.0, 1);
 }
 
 TEST_F(WaterLevelTest, ACacheYieldsItsHostsQuotaToAClaimAndToAnOfferThatWouldFit) {

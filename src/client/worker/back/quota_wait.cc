@@ -15,6 +15,12 @@ struct QuotaReading {
   ControlHeader header;
   HeadRecord head;
   PolicyRecord policy;
+
+  // As if it were head 0's.
+  control::Policy quota() const {
+    return {.heads = {{Head{}, {.quota = policy.quota}}},
+            .default_quota = control::ManagersBoard::of(header).default_quota};
+  }
 };
 
 Future<Reply> read_quota(DeviceSession& session) {
@@ -45,8 +51,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
     if (!reply.ok()) co_return Prospect::kNone;
     const auto reading = read_as<QuotaReading>(reply.payload);
     const control::ManagersBoard board = control::ManagersBoard::of(reading.header);
-    policy.merge(
-        {.heads = {{Head{}, {.quota = reading.policy.quota}}}, .default_quota = board.default_quota});
+    policy.merge(reading.quota());
     const BlockCount here = reading.head.owned + reading.head.offered;
     held += here;
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
@@ -58,6 +63,16 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
   if (grants) co_return Prospect::kNow;
   const bool fits = held + blocks <= quota_;
   co_return (movable && fits ? Prospect::kAfterAMove : Prospect::kNone);
+}
+
+Task<bool> QuotaWait::is_above(BlockCount quota) {
+  const DeviceSet usable = router_.usable();
+  if (usable.none()) co_return false;
+  const size_t home = home_of(router_.grant().head, router_.devices());
+  const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(usable[home] ? home : *members(usable));
+  const Reply reply = co_await read_quota(tenancy->session);
+  co_return reply.ok() &&
+      read_as<QuotaReading>(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
 }
 
 void QuotaWait::review() {

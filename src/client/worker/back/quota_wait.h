@@ -15,6 +15,8 @@ class QuotaWait {
   // as one that evicts is, does not wait for the sake of a small claim.
   Task<bool> await(BlockCount blocks);
 
+  // Whether a device shows that the host's quota is now above that, or gone.
+  Task<bool> is_above(BlockCount quota);
   // Reads the quota again in the background, unless it has lately.
   void review();
   // Whether the host then held more than that. The devices refuse no renewal, so the worker must hold back.

@@ -2,6 +2,7 @@
 // the share that they work out (core/protocol/fair_records.h). No safety depends on it.
 #pragma once
 
+#include "client/worker/back/demand.h"
 #include "client/worker/back/device_choice.h"
 #include "client/worker/back/quota_wait.h"
 
@@ -43,65 +44,48 @@ class Room {
   void refused_by(size_t device, const Need& need, Failure failure);
   // Why an order has no room. With nothing `from_devices`, none was asked.
   Error refusal(const Need& need, std::optional<Failure> from_devices);
-  // True if a manager has moved the parts of the host's quota, so that the devices are worth trying again.
+  bool blames_quota(BlockCount blocks, std::optional<Failure> from_devices) const;
+  // For a claim that the quota stands in the way of. True if that has been raised, or its parts moved.
   Task<bool> await_quota(BlockCount blocks);
 
   // A caller's claim was refused, or waits.
   void denied(const Need& need, bool waits);
   // A hand-over has ended, and this many blocks of it were refused for the receiver's quota.
-  void offered(Head receiver, size_t device, BlockCount refused);
-  void asked(BlockCount blocks, BlockCount largest);  // by claims and takes, not by refills
-  void let_go(BlockCount blocks);                     // of the program's own accord
+  void offered(Head receiver, size_t device, BlockCount refused) {
+    demand_.offered(receiver, device, refused);
+  }
+  // By claims and takes, not by refills.
+  void asked(BlockCount blocks, BlockCount largest) { demand_.asked(blocks, largest); }
+  void let_go(BlockCount blocks);  // of the program's own accord
   void set_gives_back() { kind_ |= WorkerRecord::kEvicts; }
   void set_kind(WorkerRecord::Flag kind, bool is) { kind_ = is ? kind_ | kind : kind_ & ~kind; }
 
  private:
-  // The largest claim that has lately found no room.
-  struct Standing {
-    BlockCount blocks = 0;
-    unsigned flags = 0;
-    size_t device = 0;  // where the managers begin to look for its room
-    Instant rose_at;
-    Instant until;
-    BlockCount most_free = 0;  // where it is placed, since `rose_at`
-    size_t stalls = 0;
-  };
-  // Since the last look.
-  struct Pace {
-    BlockCount asked = 0;
-    BlockCount largest = 0;
-    BlockCount granted = 0;
-    BlockCount largest_granted = 0;
-    BlockCount let_go = 0;
-    BlockCount denied = 0;  // the latest claim that was, besides the standing one
-  };
-
   const Figures* figures() const {
     return figures_ && runtime_.now() < figures_until_ ? &*figures_ : nullptr;
   }
   std::optional<BlockCount> share() const;
   BlockCount held() const;
-  BlockCount debt() const { return held() - std::min(held(), share().value_or(Figures::kNoShare)); }
+  BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
   BlockCount to_move(size_t device) const;
+  bool has_placed_claim() const;
+  bool gives_way(BlockCount blocks) const;
+  bool has_plenty(BlockCount blocks) const;
   DeviceSet barred(BlockCount blocks) const;
   int64_t bounded_allowance(BlockCount blocks) const;
 
-  void stand(BlockCount blocks, unsigned flags, Duration lasts);
-  void press();
   void look_soon();
   void look();
-  BlockCount want_from(const Pace& pace, bool over_a_second) const;
   WorkerRecord next_record();
   Task<> look_on(size_t device, WorkerRecord record);
-  void review_place(const Figures& fresh);
   void review_debt();
 
   Router& router_;
   Runtime& runtime_ = router_.runtime();
   const Runtime::Callback changed_;
   DeviceChoice choice_{router_};
-  QuotaWait quota_{router_,
-                   [this](BlockCount blocks) { stand(blocks, WorkerRecord::kForQuota, kFiguresLast); }};
+  Demand demand_{router_, [this] { look_soon(); }};
+  QuotaWait quota_{router_, [this](BlockCount blocks) { demand_.stand(blocks, WorkerRecord::kForQuota, 0); }};
   unsigned kind_;
 
   std::optional<Figures> figures_;
@@ -109,17 +93,7 @@ class Room {
   int64_t spare_ = 0;    // what it may still take on the placed device
   BlockCount keep_ = 0;  // and what it may keep there
 
-  Pace pace_;
-  BlockCount want_ = 0;
-  BlockCount repeated_ = 0;  // the largest claim that was granted before the last look
-  Instant repeats_until_ = Instant::min();
-  Standing claim_;
-  WorkerRecord offer_;
-  Instant offer_until_;
-  Instant denied_at_ = Instant::min();
-  Instant pressed_until_ = Instant::min();
-  Instant busy_until_ = Instant::min();
-  Instant lets_go_until_ = Instant::min();
+  bool lacked_a_run_ = false;  // the last refusal did
 
   std::optional<Instant> owes_since_;
   BlockCount paying_below_ = 0;  // holding no more than this shows that it is paying that debt

@@ -73,7 +73,7 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
       ++needing_reserve_;
       while (reserve_.coming() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
       reserve_.give_way();
-    } else if (open->refusal == Failure::kQuota && order.customer != Customer::kStock &&
+    } else if (room_.blames_quota(order.blocks, open->refusal) && order.customer != Customer::kStock &&
                open->quota_moves_left > 0) {
       const bool moved = co_await room_.await_quota(order.blocks);
       open->quota_moves_left = moved ? open->quota_moves_left - 1 : 0;

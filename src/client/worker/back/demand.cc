@@ -1,0 +1,130 @@
+#include "client/worker/back/demand.h"
+
+namespace tenure::worker {
+namespace {
+
+using enum WorkerRecord::Flag;
+
+// A worker wants this many times what it gained in one interval, since its share comes that much later.
+constexpr BlockCount kRamp = 3;
+constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one which holds nothing may want
+constexpr BlockCount kLargestRepeated = 16;    // a larger claim that is retried counts only once
+constexpr Duration kLately = 1s;
+constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
+constexpr Duration kBusyLasts = 2s;
+// The managers cannot see that the blocks where a claim is placed belong to workers that will not move them.
+// So when no more room has come for this long, it moves on to the next device, and wants as much again.
+constexpr Duration kPlaceStalls = 500ms;
+
+}  // namespace
+
+void Demand::asked(BlockCount blocks, BlockCount largest) {
+  const bool repeats = blocks == claim_.blocks && blocks > kLargestRepeated && pace_.asked > 0;
+  if (!repeats) pace_.asked += blocks;
+  pace_.largest = std::max(pace_.largest, largest);
+  pace_.single = std::max(pace_.single, beyond(largest, last_granted_));
+}
+
+void Demand::granted(BlockCount blocks) {
+  last_granted_ = blocks;
+  pace_.granted += blocks;
+  pace_.largest_granted = std::max(pace_.largest_granted, blocks);
+  if (claim_.blocks == 0 || blocks < claim_.blocks || (claim_.flags & kInPlace) != 0) return;
+  // Until the managers hear of it, they go on making room.
+  if (std::exchange(claim_, {}).blocks > kLargestRepeated) urgent_();
+}
+
+void Demand::press() {
+  denied_at_ = runtime_.now();
+  if (std::exchange(pressed_until_, denied_at_ + kBusyLasts) < denied_at_) urgent_();
+}
+
+bool Demand::is_pressing() const { return runtime_.now() < std::max(denied_at_ + kLately, offer_until_); }
+
+void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
+  press();
+  const Instant now = runtime_.now();
+  busy_until_ = now + kBusyLasts;
+  if (now >= claim_.until || blocks > claim_.blocks) {
+    claim_ = {blocks, flags, device, now};
+    if (blocks > kLargestRepeated) urgent_();
+  }
+  if (blocks < claim_.blocks) {
+    pace_.denied = blocks;
+    return;
+  }
+  if ((flags & kInPlace) != 0) claim_.device = device;
+  claim_.flags |= flags;
+  claim_.until = now + ((flags & kWaits) != 0 ? kWaitStands : kLately);
+}
+
+void Demand::offered(Head receiver, size_t device, BlockCount refused) {
+  if (refused == 0 && (offer_.offer == 0 || receiver != offer_.offer_to)) return;
+  if (offer_.offer != refused || runtime_.now() >= offer_until_) urgent_();
+  offer_ = {.offer = static_cast<uint32_t>(refused),
+            .offer_to = receiver,
+            .offer_on = static_cast<DeviceIndex>(device)};
+  offer_until_ = runtime_.now() + kLately;
+}
+
+void Demand::review_place(const Figures& figures, bool placed) {
+  const Instant now = runtime_.now();
+  const size_t place = raw(figures.place);
+  const bool stalled = placed && (claim_.flags & kInPlace) == 0 && figures.free[place] <= claim_.most_free;
+  if (stalled && now < claim_.rose_at + kPlaceStalls) return;
+  if (stalled) {
+    claim_.device = (place + 1) % router_.devices();
+    claim_.stalls = std::min(claim_.stalls + 1, router_.devices() - 1);
+  }
+  claim_.most_free = placed && !stalled ? figures.free[place] : 0;
+  claim_.rose_at = now;
+}
+
+// One large claim sets no pace, unless another was just granted. Retries could set any, so they count only up
+// to a cap. Claims that wait were asked for long ago, so grants count as well.
+BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held) const {
+  BlockCount pool = 0;
+  for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
+  const auto ramp = [&](BlockCount blocks) {
+    return kRamp * beyond(blocks, pace.let_go) / std::max<int64_t>(over / kLookInterval, 1);
+  };
+  const BlockCount cap = held + pool / kFirstWantDivisor + router_.devices() * pace.largest;
+  return std::max(std::min(ramp(beyond(pace.asked, pace.single)), cap),
+                  ramp(beyond(pace.granted, pace.largest_granted)));
+}
+
+WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowance) {
+  const Instant now = runtime_.now();
+  const Instant before = std::exchange(recorded_at_, now);
+  const Pace pace = std::exchange(pace_, {});
+  if (now >= claim_.until) claim_ = {};
+  if (pace.asked > 0) {
+    if (allowance && std::cmp_less(*allowance, pace.asked)) denied_at_ = now;
+    busy_until_ = now + kBusyLasts;
+    if (now < pressed_until_ || denied_at_ == now) pressed_until_ = busy_until_;
+  }
+  if (denied_at_ > before || (now < hungry_until_ && held > peak_ + peak_ / 64)) {
+    hungry_until_ = now + kBusyLasts;
+    peak_ = held;
+  }
+  if (pace.let_go > 0) lets_go_until_ = now + kLately;
+  if (pace.granted > 0) granted_until_ = now + kLately;
+  if (now >= granted_until_) last_granted_ = 0;
+  want_ = std::max(want_from(pace, now - std::max(before, now - kLately), held),
+                   beyond(want_ * 4 / 5, beyond(pace.let_go, pace.asked)));
+
+  WorkerRecord record = now < offer_until_ ? offer_ : WorkerRecord();
+  record.held = held;
+  record.want = std::max({now < hungry_until_ ? want_ : 0, pace.denied, claim_.stalls * claim_.blocks,
+                          BlockCount{is_busy() ? 1U : 0U}});
+  record.claim = claim_.blocks;
+  record.device = static_cast<DeviceIndex>(claim_.device);
+  record.flags = claim_.flags;
+  if (now >= lets_go_until_) record.flags |= kFirm;
+  if (denied_at_ > before) record.flags |= kDenied;
+  if (now < pressed_until_) record.flags |= kPressed;
+  if (pace.asked > 0) record.flags |= kActive;
+  return record;
+}
+
+}  // namespace tenure::worker

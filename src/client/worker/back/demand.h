@@ -1,0 +1,74 @@
+// What a worker tells the managers that it needs: its pace, and what has found no room.
+#pragma once
+
+#include "client/worker/router.h"
+
+namespace tenure::worker {
+
+class Demand {
+ public:
+  // `urgent` asks for the next record to be stored soon.
+  Demand(const Router& router, Runtime::Callback urgent) : router_(router), urgent_(std::move(urgent)) {}
+
+  void asked(BlockCount blocks, BlockCount largest);
+  void granted(BlockCount blocks);
+  void let_go(BlockCount blocks) { pace_.let_go += blocks; }
+  // Some claim has found no room.
+  void press();
+  // This one has, and room should be made for it, on `device` if possible.
+  void stand(BlockCount blocks, unsigned flags, size_t device);
+  void offered(Head receiver, size_t device, BlockCount refused);
+  // Call it with each new set of figures.
+  void review_place(const Figures& figures, bool placed);
+
+  BlockCount claim() const { return claim_.blocks; }
+  bool is_busy() const { return runtime_.now() < busy_until_; }
+  bool is_pressing() const;  // it was refused within the last second
+  // Covers the time since the last one. `allowance` is what the worker may claim before it must evict.
+  WorkerRecord next_record(BlockCount held, std::optional<int64_t> allowance);
+
+ private:
+  // Since the last record.
+  struct Pace {
+    BlockCount asked = 0;
+    BlockCount largest = 0;
+    BlockCount single = 0;  // the most by which one claim exceeded the last grant
+    BlockCount granted = 0;
+    BlockCount largest_granted = 0;
+    BlockCount let_go = 0;
+    BlockCount denied = 0;  // the latest claim that was, besides the standing one
+  };
+  // The largest claim that has lately found no room.
+  struct Standing {
+    BlockCount blocks = 0;
+    unsigned flags = 0;
+    size_t device = 0;
+    Instant rose_at;
+    Instant until;
+    BlockCount most_free = 0;  // where it is placed, since `rose_at`
+    size_t stalls = 0;
+  };
+
+  BlockCount want_from(const Pace& pace, Duration over, BlockCount held) const;
+
+  const Router& router_;
+  Runtime& runtime_ = router_.runtime();
+  const Runtime::Callback urgent_;
+  Pace pace_;
+  BlockCount want_ = 0;
+  BlockCount last_granted_ = 0;  // within about a second
+  BlockCount peak_ = 0;          // what it held when `hungry_until_` was last set
+  Standing claim_;
+  WorkerRecord offer_;
+
+  Instant recorded_at_ = Instant::min();
+  Instant denied_at_ = Instant::min();
+  Instant granted_until_ = Instant::min();
+  Instant offer_until_ = Instant::min();
+  Instant lets_go_until_ = Instant::min();
+  Instant busy_until_ = Instant::min();
+  Instant pressed_until_ = Instant::min();  // from a refusal, for as long as it goes on claiming
+  Instant hungry_until_ = Instant::min();   // and growing: after that its want would only be noise
+};
+
+}  // namespace tenure::worker
