@@ -201,7 +201,8 @@ void Arena::give_back(std::span<const Piece> pieces) {
 void Arena::free(Chunk chunk, uint64_t pages) {
   if (pages != kAllPages) {
     const auto entry = free_pages_.try_emplace(chunk).first;
-    if ((entry->second |= pages) != kAllPages) return;
+    entry->second |= pages;
+    if (entry->second != kAllPages) return;
     free_pages_.erase(entry);
   }
   ready_.push_back(chunk);

@@ -37,17 +37,21 @@ Data::Data(const Memory& memory, const Area& area, Arena::Limits limits, uint64_
   while (arena_.sweep()) continue;
 }
 
-// Its lock keeps an index from being reused while it is read, and is held for some microseconds.
+// Stores take nothing that this holds. Only the reuse of the one index that it is reading waits for it.
 void Data::count_some() {
-  const MutexLock collecting(collecting_);
-  for (size_t work = 0; work < 8 * kBlockPages && !uncounted_.empty(); ++work) {
-    const Piece root = get(uncounted_.front());
+  for (size_t work = 0; work < 512 * kBlockPages && !uncounted_.empty(); ++work) {
+    const Piece& place = uncounted_.front();
     uncounted_ = uncounted_.subspan(1);
+    const Piece root = get(place);
     if (root || root.keeps_page()) arena_.keep(root);
     if (root.kind() != Kind::kIndex) continue;
-    for (const Piece& place : entries_of(root)) {
-      if (const Piece entry = get(place)) arena_.keep(entry);
+    put(index_being_counted_, root, std::memory_order_seq_cst);
+    if (get(place) == root) {
+      for (const Piece& entry : entries_of(root)) {
+        if (const Piece piece = get(entry)) arena_.keep(piece);
+      }
     }
+    put(index_being_counted_, Piece());
     work += kBlockPages;
   }
 }
@@ -207,6 +211,7 @@ void Data::retire(Lane lane, Piece& root) {
   const Piece retired = root;
   publish(root, Piece());
   if (retired.kind() == Kind::kPage) return arena_.give_back(lane, retired);
+  put(root, Piece(), std::memory_order_seq_cst);  // so that the count sees this, or `collect` sees the count
   const SpinGuard guard(retired_lock_);
   retired_.push_back(retired);
 }
@@ -222,7 +227,7 @@ Piece Data::unkeep(Piece& root, uint64_t start) {
 // It reads every root, but only once in a shortage, since no more pages are kept until that is over.
 void Data::take_back_kept() {
   if (get(keeping_)) put(keeping_, false);
-  const MutexLock collecting(collecting_);
+  const MutexLock taking_back(taking_back_);
   if (!std::atomic_ref(has_kept_).exchange(false)) return;
   for (Piece& root : area_.roots) {
     if (const Piece page = unkeep(root, 0)) arena_.give_back(Lane{}, page);
@@ -236,7 +241,7 @@ bool Data::tend(DeviceTime now, const Lanes& lanes) {
   if (backing.used < backing.budget / 4 * 3 && !get(keeping_)) put(keeping_, true);
   const bool collected = collect();
   if (!arena_.is_counting()) return arena_.sweep() || collected || arena_.balance(now);
-  for (int slice = 0; slice < 64; ++slice) count_some();
+  count_some();
   if (uncounted_.empty()) end_count(lanes);
   return true;
 }
@@ -256,7 +261,9 @@ bool Data::collect() {
   }
   const std::span roots = std::span(room).first(count);
   for (const Piece root : roots) {
-    if (root.kind() == Kind::kIndex) arena_.give_back(entries_of(root));
+    if (root.kind() != Kind::kIndex) continue;
+    arena_.give_back(entries_of(root));
+    wait_until([&] { return get(index_being_counted_) != root; });
   }
   if (count > 0) arena_.give_back(roots);
   return count > 0;

@@ -93,6 +93,8 @@ class Data {
   bool keeping_ = true;  // not while memory is short
   bool has_kept_;
   std::span<Piece> uncounted_;
+  Piece index_being_counted_;
+  Mutex taking_back_;
   Arena arena_;
   // A release of more than a page only queues its root, so that it takes the same time whatever the block
   // holds.

@@ -36,6 +36,7 @@ class Piece {
 
   constexpr Kind kind() const { return static_cast<Kind>(bits_ & 3); }
   constexpr explicit operator bool() const { return kind() != Kind::kNone; }
+  constexpr bool operator==(const Piece&) const = default;
   constexpr ArenaPage page() const { return ArenaPage{bits_ >> 24}; }
   constexpr uint64_t start() const { return (bits_ >> 2) % kBlockPages * kPageBytes; }
   constexpr uint64_t end() const { return start() + bytes_of(kind()); }
