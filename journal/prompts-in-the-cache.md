@@ -19,7 +19,22 @@ SGLang looks up in batches too, and names the earlier pages only with `hicache_s
 ## One namespace
 
 The plug-ins hashed the rank and the layout into the namespace. Eight ranks then held eight times `capacity`, and no `Cache` could name
-the namespace to clear it. Those facts now begin each key. Pages stored under the old names miss, and are evicted in their turn.
+the namespace to clear it. Those facts now begin each key. At first the pages under the old names simply missed, which emptied every server's cache on upgrade.
+
+| Option for the old pages | Why not, or why |
+|---|---|
+| Keep the old namespaces, and divide `capacity` by the ranks | Wrong for several layouts or servers, and still nothing can name the pages to clear them |
+| Rename them all when a plug-in opens | The index holds only keyed hashes, so the new keys cannot be computed |
+| Move each page when it is loaded | A load would then evict, and take the page from servers that are not yet upgraded |
+| Look in the old namespace after a miss, and read the page there | Chosen. A miss costs one more look at the index. The old pages stay outside `capacity` and the namespace's `clear()` |
+
+A launch line without `interface_v1` stored flat tensors, whose bytes are in another order. Those pages are loaded through a tensor.
+
+## Sockets with one stem
+
+A keeper's files were named by its socket's stem, so `agent.0` and `agent.1` shared one. Naming them by the whole socket lost the cache of a
+lone `agent.0` on upgrade, and still joined `agent` and `agent.sock`. Looking for other sockets would change the answer whenever an agent
+restarts. So the first socket records its claim to the stem in a symbolic link, which is made atomically, and only later ones get other names.
 
 ## A load that fails in vLLM
 

@@ -207,3 +207,24 @@ def test_sockets_whose_names_differ_after_the_last_dot_have_a_cache_each(configu
     caches = [open_cache(cluster, head) for head in range(2)]
     assert caches[0].set("key", b"zero") and caches[1].set("key", b"one")
     assert [cache.get("key") for cache in caches] == [b"zero", b"one"]
+
+
+def test_a_socket_with_no_extension_does_not_share_the_cache_of_one_with(configure, open_cache):
+    cluster = configure(transport="tcp")
+    for head, socket in enumerate(["agent", "agent.sock"]):
+        cluster.set_config("host", head, socket=socket)
+    cluster.start()
+    caches = [open_cache(cluster, head) for head in range(2)]
+    assert caches[0].set("key", b"zero") and caches[1].set("key", b"one")
+    assert [cache.get("key") for cache in caches] == [b"zero", b"one"]
+
+
+def test_a_dotted_socket_keeps_the_files_that_version_0_2_0_gave_its_cache(configure, open_cache):
+    cluster = configure(transport="tcp")
+    cluster.set_config("host", 0, socket="agent.0")
+    cluster.start()
+    with open_cache(cluster) as cache:
+        assert cache.set("key", b"value")
+    assert (cluster.dir / "agent.cache.index").exists() and (cluster.dir / "agent.cache.sock").exists()
+    (cluster.dir / "agent.cache-owner").unlink()  # that version made no such link
+    assert open_cache(cluster).get("key") == b"value"

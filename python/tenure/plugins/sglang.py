@@ -5,13 +5,15 @@ from __future__ import annotations
 import ctypes
 import logging
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
+from tenure.cache import Key
 from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
-from tenure.plugins.prompts import PromptCache
+from tenure.plugins.layouts import LayoutCache
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
@@ -35,20 +37,19 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._config = storage_config
         self._stated_types = [extra.get("kv_cache_dtype"), getattr(storage_config, "kv_cache_dtype", None)]
         namespace = weights_namespace(extra.get("namespace"), "the extra config")
-        # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
-        direct = bool(extra.setdefault("interface_v1", 1))
         # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
-        self._model = digest(
-            storage_config.model_name,
-            _describe(storage_config, *_CONFIG_FIELDS),
-            direct,
-            None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size),
-        )
-        self._cache = PromptCache(
-            namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
+        model = (namespace, storage_config.model_name, _describe(storage_config, *_CONFIG_FIELDS))
+        rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
+        # Version 0.2.0 left `interface_v1` off, and then stored the main pool's pages as flat tensors.
+        self._earlier_are_flat = "interface_v1" not in extra
+        earlier = digest(*model, bool(extra.get("interface_v1")), rank)
+        # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
+        self._layout = digest(*model, bool(extra.setdefault("interface_v1", 1)), rank)
+        self._cache = LayoutCache(
+            earlier, namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
         )
         self._pools: dict[str, Any] = {}
-        self._formats: dict[str, str] = {}  # by pool; the start of each of its keys
+        self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
 
     def register_mem_pool_host(self, mem_pool_host: Any) -> None:
         """Takes one host pool, or a `HostPoolGroup`, which says nothing of its members' types itself."""
@@ -94,7 +95,9 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         }
 
     def batch_get_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        return self._move(self._cache.load, _KV, keys, host_indices, extra_info)
+        load_earlier = partial(self._load_flat, host_indices) if self._earlier_are_flat else None
+        load = partial(self._cache.load, load_earlier=load_earlier)
+        return self._move(load, _KV, keys, host_indices, extra_info)
 
     def batch_set_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
         return self._move(self._cache.store, _KV, keys, host_indices, extra_info)
@@ -154,7 +157,6 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
                 "0's, so no prompt would ever hit: use a draft model with MLA too, or none"
             )
         self._formats[name] = digest(
-            self._model,
             name,
             None if name == _KV else self._formats.get(_KV),
             type(pool).__name__,
@@ -165,7 +167,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._pools[name] = pool
 
     def _keys(self, name: str, keys: list[str]) -> list[str]:
-        return [self._formats[name] + key for key in keys]
+        return [self._layout + self._formats[name] + key for key in keys]
 
     def _before(self, name: str, extra_info: Any) -> list[str]:
         return self._keys(name, getattr(extra_info, "prefix_keys", None) or [])
@@ -174,6 +176,15 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         if name not in self._pools:
             return [False] * len(keys)
         return self._cache.find(self._keys(name, keys), self._before(name, extra_info))
+
+    def _load_flat(self, indices: Tensor, key: Key, page: int) -> bool:
+        """Loads an earlier page through a tensor, as SGLang does without `interface_v1`."""
+        pool = self._pools[_KV]
+        flat = pool.get_dummy_flat_data_page()
+        if self._cache.earlier.get_many_into([key], [_memory_of(flat)], exact=True) == [None]:
+            return False
+        pool.set_from_flat_data_page(indices[page * pool.page_size], flat)
+        return True
 
     def _move(
         self, how: Callable[..., list[bool]], name: str, keys: list[str], indices: Tensor, extra_info: Any

@@ -14,7 +14,7 @@ from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
 from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
-from tenure.plugins.prompts import PromptCache
+from tenure.plugins.layouts import LayoutCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
 _MISS_AFTER_FAILURE = 10.0
@@ -44,8 +44,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         # vLLM's own file tier tells layouts apart by this: the model's name, KV type, groups and ranks.
         layout = FileMapper.from_offloading_spec(root_dir="", offloading_spec=offloading_spec)
         weights = weights_namespace(namespace, "the tier's config")
-        self._format = digest(layout.get_run_config(), layout.rank, self._chunk_bytes).encode()
-        self._cache = PromptCache(namespace=weights, **cache_options)
+        identity = digest(weights, layout.get_run_config(), layout.rank, self._chunk_bytes)
+        self._format = identity.encode()
+        self._cache = LayoutCache(identity, namespace=weights, **cache_options)
         self._looked_up: list[bytes] = []  # in this step of the scheduler
         self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
         # Requests wait for loads, so these never queue behind stores.

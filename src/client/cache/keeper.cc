@@ -146,6 +146,7 @@ class Keeper {
 }  // namespace
 
 void run_keeper(const Path& agent_socket, bool on_demand) {
+  claim_keeper_stem(agent_socket);
   const Path service_path = keeper_file(agent_socket, "service");
   const Path lock_path = keeper_file(agent_socket, "lock");
   const Fd service_lock = open_lock(service_path);

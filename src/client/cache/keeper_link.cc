@@ -80,6 +80,7 @@ KeeperLink::~KeeperLink() {
 
 std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
                                                  const Interrupted& interrupted) {
+  claim_keeper_stem(agent_socket);
   const Path log = keeper_file(agent_socket, "log");
   const Instant deadline = Instant::clock::now() + kStartTimeout;
   command.insert(command.end(), {"--on-demand", "--socket", agent_socket});

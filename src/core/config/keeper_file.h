@@ -1,13 +1,30 @@
+// The names of the files of the cache's keeper, which lie beside its agent's socket.
+//
+// They begin with the socket's stem. Sockets such as `agent`, `agent.sock` and `agent.0` have the same stem,
+// so a symbolic link says which of them came first. The others' files begin with their whole name.
 #pragma once
 
 #include <filesystem>
 
 namespace tenure {
 
-// One of the files of the cache's keeper that serves this agent: "sock", "index", "lock", "service" or "log".
+inline std::filesystem::path stem_owner_link(std::filesystem::path agent_socket) {
+  return agent_socket.replace_extension(".cache-owner");
+}
+
+// REQUIRED before any of a keeper's files is made. It does nothing if the stem is taken.
+inline void claim_keeper_stem(const std::filesystem::path& agent_socket) {
+  std::error_code taken_or_forbidden;
+  create_symlink(agent_socket.filename(), stem_owner_link(agent_socket), taken_or_forbidden);
+}
+
+// `suffix` is "sock", "index", "lock", "service" or "log".
 inline std::filesystem::path keeper_file(std::filesystem::path agent_socket, const std::string& suffix) {
-  if (agent_socket.extension() == ".sock") agent_socket.replace_extension();
-  return agent_socket += ".cache." + suffix;
+  std::error_code unclaimed;
+  const std::filesystem::path owner = read_symlink(stem_owner_link(agent_socket), unclaimed);
+  if (unclaimed || owner == agent_socket.filename())
+    return agent_socket.replace_extension(".cache." + suffix);
+  return agent_socket += ".keeper." + suffix;
 }
 
 }  // namespace tenure
