@@ -2,6 +2,8 @@
 // Destroying one of its tasks at any step is a crash, which leaks nothing.
 #pragma once
 
+#include <set>
+
 #include "control/offers/request.h"
 #include "control/pool/operator.h"
 #include "tenure/error.h"
@@ -65,7 +67,8 @@ class ExtentOperator {
   Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
-  Task<bool> withdraw_by_tag(Head head, std::string tag);
+  using OffersSeen = std::set<std::pair<DeviceIndex, DeviceTime>>;  // with their deadlines
+  Task<> withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen);
   Task<bool> await_listing(Head head, std::string tag, Duration patience);
   Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
 

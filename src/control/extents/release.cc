@@ -2,7 +2,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 
 #include "control/extents/extent_operator.h"
 #include "control/pool/sweep.h"
@@ -48,10 +47,9 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
 
 }  // namespace
 
-// Returns whether any record had that tag. An offer that is being taken is waited for.
-Task<bool> ExtentOperator::withdraw_by_tag(Head head, std::string tag) {
-  std::set<std::pair<DeviceIndex, DeviceTime>> first_seen;  // later offers are not this call's concern
-  for (bool first = true;; first = false) {
+// An offer that is being taken is waited for. Those that come after the first look are not its concern.
+Task<> ExtentOperator::withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen) {
+  for (bool first = first_seen.empty();; first = false) {
     bool unsettled = false;
     const std::vector<Found> all = co_await offers_to(head);
     for (const Found& found : all) {
@@ -68,7 +66,6 @@ Task<bool> ExtentOperator::withdraw_by_tag(Head head, std::string tag) {
     if (!unsettled) break;
     co_await sleep(runtime_, kLookAgain);
   }
-  co_return !first_seen.empty();
 }
 
 // Whether some worker holds blocks under that tag, or says so in time.
@@ -92,7 +89,8 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head
   if (order.blocks > 0) share_out(order.blocks, head, status, by_device);
   for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
-    if (status.devices[device].heads.of(head).owned > 0) by_device[device] = {.wish = Wish::kTag, .tag = tag};
+    const HeadRecord record = status.devices[device].heads.of(head);
+    if (record.owned + record.offered > 0) by_device[device] = {.wish = Wish::kTag, .tag = tag};
   }
 
   std::vector<Posted> planned;
@@ -125,8 +123,9 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
   if (order.lifetime <= 0s || order.lifetime > kLongestLifetime) {
     throw std::invalid_argument("a release request lasts for up to 24 hours");
   }
-  bool known = order.tag.empty();
-  if (!known) known = co_await withdraw_by_tag(head, order.tag);
+  OffersSeen seen;
+  if (!order.tag.empty()) co_await withdraw_by_tag(head, order.tag, seen);
+  bool known = order.tag.empty() || !seen.empty();
   std::vector<Posted> planned = co_await plan_release(head, order);
   for (Posted& posted : planned) {
     control::ManagerPort& on = pool_.port(posted.device);
@@ -137,6 +136,8 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     }
     if (status != Status::kOk) unreachable(raw(posted.device));
   }
+  // An accept that timed out may have put its offer back meanwhile. One that does so later sees the request.
+  if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen);
   if (!order.tag.empty() && !planned.empty()) {
     if (!known) known = co_await await_listing(head, order.tag, std::min(kListingPatience, order.lifetime));
     if (known) co_await sleep(runtime_, kListingTime);

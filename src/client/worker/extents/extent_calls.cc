@@ -166,7 +166,10 @@ Job ExtentCalls::offer_again(Handle handle) {
     }
     co_await sleep(runtime_, kLookAgain);
   }
-  if (old.terms.is_extent()) co_await end_record(session, old);
+  if (old.terms.is_extent()) {
+    co_await end_record(session, old);
+    co_await withdraw_if_asked(session, old.terms);
+  }
   returning.erase(mark);
   for (const std::shared_ptr<Accepting>& accepting : accepting_) accepting->serial = ++accepts_;
   ring_all();

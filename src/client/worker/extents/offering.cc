@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/offers/chain.h"
+#include "control/offers/request.h"
 
 namespace tenure::worker {
 namespace {
@@ -88,6 +89,24 @@ Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal propos
     for (const TableEntry& entry : entries) tenancy.session.set_mine(entry.block, false);
   }
   co_return outcome;
+}
+
+Task<> withdraw_if_asked(DeviceSession& session, offers::Terms terms) {
+  const Head head = session.identity().head;
+  const auto requests = co_await offers::read_requests(session.claims(), session.layout(), head);
+  const auto asks = [&](const offers::Request& request) {
+    return request.wish == offers::Wish::kTag && request.tag.view() == terms.tag.view() &&
+           request.concerns(session.identity().incarnation);
+  };
+  if (!requests || std::ranges::none_of(*requests, asks)) co_return;
+  const std::optional<offers::Inbox> inbox =
+      co_await offers::read_inbox(session.claims(), session.layout(), head);
+  if (!inbox) co_return;
+  for (const Offer& offer : inbox->offers) {
+    const bool same = offer.terms.id.view() == terms.id.view() && offer.terms.deadline == terms.deadline;
+    if (same && offer.state.stage() == OfferStage::kReady)
+      co_await offers::withdraw(session.claims(), session.layout(), offer);
+  }
 }
 
 void inherit_tags(Holding& joined, std::span<Holding* const> claims) {

@@ -26,6 +26,9 @@ struct Origin {
   bool joined = false;
 };
 
+// Withdraws the extent with those terms, if an operator has asked for its tag back.
+Task<> withdraw_if_asked(DeviceSession& session, offers::Terms terms);
+
 // So that a release by tag still finds the blocks. REQUIRES: `joined` has what `claims` held, in order.
 void inherit_tags(Holding& joined, std::span<Holding* const> claims);
 
