@@ -109,12 +109,10 @@ class Claim {
  private:
   friend class library::Engine;
   friend class library::Eviction;
-  friend class Reserve;
   friend class Worker;
-  Claim(std::shared_ptr<library::Engine> engine, worker::Holding* holding);
+  explicit Claim(worker::Holding* holding) : holding_(holding) {}
   library::Engine& engine() const;
 
-  std::shared_ptr<library::Engine> engine_;
   worker::Holding* holding_ = nullptr;
 };
 
@@ -208,6 +206,7 @@ class Reserve {
   friend class Worker;
   struct Opening;
   Worker& worker() const;
+  std::optional<Claim> take_in_hand(uint64_t blocks, const Evict& evict, bool only_try);
 
   std::unique_ptr<Opening> opening_;
 };
@@ -303,6 +302,8 @@ class Worker {
   Claim join(const ClaimList& claims);
 
   // A reserve that sizes itself. With `most`, from 1 to 65,536, it starts at that size and never exceeds it.
+  // A worker has none until it asks. A take saves the round trip, but idle blocks count against a quota and a
+  // share, and a take may follow a fence: open one for frequent small claims (journal/renewal.md).
   // Returns once it has the blocks that the pool can spare, or at `timeout`, and it then goes on filling.
   Reserve reserve(std::optional<uint64_t> most = std::nullopt, Timeout timeout = kDefaultTimeout);
 

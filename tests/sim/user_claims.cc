@@ -189,7 +189,7 @@ void User::drop(const ClaimRef& claim, bool evicted) {
   world_.scheduler.count(evicted ? "claims evicted" : "claims dropped");
   const BlockCount blocks = let_go(claim).size();
   evicted ? ++tally_.evictions : tally_.let_go += blocks;
-  if (core_.stock().drop({.holding = worker::Handle(claim->handle).detach(), .evicted = evicted}))
+  if (core_.stock().drop({.holding = worker::Handle(claim->handle).detach(), .evicted = evicted}).wake)
     wake_middle();
 }
 

@@ -46,26 +46,21 @@ const worker::TableEntry& entry_at(Holding* handle, size_t index) {
 
 }  // namespace
 
-Claim::Claim(std::shared_ptr<library::Engine> engine, Holding* holding)
-    : engine_(std::move(engine)), holding_(holding) {}
-
-Claim::Claim(Claim&& other) noexcept
-    : engine_(std::move(other.engine_)), holding_(std::exchange(other.holding_, nullptr)) {}
+Claim::Claim(Claim&& other) noexcept : holding_(std::exchange(other.holding_, nullptr)) {}
 
 Claim& Claim::operator=(Claim&& other) noexcept {
   Claim taken(std::move(other));
-  std::swap(engine_, taken.engine_);
   std::swap(holding_, taken.holding_);
   return *this;
 }
 
 Claim::~Claim() {
-  if (holding_) engine_->drop({holding_});
+  if (holding_) library::Engine::of(*holding_)->drop({holding_});
 }
 
 library::Engine& Claim::engine() const {
-  if (!engine_) throw std::invalid_argument("this Claim is empty, or was moved from");
-  return *engine_;
+  if (!holding_) throw std::invalid_argument("this Claim is empty, or was moved from");
+  return *library::Engine::of(*holding_);
 }
 
 // A holding's blocks never change, so these need no lock.
@@ -117,7 +112,7 @@ void Claim::read(uint64_t offset, std::span<const worker::Target> parts, Timeout
 }
 
 bool Claim::release(Timeout timeout) {
-  return holding_ && !engine_->inert() && engine_->block<bool>(timeout, releasing(holding_)).value();
+  return holding_ && !engine().inert() && engine().block<bool>(timeout, releasing(holding_)).value();
 }
 
 uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout) {
@@ -165,9 +160,9 @@ void Claim::read_async(uint64_t offset, std::span<const worker::Target> parts, C
 }
 
 void Claim::release_async(Callback<bool> done, Timeout timeout) {
-  if (!holding_ || engine_->inert())
+  if (!holding_ || engine().inert())
     return library::run_callback_unnested([done = std::move(done)] { done(false); });
-  engine_->start<bool>(timeout, releasing(holding_), std::move(done));
+  engine().start<bool>(timeout, releasing(holding_), std::move(done));
 }
 
 }  // namespace tenure

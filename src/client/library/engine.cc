@@ -139,7 +139,7 @@ bool Engine::wait_unless_interrupted(SharedLoop::BlockingCall& call) {
 
 Result<Claim> Engine::to_claim(Result<worker::Handle> result) {
   if (!result.ok()) return result.error();
-  return Claim(shared_from_this(), result.value().detach());
+  return to_claim(result.value().detach());
 }
 
 Result<std::vector<Result<Claim>>> Engine::to_claims(Result<worker::Outcomes> result) {

@@ -97,10 +97,16 @@ class Engine : public std::enable_shared_from_this<Engine> {
     return stock_.take(blocks, shared_loop_.loop.uptime());
   }
   void drop(worker::Stock::Drop drop) {
-    if (!inert() && stock_.drop(drop)) wake();
+    if (inert()) return;
+    if (const worker::Stock::Duty duty = stock_.drop(drop); duty.wake) wake();
   }
   void wake() { shared_loop_.wake(); }
 
+  static Engine* of(const worker::Holding& holding) { return static_cast<Engine*>(holding.library.get()); }
+  Claim to_claim(worker::Holding* detached) {
+    if (!detached->library) detached->library = shared_from_this();
+    return Claim(detached);
+  }
   // Outside the lock, a Handle may only be moved, and must end up here.
   Result<Claim> to_claim(Result<worker::Handle> result);
   auto wrapping_claim(Callback<Claim> done) {
@@ -121,6 +127,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
 
     void begin(Duration queued) noexcept override {
       engine.shared_loop_.mutex.assume_held();
+      engine.core_.attend();  // a claim that the caller has dropped is dead before its call begins
       try {
         cancel = operation(engine.core_, time_left(timeout, queued),
                            [this](Result<T> outcome) { answer(std::move(outcome)); });

@@ -3,8 +3,6 @@
 namespace tenure::library {
 namespace {
 
-// Victims on a late device give no usable block, so an outage must not cost a cache many.
-constexpr unsigned kMostLateVictims = 4;
 // Fenced and released ones cost nothing. This only stops an `evict` that never gives any other.
 constexpr unsigned kMostDeadVictims = 1 << 22;
 constexpr BlockCount kSpareBlocks = 64;
@@ -19,12 +17,12 @@ BlockCount Eviction::end_victims(BlockCount blocks) {
     worker::Holding* const holding = claim.holding_;
     exhausted_ = holding == nullptr;
     if (exhausted_) break;
-    if (claim.engine_.get() != &engine_) throw std::invalid_argument("evict gave a claim of another worker");
+    if (Engine::of(*holding) != &engine_) throw std::invalid_argument("evict gave a claim of another worker");
 
     if (holding->let_go || holding->tenancy->session.lost()) {
       exhausted_ = ++dead_victims_ == kMostDeadVictims;
     } else if (claim.late()) {
-      exhausted_ = ++late_victims_ == kMostLateVictims;
+      exhausted_ = --late_victims_left_ == 0;
     } else {
       given += holding->entries.size();
     }

@@ -48,29 +48,36 @@ Worker& Reserve::worker() const {
 }
 
 std::optional<Claim> Reserve::try_take(uint64_t blocks, const Evict& evict) {
+  return take_in_hand(blocks, evict, true);
+}
+
+// A take that goes on as a claim leaves its evicting to that.
+std::optional<Claim> Reserve::take_in_hand(uint64_t blocks, const Evict& evict, bool only_try) {
   const std::shared_ptr<library::Engine>& engine = worker().engine_;
   worker::check_blocks(blocks, "claim");
   if (!opening_->open.load(std::memory_order_relaxed)) return std::nullopt;
   const worker::Stock::Taken taken = engine->take(blocks);
   std::optional<Claim> claim;
-  if (taken.holding != nullptr) claim = Claim(engine, taken.holding);
+  if (taken.holding != nullptr) claim = engine->to_claim(taken.holding);
   // The victims come first, so that the refill which this take begins can renew them.
   const absl::Cleanup wake = [&] {
     if (taken.wake) engine->wake();
   };
-  if (taken.lack > 0 && evict) library::Eviction(*engine, evict).end_victims(taken.lack);
+  if (taken.lack > 0 && evict && (claim || only_try)) {
+    library::Eviction(*engine, evict, library::Eviction::kLateForStock).end_victims(taken.lack);
+  }
   return claim;
 }
 
 Claim Reserve::take(uint64_t blocks, const Evict& evict, Timeout timeout) {
   checked_timeout(timeout);
-  if (std::optional<Claim> taken = try_take(blocks, evict)) return std::move(*taken);
+  if (std::optional<Claim> taken = take_in_hand(blocks, evict, false)) return std::move(*taken);
   return worker().claim({blocks}, evict, timeout);
 }
 
 void Reserve::take_async(uint64_t blocks, Evict evict, Callback<Claim> done, Timeout timeout) {
   checked_timeout(timeout);
-  std::optional<Claim> taken = try_take(blocks, evict);
+  std::optional<Claim> taken = take_in_hand(blocks, evict, false);
   if (!taken) return worker().claim_async({blocks}, std::move(evict), std::move(done), timeout);
   const auto begin = [](WorkerCore& /*core*/, Timeout /*left*/, worker::Done<> at_once) {
     at_once(std::monostate());

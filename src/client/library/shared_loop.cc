@@ -169,9 +169,7 @@ void SharedLoop::begin_posted() {
       }
     }
   }
-  // The calls begin only now, so that a claim which a thread dropped before its call is released before that
-  // call begins.
-  core_.attend();
+  core_.attend_if_woken();
   if (calls.empty()) return;
   const Instant now = loop.now();
   caller_expected_ = true;
@@ -341,7 +339,7 @@ void SharedLoop::make_way() {
 void SharedLoop::run_background() {
   const MutexLock lock(mutex);
   while (!stopped_) {
-    if (core_.attend()) caller_expected_ = false;
+    if (core_.attend_if_woken()) caller_expected_ = false;
     if (may_turn() && background_should_turn()) {
       if (crowded() && !loop.awaits_replies()) await_posted();
       begin_posted();

@@ -89,7 +89,7 @@ Counters Worker::counters() const {
 }
 
 worker::Holding* Worker::holding_of(const Claim& claim) const {
-  if (claim.holding_ != nullptr && claim.engine_ != engine_) {
+  if (claim.holding_ != nullptr && &claim.engine() != engine_.get()) {
     throw std::invalid_argument("one of those claims is another worker's");
   }
   return claim.holding_;

@@ -54,6 +54,7 @@ class WorkerCore : public Accesses {
   // other call, `attend` must run. True if that began a refill which should not wait.
   Stock& stock() { return stock_; }
   bool attend() { return stock_.has_news() && collect(); }
+  bool attend_if_woken() { return stock_.has_woken() && collect(); }
   bool collect();  // the same, and also counts the takes that had no need to tell
   // When held releases are next due to leave.
   Instant next_tick() const { return next_tick_; }

@@ -54,10 +54,18 @@ Loop::Loop() : parts_(std::make_unique<Parts>(*this)) {}
 Loop::~Loop() = default;
 
 Instant Loop::now() const { return steady_now(); }
+// The exact clock would be a sixth of a take's cost, so it is read only when the coarse wall clock has moved.
+// That does at each of the kernel's ticks, and before any program runs again after a suspend.
 Instant Loop::uptime() const {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return Instant(1s * time.tv_sec + 1ns * time.tv_nsec);
+  const auto read = [](clockid_t clock) {
+    timespec time{};
+    clock_gettime(clock, &time);
+    return Instant(1s * time.tv_sec + 1ns * time.tv_nsec);
+  };
+  constinit thread_local std::pair<Instant, Instant> last;
+  if (const Instant tick = read(CLOCK_REALTIME_COARSE); tick != last.first)
+    last = {tick, read(CLOCK_BOOTTIME)};
+  return last.second;
 }
 
 uint64_t Loop::random() { return parts_->random(); }

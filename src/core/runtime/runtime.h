@@ -91,7 +91,9 @@ class Runtime {
 
   virtual ~Runtime() = default;
   virtual Instant now() const = 0;
-  // A clock that, unlike now(), runs on while the machine is suspended. Any thread may read it.
+  // A clock that, unlike now(), runs on while the machine is suspended. Any thread may read it, and
+  // it may lag by up to kUptimeLag.
+  static constexpr Duration kUptimeLag = 10ms;
   virtual Instant uptime() const { return now(); }
   virtual uint64_t random() = 0;
   virtual std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,

@@ -26,6 +26,7 @@ void HoldingLedger::recycle(Holding& holding) {
   holding.entries.clear();
   holding.tenancy.reset();
   holding.extras.reset();
+  holding.library.reset();
   const bool emptied = --slab->in_use == 0;
   if (slab->ledger != nullptr) {
     slab->ledger->spare_.push_back(&holding);

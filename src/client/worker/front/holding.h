@@ -30,6 +30,8 @@ struct Holding {
   Entries entries;  // in the order that offsets run through them; never changed
   std::shared_ptr<DeviceTenancy> tenancy;
   std::unique_ptr<Extras> extras;
+  // What a program's claim keeps alive. A blank holding keeps it too, so a take changes no shared count.
+  std::shared_ptr<void> library;
   uint64_t id = 0;
   HoldingSlab* slab = nullptr;
   // These two are atomic so that a drop can see, from its own thread, that it has the only Handle. One thread

@@ -26,12 +26,13 @@ class ABSL_LOCKABLE SpinLock {
   };
 
  private:
-  static constexpr unsigned kMostPauses = 256;
+  static constexpr unsigned kFewestPauses = 128;
+  static constexpr unsigned kMostPauses = 1024;
 
   // Waiters back off, so that the holder keeps the line in its cache. If it seems to have lost its core,
   // they offer theirs.
   void wait() {
-    for (unsigned pauses = 8;
+    for (unsigned pauses = kFewestPauses;
          held_.load(std::memory_order_relaxed) || held_.exchange(true, std::memory_order_acquire);
          pauses = std::min(2 * pauses, kMostPauses)) {
       for (unsigned count = 0; count < pauses; ++count) relax_cpu();

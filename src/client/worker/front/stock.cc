@@ -30,11 +30,11 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
   taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
   taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
-  if (taken.wake) news_.low = true, announce();
+  if (taken.wake) news_.low = announce(true);
   return taken;
 }
 
-bool Stock::drop(Drop drop) {
+Stock::Duty Stock::drop(Drop drop) {
   Holding& holding = *drop.holding;
   const bool gives_blocks = !holding.let_go && !holding.tenancy->session.lost();
   const SpinLock::Hold hold(lock_);
@@ -42,25 +42,27 @@ bool Stock::drop(Drop drop) {
     slack_ += std::ssize(holding.entries);
     dropped_blocks_ += std::ssize(holding.entries);
   }
-  announce();
   const bool first = !std::exchange(watched_, true);
   const auto shelf = std::ranges::find(shelves_, holding.tenancy, &Shelf::tenancy);
   const bool needs_blank = blanks_.size() < 2 * terms_.largest_take;
   if (shelf == shelves_.end() || !needs_blank || drop.keeps_handle || !ledger_.try_to_empty(holding)) {
     holding.condemned = true;
     drops_.push_back(drop);
-    return first || drops_.size() == kMostDrops;
+    // A library that has closed collects nothing more, so its drops must not keep it alive.
+    return {announce(first || drops_.size() == kMostDrops),
+            drop.keeps_handle ? nullptr : std::move(holding.library)};
   }
   for (const TableEntry& entry : holding.entries) shelf->dropped.push_back(entry);
   blanks_.push_back(&holding);
   ++news_.drops;
   drop.evicted ? void(news_.evicted = true) : void(news_.let_go += holding.entries.size());
-  return first;
+  return {announce(first), first ? holding.library : nullptr};
 }
 
 Stock::News Stock::collect(Dropped& dropped) {
   const SpinLock::Hold hold(lock_);
   has_news_.store(false, std::memory_order_relaxed);
+  has_woken_.store(false, std::memory_order_relaxed);
   dropped_blocks_ = 0;
   std::swap(dropped.others, drops_);
   for (Shelf& shelf : shelves_) {

@@ -60,9 +60,13 @@ class Stock {
   ~Stock();
 
   Taken take(BlockCount blocks, Instant uptime);
-  // True if the middle must be woken.
-  bool drop(Drop drop);
+  struct Duty {
+    bool wake = false;
+    std::shared_ptr<void> library;  // the holding's, which the caller keeps until it has woken the middle
+  };
+  Duty drop(Drop drop);
   bool has_news() const { return has_news_.load(std::memory_order_relaxed); }
+  bool has_woken() const { return has_woken_.load(std::memory_order_relaxed); }
 
   // The rest is for the middle, and so for one thread at a time.
 
@@ -89,14 +93,17 @@ class Stock {
     std::vector<TableEntry> dropped{};
   };
 
-  void announce() {
+  bool announce(bool wake) {
     if (!has_news()) has_news_.store(true, std::memory_order_relaxed);
+    if (wake) has_woken_.store(true, std::memory_order_relaxed);
+    return wake;
   }
   BlockCount blocks_on(DeviceSet devices) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
 
   HoldingLedger& ledger_;
   SpinLock& lock_ = ledger_.lock;
   alignas(64) std::atomic<bool> has_news_ = false;
+  alignas(64) std::atomic<bool> has_woken_ = false;  // a busy middle polls this line alone
   alignas(64) bool watched_
       ABSL_GUARDED_BY(lock_) = false;          // the middle will collect drops without being woken
   bool woken_ ABSL_GUARDED_BY(lock_) = false;  // by a take, since the terms were set

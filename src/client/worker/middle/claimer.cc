@@ -179,11 +179,11 @@ bool Claimer::waits_for_a_device(const OpenOrder& open) {
   // Victims on a prompt device are quicker than a wait for a late one.
   const bool evicts = open.order.customer != Customer::kCaller;
   bool waits = !no_room || answering.none() || (evicts && router_.prompt().none());
-  for (const size_t device :
-       members(router_.live() & (over_share ? open.under_way : open.under_way | ~open.tried))) {
-    const bool may_grant =
-        answering[device] ? open.under_way[device] : router_.tenancy(device)->session.late_for() < kPatience;
-    waits |= may_grant && !evicts;
+  for (const size_t device : members(evicts ? DeviceSet() : router_.live() & ~router_.prompt())) {
+    const DeviceTenancy& late = *router_.tenancy(device);
+    const bool has_own = open.under_way[device] || (over_share && !late.outbox.held().empty());
+    const bool may_grant = has_own || (!over_share && !open.tried[device] && !answering[device]);
+    waits |= may_grant && (answering[device] || late.session.late_for() < kPatience);
   }
   if (waits) look_again();
   return waits;

@@ -40,7 +40,7 @@ void Vouching::ask(Duration age, const Runtime::Callback& heard) {
 void Vouching::hear(Instant sent, const ReplyView& reply) {
   const auto [header, backing, head, policy] = read_as<Reading>(reply.payload);
   const Duration silence = control::ManagersBoard::of(header).policy.silence();
-  until_ = sent + std::min(kLongestTrust, silence - (reply.now - head.heard_at));
+  until_ = sent - Runtime::kUptimeLag + std::min(kLongestTrust, silence - (reply.now - head.heard_at));
   unwelcome_ = header.is_draining() || head.owned + head.offered > policy.share.limit();
   if (unwelcome_ || backing.used > backing.budget - backing.budget / kShortMemoryParts)
     outbox_.stop_renewing();
