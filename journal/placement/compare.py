@@ -1,6 +1,6 @@
 """Runs workloads with their phases cut short, and prints one line a phase.
 
-compare.py BENCH [echo:]FILE:SECONDS...
+compare.py BENCH [echo:]FILE:SECONDS[@PHASE,...]...
 """
 
 import json
@@ -15,6 +15,11 @@ for job in sys.argv[2:]:
     with tempfile.TemporaryDirectory() as folder:
         short, out = pathlib.Path(folder, "short.toml"), pathlib.Path(folder, "out.json")
         text = pathlib.Path(file).read_text()
+        seconds, _, only = seconds.partition("@")
+        if only:
+            head, *phases = text.split("[[phase]]")
+            kept = [each for each in phases if re.search(f'name = "({only.replace(",", "|")})"', each)]
+            text = "[[phase]]".join([head, *kept])
         short.write_text(re.sub(r"(?m)^seconds = .*", f"seconds = {seconds}", text))
         command = [*sys.argv[1].split(), short, "--json", out, "--target", *(target or ["tenure"])]
         code = subprocess.run(command, capture_output=True, check=False).returncode

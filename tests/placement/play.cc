@@ -99,7 +99,8 @@ class Player {
     ++run_.figures.operations;
     ++run_.unanswered;
     kinds_[kind].blocks += blocks;
-    core_.claim({blocks, shape.contiguous}, 10s, [=, this, &shape, asked = now()](Result<Handle> won) {
+    const bool evicts = run_.start && shape.replaces() && evict_for(kind, blocks);
+    const auto answered = [=, this, &shape, asked = now()](Result<Handle> won) {
       HeldKind& held = kinds_[kind];
       KindFigures& figures = run_.figures.kinds[kind];
       --run_.unanswered;
@@ -115,31 +116,48 @@ class Player {
       if (won.error().failure() == Failure::kUnavailable) return void(++figures.timeouts);
       figures.refusals.push_back(now() - asked);
       if (run_.start) after_refusal(kind, blocks, first_asked);
-    });
+    };
+    core_.claim({blocks, shape.contiguous}, 10s, answered,
+                evicts ? worker::Customer::kEvictor : worker::Customer::kCaller);
+  }
+
+  // As the library does for `evict`. False if the victims ran out.
+  bool evict_for(size_t kind, BlockCount blocks) {
+    while (core_.lack(blocks, run_.workload.kinds[kind].contiguous) > 0U && !kinds_[kind].claims.empty()) {
+      core_.stock().drop({.holding = next_victim(kind).detach(), .evicted = true});
+      core_.attend();
+    }
+    return !kinds_[kind].claims.empty();
   }
 
   Job after_refusal(size_t kind, BlockCount blocks, Instant first_asked) {
     const bench::WhenRefused next = run_.workload.kinds[kind].when_refused;
     const bool retries = next == bench::WhenRefused::kRetry && !std::exchange(kinds_[kind].retrying, true);
-    co_await sleep(run_.network, retries ? 10us : 0s);
+    co_await sleep(run_.network, next == bench::WhenRefused::kEvict ? 0s : 10us);
     if (retries) claim(kind, blocks, now(), true);
-    if (next != bench::WhenRefused::kEvict || kinds_[kind].claims.empty()) co_return;
+    if (kinds_[kind].claims.empty()) co_return;
+    if (next == bench::WhenRefused::kReplace) claim(kind, blocks, first_asked);
+    if (next != bench::WhenRefused::kEvict) co_return;
     Future<bool> released(run_.network);
     release(kind, [done = released.setter()] { done(true); });
     co_await released;
     claim(kind, blocks, first_asked);
   }
 
-  void release(size_t kind, std::function<void()> then) {
+  Handle next_victim(size_t kind) {
     std::deque<Handle>& claims = kinds_[kind].claims;
     const bench::Victim victim = run_.workload.kinds[kind].release;
     if (victim == bench::Victim::kRandom) std::swap(claims[random_.below(claims.size())], claims.back());
-    const Handle gone = std::move(victim == bench::Victim::kOldest ? claims.front() : claims.back());
+    Handle gone = std::move(victim == bench::Victim::kOldest ? claims.front() : claims.back());
     victim == bench::Victim::kOldest ? claims.pop_front() : claims.pop_back();
     ++run_.figures.operations;
     kinds_[kind].blocks -= gone->entries.size();
     run_.held -= gone->entries.size();
-    core_.release(gone, 100s, [then = std::move(then)](const Result<bool>&) { then(); });
+    return gone;
+  }
+
+  void release(size_t kind, std::function<void()> then) {
+    core_.release(next_victim(kind), 100s, [then = std::move(then)](const Result<bool>&) { then(); });
   }
 
   Run& run_;
