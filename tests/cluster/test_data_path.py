@@ -55,6 +55,17 @@ def test_partial_and_unaligned_writes_show_no_other_owners_bytes_through_kills(d
     daemons.audit()
 
 
+def test_a_device_that_counts_its_memory_while_it_serves_loses_none_through_kills(configure):
+    cluster = configure().start()
+    ballast, data = cluster.connect().claim(80), os.urandom(BLOCK)
+    for block in range(80):
+        ballast.write(block * BLOCK, data, timeout=100)
+    scribble_through_kills(cluster, 4)
+    assert all(ballast.read(block * BLOCK, BLOCK, timeout=100) == data for block in range(80))
+    ballast.release()
+    wait_until(lambda: cluster.status()["devices"][0]["backing_used"] == 0, what="nothing counts as used")
+
+
 def test_released_memory_goes_back_to_the_system(configure):
     cluster = configure().start()
     memory = cluster.devices[0].memory
