@@ -22,6 +22,7 @@ class Alibis {
   void agent_started(Head head) { ++starts_[head]; }
   // A second machine has the head. A clone also has its incarnation and its slots.
   void doubled(Head head, bool is_clone);
+  bool is_cloned(Head head) const;
   // That memory may name a tenancy again, but must let no worker use it.
   void rolled_back(DeviceId memory) { rolled_back_.insert(memory); }
   void seated(const Identity& worker, Pid pid);
@@ -46,8 +47,6 @@ class Alibis {
   static Seat seat_of(const Identity& who) {
     return {who.device, who.head, who.incarnation, who.slot, who.epoch};
   }
-
-  bool is_cloned(Head head) const;
 
   Scheduler& scheduler_;
   bool strict_ = false;

@@ -103,8 +103,10 @@ class Scenario : Stage {
     // Of two agents with one head, either may hold each device. The operator ends that by stopping one.
     if (cast.hosts.size() > world.heads) {
       Host& twin = cast.hosts.back();
-      (twin.key_generation == 0 && chance.one_in(2) ? twin : cast.hosts[raw(twin.head)])
-          .power_off(std::nullopt);
+      const bool twin_stays = twin.key_generation != 0 || !chance.one_in(2);
+      (twin_stays ? cast.hosts[raw(twin.head)] : twin).power_off(std::nullopt);
+      // A real clone that nobody has noticed would hold the original's claims, but this one knows of none.
+      if (twin_stays && world.alibis.is_cloned(twin.head)) cast.admin.fence(twin.head);
       scheduler.run_until(world.now() + 1s);  // what it had sent may still arrive
       if (in_grace(twin.head)) scheduler.run_until(world.now() + agent::kGrace);
       world.disturb(world.now() + kSilence);
