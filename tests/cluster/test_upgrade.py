@@ -62,7 +62,8 @@ def claim_all(worker):
 
 
 @pytest.mark.timeout(1800)  # the first to run may have to build the previous release
-def test_an_upgrade_loses_nothing(configure, transport):
+@pytest.mark.parametrize("order", ["devices first", "agents first"])
+def test_an_upgrade_loses_nothing(configure, transport, order):
     previous = build()
     with programs_of(previous):
         cluster = configure(hosts=3, devices=2, managers=2, transport=transport).start()
@@ -78,7 +79,8 @@ def test_an_upgrade_loses_nothing(configure, transport):
     incarnations = [host["incarnations"] for host in cluster.status()["hosts"]]
     busy.execute("import churn; load = churn.Churn(worker)")
 
-    for daemon in cluster.devices + cluster.managers + cluster.agents:
+    daemons = cluster.devices + cluster.managers + cluster.agents
+    for daemon in daemons if order == "devices first" else reversed(daemons):
         assert daemon.stop() == 0
         start_upgraded(daemon)
         goal = busy.execute("result = load.claims()") + 20

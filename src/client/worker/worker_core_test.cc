@@ -47,6 +47,23 @@ TEST_F(Outage, AClaimThatIsStuckOnOneDeviceKeepsNoLaterOnesInMemory) {
   EXPECT_TRUE(later.expired());
 }
 
+TEST_F(Outage, ClaimsThatEndedBehindAPatientOneKeepNoMemory) {
+  join(1);
+  core.claim({kBlocks}, 1s, [](const Result<Handle>&) {});
+  pool.pass(10ms);
+  for (const bool down : {false, true}) {
+    pool.down[0] = down;
+    const auto wait_for = [this](Duration timeout) {
+      return core.claim({.wait = true}, timeout, [](const Result<Handle>&) {});
+    };
+    const Cancel patient = wait_for(60s);
+    std::vector<Cancel> hasty;
+    for (; hasty.size() < 100'000; pool.pass(50us)) hasty.push_back(wait_for(1ms));
+    EXPECT_FALSE(patient.expired());
+    EXPECT_GT(std::ranges::count_if(hasty, &Cancel::expired), 95'000) << down;
+  }
+}
+
 TEST(DeviceSession, ARequestThatTheDeviceCallsMalformedIsSentOnce) {
   control::TestPool pool;
   const Credential credential{pool.add(kSegmentBlocks).worker(0).identity()};
