@@ -79,7 +79,8 @@ Each row adds one change. Times are for a take and its drop, in ns.
 | The exact clock is read only when the coarse one has moved | 132 to 155 | 135 to 149 | 207 to 306 | 960 to 1,460 |
 | The holding keeps the library alive, so a claim changes no shared count | 107 to 155 | 87 to 129 | 182 to 225 | 860 to 1,000 |
 
-The first three rows are of one run, and the others of later runs on the same two machines.
+The first three rows are of one run, and the others of later runs on the same two machines. Of the fourth row, the longer pause alone (256 turns) gave 147 to 175 ns flat out
+and 206 to 284 on four threads, so collecting only when woken gained nothing that could be measured.
 
 - **Wrong guess: the holdings' trips between cores were the cost.** Keeping them with the caller gained nothing by itself. It stays because the last row rests on it.
 - What is left on one thread is two exchanges on the lock, about 45% of the stock's samples, and the clock. That is 7 to 9 times the limit, against a target of 6.

@@ -113,10 +113,7 @@ void WorkerCore::tick_within(Duration delay) {
 // The worker's one timer for held releases and for its reserve. It stops when there are neither.
 void WorkerCore::tick() {
   next_tick_ = Instant::max();
-  if (!std::exchange(busy_, false))
-    stock_.stop_watching();
-  else
-    tick_within(hold());
+  std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
   router_.send_releases();

@@ -13,6 +13,9 @@ class Level {
   static constexpr Duration kPeriod = 1s;
 
   BlockCount blocks() const { return std::min(level_, cap_); }
+  bool in_use() const {
+    return level_ + needed_ > 0;
+  }  // so it must go on being reviewed, even under a cap of 0
   BlockCount cap() const { return cap_; }
   void limit(BlockCount cap) { cap_ = cap; }
   void raise(BlockCount blocks) {
@@ -36,6 +39,7 @@ class Level {
     if (asked_ > 0) needed_ = std::max<BlockCount>(asked_ * kCover / kPeriod, kHeadroom * most_drawn_);
     idle_periods_ = asked_ > 0 ? 0 : idle_periods_ + 1;
     const BlockCount kept = asked_ > 0 ? std::min(blocks() / 2, kHeadroom * needed_) : blocks() / 2;
+    if (idle_periods_ >= kIdlePeriods) needed_ = 0;
     level_ = idle_periods_ >= kIdlePeriods ? 0 : std::max(kept, needed_);
     asked_ = most_drawn_ = 0;
   }

@@ -37,7 +37,7 @@ class Refill final : public IdleBlocks {
   void count(const Stock::News& news);
   // `hold_ends`: the outboxes are about to free what is not renewed now.
   void tend(bool hold_ends = false);
-  bool active() const { return !open_.empty() && level_.blocks() + stock_.size(~DeviceSet()) > 0; }
+  bool active() const { return !open_.empty() && (level_.in_use() || stock_.size(~DeviceSet()) > 0); }
 
   BlockCount size() const override { return stock_.size(router_.usable()); }
   BlockCount coming() const override;
