@@ -2,8 +2,8 @@
 #include "core/config/keys.h"
 #include "daemons/agent/daemon.h"
 #include "daemons/monitor/monitor.h"
-#include "tools/cli/command.h"
 #include "tools/cli/daemon_output.h"
+#include "tools/cli/options.h"
 
 namespace tenure::cli {
 namespace {
@@ -20,20 +20,19 @@ Head only_head(const cluster::Config& config) {
                                              : " has several hosts' keys; choose one with --head"));
 }
 
-const Command kAgent("agent", "Run a host's agent", [](CLI::App& app) -> Action {
-  auto host = std::make_shared<std::string>();
-  const CLI::Option* given =
-      app.add_option("--head", *host, "The host's head or name (default: the one whose key is here)")
-          ->type_name("HOST");
-  return [host, given](const Common& common) {
-    const cluster::Config config = cluster::load_config(common.dir);
-    const Head head = given->empty() ? only_head(config) : config.host(*host).head;
-    log_without_waiting();
-    agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Daemon& daemon) {
-      return monitor::monitor_agent(loop, config, head, daemon);
-    });
-    return 0;
-  };
+int run(const Common& common, const std::optional<std::string>& host) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  const Head head = host ? config.host(*host).head : only_head(config);
+  log_without_waiting();
+  agent::run_daemon(config, head, [&](net::Loop& loop, const agent::Daemon& daemon) {
+    return monitor::monitor_agent(loop, config, head, daemon);
+  });
+  return 0;
+}
+
+const Command kAgent("agent", "Run a host's agent", run, [](CLI::App& app, auto& host) {
+  add_text(app, "--head", host, "The host's head or name (default: the one whose key is here)")
+      ->type_name("HOST");
 });
 
 }  // namespace

@@ -178,14 +178,12 @@ int run(const Common& common, const AuditOptions& options) {
   return held ? 0 : 1;
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<AuditOptions>();
-  app.add_flag("--follow", options->follow, "Go on with what the devices write, until Ctrl-C or SIGTERM");
-  add_device(app, options->device);
-  return [options](const Common& common) { return run(common, *options); };
+void declare(CLI::App& app, AuditOptions& options) {
+  app.add_flag("--follow", options.follow, "Go on with what the devices write, until Ctrl-C or SIGTERM");
+  add_device(app, options.device);
 }
 
-const Command kAudit("audit", "Replay the access log against the promises; exit 0 only if they held",
+const Command kAudit("audit", "Replay the access log against the promises; exit 0 only if they held", run,
                      declare);
 
 }  // namespace

@@ -7,9 +7,6 @@
 
 namespace tenure::cli {
 
-Console::Console(const Common& common)
-    : view(control::PoolClient(loop, cluster::load_config(common.dir)).view()) {}
-
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
   require_a_device(status);
@@ -24,10 +21,6 @@ void Console::require_a_device(const control::PoolStatus& status) const {
       why == Status::kBroken
           ? "nothing answers. Start the cluster with `tenure up`, or the device with `tenure pool`"
           : explain(why)));
-}
-
-void ChangeOptions::add_host(CLI::App& app) {
-  app.add_option("host", host, "A host's name or head")->required()->type_name("HOST");
 }
 
 void ChangeOptions::add_timeout(CLI::App& app) {
@@ -52,7 +45,7 @@ std::string explain_shortfall(const cluster::Path& dir, control::ChangeOutcome o
   if (outcome.saved || !outcome.recorded) return outcome.shortfall();
   Console console({.dir = dir});
   const std::vector<control::DeviceReport> reports =
-      console.loop.run(control::read_reports(console.view->services));
+      console.loop.run(control::read_reports(console.view.services));
   std::string causes;
   for (size_t index = 0; index < console.config.managers.size(); ++index) {
     const std::string problem = control::last_heard(reports, Role::kManager, Head{} + index).problem;

@@ -13,7 +13,7 @@ using control::or_null;
 
 // A command's connection to the pool, with the managers' key.
 struct Console {
-  explicit Console(const Common& common);
+  explicit Console(const Common& common) : config(cluster::load_config(common.dir)) {}
 
   // Throws if no device answers.
   control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
@@ -22,16 +22,15 @@ struct Console {
   void require_a_device(const control::PoolStatus& status) const;
 
   net::Loop loop;
-  const std::shared_ptr<control::PoolView> view;
-  const cluster::Config& config = view->config;
-  control::Operator& pool = view->pool;
+  const cluster::Config config;
+  control::PoolView view{loop, config, config.managers_key()};
+  control::Operator& pool = view.pool;
 };
 
 struct ChangeOptions {
   std::string host;
   Duration timeout = control::Operator::kTimeout;
 
-  void add_host(CLI::App& app);
   void add_timeout(CLI::App& app);
 };
 

@@ -111,17 +111,11 @@ int check(const Common& common, const std::optional<std::string>& host) {
   return findings.leaks.empty() && findings.complete() ? 0 : 1;
 }
 
-Action declare(CLI::App& app) {
-  auto host = std::make_shared<std::string>();
-  const CLI::Option* given =
-      app.add_option("--head", *host, "Only this host, by name or head. Its own key is enough")
-          ->type_name("HOST");
-  return [host, given](const Common& common) {
-    return check(common, given->empty() ? std::nullopt : std::optional(*host));
-  };
-}
-
-const Command kCheck("check", "Compare the table with what workers hold, and name any leak", declare);
+const Command kCheck("check", "Compare the table with what workers hold, and name any leak", check,
+                     [](CLI::App& app, auto& host) {
+                       add_text(app, "--head", host, "Only this host, by name or head. Its own key is enough")
+                           ->type_name("HOST");
+                     });
 
 }  // namespace
 }  // namespace tenure::cli

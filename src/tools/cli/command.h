@@ -4,6 +4,7 @@
 #include <CLI/App.hpp>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <string>
 
 namespace tenure::cli {
@@ -18,9 +19,26 @@ struct Common {
 // std::invalid_argument, which means a bad value on the command line or in cluster.toml, and otherwise 1.
 using Action = std::function<int(const Common&)>;
 
-struct Command {
-  // `path` is "status" or "extent add". `declare` adds the command's own options, and returns what runs it.
-  Command(std::string path, std::string summary, std::function<Action(CLI::App&)> declare);
+// `path` is "status" or "extent add".
+class Command {
+ public:
+  Command(const std::string& path, const std::string& summary, Action run) {
+    enrol(path, summary, {}, std::move(run));
+  }
+
+  // `declare` adds the command's own options, which fill in the Flags that `run` gets.
+  template <typename Flags>
+  Command(const std::string& path, const std::string& summary, int (*run)(const Common&, const Flags&),
+          std::type_identity_t<void (*)(CLI::App&, Flags&)> declare) {
+    const auto flags = std::make_shared<Flags>();
+    enrol(
+        path, summary, [=](CLI::App& app) { declare(app, *flags); },
+        [=](const Common& common) { return run(common, *flags); });
+  }
+
+ private:
+  static void enrol(const std::string& path, const std::string& summary,
+                    std::function<void(CLI::App&)> declare, Action run);
 };
 
 }  // namespace tenure::cli

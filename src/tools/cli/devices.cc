@@ -199,29 +199,25 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   return 0;
 }
 
-auto device_command(int (*run)(const Common&, const DeviceFlags&),
-                    void (*options)(CLI::App&, DeviceFlags&) = nullptr) {
-  return [run, options](CLI::App& app) -> Action {
-    const auto flags = std::make_shared<DeviceFlags>();
-    add_count(app, "N", flags->index, "The device's index, counted from 0")->required();
-    if (options != nullptr) options(app, *flags);
-    return [run, flags](const Common& common) { return run(common, *flags); };
-  };
+void which_device(CLI::App& app, DeviceFlags& flags) {
+  add_count(app, "N", flags.index, "The device's index, counted from 0")->required();
 }
 
-const Command kDrain("device drain", "Stop new claims on a device, and ask for its blocks",
-                     device_command(drain, [](CLI::App& app, DeviceFlags& flags) {
+const Command kDrain("device drain", "Stop new claims on a device, and ask for its blocks", drain,
+                     [](CLI::App& app, DeviceFlags& flags) {
+                       which_device(app, flags);
                        add_time(app, "--wait", flags.wait,
                                 "How long to wait until it is empty (default: 60s)");
-                     }));
+                     });
 
-const Command kUndrain("device undrain", "Let a drained device grant claims again", device_command(undrain));
+const Command kUndrain("device undrain", "Let a drained device grant claims again", undrain, which_device);
 
-const Command kRemove("device remove", "Take a device out of the pool",
-                      device_command(remove_device, [](CLI::App& app, DeviceFlags& flags) {
+const Command kRemove("device remove", "Take a device out of the pool", remove_device,
+                      [](CLI::App& app, DeviceFlags& flags) {
+                        which_device(app, flags);
                         app.add_flag("--force", flags.force,
                                      "Even if blocks are still held on it, or it does not answer");
-                      }));
+                      });
 
 }  // namespace
 }  // namespace tenure::cli

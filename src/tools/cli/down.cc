@@ -31,8 +31,7 @@ int down(const Common& common) {
   return 0;
 }
 
-const Command kDown("down", "Stop the cluster that `tenure up` started, and give its memory back",
-                    [](CLI::App& /*app*/) { return down; });
+const Command kDown("down", "Stop the cluster that `tenure up` started, and give its memory back", down);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -62,51 +62,55 @@ void add_head(CLI::App& app, std::string& host) {
   app.add_option("--head,--host", host, "A host's name or head")->required()->type_name("HOST");
 }
 
-Action add(CLI::App& app) {
-  struct Options {
-    std::string host;
-    AddOrder order;
-    std::vector<std::string> ranges;
-  };
-  auto options = std::make_shared<Options>();
-  AddOrder& order = options->order;
-  add_head(app, options->host);
+struct AddFlags {
+  std::string host;
+  AddOrder order;
+  std::vector<std::string> ranges;
+};
+
+int add(const Common& common, const AddFlags& flags) {
+  AddOrder order = flags.order;
+  for (const std::string& range : flags.ranges) order.ranges.push_back(parse_range(range));
+  const Extent extent = Fabric(common.dir).add(flags.host, order);
+  report(common, to_json(extent), to_text(extent));
+  return 0;
+}
+
+void declare_add(CLI::App& app, AddFlags& flags) {
+  AddOrder& order = flags.order;
+  add_head(app, flags.host);
   app.add_option("--tag", order.tag, "What a worker names to accept it")->required();
   add_parsed(app, "--size", order.blocks, parse_blocks, "How much, such as 1GiB")->type_name("SIZE");
   app.add_flag("--contiguous", order.contiguous, "One run of adjacent blocks");
-  app.add_option("--range", options->ranges, "These blocks, such as 512-1023,2048-2559")->delimiter(',');
+  app.add_option("--range", flags.ranges, "These blocks, such as 512-1023,2048-2559")->delimiter(',');
   app.add_option("--id", order.id, "A repeat with the same id is the same offer");
   add_time(app, "--deadline", order.lifetime, "How long it stands (default: 60s)");
-  return [options](const Common& common) {
-    for (const std::string& range : options->ranges) options->order.ranges.push_back(parse_range(range));
-    const Extent extent = Fabric(common.dir).add(options->host, options->order);
-    report(common, to_json(extent), to_text(extent));
-    return 0;
-  };
 }
 
-Action release(CLI::App& app) {
-  struct Options {
-    std::string host;
-    ReleaseOrder order;
-    Duration wait{};
-  };
-  auto options = std::make_shared<Options>();
-  ReleaseOrder& order = options->order;
-  add_head(app, options->host);
+struct ReleaseFlags {
+  std::string host;
+  ReleaseOrder order;
+  Duration wait{};
+};
+
+int release(const Common& common, const ReleaseFlags& flags) {
+  ReleaseOrder order = flags.order;
+  order.lifetime = std::max(order.lifetime, flags.wait);
+  const uint64_t left = Fabric(common.dir).release(flags.host, order, flags.wait);
+  report(common, {{"outstanding", left}},
+         left == 0 ? "Released." : fmt::format("Asked; {} outstanding.", amount(left)));
+  return left > 0 && flags.wait > 0s ? 1 : 0;
+}
+
+void declare_release(CLI::App& app, ReleaseFlags& flags) {
+  ReleaseOrder& order = flags.order;
+  add_head(app, flags.host);
   app.add_option("--tag", order.tag, "The extents with this tag");
   add_parsed(app, "--range", order.range, parse_range, "These blocks, such as 512-1023");
   add_parsed(app, "--size", order.blocks, parse_blocks, "This much, whichever blocks the workers choose")
       ->type_name("SIZE");
   add_time(app, "--deadline", order.lifetime, "How long it stands (default: 60s)");
-  add_time(app, "--wait", options->wait, "Wait this long, and fail if any is left");
-  return [options](const Common& common) {
-    options->order.lifetime = std::max(options->order.lifetime, options->wait);
-    const uint64_t left = Fabric(common.dir).release(options->host, options->order, options->wait);
-    report(common, {{"outstanding", left}},
-           left == 0 ? "Released." : fmt::format("Asked; {} outstanding.", amount(left)));
-    return left > 0 && options->wait > 0s ? 1 : 0;
-  };
+  add_time(app, "--wait", flags.wait, "Wait this long, and fail if any is left");
 }
 
 // A device that is down must not keep the host from being fenced on the others.
@@ -118,55 +122,48 @@ std::optional<uint64_t> count_held(Fabric& fabric, const std::string& host) {
   }
 }
 
-Action reclaim(CLI::App& app) {
-  auto host = std::make_shared<std::string>();
-  add_head(app, *host);
-  return [host](const Common& common) {
-    Fabric fabric(common.dir);
-    const std::optional<uint64_t> blocks = count_held(fabric, *host);
-    fmt::print(common.json ? stderr : stdout, "Host {} will lose {}.\n", *host,
-               blocks ? amount(*blocks) : "all its blocks");
-    std::fflush(stdout);
-    fabric.reclaim(*host);
-    report(common, {{"blocks", or_null(blocks)}}, "It is fenced, and they are free.");
-    return 0;
-  };
+int reclaim(const Common& common, const std::string& host) {
+  Fabric fabric(common.dir);
+  const std::optional<uint64_t> blocks = count_held(fabric, host);
+  fmt::print(common.json ? stderr : stdout, "Host {} will lose {}.\n", host,
+             blocks ? amount(*blocks) : "all its blocks");
+  std::fflush(stdout);
+  fabric.reclaim(host);
+  report(common, {{"blocks", or_null(blocks)}}, "It is fenced, and they are free.");
+  return 0;
 }
 
-Action list(CLI::App&) {
-  return [](const Common& common) {
-    const Listing listing = Fabric(common.dir).list();
-    Json json = {{"extents", Json::array()}, {"releases", Json::array()}, {"unreachable", listing.unreached}};
-    std::vector<std::string> lines;
-    for (const Extent& extent : listing.extents) {
-      json["extents"].push_back(to_json(extent));
-      lines.push_back(to_text(extent));
-    }
-    for (const PendingRelease& asked : listing.releases) {
-      json["releases"].push_back({{"head", asked.head},
-                                  {"device", asked.device},
-                                  {"kind", asked.kind},
-                                  {"tag", asked.tag},
-                                  {"range", to_json(asked.range)},
-                                  {"outstanding", asked.outstanding},
-                                  {"seconds_left", in_seconds(asked.time_left)}});
-      lines.push_back(fmt::format("head {}: asked to release ({}{}), {} outstanding", asked.head, asked.kind,
-                                  asked.tag.empty() ? "" : " " + quoted(asked.tag),
-                                  amount(asked.outstanding)));
-    }
-    for (const unsigned device : listing.unreached) {
-      lines.push_back(fmt::format("device {} did not answer", device));
-    }
-    report(
-        common, json,
-        lines.empty() ? "No extents, offers or release requests." : fmt::to_string(fmt::join(lines, "\n")));
-    return listing.unreached.empty() ? 0 : 1;
-  };
+int list(const Common& common) {
+  const Listing listing = Fabric(common.dir).list();
+  Json json = {{"extents", Json::array()}, {"releases", Json::array()}, {"unreachable", listing.unreached}};
+  std::vector<std::string> lines;
+  for (const Extent& extent : listing.extents) {
+    json["extents"].push_back(to_json(extent));
+    lines.push_back(to_text(extent));
+  }
+  for (const PendingRelease& asked : listing.releases) {
+    json["releases"].push_back({{"head", asked.head},
+                                {"device", asked.device},
+                                {"kind", asked.kind},
+                                {"tag", asked.tag},
+                                {"range", to_json(asked.range)},
+                                {"outstanding", asked.outstanding},
+                                {"seconds_left", in_seconds(asked.time_left)}});
+    lines.push_back(fmt::format("head {}: asked to release ({}{}), {} outstanding", asked.head, asked.kind,
+                                asked.tag.empty() ? "" : " " + quoted(asked.tag), amount(asked.outstanding)));
+  }
+  for (const unsigned device : listing.unreached) {
+    lines.push_back(fmt::format("device {} did not answer", device));
+  }
+  report(common, json,
+         lines.empty() ? "No extents, offers or release requests." : fmt::to_string(fmt::join(lines, "\n")));
+  return listing.unreached.empty() ? 0 : 1;
 }
 
-const Command kAdd("extent add", "Offer a host capacity under a tag", add);
-const Command kRelease("extent release", "Ask a host's workers to give blocks back", release);
-const Command kReclaim("extent reclaim", "Fence a host and free all its blocks", reclaim);
+const Command kAdd("extent add", "Offer a host capacity under a tag", add, declare_add);
+const Command kRelease("extent release", "Ask a host's workers to give blocks back", release,
+                       declare_release);
+const Command kReclaim("extent reclaim", "Fence a host and free all its blocks", reclaim, add_head);
 const Command kList("extent list", "Show extents, open offers and release requests", list);
 
 }  // namespace

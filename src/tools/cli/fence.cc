@@ -6,30 +6,28 @@
 namespace tenure::cli {
 namespace {
 
-using Change = std::function<Task<control::ChangeOutcome>(control::Operator&, Head, Duration)>;
-
-std::function<Action(CLI::App&)> on_one_host(const Change& change, const std::string& result) {
-  return [=](CLI::App& app) -> Action {
-    auto options = std::make_shared<ChangeOptions>();
-    options->add_host(app);
-    options->add_timeout(app);
-    return [=](const Common& common) {
-      Console console(common);
-      const cluster::HostConfig& host = console.config.host(options->host);
-      const control::ChangeOutcome outcome =
-          console.loop.run(change(console.pool, host.head, options->timeout));
-      return conclude(common, outcome, fmt::format("{} {}.", describe(host), result),
-                      {{"head", host.head}, {"name", host.name}});
-    };
-  };
+int change_host(const Common& common, const ChangeOptions& options, auto change, std::string_view result) {
+  Console console(common);
+  const cluster::HostConfig& host = console.config.host(options.host);
+  const control::ChangeOutcome outcome =
+      console.loop.run(std::invoke(change, console.pool, host.head, options.timeout));
+  return conclude(common, outcome, fmt::format("{} {}.", describe(host), result),
+                  {{"head", host.head}, {"name", host.name}});
 }
 
-Task<control::ChangeOutcome> fence(control::Operator& pool, Head head, Duration timeout) {
-  return pool.fence(head, FenceCause::kOperator, timeout);
+int fence(const Common& common, const ChangeOptions& options) {
+  const auto change = [](control::Operator& pool, Head head, Duration timeout) {
+    return pool.fence(head, FenceCause::kOperator, timeout);
+  };
+  return change_host(common, options, change, "is fenced");
+}
+
+int ban(const Common& common, const ChangeOptions& options) {
+  return change_host(common, options, &control::Operator::ban, "is fenced and banned");
 }
 
 // A running agent needs a moment to notice, and until then its workers would be told that they are banned.
-Task<control::ChangeOutcome> unban(control::Operator& pool, Head head, Duration timeout) {
+Task<control::ChangeOutcome> unban_and_wait(control::Operator& pool, Head head, Duration timeout) {
   control::ChangeOutcome outcome = co_await pool.unban(head, timeout);
   const auto is_back = [head](const control::DeviceStatus& device) {
     return device.heads.is_removed() || device.heads.of(head).tenancy.is_live();
@@ -42,11 +40,19 @@ Task<control::ChangeOutcome> unban(control::Operator& pool, Head head, Duration 
   co_return outcome;
 }
 
-const Command kFence("fence", "Take all of a host's blocks; if it is running, it rejoins empty",
-                     on_one_host(fence, "is fenced"));
-const Command kBan("ban", "Fence a host and keep it off the pool",
-                   on_one_host(&control::Operator::ban, "is fenced and banned"));
-const Command kUnban("unban", "Let a banned host back", on_one_host(unban, "may attach"));
+int unban(const Common& common, const ChangeOptions& options) {
+  return change_host(common, options, unban_and_wait, "may attach");
+}
+
+void declare(CLI::App& app, ChangeOptions& options) {
+  app.add_option("host", options.host, "A host's name or head")->required()->type_name("HOST");
+  options.add_timeout(app);
+}
+
+const Command kFence("fence", "Take all of a host's blocks; if it is running, it rejoins empty", fence,
+                     declare);
+const Command kBan("ban", "Fence a host and keep it off the pool", ban, declare);
+const Command kUnban("unban", "Let a banned host back", unban, declare);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -16,7 +16,7 @@ constexpr Duration kSettling = 1s;
 
 std::vector<control::Problem> lasting_problems(Console& console) {
   for (const Instant began = Instant::clock::now();; std::this_thread::sleep_for(200ms)) {
-    const control::Summary status = console.loop.run(control::read_summary(*console.view));
+    const control::Summary status = console.loop.run(control::read_summary(console.view));
     std::vector<control::Problem> problems = control::find_problems(status);
     const Duration waited = Instant::clock::now() - began;
     const bool known =
@@ -40,7 +40,7 @@ int health(const Common& common) {
 }
 
 const Command kHealth("health", "Say what needs an operator, and the next step; exit 0 only if nothing does",
-                      [](CLI::App& /*app*/) { return health; });
+                      health);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -31,10 +31,11 @@ std::string parse_http_host(const std::string& typed) {
                   typed));
 }
 
-int init(const Common& common, InitFlags flags) {
-  flags.spec.blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
-  flags.spec.latency = flags.latency.value_or(flags.spec.latency);
-  const cluster::Config config = cluster::create_deployment(common.dir, flags.spec);
+int init(const Common& common, const InitFlags& flags) {
+  cluster::DeploymentSpec spec = flags.spec;
+  spec.blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
+  spec.latency = flags.latency.value_or(spec.latency);
+  const cluster::Config config = cluster::create_deployment(common.dir, spec);
 
   std::map<std::string, std::vector<std::string>> units;  // by machine
   for (size_t i = 0; i < config.devices.size(); ++i) {
@@ -61,27 +62,26 @@ int init(const Common& common, InitFlags flags) {
   return 0;
 }
 
-Action declare(CLI::App& app) {
-  const auto flags = std::make_shared<InitFlags>();
+void declare(CLI::App& app, InitFlags& flags) {
   const auto machines = [&app](const char* name, std::vector<std::string>& list, const char* help) {
     return app.add_option(name, list, help)->required()->delimiter(',')->type_name("MACHINE");
   };
-  app.add_option("--size", flags->size, "The whole pool, shared evenly among the devices")
+  app.add_option("--size", flags.size, "The whole pool, shared evenly among the devices")
       ->required()
       ->type_name("SIZE");
-  machines("--device", flags->spec.devices, "Where hosts reach each device (default port: 7400)")
+  machines("--device", flags.spec.devices, "Where hosts reach each device (default port: 7400)")
       ->type_name("MACHINE[:PORT]");
-  machines("--manager", flags->spec.managers, "The machine of each manager");
-  machines("--host", flags->spec.hosts, "The name of each host; heads count from 0 in this order");
-  add_parsed(app, "--http-host", flags->spec.http_host, parse_http_host,
+  machines("--manager", flags.spec.managers, "The machine of each manager");
+  machines("--host", flags.spec.hosts, "The name of each host; heads count from 0 in this order");
+  add_parsed(app, "--http-host", flags.spec.http_host, parse_http_host,
              "Where daemons serve their metrics, to anyone who can connect (default: 127.0.0.1)")
       ->type_name("IP");
-  add_choice(app, "--latency", flags->latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
+  add_choice(app, "--latency", flags.latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
              "The hardware to model");
-  return [flags](const Common& common) { return init(common, *flags); };
 }
 
-const Command kInit("init", "Write the configuration and keys for a cluster on separate machines", declare);
+const Command kInit("init", "Write the configuration and keys for a cluster on separate machines", init,
+                    declare);
 
 }  // namespace
 }  // namespace tenure::cli

@@ -166,8 +166,7 @@ int rotate(const Common& common) {
   return 0;
 }
 
-const Command kRotate("keys rotate", "Replace every key of the running pool",
-                      [](CLI::App& /*app*/) { return rotate; });
+const Command kRotate("keys rotate", "Replace every key of the running pool", rotate);
 
 }  // namespace
 }  // namespace tenure::cli

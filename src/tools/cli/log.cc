@@ -17,12 +17,10 @@ struct LogOptions {
   DeviceTime since{};
 };
 
-std::shared_ptr<LogOptions> add_filters(CLI::App& app) {
-  auto options = std::make_shared<LogOptions>();
-  add_since(app, options->since);
-  app.add_option("--head", options->host, "Only this host, by head or by name")->type_name("HOST");
-  add_device(app, options->device);
-  return options;
+void add_filters(CLI::App& app, LogOptions& options) {
+  add_since(app, options.since);
+  app.add_option("--head", options.host, "Only this host, by head or by name")->type_name("HOST");
+  add_device(app, options.device);
 }
 
 // A host that has been removed from cluster.toml is still in the log, under its head.
@@ -53,23 +51,26 @@ bool is_notable(const log::Record& event) {
          (event.op == Op::kFenceSlot && event.length != 0);
 }
 
-const Command kLog("log", "Print the access log", [](CLI::App& app) {
-  const auto options = add_filters(app);
-  app.add_flag("--rejected", options->rejected, "Only what a device refused");
-  add_count(app, "--block", options->block, "Only accesses to this block's data, and changes of its owner");
-  return [options](const Common& common) {
-    return print(common, *options, options->rejected ? log::Ring::kRejections : log::Ring::kTraffic, nullptr);
-  };
+int print_log(const Common& common, const LogOptions& options) {
+  return print(common, options, options.rejected ? log::Ring::kRejections : log::Ring::kTraffic, nullptr);
+}
+
+int print_events(const Common& common, const LogOptions& options) {
+  return print(common, options, log::Ring::kEvents, options.all ? nullptr : is_notable);
+}
+
+const Command kLog("log", "Print the access log", print_log, [](CLI::App& app, LogOptions& options) {
+  add_filters(app, options);
+  app.add_flag("--rejected", options.rejected, "Only what a device refused");
+  add_count(app, "--block", options.block, "Only accesses to this block's data, and changes of its owner");
 });
 
-const Command kEvents(
-    "events", "List fences and losses of a device's memory, with what each cost", [](CLI::App& app) {
-      const auto options = add_filters(app);
-      app.add_flag("--all", options->all, "Also hosts attaching, and workers joining and leaving");
-      return [options](const Common& common) {
-        return print(common, *options, log::Ring::kEvents, options->all ? nullptr : is_notable);
-      };
-    });
+const Command kEvents("events", "List fences and losses of a device's memory, with what each cost",
+                      print_events, [](CLI::App& app, LogOptions& options) {
+                        add_filters(app, options);
+                        app.add_flag("--all", options.all,
+                                     "Also hosts attaching, and workers joining and leaving");
+                      });
 
 }  // namespace
 }  // namespace tenure::cli

@@ -18,7 +18,8 @@ constexpr int kBadUsage = 2;
 
 struct Registration {
   std::string summary;
-  std::function<Action(CLI::App&)> declare;
+  std::function<void(CLI::App&)> declare;
+  Action run;
 };
 
 std::map<std::string, Registration>& registry() {
@@ -81,7 +82,8 @@ int run(int argc, char** argv) {
   std::vector<std::pair<CLI::App*, Action>> actions;
   for (const auto& [path, entry] : registry()) {
     CLI::App& command = add_command(root, path, entry.summary);
-    actions.emplace_back(&command, entry.declare(command));
+    if (entry.declare) entry.declare(command);
+    actions.emplace_back(&command, entry.run);
     add_common(command, common);
   }
   try {
@@ -100,8 +102,9 @@ int run(int argc, char** argv) {
 
 }  // namespace
 
-Command::Command(std::string path, std::string summary, std::function<Action(CLI::App&)> declare) {
-  registry().emplace(std::move(path), Registration{std::move(summary), std::move(declare)});
+void Command::enrol(const std::string& path, const std::string& summary,
+                    std::function<void(CLI::App&)> declare, Action run) {
+  registry().emplace(path, Registration{summary, std::move(declare), std::move(run)});
 }
 
 }  // namespace tenure::cli

@@ -8,22 +8,22 @@
 namespace tenure::cli {
 namespace {
 
-const Command kManager("manager", "Run one manager", [](CLI::App& app) -> Action {
-  auto index = std::make_shared<std::optional<unsigned>>();
-  add_count(app, "--index", *index,
+int run(const Common& common, const std::optional<unsigned>& index) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  if (!index && config.managers.size() > 1) {
+    throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
+  }
+  const unsigned chosen = index.value_or(0);
+  log_without_waiting();
+  manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager, auto problem) {
+    return monitor::monitor_manager(loop, config, chosen, manager, problem);
+  });
+  return 0;
+}
+
+const Command kManager("manager", "Run one manager", run, [](CLI::App& app, auto& index) {
+  add_count(app, "--index", index,
             "Which of the configured managers, counted from 0 (default: the only one)");
-  return [index](const Common& common) {
-    const cluster::Config config = cluster::load_config(common.dir);
-    if (!*index && config.managers.size() > 1) {
-      throw std::invalid_argument("cluster.toml lists several managers; choose one with --index");
-    }
-    const unsigned chosen = index->value_or(0);
-    log_without_waiting();
-    manager::run_daemon(config, chosen, [&](net::Loop& loop, const manager::Manager& manager, auto problem) {
-      return monitor::monitor_manager(loop, config, chosen, manager, problem);
-    });
-    return 0;
-  };
 });
 
 }  // namespace

@@ -225,52 +225,42 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   return 0;
 }
 
-using Options = void (*)(CLI::App&, MembershipFlags&);
-
-auto command(int (*run)(const Common&, const MembershipFlags&), Options options) {
-  return [run, options](CLI::App& app) -> Action {
-    const auto flags = std::make_shared<MembershipFlags>();
-    options(app, *flags);
-    return [run, flags](const Common& common) { return run(common, *flags); };
-  };
-}
-
 void which_host(CLI::App& app, MembershipFlags& flags) {
   app.add_option("HOST", flags.host, "Its name or head")->required();
 }
 
-const Command kAdd("host add", "Give a new host a head and a key",
-                   command(add_host, [](CLI::App& app, MembershipFlags& flags) {
+const Command kAdd("host add", "Give a new host a head and a key", add_host,
+                   [](CLI::App& app, MembershipFlags& flags) {
                      app.add_option("NAME", flags.name, "Its name")->required();
                      add_count(app, "--head", flags.head, "Its head (default: the lowest that is free)");
-                   }));
+                   });
 
 const Command kReplace("host replace",
                        "Give a head to a new machine: the old one is fenced, and its key revoked",
-                       command(replace_host, [](CLI::App& app, MembershipFlags& flags) {
+                       replace_host, [](CLI::App& app, MembershipFlags& flags) {
                          which_host(app, flags);
                          app.add_option("--name", flags.name,
                                         "The new machine's name (default: the old one's)");
-                       }));
+                       });
 
-const Command kDrain("host drain", "Refuse a host's new claims, and wait until it holds nothing",
-                     command(drain_host, [](CLI::App& app, MembershipFlags& flags) {
+const Command kDrain("host drain", "Refuse a host's new claims, and wait until it holds nothing", drain_host,
+                     [](CLI::App& app, MembershipFlags& flags) {
                        which_host(app, flags);
                        add_time(app, "--wait", flags.wait, "How long to wait (default: 60s)");
-                     }));
+                     });
 
-const Command kRemove("host remove", "Take a host off the pool, and revoke its key",
-                      command(remove_host, [](CLI::App& app, MembershipFlags& flags) {
+const Command kRemove("host remove", "Take a host off the pool, and revoke its key", remove_host,
+                      [](CLI::App& app, MembershipFlags& flags) {
                         which_host(app, flags);
                         app.add_flag("--force", flags.force, "Even if it still holds blocks");
-                      }));
+                      });
 
 const Command kAddDevice(
-    "device add", "Grow the pool by a device", command(add_device, [](CLI::App& app, MembershipFlags& flags) {
+    "device add", "Grow the pool by a device", add_device, [](CLI::App& app, MembershipFlags& flags) {
       app.add_option("--size", flags.size, "The new device's size")->required()->type_name("SIZE");
       app.add_option("--address", flags.address, "Where hosts reach it (on one machine: a free port)")
           ->type_name("MACHINE[:PORT]");
-    }));
+    });
 
 }  // namespace
 }  // namespace tenure::cli

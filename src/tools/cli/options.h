@@ -17,6 +17,12 @@ CLI::Option* add_parsed(CLI::App& app, const std::string& name, T& value, Parse 
       name, [&value, parse](const std::string& text) { value = parse(text); }, help);
 }
 
+// One that is empty differs from one that is left out, where CLI11 would make no difference.
+inline CLI::Option* add_text(CLI::App& app, const std::string& name, std::optional<std::string>& text,
+                             const std::string& help) {
+  return add_parsed(app, name, text, std::identity(), help);
+}
+
 // In decimal, where CLI11 would take 010 for eight.
 CLI::Option* add_count(CLI::App& app, const std::string& name, std::optional<unsigned>& count,
                        const std::string& help);

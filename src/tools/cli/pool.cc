@@ -69,11 +69,9 @@ int run(const Common& common, const PoolArguments& arguments) {
   return 0;
 }
 
-const Command kPool("pool", "Run one device of the pool", [](CLI::App& app) -> Action {
-  auto arguments = std::make_shared<PoolArguments>();
-  add_count(app, "--index", arguments->index, "Which of the configured devices, counted from 0 (default: 0)");
-  app.add_option("--cuts", arguments->cuts, "For fault tests: a file of switches that cut parties off");
-  return [arguments](const Common& common) { return run(common, *arguments); };
+const Command kPool("pool", "Run one device of the pool", run, [](CLI::App& app, PoolArguments& arguments) {
+  add_count(app, "--index", arguments.index, "Which of the configured devices, counted from 0 (default: 0)");
+  app.add_option("--cuts", arguments.cuts, "For fault tests: a file of switches that cut parties off");
 });
 
 }  // namespace

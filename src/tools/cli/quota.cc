@@ -76,24 +76,20 @@ int quota(const Common& common, const QuotaOptions& options) {
                   {{"head", host.head}, {"name", host.name}, {"quota", or_null(blocks)}});
 }
 
-const Command kQuota("quota", "Show or set the most that a host may hold", [](CLI::App& app) -> Action {
-  auto options = std::make_shared<QuotaOptions>();
-  CLI::Option* host =
-      app.add_option("host", options->host,
-                     "A host's name or head. Without one, all hosts and their fair shares are shown")
-          ->type_name("HOST");
-  app.add_option_function<std::string>(
-         "size", [options](const std::string& size) { options->size = size; },
-         "Such as 512GiB, or none. A lower quota refuses new claims and takes nothing away")
-      ->type_name("SIZE");
-  app.add_option_function<std::string>(
-         "--default", [options](const std::string& size) { options->default_size = size; },
-         "Set the quota of every host that has none of its own")
-      ->type_name("SIZE")
-      ->excludes(host);
-  options->add_timeout(app);
-  return [options](const Common& common) { return quota(common, *options); };
-});
+const Command kQuota(
+    "quota", "Show or set the most that a host may hold", quota, [](CLI::App& app, QuotaOptions& options) {
+      CLI::Option* host =
+          app.add_option("host", options.host,
+                         "A host's name or head. Without one, all hosts and their fair shares are shown")
+              ->type_name("HOST");
+      add_text(app, "size", options.size,
+               "Such as 512GiB, or none. A lower quota refuses new claims and takes nothing away")
+          ->type_name("SIZE");
+      add_text(app, "--default", options.default_size, "Set the quota of every host that has none of its own")
+          ->type_name("SIZE")
+          ->excludes(host);
+      options.add_timeout(app);
+    });
 
 }  // namespace
 }  // namespace tenure::cli

@@ -30,21 +30,19 @@ int silence(const Common& common, const SilenceOptions& options) {
   return conclude(common, outcome, text, {{"silence_s", seconds}, {"suspended_s", pool.suspension() / 1.0s}});
 }
 
-Action declare(CLI::App& app) {
-  auto options = std::make_shared<SilenceOptions>();
-  CLI::Option* time = add_time(app, "time", options->silence, "The new time, from 1s to 24h (at first: 3s)");
+void declare(CLI::App& app, SilenceOptions& options) {
+  CLI::Option* time = add_time(app, "time", options.silence, "The new time, from 1s to 24h (at first: 3s)");
   CLI::Option* suspend =
-      add_time(app, "--suspend", options->suspension, "Fence nobody for silence for this long, as in 10m")
+      add_time(app, "--suspend", options.suspension, "Fence nobody for silence for this long, as in 10m")
           ->excludes(time);
   app.add_flag_callback(
-         "--resume", [options] { options->suspension = 0s; }, "End a suspension")
+         "--resume", [&options] { options.suspension = 0s; }, "End a suspension")
       ->excludes(time, suspend);
-  options->add_timeout(app);
-  return [options](const Common& common) { return silence(common, *options); };
+  options.add_timeout(app);
 }
 
 const Command kSilence("silence", "Show, change or suspend the time after which a silent host is fenced",
-                       declare);
+                       silence, declare);
 
 }  // namespace
 }  // namespace tenure::cli

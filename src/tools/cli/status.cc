@@ -97,7 +97,7 @@ void print(const control::Summary& status) {
 }
 
 control::Summary read(Console& console) {
-  control::Summary status = console.loop.run(control::read_summary(*console.view));
+  control::Summary status = console.loop.run(control::read_summary(console.view));
   console.require_a_device(status.pool);
   return status;
 }
@@ -120,8 +120,7 @@ int status(const Common& common) {
   return 0;
 }
 
-const Command kStatus("status", "Show the pool, its hosts and their workers",
-                      [](CLI::App& /*app*/) { return status; });
+const Command kStatus("status", "Show the pool, its hosts and their workers", status);
 
 }  // namespace
 }  // namespace tenure::cli

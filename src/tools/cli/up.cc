@@ -184,24 +184,22 @@ int up(const Common& common, const UpFlags& flags) {
   return 0;
 }
 
-Action declare(CLI::App& app) {
-  const auto flags = std::make_shared<UpFlags>();
-  add_count(app, "--hosts", flags->hosts, "Hosts, with heads from 0 (default: 4)");
-  app.add_option("--size", flags->size, "The whole pool; only what is written takes memory (default: 8TiB)")
+void declare(CLI::App& app, UpFlags& flags) {
+  add_count(app, "--hosts", flags.hosts, "Hosts, with heads from 0 (default: 4)");
+  app.add_option("--size", flags.size, "The whole pool; only what is written takes memory (default: 8TiB)")
       ->type_name("SIZE");
-  add_count(app, "--devices", flags->devices, "Devices that share the pool (default: 1)");
-  add_count(app, "--managers", flags->managers, "Managers (default: 2)");
-  add_choice(app, "--transport", flags->transport, {"shm", "tcp"}, "How workers reach devices");
-  add_choice(app, "--latency", flags->latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
+  add_count(app, "--devices", flags.devices, "Devices that share the pool (default: 1)");
+  add_count(app, "--managers", flags.managers, "Managers (default: 2)");
+  add_choice(app, "--transport", flags.transport, {"shm", "tcp"}, "How workers reach devices");
+  add_choice(app, "--latency", flags.latency, {cluster::kLatencies.begin(), cluster::kLatencies.end()},
              "The hardware to model");
-  app.add_flag("--detach", flags->detach, "Return once every host is attached, and run on in the background");
-  app.add_flag("--configure-only", flags->configure_only,
-               "Write cluster.toml and the keys, and start nothing")
+  app.add_flag("--detach", flags.detach, "Return once every host is attached, and run on in the background");
+  app.add_flag("--configure-only", flags.configure_only, "Write cluster.toml and the keys, and start nothing")
       ->excludes("--detach");
-  return [flags](const Common& common) { return up(common, *flags); };
 }
 
-const Command kUp("up", "Start a whole cluster on this machine, and restart any daemon that dies", declare);
+const Command kUp("up", "Start a whole cluster on this machine, and restart any daemon that dies", up,
+                  declare);
 
 }  // namespace
 }  // namespace tenure::cli

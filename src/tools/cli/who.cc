@@ -190,13 +190,12 @@ int who(const Common& common, const WhoOptions& options) {
   return present.status == Status::kOk && history.searched.whole ? 0 : 1;
 }
 
-const Command kWho("who", "Say who holds a block, and who held it when", [](CLI::App& app) {
-  auto options = std::make_shared<WhoOptions>();
-  add_count(app, "block", options->block, "The block's number in the pool")->required();
-  add_count(app, "--last", options->last, "How many owners to list (default: 20)");
-  add_since(app, options->since);
-  return [options](const Common& common) { return who(common, *options); };
-});
+const Command kWho("who", "Say who holds a block, and who held it when", who,
+                   [](CLI::App& app, WhoOptions& options) {
+                     add_count(app, "block", options.block, "The block's number in the pool")->required();
+                     add_count(app, "--last", options.last, "How many owners to list (default: 20)");
+                     add_since(app, options.since);
+                   });
 
 }  // namespace
 }  // namespace tenure::cli
