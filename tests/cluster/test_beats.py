@@ -6,6 +6,7 @@ import json
 import os
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -48,19 +49,21 @@ def test_daemons_work_on_when_the_reader_of_their_output_does_not(configure, rea
         assert (kept.release(), lost.release()) == (True, False)
 
 
-def test_an_agent_serves_others_while_it_reads_a_large_answer(configure):
+def cpu_ticks(stat):
+    return sum(map(int, Path(stat).read_text().rpartition(")")[2].split()[11:13]))
+
+
+def test_an_agent_reads_a_large_answer_on_another_thread_than_the_one_that_beats(configure):
     cluster = configure().start()
+    pid = cluster.agents[0].pid
+    stats = f"/proc/{pid}/task/{pid}/stat", f"/proc/{pid}/stat"
     answer = os.memfd_create("answer")
-    os.write(answer, b'{"v":1,"type":"answer","id":1,"answer":[' + b"[1.5]," * 1_000_000 + b"0]}")
-    newer = json.dumps({"v": 2, "type": "query"}).encode()
-    with dial(cluster) as talker, dial(cluster) as other:
-        socket.send_fds(talker, [b'{"v":1,"type":"enclosed"}'], [answer])
+    os.write(answer, b'{"v":1,"type":"answer","id":1,"answer":"' + b"12345678 1 " * 4_000_000 + b'"}')
+    before = [cpu_ticks(stat) for stat in stats]
+    with dial(cluster) as peer:
+        socket.send_fds(peer, [b'{"v":1,"type":"enclosed"}'], [answer])
         os.close(answer)
-        talker.send(newer)
-        # Each exchange takes a turn of the agent's loop, as a beat does.
-        for _ in range(3):
-            other.send(b'{"v":1,"type":"query","topic":"metrics"}')
-            assert json.loads(other.recv(1 << 16))["type"] == "answers"
-        with pytest.raises(BlockingIOError):
-            os.read(talker.fileno(), 1)
-        assert json.loads(talker.recv(1 << 16))["type"] == "refused"
+        peer.send(b'{"v":1,"type":"query","topic":"metrics"}')
+        assert json.loads(peer.recv(1 << 16))["type"] == "answers"
+    loop, whole = (cpu_ticks(stat) - earlier for stat, earlier in zip(stats, before, strict=True))
+    assert loop < whole / 2
