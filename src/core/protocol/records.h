@@ -84,7 +84,7 @@ struct ControlHeader {
 };
 
 // Device: the memory behind its data blocks, in bytes. A store fails with kNoMemory when it would take `used`
-// past `budget`, or when the system has no more to give. A device of version 0.1 shows zeros.
+// past `budget`, or when the system has no more to give.
 struct Backing {
   uint64_t used;      // by what the blocks' present owners have written, its indexes, and kept pages
   uint64_t resident;  // `used`, and what the device keeps ready for the next stores

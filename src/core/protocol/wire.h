@@ -90,7 +90,7 @@ struct Cas {
 
 // A kCas request that begins with this entry is a chain, and misses are numbered from the entry after it.
 // A chain stops at its first miss. Adjacent entries that pass table words between the same two owners fit the
-// receiver's quota together, or the first of them misses. An older device answers kBadRequest.
+// receiver's quota together, or the first of them misses.
 inline constexpr Cas kChainMark{};
 
 inline bool is_chain(ByteView request) {
