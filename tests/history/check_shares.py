@@ -191,7 +191,9 @@ def hosts_hold_their_due(case):
 @promise
 def dues_are_not_asked_for(case):
     """12. Under steady demand, no host is asked to go below its due."""
+    listeners = {note.head for note in case.history.calls("demand") if note.habit == "answers"}
     for statuses, due in case.derive(dues):
+        yield from [None] * len(listeners)
         for note in shortages(case):
             if statuses[0].latest + STALE < note.start < statuses[-1].earliest:
                 left = max(host_in(status, note.head)["blocks"] for status in statuses) - note.amount

@@ -97,7 +97,7 @@ class Call:
         return self.end + self.process.margin
 
     def __str__(self):
-        hidden = ("process", "op", "start", "end", "call", "done")
+        hidden = ("process", "op", "start", "end", "call", "done", "victims")
         fields = " ".join(f"{k}={v}" for k, v in vars(self).items() if k not in hidden and v is not None)
         return (
             f"{self.start:.6f} {self.end:.6f} {self.process.name} head {self.head} {self.op} {fields[:400]}"

@@ -1783,7 +1783,7 @@ def renewal_is_not_a_new_owner(s, bad):
 
 def start_caching(s, *workers):
     for worker in workers:
-        worker.call("demand", grows=True)
+        worker.call("demand", grows=True, habit="answers")
 
 
 @story("evicting-inserts-are-granted")

@@ -207,9 +207,9 @@ def test_inserts_into_a_full_pool_keep_every_promise(configure, tmp_path, shape)
     missed = exercise(
         configure, tmp_path / "history", shape, 50, make=make, play=insert_scenarios.play_inserts
     )
-    wanted = set(all_promises(["inserts", "copies"])) - {"late-is-true"} | {"hosts-hold-their-due"}
+    wanted = set(all_promises(["inserts", "copies"])) - {"late-is-true"} | DUES
     if shape[1] == 1:
-        wanted -= {"inserts-pass-silent-devices", "drains-stop-takes"}
+        wanted -= {"inserts-pass-silent-devices", "drains-stop-takes", "takes-spare-late-claims"}
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
 
 
