@@ -131,7 +131,7 @@ def health_names_outages(case):
 
 @promise
 def health_raises_no_false_alarm(case):
-    """With no fault for 5 s, `tenure health` reports nothing but a shortage of room or of memory."""
+    """With no fault for 5 s, `tenure health` reports nothing but a shortage of memory, or a past clone."""
     history, excuses = case.history, case.excuses
     unrest = spans(fault for fault in history.faults if fault.target != "worker")
     for head in history.heads:
@@ -142,5 +142,5 @@ def health_raises_no_false_alarm(case):
     for call in answers(case, "health"):
         if not unrest.touches(call.earliest, call.latest):
             copied = spans(history.select("host", "clone")).touches(call.earliest - 600, call.latest)
-            true = {"pool-full", "backing-short", *["host-copied"] * copied}
+            true = {"backing-short", *["host-copied"] * copied}
             yield verdict(kinds_in(call) <= true, "nothing was wrong", call)

@@ -1551,7 +1551,7 @@ def stalled_manager_goes_unnamed(s, bad):
 @story("health-raises-no-false-alarm")
 def alarm_in_a_calm(s, bad):
     s.wait(6)
-    health(s, "host-stalled" if bad else "pool-full")
+    health(s, "host-stalled" if bad else "backing-short")
 
 
 def drain_device(s):
@@ -1970,6 +1970,12 @@ def draining_device_leaves_out_held_blocks(s, bad):
 def leaves_out_more_than_the_draining_device(s, bad):
     drain_device(s)
     scrape(s, 6 - bad, 2, 2)
+
+
+@story("health-raises-no-false-alarm")
+def alarm_for_a_full_pool(s, bad):
+    s.wait(6)
+    health(s, *["pool-full"] * bad)
 
 
 def tell(function, bad, skew=0.0):
