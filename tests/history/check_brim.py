@@ -19,6 +19,7 @@ RECALL = 0.005  # for how long a worker may go by what it saw of a device
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
+NOT_YET_FULL = 0.45  # a device's silence is no ground for a refusal in its first 500 ms
 
 # For all of the call, `free` has each device's blocks that nobody had, less up to `contested` of them
 # that rivals had for a moment.
@@ -46,7 +47,9 @@ def free_times(history):
 def unrest(case):
     history, excuses = case.history, case.excuses
     losses = history.select("host", "power-loss")
-    found = spans(fault for fault in history.faults if fault.target != "manager")
+    pauses = history.select("device", "pause")
+    found = spans(fault for fault in history.faults if fault.target != "manager" and fault not in pauses)
+    found |= Spans((min(pause.start + NOT_YET_FULL, pause.end), pause.end) for pause in pauses)
     found |= Spans((loss.start - UNSYNCED, loss.end) for loss in losses)
     for head in history.heads:
         limits = excuses.quotas(head) + excuses.bans(head)
@@ -84,7 +87,7 @@ class Contest:
 
 
 def refusals(case):
-    """Those with no fault near but a manager's. Only two workloads' tapes list every block's fate."""
+    """Those that no fault excuses. Only two workloads' tapes list every block's fate."""
     history = case.history
     if not any(history.calls("brim", "hoard")) or any(history.calls("set", "add", "give", "reserve")):
         return []

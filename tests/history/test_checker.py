@@ -1978,6 +1978,14 @@ def alarm_for_a_full_pool(s, bad):
     health(s, *["pool-full"] * bad)
 
 
+@story("last-blocks-granted")
+def late_is_taken_for_full(s, bad):
+    fill_but_for(s, 9)
+    s.b.fail_claim("Refused", "full", count=2)
+    s.fault("pause", "device", 2, meanwhile=True, device=1)
+    s.b.fail_claim("Refused", "full", takes=0.05 if bad else 0.5)
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)
