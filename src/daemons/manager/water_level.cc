@@ -46,13 +46,14 @@ struct Tally {
   unsigned pressing = 0;  // pressed, and claiming right now
   unsigned waiting = 0;
   unsigned reserves = 0;
+  bool owed_room = false;  // to a pressed worker that is below its share
 
   void add(const WorkerRecord& record) {
     const Appetite appetite = appetite_of(record);
     held += record.held;
     firm += appetite.firm;
     demand += appetite.most;
-    busy += record.want > 0 ? 1 : 0;
+    busy += record.want + record.claim > 0 ? 1 : 0;
     growing += record.want > 1 && record.has(kActive | kWaits) ? 1 : 0;
     pressed += record.has(kPressed) ? 1 : 0;
     pressing += record.has(kPressed) && record.has(kActive | kWaits) ? 1 : 0;
@@ -91,11 +92,8 @@ class Sharing {
     const auto [placed_host, placed_slot] = place_largest_claim();
     figures = divide();
     if (placed_slot != 0) figures[placed_host].placed = placed_slot;
-    unsigned modest_pressing = 0;
-    for (size_t host = 0; host < figures.size(); ++host)
-      modest_pressing += is_modest(host) ? hosts_[host].pressing : 0;
-    for (size_t host = 0; host < figures.size(); ++host)
-      lift_idle_limits(host, modest_pressing, figures[host]);
+    for (size_t host = 0; host < figures.size(); ++host) count_rivals(host, figures[host]);
+    for (size_t host = 0; host < figures.size(); ++host) lift_idle_limits(host, figures[host]);
     const BlockCount kept =
         holds_back_ ? 0 : std::max(capacity_ / kMostKeptDivisor, kMostKeptAtLeast) + awaited_;
     for (Figures& its : figures) its.kept = its.cause == Figures::Cause::kHosts ? kept : 0;
@@ -133,7 +131,9 @@ class Sharing {
   void drop_claims(auto is_hopeless) {
     for (size_t host = 0; host < pool_.hosts.size(); ++host) {
       for (WorkerUse& worker : pool_.hosts[host].workers) {
-        if (worker.record.claim > 0 && is_hopeless(host, worker)) worker.record.claim = 0;
+        if (worker.record.claim == 0 || !is_hopeless(host, worker)) continue;
+        worker.record.claim = 0;
+        if (worker.record.want == 1) worker.record.want = 0;  // that only said that it is claiming
       }
     }
     count();
@@ -182,6 +182,18 @@ class Sharing {
     return placed;
   }
 
+  // What a host leaves free of that share, while another is claiming.
+  BlockCount gap_of(size_t host, BlockCount share) const {
+    const Tally& sum = hosts_[host];
+    if (all_.busy == sum.busy) return 0;
+    return std::lround(kGap * static_cast<double>(beyond(std::min(share, sum.held), sum.firm)));
+  }
+
+  std::optional<double> level_of(std::vector<Appetite> appetites) const {
+    for (size_t host = 0; Appetite & appetite : appetites) appetite.most += gap_of(host++, appetite.most);
+    return control::fair_level(capacity_, appetites);
+  }
+
   // Divides the pool among the hosts, and each host's share among its workers.
   std::vector<Figures> divide() {
     std::vector<Appetite> appetites;
@@ -192,9 +204,9 @@ class Sharing {
       appetites.push_back({most, host.weight, sum.firm + host.offered});
       weights_ += most > 0 ? host.weight : 0;
     }
-    full_ = control::fair_level(capacity_, appetites).has_value();
+    full_ = level_of(appetites).has_value();
     const std::vector<BlockCount> ceilings = curb_growth(appetites);
-    const std::optional<double> level = control::fair_level(capacity_, appetites);
+    const std::optional<double> level = level_of(appetites);
     const bool is_ample = !full_ && free_ * kShortDivisor >= reachable_;
 
     std::vector<Figures> figures(pool_.hosts.size(), common_);
@@ -203,9 +215,7 @@ class Sharing {
       const Tally& sum = hosts_[index];
       Figures& its = figures[index];
       BlockCount share = level ? control::share_at(*level, host.weight, index) : Figures::kNoShare;
-      if (level && all_.busy > sum.busy) {
-        share -= std::lround(kGap * static_cast<double>(beyond(std::min(share, sum.held), sum.firm)));
-      }
+      if (level) share -= gap_of(index, share);
       share = std::min(share, ceilings[index]);
       its.most_reserved = (is_ample ? free_ / 4 : reachable_ / kReservesOfPool) / std::max(all_.reserves, 1U);
       if (host.quota) {
@@ -238,9 +248,7 @@ class Sharing {
       const HostUse& host = pool_.hosts[index];
       ceilings[index] =
           std::max(hosts_[index].held + host.offered, control::share_at(*level, host.weight, index));
-      // One more, so that a pool whose hosts are all at their ceilings still counts as full, and keeps its
-      // gap.
-      appetites[index].most = std::min(appetites[index].most, ceilings[index] + 1);
+      appetites[index].most = std::min(appetites[index].most, ceilings[index]);
     }
     return ceilings;
   }
@@ -265,9 +273,18 @@ class Sharing {
   }
   bool is_modest(size_t host) const { return hosts_[host].held < even_share(host); }
 
+  void count_rivals(size_t host, const Figures& figures) {
+    modest_pressing_ += is_modest(host) ? hosts_[host].pressing : 0;
+    for (const auto& [slot, recorded, record] : pool_.hosts[host].workers) {
+      if (!record.has(kPressed) || record.want + record.claim == 0) continue;
+      if (!recorded || record.held < figures.shares[raw(slot)])
+        all_.owed_room = hosts_[host].owed_room = true;
+    }
+  }
+
   // Figures are always a little old. So a share binds a worker only if that helps another, or saves it from
   // asking the devices before each eviction. Otherwise the devices decide.
-  void lift_idle_limits(size_t index, unsigned modest_pressing, Figures& figures) {
+  void lift_idle_limits(size_t index, Figures& figures) {
     const HostUse& host = pool_.hosts[index];
     const Tally& sum = hosts_[index];
     const bool over_quota = host.quota && sum.held > *host.quota;
@@ -279,13 +296,15 @@ class Sharing {
       Tally own;
       if (!record.has(kEvicts)) own.add(record);
       if (record.has(WorkerRecord::kGivesBack)) {
-        if (everyone.pressed == own.pressed && !over_quota) share = Figures::kNoShare;
+        // Asking one that is content for the sake of a worker that has its share would never end.
+        const bool helps = record.has(kPressed) ? everyone.pressed > own.pressed : everyone.owed_room;
+        if (!helps && !over_quota) share = Figures::kNoShare;
         holds_back_ |= appetite_of(record).most > share;
       } else if (siblings.waiting > own.waiting) {
         continue;
       } else if (everyone.pressed == siblings.pressed) {
         share = Figures::kNoShare;
-      } else if (is_modest(index) && modest_pressing == sum.pressing) {
+      } else if (is_modest(index) && modest_pressing_ == sum.pressing) {
         // Only firm blocks hold the level below an even share, and no host like this one is competing.
         share = std::max<BlockCount>(share, record.held + even_share(index) - sum.held);
       }
@@ -298,6 +317,7 @@ class Sharing {
   BlockCount free_ = 0;
   BlockCount awaited_ = 0;  // by the placed claim, if it waits
   Figures common_;
+  unsigned modest_pressing_ = 0;
   bool holds_back_ = false;  // a worker that gives back. Others must not take what that one leaves
   Tally all_;
   std::vector<Tally> hosts_;

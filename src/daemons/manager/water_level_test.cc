@@ -96,7 +96,7 @@ TEST_F(WaterLevelTest, AQuickJoinerDoesNotTakeWhatASlowOneIsAboutToNeed) {
   worker(2, {.want = 100, .flags = kHungry | kListens});
   pool.hosts[2].refused = true;
   run();
-  EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7899U - 20, 4000U));
+  EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7900U - 20, 4000U));
 }
 
 TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBackIsHeldBack) {
@@ -107,6 +107,13 @@ TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBack
   other.flags = kHungry | kListens;
   run();
   EXPECT_EQ(figures[0].kept, 0);
+}
+
+TEST_F(WaterLevelTest, NobodyIsAskedForAWorkerThatHasItsShare) {
+  worker(0, {.held = 5990, .flags = kListens});
+  worker(1, {.held = 6010, .want = 9000, .claim = 4, .flags = kHungry | kFirm});
+  run();
+  EXPECT_EQ(share(0), kNone);
 }
 
 TEST_F(WaterLevelTest, OthersShareWhatAFirmHostLeavesAndItIsAskedForASixteenth) {
@@ -136,7 +143,7 @@ TEST_F(WaterLevelTest, NoRoomIsMadeForAClaimThatWouldNotBeGranted) {
   run(4);  // larger than any device
   EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(kNone, 0U));
   run();
-  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(8000U, 4000U));
+  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(8000U - 20, 4000U));
 }
 
 TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
@@ -157,7 +164,7 @@ TEST_F(WaterLevelTest, ACacheYieldsItsHostsQuotaToAClaimAndToAnOfferThatWouldFit
   EXPECT_EQ(std::pair(share(0), figures[0].cause), std::pair(700U, Figures::Cause::kQuota));
   giver.offer = 1001;
   run();
-  EXPECT_EQ(share(0), 1000);
+  EXPECT_EQ(share(0), kNone);
   giver.offer = 0;
   worker(0, {.claim = 1000, .flags = kPressed | kFirm});
   run();

@@ -8,7 +8,8 @@ using enum WorkerRecord::Flag;
 // A worker wants this many times what it gained in one interval, since its share comes that much later.
 constexpr BlockCount kRamp = 3;
 constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one which holds nothing may want
-constexpr BlockCount kLargestRepeated = 16;    // a larger claim that is retried counts only once
+// A retried claim counts only once if it is larger than this, and than a sixteenth of what the worker holds.
+constexpr BlockCount kLargestRepeated = 16;
 constexpr Duration kLately = 1s;
 constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
 constexpr Duration kBusyLasts = 2s;
@@ -19,7 +20,8 @@ constexpr Duration kPlaceStalls = 500ms;
 }  // namespace
 
 void Demand::asked(BlockCount blocks, BlockCount largest) {
-  const bool repeats = blocks == claim_.blocks && blocks > kLargestRepeated && pace_.asked > 0;
+  const bool repeats =
+      blocks == claim_.blocks && blocks > std::max(kLargestRepeated, peak_ / 16) && pace_.asked > 0;
   if (!repeats) pace_.asked += blocks;
   pace_.largest = std::max(pace_.largest, largest);
   pace_.single = std::max(pace_.single, beyond(largest, last_granted_));
@@ -44,7 +46,6 @@ bool Demand::is_pressing() const { return runtime_.now() < std::max(denied_at_ +
 void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
   press();
   const Instant now = runtime_.now();
-  busy_until_ = now + kBusyLasts;
   if (now >= claim_.until || blocks > claim_.blocks) {
     claim_ = {blocks, flags, device, now};
     if (blocks > kLargestRepeated) urgent_();
@@ -88,7 +89,8 @@ BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held) c
   const auto ramp = [&](BlockCount blocks) {
     return kRamp * beyond(blocks, pace.let_go) / std::max<int64_t>(over / kLookInterval, 1);
   };
-  const BlockCount cap = held + pool / kFirstWantDivisor + router_.devices() * pace.largest;
+  const BlockCount cap =
+      claim_.blocks == 0 ? pool : held + pool / kFirstWantDivisor + router_.devices() * pace.largest;
   return std::max(std::min(ramp(beyond(pace.asked, pace.single)), cap),
                   ramp(beyond(pace.granted, pace.largest_granted)));
 }
@@ -116,7 +118,7 @@ WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowan
   WorkerRecord record = now < offer_until_ ? offer_ : WorkerRecord();
   record.held = held;
   record.want = std::max({now < hungry_until_ ? want_ : 0, pace.denied, claim_.stalls * claim_.blocks,
-                          BlockCount{is_busy() ? 1U : 0U}});
+                          BlockCount{now < busy_until_ ? 1U : 0U}});
   record.claim = claim_.blocks;
   record.device = static_cast<DeviceIndex>(claim_.device);
   record.flags = claim_.flags;

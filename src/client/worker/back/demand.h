@@ -22,7 +22,6 @@ class Demand {
   void review_place(const Figures& figures, bool placed);
 
   BlockCount claim() const { return claim_.blocks; }
-  bool is_busy() const { return runtime_.now() < busy_until_; }
   bool is_pressing() const;  // it was refused within the last second
   // Covers the time since the last one. `allowance` is what the worker may claim before it must evict.
   WorkerRecord next_record(BlockCount held, std::optional<int64_t> allowance);

@@ -105,8 +105,11 @@ bool DeviceChoice::has_room(size_t device, const Need& need, const Outlook& outl
   if (figures != nullptr && figures->cause == Figures::Cause::kMemory && figures->free[device] < need.blocks)
     return false;
   if (there.just_freed(need) >= need.blocks) return true;
-  if (figures != nullptr && there.looked_at() < outlook.figures_at)
-    return figures->free[device] >= need.blocks;
+  if (figures != nullptr && there.looked_at() < outlook.figures_at) {
+    // Its own count is older, but has its releases since.
+    return figures->free[device] >= need.blocks ||
+           (there.looked_at() != Instant::min() && there.free() >= need.blocks);
+  }
   if (there.free() >= need.blocks) return true;
   if (there.looked_at() + kNewsLasts < need.since) there.probe();
   return false;

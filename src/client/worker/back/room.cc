@@ -95,8 +95,7 @@ Dues Room::take_dues(BlockCount idle) {
   // One request at a time, so that a program may either add the amounts up or go by the latest.
   if (unanswered_ > 0 && now < ask_again_at_) return {};
   // The inserts of a worker that evicts pay its debt, if they come soon.
-  const bool pays_itself =
-      (kind_ & kEvicts) != 0 && demand_.is_busy() && owes_since_ && now < *owes_since_ + kLookInterval;
+  const bool pays_itself = owes_since_ && now < std::min(evicted_at_, *owes_since_) + kLookInterval;
   if (!figures() || pays_itself) return {};
   Dues dues{beyond(debt(), idle)};
   const size_t place = raw(figures_->place);
@@ -213,6 +212,7 @@ WorkerRecord Room::next_record() {
     if (router_.tenancy(device)->session.out_of_memory_at() > looked_at_) demand_.stand(1, kInPlace, device);
   }
   looked_at_ = runtime_.now();
+  if (std::exchange(evicted_, false)) evicted_at_ = looked_at_;
   WorkerRecord record =
       demand_.next_record(held(), (kind_ & kEvicts) != 0 ? std::optional(allowance(1)) : std::nullopt);
   record.flags |= kind_;

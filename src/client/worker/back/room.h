@@ -57,7 +57,10 @@ class Room {
   // By claims and takes, not by refills.
   void asked(BlockCount blocks, BlockCount largest) { demand_.asked(blocks, largest); }
   void let_go(BlockCount blocks);  // of the program's own accord
-  void set_gives_back() { kind_ |= WorkerRecord::kEvicts; }
+  void set_gives_back() {
+    kind_ |= WorkerRecord::kEvicts;
+    evicted_ = true;
+  }
   void set_kind(WorkerRecord::Flag kind, bool is) { kind_ = is ? kind_ | kind : kind_ & ~kind; }
 
  private:
@@ -95,6 +98,8 @@ class Room {
 
   bool lacked_a_run_ = false;  // the last refusal did
 
+  bool evicted_ = false;  // since the last look
+  Instant evicted_at_ = Instant::min();
   std::optional<Instant> owes_since_;
   BlockCount paying_below_ = 0;  // holding no more than this shows that it is paying that debt
   BlockCount unanswered_ = 0;    // of what its listener was asked for
