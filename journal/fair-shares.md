@@ -1,5 +1,7 @@
 # Fair shares
 
+This is the design of 0.2.0. [One water level](water-level.md) has replaced it.
+
 **Problem.** Caches grow until they are refused, and then evict one claim to make the next. The evicting worker knows where its freed blocks are and wins them
 back, so an empty host that joined such a pool got 8,900 to 28,900 of its 65,536 blocks in 2 s. A warm cache that never evicted kept the whole pool for good.
 

@@ -62,6 +62,13 @@ Runtime::Callback WorkerCore::when(bool& flag) {
   };
 }
 
+// The reserve and the outboxes pay first, so the listener is asked only for the rest.
+void WorkerCore::follow_share() {
+  when(room_changed_)();
+  collect();
+  extents_.ask_for_dues(refill_.size() + claimer_.held_back());
+}
+
 void WorkerCore::react() {
   reaction_.reset();
   collect();

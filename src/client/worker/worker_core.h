@@ -94,11 +94,7 @@ class WorkerCore : public Accesses {
   // A callback that sets `flag`, and has `react` run before the runtime next waits.
   Runtime::Callback when(bool& flag);
   void react();
-  void follow_share() {
-    when(room_changed_)();
-    collect();
-    extents_.ask_for_dues(refill_.size() + claimer_.held_back());
-  }
+  void follow_share();
   void tick_within(Duration delay);
   void tick();
   Duration hold() const { return refill_.active() ? kHoldWithReserve : kHold; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "control/pool/fair_level.h"
 
@@ -190,7 +189,9 @@ class Sharing {
   }
 
   std::optional<double> level_of(std::vector<Appetite> appetites) const {
-    for (size_t host = 0; Appetite & appetite : appetites) appetite.most += gap_of(host++, appetite.most);
+    for (size_t host = 0; host < appetites.size(); ++host) {
+      appetites[host].most += gap_of(host, appetites[host].most);
+    }
     return control::fair_level(capacity_, appetites);
   }
 
