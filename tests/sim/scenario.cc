@@ -112,7 +112,13 @@ class Scenario : Stage {
       world.disturb(world.now() + kSilence);
     }
     if (world.trading) clear_offers();
+    const bool offers_were_left = on_offer();
     scheduler.run_until(world.now() + kSettling);
+    if (world.trading && on_offer() &&
+        !offers_were_left) {  // a give that was still under way has gone through
+      clear_offers();
+      scheduler.run_until(world.now() + kSettling);
+    }
     for (const User* user : users()) {
       if (user->calls_open() > 0) scheduler.fail("a call of {} was never answered", user->process.name);
     }
