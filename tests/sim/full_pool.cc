@@ -52,7 +52,9 @@ class FullPool {
   void play() {
     const std::vector<User*> able = stage_.able_users();
     const bool managed = std::ranges::any_of(stage_.cast.managers, &ManagerHost::running);
-    if (able.empty() || !managed || !stage_.all_grant() || world_.blocks < 100 || chance_.one_in(4)) return;
+    if (able.empty() || !managed || !stage_.all_grant() || world_.blocks < kSmallestSharedPool ||
+        chance_.one_in(4))
+      return;
     User& first = *chance_.pick(able);
     User& late = *chance_.pick(able);
     if (first.head == late.head) return;

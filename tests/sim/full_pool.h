@@ -5,6 +5,8 @@
 
 namespace tenure::sim {
 
+inline constexpr BlockCount kSmallestSharedPool = 100;
+
 // Plays one of them, in some runs. REQUIRES: the faults are over.
 void share_a_full_pool(Stage& stage);
 

@@ -25,6 +25,7 @@ struct Options {
   std::vector<uint64_t> also;
   std::vector<std::string> until;
   std::string control;
+  bool only_full_pool = false;
   bool twice = false;
   bool counts = false;
 };
@@ -36,15 +37,15 @@ struct Outcome {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, hash, failure, counts)
 
-Outcome run_here(uint64_t seed, bool verbose) {
+Outcome run_here(const Options& options, uint64_t seed, bool verbose) {
   Scheduler scheduler(seed, verbose);
-  run_scenario(scheduler);
+  run_scenario(scheduler, options.only_full_pool);
   return {scheduler.hash(), scheduler.failure(), {scheduler.counts().begin(), scheduler.counts().end()}};
 }
 
 class Child {
  public:
-  Child(uint64_t number, bool twice) : seed(number) {
+  Child(uint64_t number, const Options& options) : seed(number) {
     std::array<int, 2> ends{};
     checked(pipe(ends.data()), "pipe");
     report_ = Fd(ends[0]);
@@ -53,8 +54,8 @@ class Child {
     if (pid != 0) return;
     const rlimit patience{kHungSeconds, kHungSeconds + 1};
     setrlimit(RLIMIT_CPU, &patience);
-    Outcome outcome = run_here(seed, false);
-    if (twice && run_here(seed, false).hash != outcome.hash) {
+    Outcome outcome = run_here(options, seed, false);
+    if (options.twice && run_here(options, seed, false).hash != outcome.hash) {
       outcome.failure = "a second run went another way";
     }
     const std::string text = nlohmann::json(outcome).dump();
@@ -81,8 +82,7 @@ void run_each(const Options& options, const std::function<bool(uint64_t, const O
   for (bool more = true;;) {
     while (more && children.size() < options.jobs && started < options.also.size() + options.seeds) {
       const bool listed = started < options.also.size();
-      Child child(listed ? options.also[started] : options.first + started - options.also.size(),
-                  options.twice);
+      Child child(listed ? options.also[started] : options.first + started - options.also.size(), options);
       ++started;
       children.emplace(child.pid, std::move(child));
     }
@@ -141,8 +141,8 @@ int expect_one_to_fail(const Options& options) {
   return caught ? 0 : 1;
 }
 
-int replay(uint64_t seed) {
-  const Outcome outcome = run_here(seed, true);
+int replay(const Options& options, uint64_t seed) {
+  const Outcome outcome = run_here(options, seed, true);
   fmt::print("seed {}: {}, trace hash {:016x}\n", seed, outcome.failure.empty() ? "passed" : outcome.failure,
              outcome.hash);
   return outcome.failure.empty() ? 0 : 1;
@@ -169,6 +169,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--until", options.until, "For a planted bug: succeed once a failure has one of these texts")
       ->delimiter('|')
       ->needs(control);
+  app.add_flag("--only-full-pool", options.only_full_pool,
+               "Leave out the faults, and so reach the scenes of a full pool often");
   app.add_flag("--twice", options.twice, "Run each seed twice, and fail if the traces differ");
   app.add_flag("--counts", options.counts, "Print how often each fault and rare event was met");
   app.add_option("--replay", seed, "Run this one seed, and print its trace");
@@ -177,7 +179,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   // Otherwise large replies come and go as fresh pages, whose faults double the time in the kernel.
   mallopt(M_MMAP_THRESHOLD, 16 << 20);
   mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  if (seed) return tenure::sim::replay(*seed);
+  if (seed) return tenure::sim::replay(options, *seed);
   return options.until.empty() ? tenure::sim::expect_none_to_fail(options)
                                : tenure::sim::expect_one_to_fail(options);
 }

@@ -15,7 +15,7 @@ constexpr Duration kMostSilence = 31s;   // of one host in all, and a few polls
 constexpr Duration kShutdown = 7s;       // from SIGTERM to the fence, if the workers die too
 constexpr unsigned kRack = 8;            // the fewest heads whose common silence is blamed on the network
 
-enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls, kPeace };
+enum class Plot : uint8_t { kStorm, kRollingRestart, kBlackout, kFlapping, kStalls, kPeace, kFullPool };
 
 Plot draw_plot(Chance& chance) {
   if (chance.one_in(48)) return chance.one_in(4) ? Plot::kStalls : Plot::kBlackout;
@@ -33,6 +33,7 @@ class Scenario : Stage {
         refusals_(world, cast) {}
 
   void run() {
+    if (plot_ == Plot::kFullPool && (world.heads < 2 || world.blocks < kSmallestSharedPool)) return;
     for (const auto act : {&Scenario::storm, &Scenario::settle, &Scenario::claim_what_fits, &Scenario::trade,
                            &Scenario::lose_a_worker, &Scenario::lose_a_host, &Scenario::claim_within_quota,
                            &Scenario::share_a_full_pool, &Scenario::roll_back_a_device}) {
@@ -43,6 +44,7 @@ class Scenario : Stage {
  private:
   void storm() {
     world.calm_at = plot_ == Plot::kBlackout ? 12s : chance.one_in(16) ? 40s : 2s + chance.up_to(10s);
+    if (plot_ == Plot::kFullPool) world.calm_at = 500ms;
     if (plot_ == Plot::kFlapping) flap();
     if (plot_ == Plot::kStalls) stall();
     if (plot_ == Plot::kPeace) keep_the_peace();
@@ -254,6 +256,8 @@ class Scenario : Stage {
 
 }  // namespace
 
-void run_scenario(Scheduler& scheduler) { Scenario(scheduler, draw_plot(scheduler.chance)).run(); }
+void run_scenario(Scheduler& scheduler, bool only_full_pool) {
+  Scenario(scheduler, only_full_pool ? Plot::kFullPool : draw_plot(scheduler.chance)).run();
+}
 
 }  // namespace tenure::sim
