@@ -67,9 +67,41 @@ The first version wrote a fresh 2 MiB at 65% of the speed of a rewrite, even tho
 processor's cache, while released memory waited up to 10 ms for the background thread. A large store now collects released memory first, which made the
 two equal. A caller that never releases outran one refilling thread and fell to 17%, so a large shortfall now uses up to eight.
 
+## The result
+
+These figures compare version 0.1.0 with 0.2.0, with the guard, the log and `switched` latency on. Each is the median of three
+runs, with the range in brackets, and the two versions ran in turn on a virtual machine with 32 AMD EPYC cores.
+
+```
+PYTHONPATH=build/python python3 python/bench/data_speed.py shm tcp encrypted bare --reclaim 8000
+```
+
+| Measure | 0.1.0 | 0.2.0 |
+|---|---|---|
+| Whole fresh blocks a second from 16 hosts, over shared memory | 695 (654 to 779) | 6,218 (5,951 to 6,299) |
+| The same over TCP, where 16 bare sockets move 7,277 (6,889 to 7,444) | 681 (641 to 740) | 5,426 (5,293 to 5,618) |
+| The same, encrypted. The bare sockets are not | 672 (667 to 757) | 3,749 (3,679 to 3,909) |
+| Another host's 64-byte read meanwhile, median: shared memory; TCP; encrypted | 2,474; 2,554; 4,684 µs | 98 (20 to 148); 91; 96 µs |
+| Its claim p99 meanwhile, in the same order. With no writers it is 11; 54; 70 µs | 324; 971; 2,546 µs | 864; 2,205; 2,816 µs |
+| A first write's speed as a share of a rewrite's, into released memory: 2 MiB; 32 MiB | 32%; 44% | 98%; 102% |
+| The same for a caller that releases nothing | 42%; 53% | 82%; 98% |
+| From a fence until 60,000 written blocks are free, with 1,000 whole in 0.1.0 and 8,000 in 0.2.0 | 6.8 ms (6.1 to 8.0) | 14.5 ms (7.7 to 67) |
+
+The first-write rows are over shared memory. Sixteen writers and the device's threads keep all 32 cores busy, which is why another
+host's claim p99 rises. Throughput depends on the machine: a second one of the same size moved 18,000 blocks a second over shared
+memory at best and 14,900 at worst, where 0.1.0 moved 650. There, a caller that released nothing got 64 to 69% at 2 MiB.
+
+On that second machine, `workloads/written.toml` ran for 2 s at 100,000 operations a second and then for 4 s at 200,000, over TCP:
+
+| At 200,000 a second | Claim p99 | Release p99 | Refused | Cores |
+|---|---|---|---|---|
+| 0.1.0, one run, which reached 172,000 | 622 µs | 5.6 s | 40% | 24 |
+| 0.2.0, three runs | 353 µs (344 to 379) | 523 µs (474 to 542) | 0 | 22 |
+| `--target echo`, three runs | 242 µs (237 to 284) | 303 µs (295 to 357) | 0 | 19 |
+
 ## What is still short of the aims
 
-[The current figures](../docs/memory.md#speed) miss three aims.
+Those figures miss three aims.
 
 - **Ten times the old rate over shared memory.** It is 8.9 times on one machine and 27 times on another. In a profile of the device, copying is
   53% of the time, polling is most of the rest, and the arena does not appear. Each byte is copied three times: into the ring, out of it, and into the

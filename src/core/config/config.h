@@ -27,7 +27,9 @@ struct DeviceConfig {
   std::string http;     // metrics and health; empty for none
   PoolBlock first_block = 0;
   BlockCount blocks = 0;
-  Path memory;                 // on tmpfs
+  // On tmpfs by default. On hugetlbfs it is no faster, and root must reserve its pages; choose that only to
+  // guarantee the device its memory. See journal/cas-path.md.
+  Path memory;
   Path log;                    // a folder: the device's disk
   Path ring_socket;            // empty unless the transport is kShm
   uint64_t log_bytes = 0;      // 0: to suit the device
