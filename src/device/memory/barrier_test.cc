@@ -120,6 +120,17 @@ TEST_F(BarrierTest, FenceRejectsNewRequestsAndWaitsForTheOneInFlight) {
   EXPECT_EQ(disagreement(), "");
 }
 
+TEST_F(BarrierTest, ARenewalLaterInABatchWaitsForALoadOfItsBlock) {
+  ASSERT_EQ(claim(alice, 0, 10), kOk);
+  const Word before = word(9);
+  const std::vector<Cas> renewals{passing(alice.holder(), 5).at(0), passing(alice.holder(), 9).at(0)};
+  Stalled load(alice.on(1), Op::kLoad, bytes_of(Range{block(9), 8}));
+  auto renewed = start_and_expect_to_wait([&] { return alice.on(2).swap(renewals); });
+  EXPECT_EQ(word(9), before);
+  load.finish();
+  EXPECT_EQ(renewed.get(), kOk);
+}
+
 TEST_F(BarrierTest, FenceIsDatedAfterTheRequestsThatItWaitedFor) {
   Stalled batch(alice.on(1), after_a_miss(alice.holder(), 0, 3));
   auto fenced = start_and_expect_to_wait([&] { return fence_head(); });
