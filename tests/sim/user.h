@@ -162,7 +162,8 @@ class User {
   const Duration pace_;
   const uint64_t appetite_;  // claims that it likes to hold
   std::vector<ClaimRef> held_;
-  std::vector<ClaimRef> dead_;  // a few that it has let go, to misuse
+  std::vector<ClaimRef> dead_;                  // a few that it has let go, to misuse
+  std::map<std::string, Time> failed_accepts_;  // by tag: when the earliest began
   Time small_until_{};
   size_t calls_open_ = 0;
   std::vector<std::shared_ptr<Asking>> asking_;  // recent claims

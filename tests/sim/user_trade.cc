@@ -98,9 +98,13 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
   const auto judge = [=, this, since = world_.now()](Result<worker::Handle>& result) {
     Parcel& parcel = world_.parcels.at(tag);
     if (result.ok() || chance_.one_in(4)) parcel.awaited = false;
+    // What a failed accept won may go straight to a later one, if it cannot be put back on offer.
+    const auto failed = failed_accepts_.find(tag);
+    const Time first = failed == failed_accepts_.end() ? since : std::min(since, failed->second);
+    if (!result.ok()) failed_accepts_[tag] = first;
     if (result.ok()) {
       if (const ClaimRef claim =
-              acquired(result.value(), since, parcel.is_gift ? parcel.stamps : std::make_shared<Stamps>())) {
+              acquired(result.value(), first, parcel.is_gift ? parcel.stamps : std::make_shared<Stamps>())) {
         judge_accepted(tag, most, *claim);
       }
     } else if (surely && parcel.is_gift && most < size) {
