@@ -95,7 +95,8 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
         scheduler_.count("blocks withdrawn under their acceptor");
       }
     } else if (layout_.table.contains(cas.address)) {
-      change(caller, Block{} + layout_.table.index_of(cas.address), Word(cas.expect), Word(cas.desired));
+      change(caller, Block{} + layout_.table.index_of(cas.address), Word(cas.expect), Word(cas.desired),
+             chained);
     } else {
       values_[cas.address] = cas.desired;
       if (layout_.policy.contains(cas.address))
@@ -115,7 +116,7 @@ void Witness::note_revocation(Head head) {
   if (agent && is_shut_out(*agent)) heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
 }
 
-void Witness::change(const Caller& caller, Block block, Word before, Word after) {
+void Witness::change(const Caller& caller, Block block, Word before, Word after, bool chained) {
   const Identity& who = caller.identity;
   Cell& cell = table_[raw(block)];
   if (cell.holder && !is_fenced(*cell.holder)) {
@@ -145,13 +146,17 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after)
   cell = {
       after,           ++changes_, cell.serial, std::nullopt, after.is_free() ? std::nullopt : cell.promised,
       scheduler_.now()};
-  if (after.owner().state() == BlockState::kOwned) {
+  // A renewal in a chain blanks a block on its way back on offer. A drain allows it, so it backs no claim.
+  const bool blanks = chained && after.owner() == before.owner();
+  if (blanks) {
+    wins_.erase(key_of(caller, block));
+  } else if (after.owner().state() == BlockState::kOwned) {
     wins_[key_of(caller, block)] = {who, block, changes_, scheduler_.now(), after};
   }
   Tenancy* gainer = tenancy_named(after.owner());
   if (after.owner() == before.owner()) {
     scheduler_.count("blocks renewed");
-    on_gain(who.head, Gain::kRenewal);
+    on_gain(who.head, blanks ? Gain::kBlanking : Gain::kRenewal);
   }
   if (loser == gainer) return;
   if (loser != nullptr) --loser->blocks;

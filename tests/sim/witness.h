@@ -25,7 +25,7 @@ struct Win {
   Word word;
 };
 
-enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal };
+enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal, kBlanking };
 
 class Witness {
  public:
@@ -113,7 +113,7 @@ class Witness {
   void note_revocation(Head head);
   void access(const Caller& caller, const Range& range);
   void cases(const Caller& caller, ByteView request, ByteView misses);
-  void change(const Caller& caller, Block block, Word before, Word after);
+  void change(const Caller& caller, Block block, Word before, Word after, bool chained);
   void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
   void fence_slot(Identity who, const SlotCommand& command);
