@@ -77,7 +77,7 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
 Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offer, bool blanks) {
   const bool giver = session.identity().role == Role::kWorker;
   const Owner to = offer.terms.offeree;
-  // A step for each CAS. The device runs a block's adjacent CASes under one lock, so no store comes between.
+  // A step for each CAS. A block's two are adjacent, which leaves a stray store the least time between them.
   Entries before;
   for (const TableEntry& entry : entries) {
     before.push_back(entry);

@@ -302,7 +302,8 @@ Status Table::judge(const Call& call, OwnerChange& transfer) const {
     transfer.to_incarnation = standing_of(to, get(memory_.head(to.head()).tenancy));
   }
   if (!may_transfer(call.caller, transfer)) return Status::kDenied;
-  const bool grants = transfer.from == Owner() || transfer.is_renewal();
+  // A chain renews a block only to put it back on offer.
+  const bool grants = transfer.from == Owner() || (transfer.is_renewal() && !call.chained);
   return grants && census_.is_draining() ? Status::kDraining : Status::kOk;
 }
 

@@ -155,13 +155,24 @@ Job ExtentCalls::offer_again(Handle handle) {
   std::multiset<std::string>& returning = devices_[raw(session.identity().device_index)].returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
-  while (!handle->held().empty()) {
-    const Published outcome = co_await publish(*handle->tenancy, handle->held(), proposal);
+  Taken taken{handle->held(), proposal.gaps};
+  while (!taken.entries.empty()) {
+    const Published outcome = co_await publish(*handle->tenancy, taken.entries, proposal);
     if (!leaves_blocks(outcome)) break;
-    // With no room in the inbox, the blocks wait here.
-    if (pass_to_waiting_accept(handle, old)) break;
+    // With no room in the inbox, the blocks wait here for an accept of this worker.
+    std::vector<Miss> unblanked;
+    if (proposal.blanks && waiting_for(old, taken) != nullptr) {
+      unblanked = co_await session.pass(taken.entries, session.owner());
+    }
+    if (Accepting* waiting = waiting_for(old, taken);
+        waiting != nullptr && unblanked.empty() && !session.lost()) {
+      Handle again = hold(ledger_, handle->tenancy, taken, old);
+      again->extras->origin->parts[0].listed = false;
+      waiting->call.answer(std::move(again));
+      break;
+    }
     if (closed_ || session.claims().device_time() >= old.terms.deadline) {
-      discard(handle);
+      discard(handle->tenancy, std::move(taken.entries));
       break;
     }
     co_await sleep(runtime_, kLookAgain);
@@ -175,16 +186,12 @@ Job ExtentCalls::offer_again(Handle handle) {
   ring_all();
 }
 
-bool ExtentCalls::pass_to_waiting_accept(const Handle& handle, const offers::Offer& offer) {
+ExtentCalls::Accepting* ExtentCalls::waiting_for(const offers::Offer& offer, const Taken& taken) const {
   const auto waiting = std::ranges::find_if(accepting_, [&](const std::shared_ptr<Accepting>& accepting) {
     return accepting->waits() && accepting->tag == offer.terms.tag.view() &&
-           accepting->most >= handle->held().size();
+           accepting->most >= taken.entries.size();
   });
-  if (waiting == accepting_.end()) return false;
-  Handle again = hold(ledger_, handle->tenancy, {handle->held(), gaps_of(*handle)}, offer);
-  again->extras->origin->parts[0].listed = false;
-  (*waiting)->call.answer(std::move(again));
-  return true;
+  return waiting == accepting_.end() ? nullptr : waiting->get();
 }
 
 void ExtentCalls::Accepting::time_out() {

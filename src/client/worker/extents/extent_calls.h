@@ -85,7 +85,7 @@ class ExtentCalls {
   Job discard(Handle handle);
   Job discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
   Job offer_again(Handle handle);
-  bool pass_to_waiting_accept(const Handle& handle, const offers::Offer& offer);
+  Accepting* waiting_for(const offers::Offer& offer, const Taken& taken) const;
 
   bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   void ring_all();

@@ -83,6 +83,51 @@ TEST_F(Offers, AReleaseByTagFindsItsOwnBlocksInAJoinedClaim) {
             (std::vector<uint64_t>{raw(parts[1]->entries[0].block), raw(parts[1]->entries[1].block)}));
 }
 
+class PutBack : public Offers {
+ protected:
+  // An extent of one block, which its acceptor has written to.
+  Handle used_extent() {
+    offers::TableSession manager(
+        pool, {pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.manager.identity()}});
+    Entries entries{{kBlock, Word()}};
+    const Proposal proposal{.id = offers::Id::of("id", "an id"), .tag = offers::Tag::of("tag", "a tag")};
+    EXPECT_EQ(pool.run(offers::publish(manager, entries, proposal, {})), Published::kReady);
+    Handle handle = accept("tag");
+    EXPECT_EQ(sibling.store(address_of(kBlock), "used"), Status::kOk);
+    return handle;
+  }
+  std::string contents() const { return sibling.load(address_of(kBlock), 4).text(); }
+
+  static constexpr Block kBlock{kSegmentBlocks - 1};
+  device::Rig& rig = pool.rigs[0];
+  const device::Client sibling = rig.connect({.incarnation = Incarnation{1}, .role = Role::kAgent});
+};
+
+TEST_F(PutBack, AnExtentIsOnOfferAgainAndBlankOnADeviceThatDrains) {
+  const Handle handle = used_extent();
+  const Address admitting = rig.layout.header.start + offsetof(ControlHeader, admitting);
+  ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kServing, ControlHeader::kDraining), Status::kOk);
+  core.extents().put_back(handle);
+  pool.pass(10ms);
+  EXPECT_EQ(rig.record(0).offered, 1);
+  ASSERT_TRUE(accept("tag"));
+  EXPECT_EQ(contents(), std::string(4, 0));
+}
+
+TEST_F(PutBack, AnExtentThatFindsTheInboxFullIsBlankForTheNextAccept) {
+  const Handle handle = used_extent();
+  for (unsigned count = 1; count < kOffersPerHead; ++count) {
+    core.extents().give(claim(1), 0, "other", 60s, 1s,
+                        [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
+    pool.pass(10ms);
+  }
+  core.extents().put_back(handle);
+  const Handle again = accept("tag");
+  ASSERT_TRUE(again);
+  EXPECT_EQ(contents(), std::string(4, 0));
+  EXPECT_EQ(again->entries[0].word, rig.manager.read<Word>(rig.layout.table.at(raw(kBlock))));
+}
+
 TEST_F(Offers, GivesThatTimeOutInAnOutageDoNotPileUp) {
   const Handle handle = claim(1);
   pool.down[0] = true;
