@@ -161,6 +161,7 @@ std::vector<BlockCount> split_quota(BlockCount quota, std::span<const Site> site
   BlockCount total = 0;
   std::vector<BlockCount> sizes(sites.size());
   for (const unsigned device : cluster::in_pool(sites)) total += sizes[device] = sites[device].blocks;
+  if (total == 0) return sizes;  // it has heard of removals, but not yet of the device that is left
   std::vector<BlockCount> parts;
   BlockCount left = quota;
   for (const BlockCount size : sizes) left -= parts.emplace_back(quota * size / total);

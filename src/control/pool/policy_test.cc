@@ -54,6 +54,12 @@ RC_GTEST_PROP(Quota, PartsAddUpAndNeverGrowWithLessQuotaOrMoreDevices, ()) {
   }
 }
 
+// A manager adds up the removals that it hears of, and may not have heard of the device that is left.
+TEST(Quota, HasNoPartsOnceEveryKnownDeviceIsRemoved) {
+  const std::vector<Site> sites(2, Site{.blocks = 512, .removed = true});
+  EXPECT_EQ(split_quota(7, sites), (std::vector<BlockCount>{0, 0}));
+}
+
 TEST(Policy, AnEarlierFoundingOnlyFillsWhatALaterOneNeverSet) {
   Policy old{.founded = 1};
   old.heads[Head{0}] = {.banned = {9, 8, 0}, .key_floor = {0, 0, 4}, .quota = {7, 8, 11}, .fence = {5, 2, 0}};
