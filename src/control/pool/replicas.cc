@@ -170,10 +170,24 @@ class Settlement {
     return writes;
   }
 
-  Cas admission(size_t device) const {
-    return {ports_[device].layout.header.start + offsetof(ControlHeader, admitting),
-            copies_[device].heads.header.admitting,
-            policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing};
+  // `admitting` has no counter, so a CAS of it that came late could undo a later change of duty. It therefore
+  // ends a chain, behind the settings that it follows from. Empty if all of them stand.
+  std::vector<Cas> admission(size_t device) const {
+    const Layout& layout = ports_[device].layout;
+    const ControlHeader& header = copies_[device].heads.header;
+    const ManagersBoard board = ManagersBoard::of(header);
+    const auto raising = [&](size_t offset, Setting held, Setting wanted) {
+      return Cas{ManagersBoard::at(layout, offset), held.bits(), std::max(held, wanted).bits()};
+    };
+    std::vector<Cas> chain{kChainMark,
+                           raising(offsetof(ManagersBoard, devices) + device * sizeof(DevicePolicy) +
+                                       offsetof(DevicePolicy, duty),
+                                   board.devices[device].duty, policy_.devices[device].duty),
+                           raising(offsetof(ManagersBoard, draining), board.draining, policy_.draining),
+                           {layout.header.start + offsetof(ControlHeader, admitting), header.admitting,
+                            policy_.drains(device) ? ControlHeader::kDraining : ControlHeader::kServing}};
+    if (std::ranges::equal(chain, chain, {}, &Cas::expect, &Cas::desired)) chain.clear();
+    return chain;
   }
 
   std::vector<Cas> settings_missing(size_t device) const {
@@ -191,9 +205,6 @@ class Settlement {
     raise_words(offsetof(ManagersBoard, default_quota), policy_.default_quota);
     raise_words(offsetof(ManagersBoard, draining), policy_.draining);
     raise_words(offsetof(ManagersBoard, devices), policy_.devices);
-    if (copy.admitting() && admission(device).desired != copy.heads.header.admitting) {
-      writes.push_back(admission(device));
-    }
     raise_words(offsetof(ManagersBoard, policy), policy_.pool);
     for (const auto& [head, wanted] : policy_.heads) {
       const PolicyRecord& held = copy.records[raw(head)];
@@ -208,31 +219,29 @@ class Settlement {
   }
 
   // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
-  std::optional<Cas> step_to_admit(size_t device) const {
-    if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return std::nullopt;
-    const Layout& layout = ports_[device].layout;
-    const Cas admit = admission(device);
-    if (survivor_) return admit;
-    if (party_ == kOperator) return std::nullopt;
-    const ManagersBoard board = ManagersBoard::of(copies_[device].heads.header);
-    if (board.merged.at(raw(party_)) == 0) {
-      return Cas{ManagersBoard::at(layout, offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t)),
-                 0, 1};
+  std::vector<Cas> step_to_admit(size_t device) const {
+    if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return {};
+    if (survivor_) return admission(device);
+    if (party_ == kOperator) return {};
+    if (ManagersBoard::of(copies_[device].heads.header).merged.at(raw(party_)) == 0) {
+      const size_t merged = offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t);
+      return {{ManagersBoard::at(ports_[device].layout, merged), 0, 1}};
     }
-    return has_every_disk(copies_[device]) ? std::optional(admit) : std::nullopt;
+    return has_every_disk(copies_[device]) ? admission(device) : std::vector<Cas>();
   }
 
   // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
   // cannot attach in between.
   Task<> write(size_t device) {
-    std::vector<Cas> writes = settings_missing(device);
+    std::vector<Cas> writes;
+    if (copies_[device].admitting()) writes = admission(device);
+    if (writes.empty()) writes = settings_missing(device);
     if (writes.empty() && known_[device]) {
       writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
     }
     if (writes.empty() && known_[device]) {
-      const std::optional<Cas> step = step_to_admit(device);
-      if (!step) co_return;
-      writes.push_back(*step);
+      writes = step_to_admit(device);
+      if (writes.empty()) co_return;
     }
     unsettled_ = true;
     if (last_round_) co_return fail(device, Status::kMismatch);

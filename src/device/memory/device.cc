@@ -160,10 +160,13 @@ void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
 }
 
 // Once a change of policy is answered, the counts include all that an old share let in, and no load that
-// began before it can go on to see a later change.
+// began before it can go on to see a later change. Nor can a chain that saw an old duty still set
+// `admitting`.
 void Device::Parts::await_older_requests(ByteView batch) const {
+  const Address admitting = memory.layout().header.start + offsetof(ControlHeader, admitting);
   for (size_t index = 0; index < batch.size() / sizeof(Cas); ++index) {
-    if (memory.layout().policy.contains(read_as<Cas>(batch, index).address)) {
+    const Address address = read_as<Cas>(batch, index).address;
+    if (address == admitting || memory.layout().policy.contains(address)) {
       return lanes.drain(Lanes::Concern::kEveryone);
     }
   }
