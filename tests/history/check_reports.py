@@ -238,10 +238,8 @@ def metrics_agree(case):
     work = (call for call in work if call.ok or call.op != "accept")
     # A call that never returned ended with its process.
     busy = Spans((c.start, min(c.end, c.start + 10, c.process.last_seen + 1)) for c in work)
-    busy |= Spans(
-        (call.start, call.start + 7) for call in history.calls("take", "reserve")
-    )  # until it empties
     busy = (busy | spans(history.faults)).extended(5)  # an extent stands for 3 s, and a reading for about 1
+    busy |= Spans((call.start, call.start + 8) for call in history.calls("take", "reserve"))  # idle for 5 s
     for call in answers(case, "scrape"):
         if (pool := counts_in(call, "pool_blocks")) and not busy.touches(call.earliest, call.latest):
             hosts = counts_in(call, "host_blocks")
