@@ -34,6 +34,16 @@ def silence_a_device(turn):
         time.sleep(2)
 
 
+def ask_the_reserves(turn):
+    """Both workers of head 1 have one."""
+    words = "extent", "release", "--head", 1, "--size", "512MiB", "--deadline", "3s"
+    time.sleep(2)
+    turn.stage.tape.call(
+        "ask_by_size", lambda: turn.stage.command(*words).check_returncode(), to=1, lifetime=3.0
+    )
+    time.sleep(3)
+
+
 def play_in_turn(stage, seed, *plays):
     """One at a time, so that nothing excuses them."""
     for number, play in enumerate(plays):
@@ -48,7 +58,14 @@ def play_briefly(stage, _seconds):
 
 def play_inserts(stage, seconds):
     """A period of calm, one of single faults, and then the deck until the next calm."""
-    plays = [silence_a_device, outsleep_a_fence, silence_a_device, roll_device_back, clone_host]
+    plays = [
+        ask_the_reserves,
+        silence_a_device,
+        outsleep_a_fence,
+        silence_a_device,
+        roll_device_back,
+        clone_host,
+    ]
     plays += [upkeep.drain_and_undrain] * (len(stage.serving) > 1)
     time.sleep(PERIOD + 2 * EASE)
     play_in_turn(stage, stage.seed, *plays)

@@ -120,7 +120,8 @@ def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, s
     needless |= set() if RESERVES in shape else set(all_promises(["reserves"]))
     # Requests to defragment are seen only in the pool that has several segments on each device.
     rare = {"defragmenting-takes-nothing"} if shape[2] != "6GiB" else set()
-    assert missed - rare - {"reserves-stay-small"} == needless - {"reserves-stay-small"}
+    calm = {"reserves-stay-small", "reserves-yield"}  # the scenarios have the calm that these need
+    assert missed - rare - calm == needless - calm
 
 
 @pytest.mark.long
@@ -207,7 +208,7 @@ def test_inserts_into_a_full_pool_keep_every_promise(configure, tmp_path, shape)
     missed = exercise(
         configure, tmp_path / "history", shape, 50, make=make, play=insert_scenarios.play_inserts
     )
-    wanted = set(all_promises(["inserts", "copies"])) - {"late-is-true"} | DUES
+    wanted = set(all_promises(["inserts", "copies"])) - {"late-is-true"} | DUES | {"reserves-yield"}
     if shape[1] == 1:
         wanted -= {"inserts-pass-silent-devices", "drains-stop-takes", "takes-spare-late-claims"}
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
