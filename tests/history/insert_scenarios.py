@@ -10,6 +10,7 @@ from nemesis import PAST_SILENCE, Turn
 from scenarios import BrimStage, hold_up_releases
 from tape import now
 
+TAKER = 1  # the head whose workers both have a reserve
 AMID_INSERTS = [(hold_up_releases, ())] * 4 + COPIES
 
 
@@ -25,6 +26,7 @@ class InsertStage(BrimStage):
 
 
 def outsleep_a_fence(turn):
+    turn.head = TAKER
     with turn.paused("host", turn.host_processes(), head=turn.head):
         time.sleep(PAST_SILENCE)
 
@@ -35,11 +37,10 @@ def silence_a_device(turn):
 
 
 def ask_the_reserves(turn):
-    """Both workers of head 1 have one."""
-    words = "extent", "release", "--head", 1, "--size", "512MiB", "--deadline", "3s"
+    words = "extent", "release", "--head", TAKER, "--size", "512MiB", "--deadline", "3s"
     time.sleep(2)
     turn.stage.tape.call(
-        "ask_by_size", lambda: turn.stage.command(*words).check_returncode(), to=1, lifetime=3.0
+        "ask_by_size", lambda: turn.stage.command(*words).check_returncode(), to=TAKER, lifetime=3.0
     )
     time.sleep(3)
 
