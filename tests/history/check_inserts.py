@@ -2,7 +2,7 @@
 
 import bisect
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from check_contents import readings
 from check_fencing import first_sign_of_loss
@@ -17,6 +17,7 @@ LOCAL = 1.0  # a take is local only for so long after a request that its device 
 SIGNAL = 0.1  # a listed pause encloses the real one by no more than this
 OVERDUE = 0.1  # a device is late by 51 ms
 MOVES_ON = 0.25
+AT_ONCE = 4  # claims of one worker that may need its victims
 ENOUGH = 50  # calls, for a rule about most of them
 
 
@@ -51,8 +52,22 @@ def inserts(case):
     return [call for call in calls if call.insert is not None and call.process in caches]
 
 
-def had_victims(call):
-    return len(victims_of(call)) == len(call.victims)
+def could_evict(case, call, away=None):
+    """Its `evict` never came up empty. If that was not even called, its worker had enough on one device."""
+    if call.victims or call.error != "Refused":
+        return len(victims_of(call)) == len(call.victims)
+    held = Counter()
+    for claim in case.derive(claims_by_process)[call.process]:
+        if claim.device != away and claim.grant.end < call.start and call.end < claim.last_proof.start:
+            held[claim.device] += len(claim.blocks) * all(call.end < end.start for end in claim.endings)
+    return max(held.values(), default=0) >= AT_ONCE * call.count
+
+
+def claims_by_process(case):
+    found = defaultdict(list)
+    for claim in case.history.claims:
+        found[claim.process].append(claim)
+    return found
 
 
 def unrest(case, head):
@@ -102,8 +117,8 @@ def renewed_blocks_are_blank(case):
 def evicting_inserts_are_granted(case):
     """With no fault, an insert whose `evict` has claims to give is not refused, however full the pool is."""
     for call in case.derive(inserts):
-        judged = call.error in (None, "Refused") and had_victims(call)
-        if judged and not case.derive(all_unrest)[call.head].touches(call.earliest, call.latest):
+        calm = not case.derive(all_unrest)[call.head].touches(call.earliest, call.latest)
+        if calm and call.error in (None, "Refused") and could_evict(case, call):
             yield verdict(call.ok, "it could have evicted", call, *call.victims)
 
 
@@ -201,7 +216,8 @@ def inserts_pass_silent_devices(case):
                 continue
             claims = (case.derive(claims_by_id).get((call.process, note.claim)) for note in call.victims)
             elsewhere = all(claim and claim.device != device for claim in claims)
-            if elsewhere and not trouble[call.head].touches(call.earliest, call.latest):
+            calm = not trouble[call.head].touches(call.earliest, call.latest)
+            if elsewhere and calm and could_evict(case, call, away=device):
                 took = call.end - call.start - excuses.stalls(call.process).measure(call.start, call.end)
                 right = took <= MOVES_ON and call.error != "Refused"
                 yield verdict(right, f"it ended so after {took:.3f} s", call, *call.victims)

@@ -1790,7 +1790,10 @@ def start_caching(s, *workers):
 def refused_with_victims_to_spare(s, bad):
     start_caching(s, s.a)
     s.a.insert(2, victims=[s.a.claim(1)])
-    s.a.insert(victims=[] if bad else [None])
+    s.a.insert(victims=[None])
+    others = s.a.claim(*range(8, 11 + bad))
+    s.a.insert()
+    s.a.read(others)
 
 
 @story("evictions-are-needed")
