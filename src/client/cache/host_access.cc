@@ -92,17 +92,12 @@ void HostAccess::leave(const CacheOptions& options) {
 void HostAccess::start_thread() {
   if (thread_.joinable()) return;
   // The program's signals are for its own threads. IndexMapping needs SIGBUS.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  sigdelset(&all, SIGBUS);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const SignalsHeldOff held_off(SIGBUS);
   try {
     thread_ = std::thread([this] { watch(); });
   } catch (const std::system_error&) {
     // The process is at its limit of threads. Every call tries again.
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 void HostAccess::watch() {

@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
-#include <sys/signalfd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -99,7 +98,7 @@ class Keeper {
     {
       Sessions sessions(loop_, std::move(listener), *index_, holder_, store_, upkeep_);
       bool stopped = false;
-      const Fd signals = stop_signals();
+      const Fd signals = net::stop_signal_fd();
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
       for (Instant needed = loop_.now(); !stopped && !removed;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
@@ -125,13 +124,6 @@ class Keeper {
   }
 
  private:
-  static Fd stop_signals() {
-    sigset_t set;
-    sigemptyset(&set);
-    sigaddset(&set, SIGTERM);
-    sigaddset(&set, SIGINT);
-    return Fd(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "cannot wait for signals"));
-  }
   Path socket_path() const { return keeper_file(agent_socket_, "sock"); }
 
   const Path agent_socket_;

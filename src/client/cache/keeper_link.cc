@@ -100,8 +100,7 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
                                  const Interrupted& interrupted) {
   Bytes message = copy_of(bytes_of(request));
   append(message, items);
-  const bool sent =
-      net::send_message(socket_, {reinterpret_cast<const char*>(message.data()), message.size()});
+  const bool sent = net::send_message(socket_, text_of(message));
   Instant now = Instant::clock::now();
   spinner_.reset(now);
   for (const Instant end = now + kPollFor; now < end && spinner_.allowed(now) && !is_readable();) {

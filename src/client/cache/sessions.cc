@@ -109,8 +109,7 @@ bool Sessions::serve(UserSession& session) {
     reply =
         session.reserved.empty() ? copy_of(bytes_of(EntryRef())) : copy_of(bytes_of_all(session.reserved));
   }
-  if (net::send_message(session.socket, {reinterpret_cast<const char*>(reply.data()), reply.size()}))
-    return true;
+  if (net::send_message(session.socket, text_of(reply))) return true;
   abandon_reservations(session, Store::Stores::kNone);
   return false;
 }

@@ -26,7 +26,6 @@ Upkeep::Upkeep(net::Loop& loop, Worker& worker, const Index& index, BlockHolder&
       holder_(holder),
       store_(store),
       evictions_counted_(index.header().evictions) {
-  inbox_->bell = Fd(checked(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "cannot make an eventfd"));
   watch_ = loop.watch(inbox_->bell.get(), [this] { run_posted_work(); });
   worker.on_release_request([this, inbox = inbox_](const ReleaseRequest& request) {
     inbox->post([this, request] { answer(request); });

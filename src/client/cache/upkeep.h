@@ -25,7 +25,7 @@ class Upkeep {
   struct PostedWork {
     void post(std::function<void()> work);
 
-    Fd bell;
+    const Fd bell = make_eventfd();
     Mutex mutex;
     std::vector<std::function<void()>> waiting ABSL_GUARDED_BY(mutex);
   };

@@ -45,12 +45,8 @@ constinit thread_local net::Spinner spinner;
 void SharedLoop::start_background(std::shared_ptr<void> owner) {
   const MutexLock lock(mutex);
   // The program's signals are for its own threads.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const SignalsHeldOff held_off;
   background_ = std::thread([this, owner = std::move(owner)] { run_background(); });
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 void SharedLoop::stop() {

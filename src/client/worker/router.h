@@ -27,9 +27,6 @@ class Router {
   // The latest on that device, which may be lost. Null before the first, and once the device is removed.
   const std::shared_ptr<DeviceTenancy>& tenancy(size_t device) const { return tenancies_[device]; }
   bool is_live(size_t device) const { return tenancies_[device] && !tenancies_[device]->session.lost(); }
-  bool is_removed(size_t device) const {
-    return device < grant_.devices.size() && grant_.devices[device].removed;
-  }
   bool answers(size_t device) const {
     return is_live(device) && !tenancies_[device]->session.claims().seems_down();
   }

@@ -42,11 +42,16 @@ class Assignment {
   bool made_ = false;
 };
 
+// An edit that gives `value` to the setting that `in` finds.
+auto assign(auto in, uint32_t value) {
+  return [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
+    assignment.apply(policy, std::invoke(in, policy), value);
+  };
+}
+
 auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
   check(head);
-  return [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    assignment.apply(policy, policy.heads[head].*field, value);
-  };
+  return assign([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
 }
 
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
@@ -134,13 +139,9 @@ Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blo
 }
 
 Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
-  auto edit = [value = quota_value(blocks), assignment = Assignment()](Policy& policy,
-                                                                       const Copies& /*copies*/) mutable {
-    assignment.apply(policy, policy.default_quota, value);
-  };
   std::vector<Head> all;
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) all.push_back(head);
-  return change(edit, true, timeout, std::move(all));
+  return change(assign(&Policy::default_quota, quota_value(blocks)), true, timeout, std::move(all));
 }
 
 Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
@@ -166,20 +167,16 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
 }
 
 Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
-  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    assignment.apply(policy, policy.devices.at(raw(device)).duty, raw(duty));
-  };
-  return change(edit, true, timeout);
+  const auto setting = [=](Policy& policy) -> Setting& { return policy.devices.at(raw(device)).duty; };
+  return change(assign(setting, raw(duty)), true, timeout);
 }
 
 Task<ChangeOutcome> Operator::set_silence(Duration silence, Duration timeout) {
   if (silence < kShortestSilence || silence > kLongestSilence) {
     throw std::invalid_argument("the silence timeout must be from 1 second to 24 hours");
   }
-  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    assignment.apply(policy, policy.pool.silence_ms, silence / 1ms);
-  };
-  return change(edit, true, timeout);
+  const auto setting = [=](Policy& policy) -> Setting& { return policy.pool.silence_ms; };
+  return change(assign(setting, silence / 1ms), true, timeout);
 }
 
 Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout) {
@@ -208,7 +205,8 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
 Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
                                      std::vector<Head> limited) {
   ChangeOutcome outcome;
-  for (const unsigned device : devices()) outcome.unreached.push_back({DeviceIndex{} + device});
+  for (const unsigned device : cluster::in_pool(replicas_.sites()))
+    outcome.unreached.push_back({DeviceIndex{} + device});
   Task<std::optional<bool>> pursuit =
       within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
   co_await pursuit;

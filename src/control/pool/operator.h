@@ -89,7 +89,6 @@ class Operator {
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
 
-  std::vector<unsigned> devices() const { return cluster::in_pool(replicas_.sites()); }
   Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.
   ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }

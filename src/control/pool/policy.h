@@ -68,6 +68,7 @@ struct Policy {
   // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
   uint32_t pool_name = 0;
 
+  bool bans(Head head) const { return heads.contains(head) && heads.at(head).banned.value() != 0; }
   bool drains(size_t device) const;
   DeviceTime suspension_end(size_t device) const;
   // The pool's devices that a cluster.toml lacks if it has only so many.

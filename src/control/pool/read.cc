@@ -8,6 +8,12 @@ BlockCount Heads::stale() const {
   return sum;
 }
 
+BlockCount Heads::held() const {
+  BlockCount sum = 0;
+  for (const HeadRecord& record : records) sum += record.owned + record.offered;
+  return sum;
+}
+
 Task<Heads> read_heads(Channel& channel, const Layout& layout, uint64_t expected) {
   for (;;) {
     std::vector<Range> ranges(1, Range{layout.header.start, sizeof(ControlHeader)});

@@ -44,6 +44,12 @@ struct Heads {
   bool grants() const { return ok() && !header.is_draining(); }
   BlockCount room() const { return grants() ? header.free : 0; }
   BlockCount stale() const;  // blocks that await a sweep
+  BlockCount held() const;   // blocks that live incarnations own or are offered
+  // Whether a word of the table names an incarnation that is no longer live.
+  bool is_stale(Owner owner) const {
+    return raw(owner.head()) < records.size() &&
+           standing_of(owner, records[raw(owner.head())].tenancy) != Standing::kLive;
+  }
 
   // Blank for a head that this device has never seen, or if it was not reached.
   HeadRecord of(Head head) const { return raw(head) < records.size() ? records[raw(head)] : HeadRecord{}; }

@@ -68,8 +68,4 @@ class NoticeSender {
 // Why a call failed, as a clause for an error message.
 std::string explain_failed_call(const Reply& reply);
 
-inline std::string_view text_of(ByteView bytes) {
-  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
 }  // namespace tenure::control

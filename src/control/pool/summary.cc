@@ -19,11 +19,6 @@ auto workers_by_head(const PoolStatus& pool) {
   return heads;
 }
 
-bool is_banned(const Policy& policy, Head head) {
-  const auto found = policy.heads.find(head);
-  return found != policy.heads.end() && found->second.banned.value() != 0;
-}
-
 void add_record(HostSummary& host, const HeadRecord& record, DeviceTime now) {
   if (record.tenancy.is_live()) {
     host.in_grace |= record.grace_until > now;
@@ -54,7 +49,7 @@ HostState state_of(const HostSummary& host, bool banned, size_t live_on, size_t 
 
 HostSummary summarize_host(Head head, const cluster::Config& config, const PoolStatus& pool) {
   HostSummary host{.head = head, .quota = pool.policy.limit(head)};
-  const bool banned = is_banned(pool.policy, head);
+  const bool banned = pool.policy.bans(head);
   const std::vector<unsigned> devices = in_pool(config.devices);
   host.incarnations.resize(pool.devices.size());
   size_t live_on = 0;
@@ -67,7 +62,7 @@ HostSummary summarize_host(Head head, const cluster::Config& config, const PoolS
     host.incarnations[index] = record.tenancy.number();
     ++reached;
     live_on += record.tenancy.is_live() ? 1 : 0;
-    const bool missed_ban = banned && device.heads.header.admitting != 0 && !is_banned(device.policy, head);
+    const bool missed_ban = banned && device.heads.header.admitting != 0 && !device.policy.bans(head);
     if (record.tenancy.in_use() || missed_ban) host.pending_on.push_back(index);
   }
   for (const Unreached& device : pool.unreached) host.pending_on.push_back(raw(device.device));

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <ranges>
 #include <span>
+#include <string_view>
 #include <type_traits>
 #include <vector>
 
@@ -24,6 +25,15 @@ requires std::is_trivially_copyable_v<T> ByteView bytes_of(const T& value) {
 template <std::ranges::contiguous_range Items>
 ByteView bytes_of_all(const Items& items) {
   return std::as_bytes(std::span(items));
+}
+
+template <typename T>
+std::span<std::byte> room_of(T& value) {
+  return std::as_writable_bytes(std::span(&value, 1));
+}
+
+inline std::string_view text_of(ByteView bytes) {
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
 inline Bytes copy_of(ByteView bytes) { return {bytes.begin(), bytes.end()}; }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/eventfd.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -41,6 +42,8 @@ PipeEnds make_pipe() {
   checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");
   return {Fd(ends[0]), Fd(ends[1])};
 }
+
+Fd make_eventfd() { return Fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")); }
 
 bool lock_within(Duration patience, const Fd& file, int kind, const std::filesystem::path& path) {
   constexpr Duration kPause = 2ms;
@@ -110,6 +113,13 @@ std::optional<int> BlockedSignals::wait(Duration limit) const {
   const timespec patience{limit / 1s, (limit % 1s).count()};
   const int number = sigtimedwait(&set_, nullptr, &patience);
   return number > 0 ? std::optional(number) : std::nullopt;
+}
+
+SignalsHeldOff::SignalsHeldOff(int spared) {
+  sigset_t all;
+  sigfillset(&all);
+  sigdelset(&all, spared);
+  pthread_sigmask(SIG_SETMASK, &all, &before_);
 }
 
 void allow_many_files() {

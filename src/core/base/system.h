@@ -50,6 +50,7 @@ struct PipeEnds {
   Fd writing;
 };
 PipeEnds make_pipe();  // closed on exec
+Fd make_eventfd();     // likewise, and non-blocking
 
 // flock(2) with LOCK_EX or LOCK_SH; false if another still holds it after `patience`. A process that was
 // killed keeps its lock until the kernel has taken its mappings down.
@@ -101,6 +102,17 @@ class BlockedSignals {
 
  private:
   sigset_t set_{};
+};
+
+// While this lives the thread takes no signal but `spared`, and nor does any thread that it starts, for good.
+class SignalsHeldOff {
+ public:
+  explicit SignalsHeldOff(int spared = SIGKILL);
+  SignalsHeldOff(const SignalsHeldOff&) = delete;
+  ~SignalsHeldOff() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
 };
 
 // For each round of a loop that spins.

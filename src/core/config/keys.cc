@@ -78,9 +78,7 @@ uint32_t Config::pool_name() const {
   if (!exists(keys / kManagersFile)) return 0;
   const HeadKey stored = read_key(keys / kManagersFile, "the managers' key");
   if (stored.generation != 0) return stored.generation;
-  return static_cast<uint32_t>(
-             hash_of({reinterpret_cast<const char*>(stored.key.data()), stored.key.size()})) |
-         1;
+  return static_cast<uint32_t>(hash_of(text_of(bytes_of(stored.key)))) | 1;
 }
 
 uint64_t Config::digest() const {

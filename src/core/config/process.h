@@ -43,9 +43,6 @@ class Child {
   // SIGTERM, and SIGKILL once `patience` is over. Wakes it if it was paused.
   int stop(Duration patience = 5s);
 
-  // Lets it run on without us.
-  void abandon() { pid_ = 0; }
-
  private:
   void reap(int flags);
 

@@ -83,10 +83,6 @@ class Handshake {
   // Called when room() is full.
   virtual ByteView advance() = 0;
 
-  template <typename T>
-  static std::span<std::byte> room_of(T& message) {
-    return std::as_writable_bytes(std::span(&message, 1));
-  }
   void expect(std::span<std::byte> room) { room_ = room; }
   // The last two messages, as far as this peer has them.
   std::span<std::byte> proof_bytes();

@@ -124,14 +124,18 @@ bool Loop::awaits_replies() const {
 }
 
 void Loop::run_until_stopped() {
-  const sigset_t signals = stop_signals();
-  const Fd pending(checked(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot wait for signals"));
+  const Fd pending = stop_signal_fd();
   bool stopped = false;
   const auto watching = watch(pending.get(), [&] {
     signalfd_siginfo signal;
     stopped = read(pending.get(), &signal, sizeof signal) > 0;
   });
   while (!stopped) turn(Instant::max());
+}
+
+Fd stop_signal_fd() {
+  const sigset_t signals = stop_signals();
+  return Fd(checked(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK), "cannot wait for signals"));
 }
 
 void block_stop_signals() {

@@ -65,5 +65,6 @@ class Loop : public Runtime {
 };
 
 void block_stop_signals();
+Fd stop_signal_fd();  // readable while one of them is pending
 
 }  // namespace tenure::net

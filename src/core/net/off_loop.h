@@ -14,7 +14,7 @@ namespace tenure::net {
 // `work` must own all that it uses.
 template <typename Work>
 Task<std::invoke_result_t<Work>> off_loop(Loop& loop, Work work) {
-  const auto bell = std::make_shared<Fd>(checked(eventfd(0, EFD_CLOEXEC), "cannot make an eventfd"));
+  const auto bell = std::make_shared<Fd>(make_eventfd());
   std::packaged_task<std::invoke_result_t<Work>()> task(
       [work = std::move(work)]() mutable { return Work(std::move(work))(); });
   auto result = task.get_future();

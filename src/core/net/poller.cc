@@ -33,7 +33,7 @@ int Poller::Entry::control(int operation) const {
 
 Poller::Poller()
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "cannot make an epoll set")),
-      bell_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")),
+      bell_(make_eventfd()),
       owner_(getpid()),
       events_(16),
       bell_entry_(*this, bell_.get(), EPOLLIN, [this](uint32_t /*events*/) {

@@ -48,9 +48,8 @@ class Poller {
   // Readable while any entry is ready, for a thread that waits on several pollers.
   int descriptor() const { return epoll_.get(); }
 
-  // Ends the current wait, or else the next. Both are safe from any thread.
+  // Ends the current wait, or else the next. Safe from any thread.
   void wake();
-  bool woken() const { return woken_.load(std::memory_order_relaxed); }
 
  private:
   const Fd epoll_;

@@ -26,7 +26,7 @@ std::vector<SocketAddress> resolve_or_none(const std::string& address) {
 struct Resolver::Lookup {
   std::packaged_task<std::vector<SocketAddress>(const std::string&)> task{resolve_or_none};
   std::future<std::vector<SocketAddress>> addresses = task.get_future();
-  Fd ended{checked(eventfd(0, EFD_CLOEXEC), "cannot make an eventfd")};
+  Fd ended = make_eventfd();
 };
 
 std::vector<SocketAddress> Resolver::addresses_of(const std::string& address) {

@@ -2,13 +2,14 @@
 
 #include <set>
 
+#include "control/pool/table_scan.h"
 #include "core/net/loop.h"
-#include "daemons/monitor/scan.h"
 
 namespace tenure::monitor {
 namespace {
 
 constexpr size_t kHostsAtOnce = 64;
+constexpr BlockCount kPieceBlocks = (1 << 20) / sizeof(Word);  // of the table, in memory at a time
 constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 // A generation that wraps, as the narrow build's does, can make a busy word look unchanged in one round.
@@ -88,7 +89,7 @@ class LeakSearch {
     std::set<Head> heads;
     for (size_t device = 0; device < ports_.size(); ++device) {
       for (const Suspect& suspect : suspects_[device]) {
-        if (!is_stale(suspect.word.owner(), heads_[device])) heads.insert(suspect.word.owner().head());
+        if (!heads_[device].is_stale(suspect.word.owner())) heads.insert(suspect.word.owner().head());
       }
     }
     return heads;
@@ -127,7 +128,7 @@ class LeakSearch {
   bool account_for(size_t device, const Suspect& suspect) {
     const Owner owner = suspect.word.owner();
     const std::optional<HostHoldings>& host = answers_[raw(owner.head())];
-    if (!host || is_stale(owner, heads_[device])) return false;
+    if (!host || heads_[device].is_stale(owner)) return false;
     const WorkerHoldings* worker = worker_of(owner);
     if (worker != nullptr && worker->answered) {
       const bool listed = worker->holds(suspect.block);
@@ -145,17 +146,18 @@ class LeakSearch {
 
   Task<> find_suspects(size_t device) {
     if (!is_reached(device)) co_return;
-    const Visit visit = [&](PoolBlock first, BlockCount /*count*/, std::span<const Word> words) {
+    control::ManagerPort& port = ports_[device];
+    const control::StretchVisitor visit = [&](const control::TableStretch& words) {
       for (size_t index = 0; index < words.size(); ++index) {
-        const Suspect suspect{first + index, words[index]};
+        const Suspect suspect{port.site.first_block + raw(words.first) + index, words[index]};
         const Owner owner = suspect.word.owner();
         if (owner.state() == BlockState::kFree || !concerns(owner.head())) continue;
         // An offer to a live host is in nobody's hands yet, and lapses by itself.
-        if (owner.state() == BlockState::kOffered && !is_stale(owner, heads_[device])) continue;
+        if (owner.state() == BlockState::kOffered && !heads_[device].is_stale(owner)) continue;
         if (!account_for(device, suspect)) suspects_[device].push_back(suspect);
       }
     };
-    const Status status = co_await scan_table(ports_[device], visit);
+    const Status status = co_await control::scan_table(port.reader, port.layout, visit);
     note(device, status);
   }
 
@@ -168,7 +170,9 @@ class LeakSearch {
       const BlockCount block = suspect.block - port.site.first_block;
       if (block >= first + piece.records.size()) {
         first = block - block % kPieceBlocks;
-        piece = co_await read_piece(port, first);
+        const Region<Word> words{port.layout.table.at(first),
+                                 std::min(kPieceBlocks, port.layout.blocks - first)};
+        piece = co_await control::read_region(port.reader, words, words.count);
         if (!piece.ok()) co_return note(device, piece.status);
       }
       if (piece.records[block - first] == suspect.word) unchanged.push_back(suspect);
@@ -180,7 +184,7 @@ class LeakSearch {
   bool judge(size_t device, const Suspect& suspect, bool out_of_patience) {
     if (account_for(device, suspect)) return true;
     const Owner owner = suspect.word.owner();
-    const bool stale = is_stale(owner, heads_[device]);
+    const bool stale = heads_[device].is_stale(owner);
     if (!stale && owner.state() == BlockState::kOffered) {
       return true;  // to an incarnation newer than the scan
     }

@@ -30,8 +30,7 @@ void History::observe_device(DeviceIndex index, const control::Heads& poll) {
     keep(losses, {index, seen.in_use, poll.now});
   }
   if (seen.id != poll.id) seen = {poll.id};
-  seen.in_use = 0;
-  for (const HeadRecord& record : poll.records) seen.in_use += record.owned + record.offered;
+  seen.in_use = poll.held();
   const uint64_t before = std::exchange(seen.rejections, poll.header.rejections);
   if (is_news && seen.rejections > before) add_rejections(index, seen.rejections - before, poll.now);
 

@@ -64,7 +64,7 @@ Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceI
       question.offset = answer.size();
       const Reply reply = co_await services.call(device, question);
       if (reply.ok() && reply.payload.size() > sizeof(uint64_t)) {
-        answer += control::text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
+        answer += text_of(ByteView(reply.payload).subspan(sizeof(uint64_t)));
         if (answer.size() >= read_as<uint64_t>(reply.payload)) co_return parse_holdings(answer);
       } else if (reply.status != Status::kNotReady) {
         unanswered.failure = control::explain_failed_call(reply);

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "daemons/monitor/scan.h"
+#include "control/pool/table_scan.h"
 
 namespace tenure::monitor {
 namespace {
@@ -29,7 +29,7 @@ void PoolMap::add(PoolBlock first, BlockCount count, std::span<const Word> words
       const Owner owner = words[at].owner();
       const BlockCount start = at;
       while (at < cell_end && words[at].owner() == owner) ++at;
-      add_run(first + start, at - start, owner, owner != Owner() && is_stale(owner, heads));
+      add_run(first + start, at - start, owner, owner != Owner() && heads.is_stale(owner));
     }
     at = cell_end;
   }
@@ -77,10 +77,18 @@ Task<> PoolMapper::survey(std::shared_ptr<control::PoolView> view, std::vector<c
   survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
     if (!heads[device].ok()) continue;
-    const Visit visit = [&](PoolBlock first, BlockCount count, std::span<const Word> words) {
-      survey->add(first, count, words, heads[device]);
+    control::ManagerPort& port = view->pool.port(DeviceIndex{} + device);
+    BlockCount next = 0;
+    const auto add_up_to = [&](BlockCount end, std::span<const Word> words) {
+      if (end > next) survey->add(port.site.first_block + next, end - next, words, heads[device]);
+      next = end;
     };
-    co_await scan_table(view->pool.port(DeviceIndex{} + device), visit);
+    const control::StretchVisitor visit = [&](const control::TableStretch& words) {
+      add_up_to(raw(words.first), {});
+      add_up_to(next + words.size(), read_all<Word>(words.bytes));
+    };
+    const Status status = co_await control::scan_table(port.reader, port.layout, visit);
+    if (status == Status::kOk) add_up_to(port.layout.blocks, {});
     survey->end_device();
   }
   latest_ = survey;

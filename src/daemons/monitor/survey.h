@@ -19,7 +19,7 @@ struct PoolMap {
 
   explicit PoolMap(BlockCount pool_blocks);
 
-  // Takes a device's pieces in order, as scan_table gives them, and then end_device().
+  // Takes a device's pieces in order, and then end_device(). One that is empty need have no words.
   void add(PoolBlock first, BlockCount count, std::span<const Word> words, const control::Heads& heads);
   void end_device();
 

@@ -29,11 +29,6 @@ uint64_t second_sum_of(const Tip& tip, uint64_t salt) {
   return sum_of(bytes_of(tip).subspan(kFirstPartBytes), {salt, tip.checksum});
 }
 
-template <typename T>
-std::span<std::byte> room_of(T& value) {
-  return std::as_writable_bytes(std::span(&value, 1));
-}
-
 bool is_sound(const Header& header) {
   return header.checksum == sum_of(bytes_of(header), {}) && header.blocks > 0 &&
          header.blocks <= kMaxPoolBlocks && std::ranges::min(header.pages) >= kFewestPages;

@@ -48,7 +48,7 @@ Status ControlArea::log(const Call& call, Op op, Status result, const Range& ran
 
 uint64_t ControlArea::word_at(Address address) const {
   uint64_t word = 0;
-  copy_out(address, std::as_writable_bytes(std::span(&word, 1)));
+  copy_out(address, room_of(word));
   return word;
 }
 
@@ -96,7 +96,7 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
         memory_.layout().records.at(Layout::slot_index(call.caller.head, call.caller.slot));
     put(memory_.at<WorkerRecord>(record).stored, call.now);
     WorkerRecord told;
-    copy_out(record, std::as_writable_bytes(std::span(&told, 1)));
+    copy_out(record, room_of(told));
     if (told.has(WorkerRecord::kDenied)) put(memory_.head(call.caller.head).wanted_at, call.now);
   }
   return status;

@@ -29,13 +29,8 @@ bool start_unmapper() {
   alignas(64) static std::array<std::byte, 64 << 10> stack;
   static int self = static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0));
   const Fd closed_here(self);
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const bool runs = self > 0 && clone(outlive, stack.data() + stack.size(), CLONE_VM, &self) > 0;
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return runs;
+  const SignalsHeldOff held_off;
+  return self > 0 && clone(outlive, stack.data() + stack.size(), CLONE_VM, &self) > 0;
 #endif
 }
 

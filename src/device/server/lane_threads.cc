@@ -41,9 +41,6 @@ unsigned LoadMeter::threads_for(Duration worked, Duration elapsed, unsigned most
   return threads_;
 }
 
-LaneThreads::Thread::Thread()
-    : bell(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")) {}
-
 LaneThreads::LaneThreads(const std::vector<Lane*>& lanes, const char* name,
                          std::function<unsigned()> free_cores, unsigned shared_cores)
     : lanes_(lanes.begin(), lanes.end()),

@@ -47,9 +47,7 @@ class LaneThreads {
   };
 
   struct alignas(64) Thread {
-    Thread();
-
-    Fd bell;
+    Fd bell = make_eventfd();
     std::atomic<Duration> worked{};  // ever
     std::jthread thread;
   };

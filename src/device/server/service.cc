@@ -70,8 +70,7 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
       out = copy_of(bytes_of_all(report(now)));
       break;
     case ServiceCall::kNotice:
-      notices_[{caller.role, caller.head}] = {
-          now, {reinterpret_cast<const char*>(rest.data()), rest.size()}, request.id};
+      notices_[{caller.role, caller.head}] = {now, std::string(text_of(rest)), request.id};
       break;
     case ServiceCall::kReadLog:
       read_log(request, out);

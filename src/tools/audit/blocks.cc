@@ -1,6 +1,8 @@
 // The rules for blocks: who may touch one, and how it may change hands.
+#include <fmt/core.h>
+
 #include "device/log/text.h"
-#include "tools/audit/replay.h"
+#include "tools/audit/checker.h"
 
 namespace tenure::audit {
 namespace {
@@ -18,11 +20,11 @@ std::string describe(Owner known) {
 
 }  // namespace
 
-bool Checker::Replay::Host::is_named_by(Owner owner) const {
+bool Checker::Host::is_named_by(Owner owner) const {
   return owner.incarnation_bits() == Owner::low_bits(Incarnation{tenancy.number()});
 }
 
-void Checker::Replay::access(const Record& record) {
+void Checker::access(const Record& record) {
   const Address address{record.address};
   const uint64_t bytes = bytes_in(record);
   if (log::is_table_cas(record, layout_)) {
@@ -40,7 +42,7 @@ void Checker::Replay::access(const Record& record) {
   }
 }
 
-void Checker::Replay::check_data(const Record& record, uint64_t bytes) {
+void Checker::check_data(const Record& record, uint64_t bytes) {
   if (bytes == 0) return;
   const uint64_t last = (record.address + bytes - 1) / kBlockBytes;
   if (last >= layout_.blocks) return fail(Rule::kOwnerAccess, record, "ran past the last block");
@@ -57,14 +59,14 @@ void Checker::Replay::check_data(const Record& record, uint64_t bytes) {
   }
 }
 
-void Checker::Replay::check_seen(const Record& record) {
+void Checker::check_seen(const Record& record) {
   const uint64_t first = layout_.table.index_of(Address{record.address});
   for (uint64_t block = first; block < first + record.length; ++block) {
     if (!agrees(owners_.of(block), record.before)) return disagree(record, block);
   }
 }
 
-void Checker::Replay::check_transition(const Record& record) {
+void Checker::check_transition(const Record& record) {
   const Owner from = record.before;
   const Owner to = record.after;
   const bool by_manager = record.role == Role::kManager;
@@ -98,7 +100,7 @@ void Checker::Replay::check_transition(const Record& record) {
 }
 
 // After a disagreement the replay takes the record's word, so that one fault is reported once.
-void Checker::Replay::change_owners(const Record& record) {
+void Checker::change_owners(const Record& record) {
   const uint64_t first = layout_.table.index_of(Address{record.address});
   BlockCount as_recorded = 0;
   bool agreed = true;
@@ -122,7 +124,7 @@ void Checker::Replay::change_owners(const Record& record) {
 }
 
 // None unless `owner` is of a live incarnation.
-BlockCount* Checker::Replay::count_of(Owner owner) {
+BlockCount* Checker::count_of(Owner owner) {
   Host& host = hosts_[raw(owner.head())];
   if (owner.state() == kFree || !is_exact(owner) || !host.tenancy.is_live() || !host.is_named_by(owner)) {
     return nullptr;
@@ -130,25 +132,25 @@ BlockCount* Checker::Replay::count_of(Owner owner) {
   return owner.state() == kOwned ? &host.slots[raw(owner.slot())].owned : &host.offered;
 }
 
-bool Checker::Replay::may_be_fenced(Owner owner) const {
+bool Checker::may_be_fenced(Owner owner) const {
   const Host& host = hosts_[raw(owner.head())];
   if (!host.tenancy.is_live() || !host.is_named_by(owner)) return true;
   return owner.state() == kOwned && !host.slots[raw(owner.slot())].tenancy.is_live();
 }
 
-bool Checker::Replay::may_be_live(Owner offeree) const {
+bool Checker::may_be_live(Owner offeree) const {
   const Host& host = hosts_[raw(offeree.head())];
   return host.tenancy.is_unknown() || (host.tenancy.is_live() && host.is_named_by(offeree));
 }
 
-void Checker::Replay::fail_change(Rule rule, const Record& record, std::string_view why) {
+void Checker::fail_change(Rule rule, const Record& record, std::string_view why) {
   fail(rule, record,
        fmt::format("changed block {} ({} -> {}), but {}",
                    device_.first_block + layout_.table.index_of(Address{record.address}),
                    log::format_owner(record.before), log::format_owner(record.after), why));
 }
 
-void Checker::Replay::disagree(const Record& record, uint64_t block) {
+void Checker::disagree(const Record& record, uint64_t block) {
   const Owner known = owners_.of(block);
   const bool granted_twice = record.result == Status::kOk && known != Owner() && record.after != Owner();
   fail(granted_twice ? Rule::kOneOwner : Rule::kAgreement, record,

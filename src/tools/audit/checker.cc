@@ -1,11 +1,12 @@
 #include "tools/audit/checker.h"
 
+#include <fmt/core.h>
+
 #include "device/log/text.h"
-#include "tools/audit/replay.h"
 
 namespace tenure::audit {
 
-Checker::Replay::Replay(const DeviceInfo& device, Start start, AuditFindings findings)
+Checker::Checker(const DeviceInfo& device, Start start, AuditFindings findings)
     : device_(device),
       layout_(device.blocks),
       findings_(std::move(findings)),
@@ -18,13 +19,13 @@ Checker::Replay::Replay(const DeviceInfo& device, Start start, AuditFindings fin
   }
 }
 
-void Checker::Replay::Host::vacate_slots() {
+void Checker::Host::vacate_slots() {
   offered = 0;
   slots.fill({TenancyState::vacant()});
 }
 
 // Most of a replay's time would go to waiting for the owners of blocks, so it asks for them early.
-void Checker::Replay::feed(std::span<const Record> records) {
+void Checker::feed(std::span<const Record> records) {
   constexpr size_t kAhead = 16;
   for (size_t index = 0; index < records.size(); ++index) {
     const Address soon{records[std::min(index + kAhead, records.size() - 1)].address};
@@ -33,7 +34,7 @@ void Checker::Replay::feed(std::span<const Record> records) {
   }
 }
 
-void Checker::Replay::feed(const Record& record) {
+void Checker::feed(const Record& record) {
   if (findings_.records++ == 0) findings_.first = record.stamp;
   findings_.last = record.stamp;
   if (std::exchange(previous_, record.stamp) >= record.stamp) {
@@ -72,14 +73,14 @@ void Checker::Replay::feed(const Record& record) {
   }
 }
 
-bool Checker::Replay::is_possible(const Record& record) const {
+bool Checker::is_possible(const Record& record) const {
   // A restarted device finishes a fence by itself.
   const bool has_caller = record.role >= Role::kManager && record.role <= Role::kWorker;
   return (has_caller || record.op == Op::kFence || record.op == Op::kFenceSlot) && record.op >= Op::kLoad &&
          record.op <= Op::kExpire && raw(record.head) < kMaxHeads && raw(record.slot) < kMaxSlots;
 }
 
-void Checker::Replay::check_caller(const Record& record) {
+void Checker::check_caller(const Record& record) {
   if (record.role != Role::kAgent && record.role != Role::kWorker) return;
   Host& host = hosts_[raw(record.head)];
   if (!host.tenancy.acts(raw(record.incarnation))) {
@@ -91,7 +92,7 @@ void Checker::Replay::check_caller(const Record& record) {
   }
 }
 
-void Checker::Replay::check_reclaims(const Record& record) {
+void Checker::check_reclaims(const Record& record) {
   const bool sweeper =
       record.role == Role::kManager ? record.head != kOperator : raw(record.incarnation) != 0;
   if (!sweeper) return;
@@ -103,7 +104,7 @@ void Checker::Replay::check_reclaims(const Record& record) {
   }
 }
 
-void Checker::Replay::attach(const Record& record) {
+void Checker::attach(const Record& record) {
   const Head head = record.after.head();
   Host& host = hosts_[raw(head)];
   if (record.role != Role::kAgent || record.head != head) {
@@ -121,7 +122,7 @@ void Checker::Replay::attach(const Record& record) {
   host.vacate_slots();
 }
 
-void Checker::Replay::fence(const Record& record) {
+void Checker::fence(const Record& record) {
   const Head head = record.after.head();
   Host& host = hosts_[raw(head)];
   if (record.role == Role::kWorker || (record.role == Role::kAgent && record.head != head)) {
@@ -144,7 +145,7 @@ void Checker::Replay::fence(const Record& record) {
   host.tenancy.fence(record.address);
 }
 
-void Checker::Replay::open_slot(const Record& record) {
+void Checker::open_slot(const Record& record) {
   if (record.role != Role::kAgent || record.head != record.after.head()) {
     return fail(Rule::kIncarnation, record, "was not by that head's agent");
   }
@@ -160,7 +161,7 @@ void Checker::Replay::open_slot(const Record& record) {
   worker.tenancy.begin(epoch);
 }
 
-void Checker::Replay::fence_slot(const Record& record) {
+void Checker::fence_slot(const Record& record) {
   if (record.role == Role::kWorker || (record.role == Role::kAgent && record.head != record.after.head())) {
     fail(Rule::kHolderKeeps, record, "was not by that head's agent");
   }
@@ -168,28 +169,15 @@ void Checker::Replay::fence_slot(const Record& record) {
       static_cast<uint32_t>(record.address));
 }
 
-void Checker::Replay::fail(Rule rule, const Record& record, std::string_view what) {
+void Checker::fail(Rule rule, const Record& record, std::string_view what) {
   report(
       {rule, record.stamp, fmt::format("{} by {} {}", name_of(record.op), log::format_caller(record), what)});
 }
 
-void Checker::Replay::report(Violation violation) {
+void Checker::report(Violation violation) {
   if (findings_.violation_count++ < AuditFindings::kMostKept)
     findings_.violations.push_back(std::move(violation));
 }
-
-Checker::Checker(const DeviceInfo& device, Start start) : replay_(std::make_unique<Replay>(device, start)) {}
-Checker::~Checker() = default;
-
-void Checker::feed(std::span<const log::Record> records) { replay_->feed(records); }
-
-void Checker::restart(Start start) {
-  replay_ = std::make_unique<Replay>(replay_->device(), start, std::move(replay_->findings()));
-}
-
-void Checker::report(Violation violation) { replay_->report(std::move(violation)); }
-const AuditFindings& Checker::findings() const { return replay_->findings(); }
-BlockCount Checker::awaiting_sweep() const { return replay_->awaiting_sweep(); }
 
 std::string_view name_of(Rule rule) {
   constexpr auto kNames =

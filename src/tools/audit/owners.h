@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/base/system.h"
-#include "tools/audit/checker.h"
+#include "core/protocol/word.h"
 
 namespace tenure::audit {
 
@@ -20,6 +20,12 @@ constexpr bool agrees(Owner known, Owner seen) {
   return known == kUnknown || (seen.state() == BlockState::kOwned &&
                                known == some_slot_of(seen.head(), Incarnation{seen.incarnation_bits()}));
 }
+
+// What is known of the device before the next record.
+enum class Start : uint8_t {
+  kEmpty,    // new memory: every block is free, and no head has attached
+  kUnknown,  // anything: the checker learns each block and head when it first meets it
+};
 
 // Stored relative to the first owner of all, so that blocks which no record touches take no memory.
 class Owners {

@@ -14,9 +14,7 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {
-      const auto policy = status.policy.heads.find(host.head);
-      if (policy != status.policy.heads.end() && policy->second.banned.value() != 0) continue;
-      if (heads.of(host.head).tenancy.is_live()) continue;
+      if (status.policy.bans(host.head) || heads.of(host.head).tenancy.is_live()) continue;
       return fmt::format("{} is not attached to device {}", describe(host), device);
     }
   }

@@ -5,19 +5,15 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <csignal>
+#include "core/base/system.h"
 
 namespace tenure::cli {
 
 // From now on a thread writes the messages, and the oldest are dropped if it falls behind. Only the exit
 // waits for it. Call this before any other thread begins, and do not fork afterwards.
 inline void log_without_waiting() {
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);  // for that thread, which SIGPIPE then cannot reach either
+  const SignalsHeldOff held_off;  // for that thread, which SIGPIPE then cannot reach either
   spdlog::init_thread_pool(1024, 1);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
   spdlog::set_default_logger(
       spdlog::create_async_nb<spdlog::sinks::stdout_color_sink_mt>("daemon")->clone(""));
 }

@@ -99,12 +99,6 @@ class DeviceConsole {
   const BlockCount blocks_;
 };
 
-BlockCount held_in(const control::Heads& heads) {
-  BlockCount blocks = 0;
-  for (const HeadRecord& record : heads.records) blocks += record.owned + record.offered;
-  return blocks;
-}
-
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
   const control::ChangeOutcome outcome = device.require(Duty::kDraining);
@@ -119,7 +113,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
   control::Heads heads = device.look();
   device.stop_asking();  // a head has room for only a few requests
   device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));
-  const auto is_empty = [&heads] { return heads.ok() && held_in(heads) == 0; };
+  const auto is_empty = [&heads] { return heads.ok() && heads.held() == 0; };
   while (!is_empty() && Instant::clock::now() < deadline) {
     std::this_thread::sleep_for(kLookAgain);
     heads = device.look();
@@ -130,8 +124,8 @@ int drain(const Common& common, const DeviceFlags& flags) {
                                        : fmt::format(
                                              "{} blocks are still held on it. Wait longer, or take them with "
                                              "`tenure device remove {} --force`.",
-                                             held_in(heads), device.index());
-  report(common, {{"index", device.index()}, {"blocks", held_in(heads)}, {"drained", is_empty()}},
+                                             heads.held(), device.index());
+  report(common, {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty()}},
          fmt::format("Device {} grants no more claims, and {}", device.index(), state));
   return is_empty() ? 0 : 1;
 }
@@ -152,10 +146,10 @@ void refuse_if_held(const control::Heads& heads, unsigned index) {
                     "for good, remove it with --force",
                     index));
   }
-  if (held_in(heads) == 0) return;
+  if (heads.held() == 0) return;
   throw std::runtime_error(fmt::format(
       "{1} blocks are held on device {0}: run `tenure device drain {0}` first, or take them with --force",
-      index, held_in(heads)));
+      index, heads.held()));
 }
 
 void await_supervisor(const cluster::Path& dir, unsigned index) {
@@ -176,7 +170,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
     device.require(Duty::kDraining);
     heads = device.look();
     if (!flags.force) refuse_if_held(heads, device.index());
-    if (held_in(heads) > 0) device.fence_holders(heads);
+    if (heads.held() > 0) device.fence_holders(heads);
   }
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
   device.require(Duty::kRemoved);
@@ -194,7 +188,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   }
   report(common,
          {{"index", device.index()},
-          {"blocks_lost", heads.ok() ? nlohmann::json(held_in(heads)) : nlohmann::json()}},
+          {"blocks_lost", heads.ok() ? nlohmann::json(heads.held()) : nlohmann::json()}},
          said);
   return 0;
 }

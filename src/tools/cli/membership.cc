@@ -113,12 +113,11 @@ nlohmann::json describe(const Config& config, const HostConfig& host) {
 // here.
 void refuse_if_taken(const Config& config, Head head) {
   if (config.name_of(head)) return;  // the editor says so
-  const control::PoolStatus status = HostOnPool(config, head).status();
-  const auto policy = status.policy.heads.find(head);
-  const uint32_t floor = policy == status.policy.heads.end() ? 0 : policy->second.key_floor.value();
+  HostOnPool member(config, head);
+  const uint32_t floor = member.policy().key_floor.value();
   const bool freed =
       exists(cluster::head_key_file(config.keys, head)) && config.head_key(head).generation >= floor;
-  for (const control::DeviceStatus& device : status.devices) {
+  for (const control::DeviceStatus& device : member.status().devices) {
     const Tenancy<Incarnation> tenancy = device.heads.of(head).tenancy;
     if (tenancy.in_use() || (!freed && (tenancy.number() != Incarnation{} || floor != 0))) {
       refuse_old_folder(
