@@ -49,3 +49,24 @@ agent passes the list on from the thread that beats. For one worker with 60,000 
 That is why managers check every 5 minutes, and not every 2 as at first. A leak is for good, so finding it sooner gains little.
 Listing in slices would remove the wait, but the ledger reorders itself as claims are released, so a slice could miss a held
 block and the proof above would be lost.
+
+## Lists that were too long
+
+A scattered block took about 11 bytes as decimal text, so a host with over 12 million passed the 128 MiB of an answer, and the check ended incomplete.
+
+| Option | Why not, or why |
+|---|---|
+| A worker compares its slot's count with its own, and lists only if they differ | They differ whenever a call is in progress, so a loaded host would still send its lists, and still fail. Equal counts also miss a leak that is paired with a block which the worker wrongly believes it has. Not built |
+| A hash of the blocks, which the checker compares with the table's | Exact when all is quiet, but any claim between the answer and the scan changes it. Not built |
+| Ask for one range of blocks at a time | The question would need an argument, which neither devices nor agents pass on, and each range would cost the worker a walk of its ledger. Not built |
+| The same lists, sorted through a bitmap and written as gaps | Chosen. The search is unchanged, so it finds what it found. The pool is at most 2^26 blocks and a host has at most 32 workers, so gaps are short when blocks are many |
+
+One worker claimed 65,536 blocks at a time and released every second one. `tenure check` then ran three times, on 32 cores with a load average of about 60.
+
+| Scattered blocks | 0.2.0 | Gaps |
+|---|---|---|
+| 15.7 million, in 64 TiB | Incomplete each time: the worker missed its 2 s, even before the size could matter | Complete in 3.1 to 4.1 s |
+| 32.8 million, in 128 TiB | Not run | Complete in 6.0 to 6.5 s |
+
+A unit test shows that the lists fit if the whole of the largest pool is dealt out at random among one host's 32 workers. If it is dealt out
+strictly in turn, every block takes two bytes, and the lists pass the limit once the pool is full to its last few blocks.

@@ -1,36 +1,21 @@
 #include "client/library/report.h"
 
-#include <fmt/compile.h>
+#include "client/agent_link/block_list.h"
 
 namespace tenure::library {
 namespace {
 
 using Json = nlohmann::json;
 
-// Unsorted and as one string, since claims wait while it is made, and the agent's beats while it is passed
-// on.
-std::string runs_on(const worker::DeviceTenancy& tenancy, worker::WorkerCore& core) {
-  fmt::memory_buffer text;
-  PoolBlock first = 0;
-  PoolBlock end = 0;
-  const auto end_run = [&] {
-    if (end != first) fmt::format_to(fmt::appender(text), FMT_COMPILE("{} {} "), first, end - first);
-  };
-  const auto add = [&](const worker::TableEntry& entry) {
-    const PoolBlock block = tenancy.session.pool_block(entry.block);
-    if (block != end) {
-      end_run();
-      first = block;
-    }
-    end = block + 1;
-  };
+std::string blocks_on(const worker::DeviceTenancy& tenancy, worker::WorkerCore& core) {
+  agent::BlockList list(tenancy.session.pool_block(Block{}), tenancy.session.layout().blocks);
+  const auto add = [&list](const worker::TableEntry& entry) { list.add(entry.block); };
   // The stock comes first, so that a block which is taken meanwhile is listed twice rather than never.
   std::ranges::for_each(core.stock().list(tenancy), add);
   for (const worker::Handle& handle : core.ledger().handles()) {
     if (handle->tenancy.get() == &tenancy) handle->for_each_held(add);
   }
-  end_run();
-  return fmt::to_string(text);
+  return list.text();
 }
 
 Json holdings(worker::WorkerCore& core) {
@@ -40,7 +25,7 @@ Json holdings(worker::WorkerCore& core) {
     devices.push_back({{"device", device},
                        {"incarnation", raw(tenancy.session.identity().incarnation)},
                        {"epoch", raw(tenancy.session.identity().epoch)},
-                       {"runs", runs_on(tenancy, core)}});
+                       {"blocks", blocks_on(tenancy, core)}});
   }
   return {{"devices", devices}, {"busy", core.calls_in_progress()}};
 }

@@ -8,9 +8,8 @@
 
 namespace tenure::library {
 
-// "holdings": {"devices": [{"device", "incarnation", "epoch", "runs": "FIRST COUNT ..."}], "busy"}.
-//     Runs are of pool blocks, in any order.
-//     `busy` counts the calls in progress, whose blocks are in the table but not in a run.
+// "holdings": {"devices": [{"device", "incarnation", "epoch", "blocks": a BlockList's text}], "busy"}.
+//     `busy` counts the calls in progress, whose blocks are in the table but not in a list.
 // "metrics": {"counts": {NAME: N}, "claims", "releases", "refusals": {REASON: N},
 //     "claim_seconds": {"sum", "buckets": [[upper bound, N in this bucket alone], ...]}}; the last bound is
 //     null.

@@ -12,6 +12,7 @@ constexpr Duration kAnswerLimit = 5s;  // the agent waits 2 s for its workers
 constexpr Duration kFirstPause = 2ms;
 constexpr Duration kLongestPause = 100ms;
 
+// A worker of 0.2.0 lists "FIRST COUNT ...".
 void parse_runs(const std::string& text, std::vector<Run>& runs) {
   std::istringstream numbers(text);
   for (Run run; numbers >> run.first >> run.count;) runs.push_back(run);
@@ -24,7 +25,11 @@ WorkerHoldings parse_worker(const Json& worker) {
     holdings.busy = answer.at("busy") != 0;
     for (const Json& device : answer.at("devices")) {
       holdings.incarnations[device.at("device")] = device.at("incarnation");
-      parse_runs(device.at("runs"), holdings.runs);
+      if (device.contains("runs")) {
+        parse_runs(device.at("runs"), holdings.runs);
+      } else if (!agent::BlockList::parse(device.at("blocks").get_ref<const std::string&>(), holdings.runs)) {
+        return holdings;
+      }
     }
   } catch (const Json::exception&) {
     return holdings;
@@ -33,6 +38,8 @@ WorkerHoldings parse_worker(const Json& worker) {
   holdings.answered = true;
   return holdings;
 }
+
+}  // namespace
 
 HostHoldings parse_holdings(const std::string& answer) {
   try {
@@ -45,8 +52,6 @@ HostHoldings parse_holdings(const std::string& answer) {
     return {.failure = "its agent's answer makes no sense"};
   }
 }
-
-}  // namespace
 
 bool WorkerHoldings::holds(PoolBlock block) const {
   const auto after = std::ranges::upper_bound(runs, block, {}, &Run::first);

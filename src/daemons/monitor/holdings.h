@@ -3,15 +3,12 @@
 
 #include <map>
 
+#include "client/agent_link/block_list.h"
 #include "control/pool/service_links.h"
 
 namespace tenure::monitor {
 
-struct Run {
-  PoolBlock first = 0;
-  BlockCount count = 0;
-  auto operator<=>(const Run&) const = default;
-};
+using agent::Run;
 
 struct WorkerHoldings {
   std::string name;
@@ -27,6 +24,8 @@ struct HostHoldings {
   std::string failure;  // not empty: why the host could not be asked
   std::map<Slot, WorkerHoldings> workers;
 };
+
+HostHoldings parse_holdings(const std::string& answer);
 
 // Asks the host's agent by way of one of `devices`, and waits for an answer that is newer than the call.
 Task<HostHoldings> ask_host(control::ServiceLinks& services, std::vector<DeviceIndex> devices, Head head);
