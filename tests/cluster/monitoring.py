@@ -46,6 +46,14 @@ def elsewhere(cluster, folder, key):
     return lambda *arguments: run(TENURE, *arguments, "--dir", folder, check=False)
 
 
+def scatter(worker, blocks):
+    """Returns claims of that many blocks in all, a multiple of 25,000, of which few are adjacent."""
+    claims = [worker.claim(blocks=50_000) for _ in range(blocks // 25_000)]
+    for claim in claims:
+        claim.release_blocks(sorted(claim.blocks)[::2])
+    return claims
+
+
 def leak(cluster, claim, blocks):
     """Gives free blocks of device 0 to the claim's worker behind its back, by editing the device's memory.
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -12,7 +13,7 @@ import time
 import pytest
 
 from harness import TENURE, run, wait_until
-from monitoring import address, get
+from monitoring import address, get, scatter
 
 import tenure  # isort: skip
 
@@ -168,15 +169,27 @@ def test_workers_join_afresh_when_the_run_folder_is_lost(daemons):
     assert worker.claim(blocks=1).release()
 
 
+def blocks_in(text):
+    numbers = (
+        sum(
+            (ord(digit) - ord("]" if digit >= "]" else "0")) * 32**place for place, digit in enumerate(digits)
+        )
+        for digits in re.findall(r"[0-O]*[\]-|]", text)
+    )
+    blocks = [-1]
+    for step in numbers:
+        first = blocks[-1] + 1 + step // 2
+        blocks += range(first, first + (next(numbers) if step % 2 else 1))
+    return blocks[1:]
+
+
 def test_a_query_reaches_every_worker_and_outlasts_a_paused_one(configure):
-    cluster = configure(size="64GiB").start()
-    worker = cluster.connect(head=0, name="scattered")
-    claims = [worker.claim(blocks=1) for _ in range(10000)]
-    del claims[::2]  # more runs than one message holds
-    wait_until(lambda: cluster.status()["owned"] == 5000)
+    cluster = configure(size="1TiB").start()
+    claims = scatter(cluster.connect(head=0, name="scattered"), 150_000)  # more than one message holds
     cluster.spawn_worker(head=0, name="paused").pause()
     scattered, paused = query(cluster, "holdings")["workers"]
-    assert sum(map(int, scattered["answer"]["devices"][0]["runs"].split()[1::2])) == 5000
+    listed = blocks_in(scattered["answer"]["devices"][0]["blocks"])
+    assert listed == sorted(block for claim in claims for block in claim.held_blocks)
     assert (paused["name"], "answer" in paused) == ("paused", False)
 
 

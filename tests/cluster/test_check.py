@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import wait_until
-from monitoring import address, beside, elsewhere, get, leak, wait_ready
+from monitoring import address, beside, elsewhere, get, leak, scatter, wait_ready
 
 CHURN = """
 import os, random, threading
@@ -124,11 +124,12 @@ def test_hosts_that_serve_no_http_are_checked_from_another_machine(configure, tm
 
 
 def test_a_list_that_takes_many_requests_arrives_whole(configure):
-    cluster = configure(size="1TiB").start()
+    cluster = configure(size="4TiB").start()
     worker = cluster.connect(0)
-    claims = [worker.claim(blocks=1) for _ in range(40_000)]
+    claims = scatter(worker, 600_000) + [worker.claim(blocks=1) for _ in range(40_000)]
     found = check(cluster)
-    assert (found["confirmed"], found["complete"], found["leaks"]) == (len(claims), True, [])
+    assert (found["confirmed"], found["complete"], found["leaks"]) == (640_000, True, [])
+    assert worker.release_many(claims)
 
 
 def test_a_host_checks_itself_with_its_own_key(configure, tmp_path):
