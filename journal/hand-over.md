@@ -53,3 +53,9 @@ Keeping a record for each, as extents do, was the obvious way. But a decode serv
 and the release of a claim would have had to end its record. Instead the operator posts the request first, and each worker that holds
 claims with that tag then writes one record for all of them. It costs nothing until somebody asks. The price is that a mistyped tag takes 1.25 s
 to fail.
+
+**A put-back that a drain refused.** The simulation reported accepts that were granted blocks "which no CAS of this call won". No block had two holders:
+an accept had timed out after its win, the put-back had failed, and the worker had passed the blocks to its next accept, which the judge did not allow for.
+But one trace showed why the put-back had failed. A device that drains refused the renewal, so the extent stayed in that worker and was passed on with its old bytes.
+A drain now allows a renewal in a chain, and an extent that is passed on for want of room in the inbox is renewed first. Offering it without the renewal would have
+left the bytes, and freeing it would have ended an offer before its deadline. The renewal and the offer are two CASes, so a stray store of the same host can still land between them.

@@ -11,6 +11,14 @@ then refused their own memory. Leaving a dead one in place made every command th
 | A key in `cluster.toml` | Takes effect only when the file reaches each machine, and a worker could still claim there |
 | A setting in the policy, which the device enforces | Chosen. It takes effect at once, binds old workers too, and outlasts the loss of the device's memory. The device also shows no free blocks in its summaries, so that new workers pass over it at no cost |
 
+The simulation found a drained device that granted a block. An undrain's request had been held up for 4 s, past a later drain. Its CAS of the duty missed, but
+its CAS of `admitting`, which has only two values, won.
+
+| Option | Verdict |
+|---|---|
+| A counter in `admitting` | Devices, workers and managers of 0.2.0 compare the whole word with 2 |
+| A chain: the duty, then `admitting` | Chosen. A chain is not atomic, so the device also answers it only once older requests have ended, as it does for a share. The later command's next read then sees what an earlier chain did, and mends it |
+
 ## Taking it out
 
 | Option | Verdict |
