@@ -65,6 +65,19 @@ a multiple of what is taken while a refill is awaited (99.97%). The last was alr
 - **After an outage, takes missed for up to 250 ms** (0.3% of a 3 s phase). The returning device's blocks counted as stock, but the worker waited for its next turn to ask whether its host still lived.
 - **One take ended eight late victims** where four are promised. The take and the claim that it fell back on each had a count. The independent check found it.
 
+## A congested network
+
+With 1,024 hosts on 82 machines, and a million inserts a second, the first run never filled its pool. Every device's tunnel was at 100% of its core, and a write took 40 ms.
+Each part of the worker made that worse. Refills kept their 25 ms, with a packet for each device that had victims. A reply was late after at most 50 ms, so
+workers moved orders to further devices, and then had victims there too. A batch was late after 5 ms, so takes evicted with a tenth of the pool free.
+
+| One run each, on the same machines | Full: p99 | Takes with no round trip | CASes that missed | Packets an insert | Held | Devices' cores |
+|---|---|---|---|---|---|---|
+| Fixed times | 70 ms | 98.8% | 35% | 0.40 | 94.7% | 34 |
+| The interval follows the refills' wait, and a link that is always slow is not late | 2.8 ms | 99.75% | 0.5% | 0.25 | 98.4% | 15 |
+
+The second run also had a change to the choice of device, which keeps workers off one that queues. The machines were given back before each change could be run alone.
+
 ## A take's cost
 
 The limit that it is held against is `malloc` and `free`, at 14 to 17 ns on these machines. `take_speed` ran on two virtual machines of 8 cores, twice on each, with the builds in turn.

@@ -46,7 +46,7 @@ template <typename T = std::monostate>
 using Callback = std::function<void(Result<T>)>;
 
 // Blocks that this worker holds. Dropping a claim releases it in the background: with the worker's next
-// request, or after 5 ms. While the worker has blocks in a Reserve, that is 25 ms.
+// request, or after 5 ms. While a Reserve is in use that is 25 ms, or more on a slow network.
 class Claim {
  public:
   Claim() = default;  // holds nothing

@@ -23,7 +23,6 @@ class WorkerCore : public Accesses {
   // The longest that a release which nobody waits for is held, in the hope of a request to travel with or of
   // a claim that renews it. Requests are rare with a reserve, so it is then about until the next refill.
   static constexpr Duration kHold = 5ms;
-  static constexpr Duration kHoldWithReserve = 25ms;
 
   explicit WorkerCore(Runtime& runtime, bool is_cache = false)
       : Accesses(router_, closed_), runtime_(runtime), room_(router_, is_cache, [this] { follow_share(); }) {}
@@ -97,7 +96,7 @@ class WorkerCore : public Accesses {
   void follow_share();
   void tick_within(Duration delay);
   void tick();
-  Duration hold() const { return refill_.active() ? kHoldWithReserve : kHold; }
+  Duration hold() const { return refill_.active() ? refill_.interval() : kHold; }
   void free_later(const Handle& handle);
   Job hold_when_drained(Handle handle);
   void release_by(const Handle& handle, Instant deadline, Done<bool> done);

@@ -114,7 +114,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
   // link says little: the next may open at once.
   bool seems_down(Duration limit = OverdueDetector::kMostWait) const {
-    return !waiting_.empty() && (failures_ > 1 || quiet_ >= limit);
+    return !waiting_.empty() && (failures_ > 1 || (quiet_ >= limit && (!on_silence_ || overdue())));
   }
   // Whether a reply is much later than this device's usually are. It is known only if on_silence is set.
   bool overdue() const { return overdue_.overdue(); }

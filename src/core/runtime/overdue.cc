@@ -23,10 +23,10 @@ void OverdueDetector::expect() {
 void OverdueDetector::hear() {
   const Instant now = runtime_.now();
   if (now >= period_ends_) {
-    longest_before_ = std::exchange(longest_, {});
+    longest_ = {Duration(), longest_[0], longest_[1]};
     period_ends_ = now + kPeriod;
   }
-  longest_ = std::max(longest_, now - std::exchange(since_, now));
+  longest_[0] = std::max(longest_[0], now - std::exchange(since_, now));
   if (std::exchange(state_, State::kWaiting) != State::kWaiting) set(runtime_, due());
 }
 
@@ -37,7 +37,10 @@ void OverdueDetector::stop() {
 
 Instant OverdueDetector::due() const {
   if (period_ends_ == Instant()) return since_ + kMostWait;  // nothing has been measured
-  return since_ + std::clamp(kMargin * std::max(longest_, longest_before_), kLeastWait, kMostWait);
+  // One long wait is chance. A link that is slow period after period is congested, and alarms would add to
+  // that.
+  const Duration most = std::clamp(kMargin * std::min(longest_[1], longest_[2]), kMostWait, kPeriod);
+  return since_ + std::clamp(kMargin * std::max(longest_[0], longest_[1]), kLeastWait, most);
 }
 
 void OverdueDetector::ring() {

@@ -36,10 +36,8 @@ class OverdueDetector final : private Runtime::Alarm {
   Runtime& runtime_;
   const Runtime::Callback on_overdue_;
   State state_ = State::kIdle;
-  Instant since_;  // when the wait for the next reply began
-  // The longest waits of this period and of the one before.
-  Duration longest_{};
-  Duration longest_before_{};
+  Instant since_;                      // when the wait for the next reply began
+  std::array<Duration, 3> longest_{};  // the longest waits of this period and of the two before
   Instant period_ends_;
 };
 

@@ -34,9 +34,10 @@ class Level {
     raise(kHeadroom * blocks);
   }
 
-  // Once in each period.
-  void review() {
-    if (asked_ > 0) needed_ = std::max<BlockCount>(asked_ * kCover / kPeriod, kHeadroom * most_drawn_);
+  // Once in each period. Half of the level then lasts for longer than `tick`, so a steady load wakes nobody.
+  void review(Duration tick) {
+    if (asked_ > 0)
+      needed_ = std::max<BlockCount>(asked_ * (tick * 12 / 5) / kPeriod, kHeadroom * most_drawn_);
     idle_periods_ = asked_ > 0 ? 0 : idle_periods_ + 1;
     const BlockCount kept = asked_ > 0 ? std::min(blocks() / 2, kHeadroom * needed_) : blocks() / 2;
     if (idle_periods_ >= kIdlePeriods) needed_ = 0;
@@ -45,8 +46,6 @@ class Level {
   }
 
  private:
-  // Half of it lasts for longer than the middle's tick, so a steady load wakes nobody.
-  static constexpr Duration kCover = 60ms;
   static constexpr BlockCount kHeadroom = 4;
   // Promise 9 needs idle reserves to be empty well within 10 s.
   static constexpr unsigned kIdlePeriods = 5;

@@ -9,7 +9,6 @@ namespace {
 constexpr BlockCount kFirstLevel = 32;  // of a reserve that sizes itself
 constexpr BlockCount kLargestBatch = 2 * kSegmentBlocks;
 constexpr Duration kBatchTimeout = 10s;
-constexpr Duration kLateBatch = 5ms;  // victims stand in for a batch that takes longer, once the stock is low
 constexpr Duration kHurryLasts = 25ms;
 constexpr Duration kDebtPatience =
     100ms;  // inserts have this long to pay with victims, before the stock does
@@ -85,7 +84,7 @@ void Refill::tend(bool hold_ends) {
   int64_t growth = pay(claimer_.growth(1), now);
   const bool may_refill = now >= resting_until_ && growth >= 0 && !claimer_.needs_reserve();
   if (size() <= level / (now < hurried_until_ ? 2 : 4) && opening_ == 0) hurried_until_ = now + kHurryLasts;
-  batch_is_late_ |= claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + kLateBatch;
+  batch_is_late_ |= claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + interval() / 4;
 
   // The last few blocks of a share are not worth a search.
   const bool too_few = growth < static_cast<int64_t>(level / 8) && opening_ == 0;
@@ -114,7 +113,7 @@ void Refill::review(Instant now) {
   BlockCount most = level_.cap();
   if (now >= next_review_) {
     next_review_ = now + Level::kPeriod;
-    level_.review();
+    level_.review(interval());
     most = std::min(most, level_.blocks() + level_.blocks() / 2);
   }
   shrink_to(most, most == 0 ? router_.live() : router_.usable());
@@ -174,7 +173,9 @@ void Refill::keep(Holding& batch, const Order& order, BlockCount asked_before) {
   stock_.put(batch.tenancy, batch.entries);
   tenancy.vouching.ask(Vouching::kInterval / 2, changed_);
   // The takes of an outage say nothing about the next refill.
-  if (!tenancy.session.was_late_since(order.began)) level_.count_drawn(asked_ - asked_before);
+  if (tenancy.session.was_late_since(order.began)) return;
+  level_.count_drawn(asked_ - asked_before);
+  usual_wait_ += (runtime_.now() - order.began - usual_wait_) / 8;
 }
 
 // With no prompt device no victim would help, so none is asked for.

@@ -39,6 +39,10 @@ class Refill final : public IdleBlocks {
   void tend(bool hold_ends = false);
   bool active() const { return !open_.empty() && (level_.in_use() || stock_.size(~DeviceSet()) > 0); }
 
+  // How often it is refilled, and so how long drops are held. A slow network must get fewer packets, not
+  // more.
+  Duration interval() const { return std::clamp<Duration>(8 * usual_wait_, 25ms, 250ms); }
+
   BlockCount size() const override { return stock_.size(router_.usable()); }
   BlockCount coming() const override;
   void give_way() override { shrink_to(0, router_.live()); }
@@ -74,6 +78,7 @@ class Refill final : public IdleBlocks {
   Instant claiming_since_;
   bool batch_is_late_ = false;                      // so it counts for nothing until it comes
   std::array<BlockCount, kMaxDevices> renewing_{};  // by device
+  Duration usual_wait_{};                           // for a batch
   Instant next_review_;
   Instant hurried_until_;  // takes outrun the claims
   Instant resting_until_;  // the worker has been asked for blocks
