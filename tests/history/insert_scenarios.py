@@ -26,7 +26,7 @@ class InsertStage(BrimStage):
 
 
 def outsleep_a_fence(turn):
-    turn.head = TAKER
+    turn.head, turn.agent = TAKER, turn.stage.cluster.agents[TAKER]
     with turn.paused("host", turn.host_processes(), head=turn.head):
         time.sleep(PAST_SILENCE)
 
