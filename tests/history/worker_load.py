@@ -62,7 +62,9 @@ def granted(claim):
 
 
 def accepted(claim):
-    return {"claim": claim.id, "blocks": claim.held_blocks, "layout": claim.blocks}
+    """One that is fenced as soon as it is accepted no longer says which blocks it had."""
+    blocks = claim.held_blocks
+    return {"claim": claim.id, "blocks": blocks, "layout": claim.blocks} if blocks else {"error": "Fenced"}
 
 
 def try_take(reserve, count, evict=None):
