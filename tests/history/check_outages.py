@@ -8,6 +8,7 @@ from history import NEVER, host_in
 from promises import promise, verdict
 from spans import Spans
 
+NOTICE = 600.0  # for how long `tenure health` tells of a clone or a rollback
 STALLED = 3.0  # `tenure health` names a manager or a host that has been silent for so long
 
 
@@ -129,9 +130,19 @@ def health_names_outages(case):
                     yield verdict(wanted & kinds_in(call), "it does not name this outage", fault, call)
 
 
+def is_true(history, problem, call):
+    if problem["kind"] == "host-copied":
+        copies = history.select("host", "clone")
+    elif problem["kind"] == "not-ready" and "snapshot" in problem["next"]:
+        copies = history.select("device", "rollback", device=int(problem["subject"].split()[-1]))
+    else:
+        return problem["kind"] == "backing-short"
+    return spans(copies).touches(call.earliest - NOTICE, call.latest)
+
+
 @promise
 def health_raises_no_false_alarm(case):
-    """With no fault for 5 s, `tenure health` reports nothing but a shortage of memory, or a past clone."""
+    """With no fault for 5 s, `tenure health` reports nothing but a shortage of memory, or a recent copy."""
     history, excuses = case.history, case.excuses
     unrest = spans(fault for fault in history.faults if fault.target != "worker")
     for head in history.heads:
@@ -141,6 +152,5 @@ def health_raises_no_false_alarm(case):
     unrest = unrest.extended(5)
     for call in answers(case, "health"):
         if not unrest.touches(call.earliest, call.latest):
-            copied = spans(history.select("host", "clone")).touches(call.earliest - 600, call.latest)
-            true = {"backing-short", *["host-copied"] * copied}
-            yield verdict(kinds_in(call) <= true, "nothing was wrong", call)
+            right = all(is_true(history, problem, call) for problem in call.value["problems"])
+            yield verdict(right, "nothing was wrong", call)

@@ -1989,6 +1989,14 @@ def late_is_taken_for_full(s, bad):
     s.b.fail_claim("Refused", "full", takes=0.05 if bad else 0.5)
 
 
+@story("health-raises-no-false-alarm")
+def names_another_device_as_rolled_back(s, bad):
+    s.fault("rollback", "device", device=0)
+    s.wait(6)
+    notice = {"kind": "not-ready", "subject": f"Device {int(bad)}", "next": "Never restore a snapshot."}
+    s.operator.call("health", value={"exit": 1, "healthy": False, "problems": [notice]})
+
+
 def tell(function, bad, skew=0.0):
     made_up = Story()
     function(made_up, bad)
