@@ -34,6 +34,7 @@ struct WorkerRecord {
     kWaits = 256,     // the claim does
     kForQuota = 512,  // the claim fits its host's quota, but no device's part of it
     kInPlace = 1024,  // the claim needs its room on `device`, and nowhere else
+    kAgain = 2048,    // the claim has found no room since the last record
   };
   static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;
   bool has(unsigned any) const { return (flags & any) != 0; }

@@ -163,7 +163,7 @@ class Sharing {
           if (at_hand < record.claim) record.want = std::max<BlockCount>(record.want, free_);
           continue;
         }
-        if (!record.has(kWaits | kActive | kInPlace)) continue;  // it may never come again
+        if (!record.has(kWaits | kAgain | kInPlace)) continue;  // it may never come again
         // Among equals, the host that holds least goes first.
         if (std::pair(record.claim, hosts_[placed.first].held) <= std::pair(common_.leave, hosts_[host].held))
           continue;
@@ -173,8 +173,10 @@ class Sharing {
         common_.leave = record.claim;
         awaited_ = record.has(kWaits) ? record.claim : 0;
         common_.place = static_cast<DeviceIndex>(device);
+        // A host that is asked to move blocks may never claim them again, so nobody is asked for a rich one.
+        const bool moves = spread && hosts_[host].held + record.claim <= even_share(host);
         common_.move =
-            spread ? static_cast<float>((kMove * lack + kMoveAtLeast * record.claim) / yielding) : 0;
+            moves ? static_cast<float>((kMove * lack + kMoveAtLeast * record.claim) / yielding) : 0;
       }
     }
     count();

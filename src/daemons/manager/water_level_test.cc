@@ -154,6 +154,9 @@ TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
   const Figures theirs = share_room(pool)[0];
   EXPECT_EQ(std::pair(theirs.place, theirs.leave), std::pair(DeviceIndex{2}, 2000U));
   EXPECT_NEAR(theirs.move * 2250, (2000 - 750) / 2.0 + 2000 / 16.0, 1);
+  pool.hosts[1].workers[0].record.held = 4001;  // which the claim would take above an even share
+  pool.hosts[0].workers[0].record.held = 4999;
+  EXPECT_EQ(share_room(pool)[0].move, 0);
 }
 
 TEST_F(WaterLevelTest, ACacheYieldsItsHostsQuotaToAClaimAndToAnOfferThatWouldFit) {

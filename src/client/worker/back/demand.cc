@@ -55,7 +55,7 @@ void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
     return;
   }
   if ((flags & kInPlace) != 0) claim_.device = device;
-  claim_.flags |= flags;
+  claim_.flags |= flags | kAgain;
   claim_.until = now + ((flags & kWaits) != 0 ? kWaitStands : kLately);
 }
 
@@ -121,7 +121,7 @@ WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowan
                           BlockCount{now < busy_until_ ? 1U : 0U}});
   record.claim = claim_.blocks;
   record.device = static_cast<DeviceIndex>(claim_.device);
-  record.flags = claim_.flags;
+  record.flags = std::exchange(claim_.flags, claim_.flags & ~kAgain);
   if (now >= lets_go_until_) record.flags |= kFirm;
   if (denied_at_ > before) record.flags |= kDenied;
   if (now < pressed_until_) record.flags |= kPressed;

@@ -195,15 +195,16 @@ void Room::look() {
     figures_.reset();
     changed_();
   }
-  const WorkerRecord record = next_record();
+  std::optional<WorkerRecord> record = next_record();
+  // A record that was stored only once a second would be believed when it had long been wrong.
+  if (!figures_ && !demand_.is_pressing()) record.reset();
   for (size_t step = 0; step < router_.devices(); ++step) {
     const size_t device = (home_of(router_.grant().head, router_.devices()) + step) % router_.devices();
     if (!router_.is_live(device)) continue;
     if (!looks_[device].running()) looks_[device] = look_on(device, record).in_background();
     if (!failed_[device] && router_.answers(device)) break;
   }
-  const bool is_short = figures_ || demand_.is_pressing();
-  next_look_ = runtime_.after(is_short ? kLookInterval : kAmpleLookInterval, [this] { look(); });
+  next_look_ = runtime_.after(record ? kLookInterval : kAmpleLookInterval, [this] { look(); });
 }
 
 WorkerRecord Room::next_record() {
@@ -222,15 +223,14 @@ WorkerRecord Room::next_record() {
   return record;
 }
 
-Task<> Room::look_on(size_t device, WorkerRecord record) {
+Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
   DeviceSession& session = tenancy->session;
   const Identity& self = session.identity();
   const Instant sent = runtime_.now();
   constexpr size_t kOwn = offsetof(WorkerRecord, held);
-  std::ignore =
-      session.claims().store(session.layout().records.at(Layout::slot_index(self.head, self.slot)) + kOwn,
-                             bytes_of(record).subspan(kOwn));
+  const Address own = session.layout().records.at(Layout::slot_index(self.head, self.slot)) + kOwn;
+  if (record) std::ignore = session.claims().store(own, bytes_of(*record).subspan(kOwn));
   const Reply reply =
       co_await session.claims().load(session.layout().figures.at(raw(self.head)), sizeof(Figures));
   session.should_retry(reply.status, reply.cause);

@@ -80,7 +80,7 @@ class Room {
   void look_soon();
   void look();
   WorkerRecord next_record();
-  Task<> look_on(size_t device, WorkerRecord record);
+  Task<> look_on(size_t device, std::optional<WorkerRecord> record);
   void review_debt();
 
   Router& router_;
