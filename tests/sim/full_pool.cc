@@ -129,7 +129,9 @@ class FullPool {
 
   // A large claim that fits its share and some device is granted, however the blocks lie.
   void wait_for_room(User& first, User& late) {
-    const BlockCount most = std::min(stage_.room(false), world_.blocks / 2) * 3 / 4;
+    BlockCount largest = 0;
+    for (const Server* server : world_.in_pool()) largest = std::max(largest, server->site.blocks);
+    const BlockCount most = std::min(largest, world_.blocks / 2) * 3 / 4;
     fill(first, some_size(), world_.now() + 1s + kLongestWait);
     run_until(world_.now() + 1s);
     scheduler_.count("claims that waited in a full pool");
