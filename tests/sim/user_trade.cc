@@ -105,6 +105,9 @@ worker::Cancel User::accept(const std::string& tag, Duration timeout, bool surel
     if (result.ok()) {
       if (const ClaimRef claim =
               acquired(result.value(), first, parcel.is_gift ? parcel.stamps : std::make_shared<Stamps>())) {
+        const std::optional<Witness::End> end = claim->server->witness.end_of(claim->wins.front().identity);
+        if (end && end->when < since)
+          world_.scheduler.fail("promise 1: {} accepted {} after its fence", process.name, tag);
         judge_accepted(tag, most, *claim);
       }
     } else if (surely && parcel.is_gift && most < size) {
