@@ -31,6 +31,8 @@ void Faults::storm() {
   for (const std::vector<Blow>& group : {process_blows(), network_blows(), pool_blows()}) {
     std::ranges::copy(some_of(group), std::back_inserter(blows_));
   }
+  if (kIncarnationBits < 5 && chance_.one_in(4))
+    blows_.push_back({"fault: host outruns its sweeps", [this] { outrun_sweeps(); }});
   ambushes_ = some_of(ambushes());
   gap_ = chance_.spread(200ms, 3s);
   odds_ = chance_.spread(2, 32);
@@ -253,6 +255,19 @@ void Faults::pause(Process& process, Time end) {
   world_.scheduler.trace("{} is paused for {} ms", process.name, (end - world_.now()) / 1ms);
   process.pause_until(end + chance_.up_to(100us));  // so that its timers race the replies that wait for it
   if (process.beats_for) world_.alibis.impair(*process.beats_for, std::nullopt, end);
+}
+
+// It reboots so quickly that its incarnation's bits come round while its blocks still stand.
+void Faults::outrun_sweeps() {
+  const Time end = outage_end();
+  for (ManagerHost& manager : cast_.managers) manager.kill(end);
+  Host& host = any_host();
+  const Duration period = chance_.spread(200us, 1ms);
+  for (int boot = 0; boot < 8; ++boot) {
+    world_.scheduler.after(boot * period, [this, &host] {
+      if (host.on() && !world_.calm()) host.power_off(world_.now());
+    });
+  }
 }
 
 void Faults::reboot(Host& host) { host.power_off(outage_end()); }

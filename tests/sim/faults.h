@@ -51,6 +51,7 @@ class Faults {
   void with_any_worker(void (Host::*action)(agent::Use));
   void pause(Process& process, Time end);
   void reboot(Host& host);
+  void outrun_sweeps();
   void cut(Machine machine, DeviceIndex device, uint64_t ways, Time end);
   void hold(Connection& connection, Way way);
   void reset(Connection& connection);
