@@ -84,7 +84,8 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
     SeenEntries found;
     const uint32_t before = removals;
     uint32_t steps = 0;
-    for (EntryId id = bucket_of(name); id != EntryId{} && removals == before; id = entry(id).next) {
+    const EntryId newest = bucket_of(name);
+    for (EntryId id = newest; id != EntryId{} && removals == before; id = entry(id).next) {
       if (++steps > entries_used()) {
         retire();
         return {};
@@ -94,7 +95,8 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
       const uint64_t word = value.state;
       found.push_back({{id, word}, state::is_visible(word)});
     }
-    if (removals == before) return found;
+    // An entry that was added meanwhile may have replaced all of those.
+    if (bucket_of(name) == newest && removals == before) return found;
   }
 }
 
