@@ -10,9 +10,9 @@
 namespace tenure {
 
 enum class Failure {
-  kFull,        // Refused: too few blocks are free
-  kFragmented,  // Refused: enough are free, but not side by side
-  kQuota,       // Refused: the host is at its limit
+  kFull,        // Refused: too few blocks are free, or the worker is at its share
+  kFragmented,  // Refused: enough are free, but not side by side or not on one device
+  kQuota,       // Refused: the host is at its limit, or a give's receiver has a full inbox
   kFenced,
   kNotOwner,
   kUnavailable,

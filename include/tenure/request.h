@@ -14,14 +14,14 @@ struct ClaimRequest {
   bool wait = false;        // for room, until the timeout, instead of being refused
 };
 
-// An operator or a manager would like blocks back. A worker that ignores it loses nothing.
+// An operator, a manager or a share wants blocks back. A worker that ignores it loses nothing.
 struct ReleaseRequest {
   uint64_t amount = 0;           // how many blocks of this worker's
   std::vector<uint64_t> blocks;  // which; empty if any will do
   std::vector<uint64_t> claims;  // the Claim::id() of each claim that has some of `blocks`
   std::string tag;               // if it asks for an extent by its tag
   bool to_defragment = false;    // only the place is wanted: the worker may claim as many again
-  bool shortage = false;         // a manager asks because others are refused, and asks again while they are
+  bool shortage = false;         // the worker holds more than its share, and is asked again while it does
 };
 
 }  // namespace tenure

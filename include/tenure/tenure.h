@@ -199,7 +199,7 @@ class Reserve {
   std::optional<Claim> try_take(uint64_t blocks = 1, const Evict& evict = nullptr);
   uint64_t block_count() const;  // in hand
 
-  // Releases the blocks in hand, and holds no more. Claims that were taken stay as they are.
+  // Releases the blocks in hand, unless another reserve is open. Claims that were taken stay as they are.
   void close(Timeout timeout = kDefaultTimeout);
 
  private:
@@ -315,7 +315,7 @@ class Worker {
                                      Timeout timeout = kDefaultTimeout);
 
   // `listener` hears of each request that stands and concerns this worker: once, and again for claims that it
-  // makes later. It runs as a callback does.
+  // makes later. It also hears what the worker holds above its share. It runs as a callback does.
   void on_release_request(std::function<void(const ReleaseRequest&)> listener);
 
   // Raw accesses, of up to 8 MiB, which the device alone judges. An address is block * kBlockSize + offset.

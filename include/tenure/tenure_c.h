@@ -25,9 +25,9 @@ typedef struct tenure_reserve tenure_reserve;
 
 typedef enum tenure_status {
   TENURE_OK = 0,
-  TENURE_FULL = 1,       /* refused: too few blocks are free */
-  TENURE_FRAGMENTED = 2, /* refused: enough are free, but not side by side */
-  TENURE_QUOTA = 3,      /* refused: the host is at its limit */
+  TENURE_FULL = 1,       /* refused: too few blocks are free, or the worker is at its share */
+  TENURE_FRAGMENTED = 2, /* refused: enough are free, but not side by side or not on one device */
+  TENURE_QUOTA = 3,      /* refused: the host is at its limit, or a give's receiver has a full inbox */
   TENURE_FENCED = 4,
   TENURE_NOT_OWNER = 5,
   TENURE_UNAVAILABLE = 6,
@@ -138,7 +138,7 @@ typedef struct tenure_release_request {
   size_t block_count;
   const char* tag;    /* "" unless it asks for an extent by its tag */
   bool to_defragment; /* only the place is wanted: the worker may claim as many again */
-  bool shortage;      /* a manager asks because others are refused, and asks again while they are */
+  bool shortage;      /* the worker holds more than its share, and is asked again while it does */
 } tenure_release_request;
 
 typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);
