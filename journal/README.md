@@ -6,10 +6,30 @@ A folder beside a page has the code that lost. `performance/` has the runs behin
 
 | Part | Pages |
 |---|---|
-| Claims | [Straight to the device](workers-go-straight-to-the-device.md), [placement by marks](placement-by-marks.md), its forerunners ([leases](placement.md), [the last blocks](the-last-blocks.md)), [lost replies](resolving-lost-replies.md), [hand-over](hand-over.md), [reserves](reserves.md), [who turns the loop](one-loop-many-threads.md), [cheap calls](cheap-calls.md), [a silent device](a-silent-device.md), [the transport](transport.md), [large writes](large-writes.md), [where the time goes](speed.md) |
-| The device | [Locking](device-locking.md), [threads on demand](threads-on-demand.md), [saturation](saturation.md), [bounding clients](bounding-clients.md), [zeros for each new owner](logical-sanitizing.md), [the data path](data-path.md), [syncing the log, and the device's clock](log-sync-and-time.md), [staging the log](log-staging.md), [encoding the log](log-encoding.md) |
-| Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [waits that must end](waits-that-end.md), [fair shares](fair-shares.md), [merging the policy](policy-merge.md), [a quota over several devices](quota-shares.md), [a worker's sign of life](worker-liveness.md) |
-| Python | [The GIL and the library](python-binding.md), [the cache](cache.md), [its index in shared memory](cache-index.md) |
+| Claims | [Straight to the device](workers-go-straight-to-the-device.md), [lost replies](resolving-lost-replies.md), [inserts into a full pool](renewal.md), [reserves](reserves.md), [a silent device](a-silent-device.md), [hand-over](hand-over.md) |
+| Room | [One water level](water-level.md), [fair shares](fair-shares.md), [a quota over several devices](quota-shares.md), [placement by marks](placement-by-marks.md), [leases on segments](placement.md), [the last blocks](the-last-blocks.md) |
+| The library | [Who turns the loop](one-loop-many-threads.md), [cheap calls](cheap-calls.md), [large writes](large-writes.md), [a line for reads and writes](a-line-for-room.md), [where the time goes](speed.md) |
+| Connections | [The transport](transport.md), [its two switches](transport-switches.md), [threads on demand](threads-on-demand.md), [saturation](saturation.md), [bulk work beside claims](bulk-beside-claims.md), [bounding clients](bounding-clients.md) |
+| The device | [Locking](device-locking.md), [the cost of a CAS](cas-path.md), [renewal](renewal-on-the-device.md), [zeros for each new owner](logical-sanitizing.md), [the data path](data-path.md), [restarting](restart.md) |
+| The log | [Staging](log-staging.md), [encoding](log-encoding.md), [syncing, and the device's clock](log-sync-and-time.md) |
+| Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [waits that must end](waits-that-end.md), [a worker's sign of life](worker-liveness.md), [nothing delays a beat](nothing-delays-a-beat.md), [twins and rollbacks](twins-and-rollbacks.md), [merging the policy](policy-merge.md), [machines that disagree](machines-that-disagree.md) |
+| Python | [The GIL and the library](python-binding.md), [takes, `evict` and tensors](python-takes.md) |
+| The cache | [One keeper](cache.md), [its index in shared memory](cache-index.md), [outages and damage](cache-outages-and-damage.md), [the plug-ins](prompts-in-the-cache.md) |
 | Operating | [A cluster's folder and ports](cluster-folder.md), [serving metrics](serving-metrics.md), [finding leaks](finding-leaks.md), [a device's service](device-service.md), [rotating keys](rotating-keys.md), [retiring a device](retiring-a-device.md) |
-| Checking | [The simulation and the model](simulation.md), [the long runs of version 0.1.0](long-runs.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md), [judging from outside](history-check.md) |
-| Measuring | [Scaling out](scale-out.md), [the load generator](a-lean-load-generator.md), [the baseline](baseline.md), [build time](build-time.md) |
+| Checking | [The simulation and the model](simulation.md), [simulating a full pool](simulating-a-full-pool.md), [the long runs of 0.1.0](long-runs.md), [aimed faults](aimed-faults.md), [catching two holders](catching-two-holders.md), [judging from outside](history-check.md), [what that may excuse](history-excuses.md) |
+| Measuring | [Scaling out](scale-out.md), [the load generator](a-lean-load-generator.md), [measuring inserts](measuring-inserts.md), [the baseline](baseline.md), [the figures of 0.1.0](performance/release-0.1.0.md), [build time](build-time.md) |
+
+## What has been superseded
+
+A page is not rewritten when a later one changes its decision. These describe something that is no longer in the code.
+
+| Page | What is gone | See |
+|---|---|---|
+| [Leases on segments](placement.md) | All of it | [Placement by marks](placement-by-marks.md) |
+| [Fair shares](fair-shares.md), [the last blocks](the-last-blocks.md) | The planner, the guard's ceilings, and a worker's own rules for "no room" | [One water level](water-level.md) |
+| [Reserves](reserves.md) | Where the blocks are kept, and emptying in a full pool. The rule for the level stands | [Inserts into a full pool](renewal.md) |
+| [A silent device](a-silent-device.md) | The fixed window of releases, and 50 ms as the longest wait on any link | [Inserts into a full pool](renewal.md) |
+| [Zeros for each new owner](logical-sanitizing.md) | The marks, the scrubber and the bitmaps | [The data path](data-path.md) |
+| [One keeper](cache.md) | The keeper in Python, its pins and its one capacity | [The index in shared memory](cache-index.md) |
+| [The transport](transport.md) | A thread for each set of connections, and its rules for polling | [Threads on demand](threads-on-demand.md), [bulk work beside claims](bulk-beside-claims.md) |
+| [Retiring a device](retiring-a-device.md), [merging the policy](policy-merge.md) | One setting for all drains, and trust in any manager's disk | [Machines that disagree](machines-that-disagree.md) |

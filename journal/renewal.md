@@ -37,7 +37,7 @@ the same CAS for each, and repeats for what missed. A claim after a drop, a clai
 
 ## A silent device
 
-In a trial, one device of four was cut off for 2 s, which is 50,000 inserts, with round trips of 3 ms.
+In a prototype, one device of four was cut off for 2 s, which is 50,000 inserts, with round trips of 3 ms.
 
 | Changes | p99 in the outage | Entries lost |
 |---|---|---|
@@ -98,5 +98,5 @@ and 206 to 284 on four threads, so collecting only when woken gained nothing tha
 - **Wrong guess: the holdings' trips between cores were the cost.** Keeping them with the caller gained nothing by itself. It stays because the last row rests on it.
 - What is left on one thread is two exchanges on the lock, about 45% of the stock's samples, and the clock. That is 7 to 9 times the limit, against a target of 6.
 - Four threads miss their target of 15 times by far: 60 times in CPU, and 13 on the clock. Three of them spin while one works. Pausing for 2,048 turns gave 860 to 1,040 ns of CPU against 1,100 to 1,320 for 256,
-  but makes a take that meets the middle wait 40 µs. Only a shelf for each thread would cure it. A trial of that reached 69 times, and strands 2 MiB for each entry.
-  The customer's worker takes 1,600 times a second, so it was not built.
+  but makes a take that meets the middle wait 40 µs. Only a shelf for each thread would cure it. A prototype of that reached 69 times, and strands 2 MiB for each entry.
+  A worker of `rack.toml` takes 1,600 times a second, so it was not built.

@@ -47,7 +47,7 @@ The older processor gives longer tails, and a disturbed machine far longer. Thes
 
 ## Reserves
 
-These are [takes from a reserve](reserves.md) with releases in the background, and not the figures of `claim`. The command is
+These are [takes from a reserve](../../docs/reserves.md) with releases in the background, and not the figures of `claim`. The command is
 `tenure-bench workloads/rack.toml --reserve 1024`, over TCP on a family 25 processor. Version 0.1.0 and `noop` ran the same workload for 10 s, in turn with it.
 No claim was refused.
 
