@@ -139,7 +139,7 @@ Placement was tuned on a workload much like `full.toml`, and on `wide.toml`.
 `scripts/measure.py` shortens steady phases to between 1 and 5 s, and a search's trials to 1.5 s. The storm runs whole.
 [The unmarked runs](family-26.txt) and [the comparison](baseline.txt) are of commit `e981190`, but for the Python rows, of `0d2cbda`.
 [The other marked ones](quiet.txt) are of `0feabf7` and `e3deec5`.
-The tag `baseline` is commit `12d02de`.
+The tag `baseline` is commit `12d02de`. The scripts below are those of `a4be0d3`.
 
 ```sh
 scripts/setup bench && make && export PATH=$PATH:$PWD/.tools/bin PYTHONPATH=build/python
