@@ -25,7 +25,7 @@ A page is not rewritten when a later one changes its decision. These describe so
 
 | Page | What is gone | See |
 |---|---|---|
-| [Leases on segments](placement.md) | All of it | [Placement by marks](placement-by-marks.md) |
+| [Leases on segments](placement.md) | All but the device's exact counts | [Placement by marks](placement-by-marks.md) |
 | [Fair shares](fair-shares.md), [the last blocks](the-last-blocks.md) | The planner, the guard's ceilings, and a worker's own rules for "no room" | [One water level](water-level.md) |
 | [Reserves](reserves.md) | Where the blocks are kept, and emptying in a full pool. The rule for the level stands | [Inserts into a full pool](renewal.md) |
 | [A silent device](a-silent-device.md) | The fixed window of releases, and 50 ms as the longest wait on any link | [Inserts into a full pool](renewal.md) |

@@ -96,7 +96,7 @@ struct ManagersBoard {
   std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
   DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
   Setting default_quota;
-  uint64_t sharing;  // a DatedCount: when a manager last worked out the fair shares, and which one
+  uint64_t sharing;  // unused, but managers of 0.2.0 write it
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
