@@ -60,7 +60,8 @@ std::string User::give(const ClaimRef& claim, Head to, Duration timeout, bool su
     }
     if (surely) world_.scheduler.fail("promise 11: {} was told: {}", process.name, result.error().what());
     if (result.error().failure() != Failure::kUnavailable) world_.parcels.at(tag).awaited = chance_.one_in(8);
-    if (abandons || closing_ || !stays(result.error())) return abandon(claim);
+    if (abandons) return;  // a claim is dropped only once
+    if (closing_ || !stays(result.error())) return abandon(claim);
     // Nothing was offered, so the claim must work as it did before.
     world_.scheduler.count("claims that stayed with their giver");
     world_.parcels.at(tag).awaited = false;
