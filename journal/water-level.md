@@ -90,6 +90,7 @@ Each part was added for the failure beside it.
 - That a want of three times the pace is harmless when the pool has room. Where claims are large, the difference between claims and releases over 100 ms exceeds the free blocks.
 - That a retried claim should always count once. Hosts at their shares then seemed content, were let into the gap, and were asked to leave it, several times a second.
 - That an evicting worker pays its debt by inserting. One whose share was below one claim evicted nothing, since no victim would have made room.
+- That a worker which owes nothing can be counted on again. One that never paid was then relied on half of the time, and a joiner beside it got a quarter of what it asked for.
 - That a record stored once a second is better than none. It was believed for 0.5 s after its worker had released everything.
 
 ## What is left

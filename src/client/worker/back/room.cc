@@ -219,7 +219,10 @@ WorkerRecord Room::next_record() {
   record.flags |= kind_;
   if (record.has(kEvicts | kListens)) record.flags &= ~kFirm;
   review_debt();
-  if (owes_since_ && looked_at_ > *owes_since_ + kPatience) record.flags |= kFirm;
+  // A debt that merely lapses proves nothing, or the managers would count on it again and again.
+  if (held() != held_in_default_) held_in_default_ = 0;
+  if (owes_since_ && looked_at_ > *owes_since_ + kPatience) held_in_default_ = held();
+  if (held_in_default_ > 0) record.flags |= kFirm;
   return record;
 }
 

@@ -101,8 +101,9 @@ class Room {
   bool evicted_ = false;  // since the last look
   Instant evicted_at_ = Instant::min();
   std::optional<Instant> owes_since_;
-  BlockCount paying_below_ = 0;  // holding no more than this shows that it is paying that debt
-  BlockCount unanswered_ = 0;    // of what its listener was asked for
+  BlockCount paying_below_ = 0;     // holding no more than this shows that it is paying that debt
+  BlockCount held_in_default_ = 0;  // when it last failed to: it is firm until that changes
+  BlockCount unanswered_ = 0;       // of what its listener was asked for
   Instant ask_again_at_;
 
   Instant looked_at_ = Instant::min();
