@@ -205,7 +205,7 @@ class Sharing {
       const Tally& sum = hosts_[index++];
       const BlockCount most = std::min(sum.demand + host.offered, host.quota.value_or(Figures::kNoShare));
       appetites.push_back({most, host.weight, sum.firm + host.offered});
-      weights_ += most > 0 ? host.weight : 0;
+      weights_ += most > sum.busy ? host.weight : 0;  // a want of 1 only says that a worker is claiming
     }
     full_ = level_of(appetites).has_value();
     const std::vector<BlockCount> ceilings = curb_growth(appetites);
