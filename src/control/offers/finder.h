@@ -9,7 +9,6 @@
 
 #include "control/offers/table_session.h"
 #include "core/protocol/gaps.h"
-#include "tenure/error.h"
 
 namespace tenure::offers {
 

@@ -149,11 +149,12 @@ std::vector<Search::Finder::Wish> Search::wishes_of(Shelf& shelf) const {
 void Search::hear(const ReplyView& reply) {
   const Look look = *std::exchange(in_flight_, {});
   look_soon();
-  if (session_.should_retry(reply.status, reply.cause)) return probe();
+  probing_ = session_.should_retry(reply.status, reply.cause);
   if (reply.status != Status::kOk) {
     for (Shelf& shelf : shelves_) {
       shelf.ahead = 0;
-      for (Gather* claim : shelf.waiters) claim->failure = Failure::kUnavailable;
+      for (Gather* claim : shelf.waiters)
+        claim->failure = probing_ ? std::nullopt : std::optional(Failure::kUnavailable);
       serve_waiters(shelf);
     }
     return;
@@ -193,6 +194,7 @@ void Search::stock(Shelf& shelf, std::vector<offers::Piece> pieces, DeviceTime n
   if (std::exchange(shelf.ahead, 0) > 0 && shelf.reach < Reach::kMarkedToo && markable(shelf, 1) > 0) {
     shelf.found.mark(now, std::min(shelf.life + 4 * round_trip_, Mark::kLongest));
   }
+  shelf.found.drop_if([](const Candidates::Batch& batch) { return batch.blocks.empty(); });
   const bool enough = found >= shelf.asked || shelf.waiters.empty();
   shelf.reach = enough ? Reach::kUsual : std::min(shelf.reach + 1, widest());
 }

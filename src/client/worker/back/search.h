@@ -7,16 +7,18 @@
 #pragma once
 
 #include "client/worker/back/candidates.h"
+#include "tenure/error.h"
 
 namespace tenure::worker {
 
 struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
-  Instant since;          // what was seen before this is no ground for refusing it
+  Instant since;  // what was seen before this is no ground for refusing it
+  // Search::missed keeps these.
   bool missed = false;    // on this device
   bool afresh = false;    // its candidates there are all newer than that miss
-  bool outraced = false;  // on any device, it has missed even such candidates
+  bool outraced = false;  // it has missed even such candidates, here or on another device
 };
 
 class Search final : private Runtime::Alarm {
@@ -45,7 +47,7 @@ class Search final : private Runtime::Alarm {
   BlockCount just_freed(const Need& need) const {
     return shelves_[kind_of(need)].found.usable(need.blocks, need.since, Candidates::Origin::kFreed);
   }
-  // Some of those CASes lost a race.
+  // That many of the claim's CASes missed.
   void missed(Need& need, BlockCount blocks);
 
   // Call the first as a release is queued, and the second with its free words when it has been answered.
