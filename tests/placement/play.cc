@@ -250,9 +250,10 @@ std::vector<PhaseFigures> play(bench::Workload workload, const Conditions& condi
   const Task<> beating = beat(run).in_background();
   NoDisk disk;
   std::optional<manager::Manager> manager;
-  if (conditions.manager)
+  if (conditions.manager) {
     manager.emplace(run.network, manager::ManagerOptions{.devices = run.network.sites}, disk,
                     control::Policy());
+  }
   run.network.round_trip = Conditions().round_trip;
   while (std::ranges::count_if(players, &Player::fill) > 0) run.network.pass(1us * players.size());
   run.network.pass(200ms);

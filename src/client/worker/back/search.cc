@@ -73,11 +73,12 @@ void Search::freed(std::span<const TableEntry> entries) {
 }
 
 // How many blocks this worker may mark for later claims, of those that it wishes for: the fewer, the more all
-// workers have marked. Marked runs keep others out of the gaps that they should fill, so they stop sooner.
+// workers have marked. Marked runs keep others out of the gaps that they should fill, so they stop sooner,
+// and the longer they are the sooner.
 BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
   BlockCount budget =
       room_.free - std::min(room_.free, std::max(room_.free / 4, session_.layout().blocks / kTight));
-  if (shelf.finder.finds_runs()) budget /= 6;
+  if (shelf.finder.finds_runs()) budget /= std::clamp<BlockCount>(shelf.largest / 32, 2, 6);
   const BlockCount spare = budget - std::min(budget, room_.free - room_.unmarked);
   const BlockCount most = std::min(spare / 32, Finder::kLargestSmall);
   return most < shelf.largest ? 0 : std::clamp(wish, shelf.largest, most);
@@ -94,9 +95,11 @@ void Search::plan_ahead(Shelf& shelf, Instant now) {
       shelf.taken * kAheadTime.count() / std::max(now - shelf.counted_at, kAheadTime / 4).count();
   const bool marks = markable(shelf, burst) > 0;
   const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
-  // A busy worker marks much, so its marks must soon lapse if it stops.
-  const Duration slow = Mark::kLongest * static_cast<int64_t>(burst) / static_cast<int64_t>(burst + steady);
-  const Duration life = marks ? std::max(slow, 2 * kAheadTime) : trusted_for_;
+  // Marks last four times as long as they should be needed, since what is left of them is in others' way.
+  const Duration needed =
+      steady == 0 ? Mark::kLongest
+                  : kAheadTime * static_cast<int64_t>(burst + steady) / static_cast<int64_t>(steady);
+  const Duration life = marks ? std::min(4 * needed, Mark::kLongest) : trusted_for_;
   const BlockCount at_hand = shelf.found.usable(shelf.largest, now + std::min(life, shelf.life) / 2);
   if (at_hand >= part_of((runs ? burst / 2 : burst) + steady / 4)) return;
   shelf.ahead = part_of(burst + steady);
