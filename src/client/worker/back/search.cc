@@ -15,6 +15,7 @@ constexpr BlockCount kTight = 64;
 // Until shares bind, races for this last part would keep every worker searching. So a claim that has lost one
 // gives it up.
 constexpr BlockCount kLastPart = 512;
+constexpr Duration kRecall = 100ms;  // it does not ask a device again that it saw so within this time
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -31,15 +32,18 @@ void Search::Gather::await_suspend(std::coroutine_handle<> coroutine) {
 bool Search::settle(Gather& claim, Instant now) {
   const Need& need = claim.need;
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
-  if (need.outraced && is_at_last_blocks()) claim.failure = Failure::kFull;
   if (claim.failure) return true;
+  if (need.outraced && is_at_last_blocks()) {
+    if (looked_at_ >= need.since - kRecall) claim.failure = Failure::kFull;
+    return claim.failure.has_value();
+  }
 
   Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
   shelf.largest = std::max(shelf.largest, need.blocks);
   if (!shelf.found.take(need.blocks, now, claim.out)) return (claim.failure = refusal(need)).has_value();
   change_ -= static_cast<int64_t>(need.blocks);
   shelf.taken += need.blocks;
-  trusted_for_ = std::min(trusted_for_ + trusted_for_ / 64 + 10us, kAheadTime);
+  trusted_for_ = std::min(trusted_for_ + trusted_for_ / 128 + 10us, kAheadTime);
   shelf.lately = std::max(shelf.lately, need.blocks);
   if (++shelf.claims % 16 == 0) shelf.largest = std::exchange(shelf.lately, 0);
   if (!shelf.looking) plan_ahead(shelf, now);
@@ -49,7 +53,7 @@ bool Search::settle(Gather& claim, Instant now) {
 void Search::missed(Need& need, BlockCount blocks) {
   change_ += static_cast<int64_t>(blocks);  // the last look may not have counted them as free
   Shelf& shelf = shelves_[kind_of(need)];
-  trusted_for_ /= 2;  // so about one claim in fifty misses
+  trusted_for_ /= 2;  // so about one claim in a hundred misses
   if (need.contiguous) shelf.finder.note_lost_race();
   need.outraced |= need.afresh;
   // One miss may be chance. Two mean that the candidates are stale.

@@ -330,6 +330,21 @@ TEST_F(FullDevice, AClaimGivesUpTheLastBlocksOnceItHasLostARaceForThem) {
   EXPECT_TRUE(other.claim(4).granted());
 }
 
+TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
+  EXPECT_EQ(other.claim(1).refusal(), "full");
+  release_range(0, 1000);
+  pool.pass(101ms);
+  Entries found;
+  const auto find = [&]() -> Task<std::optional<Failure>> {
+    const auto wanted = [] { return true; };
+    Search::Gather finding =
+        other.placement().find({.blocks = 4, .since = pool.now(), .outraced = true}, found, wanted);
+    co_return co_await finding;
+  };
+  EXPECT_EQ(pool.run(find()), std::nullopt);
+  EXPECT_EQ(found.size(), 4);
+}
+
 RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {
   control::TestPool pool;
   const device::Rig& rig = pool.add(4 * kSegmentBlocks);
