@@ -11,11 +11,11 @@ constexpr Duration kAheadTime = 32ms;
 constexpr BlockCount kAheadClaims = 4;
 // A device is tight with under this part of it free. A worker then marks nothing, and takes back what it
 // frees.
-constexpr BlockCount kTight = 64;
+constexpr BlockCount kTight = 128;
 // Until shares bind, races for this last part would keep every worker searching. So a claim that has lost one
 // gives it up.
 constexpr BlockCount kLastPart = 512;
-constexpr Duration kRecall = 100ms;  // it does not ask a device again that it saw so within this time
+constexpr Duration kRecall = 100ms;    // it does not ask a device again that it saw so within this time
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -85,6 +85,7 @@ BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
   if (shelf.finder.finds_runs()) budget /= std::clamp<BlockCount>(shelf.largest / 32, 2, 6);
   const BlockCount spare = budget - std::min(budget, room_.free - room_.unmarked);
   const BlockCount most = std::min(spare / 32, Finder::kLargestSmall);
+  if (!shelf.finder.finds_runs()) wish = wish * spare / (budget + 1);
   return most < shelf.largest ? 0 : std::clamp(wish, shelf.largest, most);
 }
 
@@ -99,11 +100,11 @@ void Search::plan_ahead(Shelf& shelf, Instant now) {
       shelf.taken * kAheadTime.count() / std::max(now - shelf.counted_at, kAheadTime / 4).count();
   const bool marks = markable(shelf, burst) > 0;
   const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
-  // Marks last four times as long as they should be needed, since what is left of them is in others' way.
+  // Marks last twice as long as they should be needed, since what is left of them is in others' way.
   const Duration needed =
       steady == 0 ? Mark::kLongest
                   : kAheadTime * static_cast<int64_t>(burst + steady) / static_cast<int64_t>(steady);
-  const Duration life = marks ? std::min(4 * needed, Mark::kLongest) : trusted_for_;
+  const Duration life = marks ? std::min(2 * needed, Mark::kLongest) : trusted_for_;
   const BlockCount at_hand = shelf.found.usable(shelf.largest, now + std::min(life, shelf.life) / 2);
   if (at_hand >= part_of((runs ? burst / 2 : burst) + steady / 4)) return;
   shelf.ahead = part_of(burst + steady);
