@@ -7,6 +7,8 @@ namespace {
 
 // Late is not full: for this long, a device's silence is no ground for a refusal.
 constexpr Duration kPatience = 500ms;
+// A small claim that still misses after this long chooses again, or a slow device would keep its queue.
+constexpr Duration kLongestRace = 100ms;
 constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
 constexpr Duration kCeilingLasts = 250ms;
 constexpr Duration kRefillPoll = 500us;
@@ -128,7 +130,8 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   const std::optional<uint32_t> in_step = tenancy->outbox.step();
 
   std::optional<Failure> failure;
-  const auto wanted = [&] { return !failure && !session.lost() && !open.answered(); };
+  bool moves_on = false;
+  const auto wanted = [&] { return !failure && !moves_on && !session.lost() && !open.answered(); };
   for (size_t first = 0; first < order.blocks && wanted(); first = won.size()) {
     need.blocks = order.blocks - won.size();
     if (need.blocks > 0) {
@@ -144,6 +147,8 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
     if (misses.empty()) continue;
     failure = drop_misses(*tenancy, won, first, renewals, misses);
     if (!failure && misses.back().index >= renewals) tenancy->search.missed(need, misses.size());
+    moves_on = !failure && !order.renews_on && router_.devices() > 1 && order.blocks <= kSegmentBlocks &&
+               runtime_.now() > need.since + kLongestRace;
     if (order.contiguous) co_await give_back(*tenancy, std::exchange(won, {}));
   }
 
@@ -161,6 +166,9 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   if (session.lost() || behind) {
     open.tried[source.device] = false;  // the next tenancy may grant it, or the room that those releases made
     open.since = runtime_.now();
+  } else if (moves_on) {
+    open.start_over(runtime_.now());
+    open.outraced = need.outraced;
   } else if (failure && !open.answered()) {
     open.refusal = std::max(open.refusal.value_or(*failure), *failure);
     room_.refused_by(source.device, open.need(), *failure);
