@@ -87,7 +87,7 @@ void DeviceChoice::review(Instant now, const Outlook& outlook) {
   }
   for (const size_t device : members(answering)) {
     const BlockCount ample = router_.grant().devices[device].blocks / kAmplePart;
-    cramped_[device] = free_on(device, outlook) < std::min(sum / answering.count() / 2, ample);
+    cramped_[device] = free_on(device, outlook) < std::min(sum / answering.count() * 3 / 4, ample);
   }
 }
 
