@@ -47,7 +47,7 @@ class DeviceChoice {
   const Router& router_;
   std::vector<size_t> order_;
   DeviceSet congested_;  // far slower than the quickest
-  DeviceSet cramped_;    // with under 3/4 of the mean room
+  DeviceSet cramped_;    // with well under the mean room
   Instant next_review_ = Instant::min();
   std::array<Refusal, kMaxDevices> refusals_{};
   Instant asked_all_for_ = Instant::min();  // that order's Need::since

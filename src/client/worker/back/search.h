@@ -60,6 +60,7 @@ class Search final : private Runtime::Alarm {
 
   // The device's free blocks, by the last look and the worker's own claims and releases since it was sent.
   BlockCount free() const { return std::max<int64_t>(static_cast<int64_t>(room_.free) + change_, 0); }
+  bool is_at_last_blocks() const;
   Instant looked_at() const { return looked_at_; }
   std::optional<Duration> look_took() const { return look_took_; }
   void probe();
@@ -96,7 +97,6 @@ class Search final : private Runtime::Alarm {
   std::optional<Failure> refusal(const Need& need) const;
   void plan_ahead(Shelf& shelf, Instant now);
   BlockCount markable(const Shelf& shelf, BlockCount wish) const;
-  bool is_at_last_blocks() const;
   Reach widest() const;
 
   void look_soon();

@@ -148,7 +148,7 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
     failure = drop_misses(*tenancy, won, first, renewals, misses);
     if (!failure && misses.back().index >= renewals) tenancy->search.missed(need, misses.size());
     moves_on = !failure && !order.renews_on && router_.devices() > 1 && order.blocks <= kSegmentBlocks &&
-               runtime_.now() > need.since + kLongestRace;
+               runtime_.now() > need.since + kLongestRace && !tenancy->search.is_at_last_blocks();
     if (order.contiguous) co_await give_back(*tenancy, std::exchange(won, {}));
   }
 
