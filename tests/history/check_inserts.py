@@ -56,6 +56,8 @@ def could_evict(case, call, away=None):
     """Its `evict` never came up empty. If that was not even called, its worker had enough on one device."""
     if call.victims or call.error != "Refused":
         return len(victims_of(call)) == len(call.victims)
+    if call.end - call.start >= call.timeout:  # no time was left for a second try
+        return False
     held = Counter()
     for claim in case.derive(claims_by_process)[call.process]:
         if claim.device != away and claim.grant.end < call.start and call.end < claim.last_proof.start:
