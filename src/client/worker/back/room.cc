@@ -78,7 +78,6 @@ int64_t Room::bounded_allowance(BlockCount blocks) const {
 
 // With no figures it cannot know how many reserves there are, and allows for two on each host.
 BlockCount Room::most_reserved() const {
-  if (figures()) return figures_->most_reserved;
   BlockCount free = 0;
   BlockCount blocks = 0;
   for (const size_t device : members(router_.answering())) {
@@ -86,6 +85,8 @@ BlockCount Room::most_reserved() const {
     blocks += router_.grant().devices[device].blocks;
   }
   if (blocks == 0) return kMaxClaimBlocks;
+  // It may have filled the pool since the figures were made.
+  if (figures()) return std::min<BlockCount>(figures_->most_reserved, std::max(free / 4, blocks / 50));
   return std::max(std::min(free / 4, kSmallReserve),
                   std::max(free / 4, blocks / 50) / 2 / router_.grant().hosts);
 }
@@ -119,6 +120,10 @@ std::optional<size_t> Room::choose(const Need& need, DeviceSet tried, bool growi
 
 void Room::granted(size_t device, const Need& need) {
   demand_.granted(need.blocks);
+  // Others may have their shares already. Until it has its own, it would take all that they give up.
+  if (figures_ && !share() && runtime_.now() >= loaded_at_ + kShortestLookInterval && demand_.is_pressing()) {
+    look_at_home(std::nullopt);
+  }
   if (figures_ && raw(figures_->place) == device) spare_ -= static_cast<int64_t>(need.blocks);
 }
 
@@ -190,6 +195,16 @@ void Room::look_soon() {
 }
 
 // The record goes to the head's home, and also to the next device while that one fails.
+void Room::look_at_home(const std::optional<WorkerRecord>& record) {
+  loaded_at_ = runtime_.now();
+  for (size_t step = 0; step < router_.devices(); ++step) {
+    const size_t device = (home_of(router_.grant().head, router_.devices()) + step) % router_.devices();
+    if (!router_.is_live(device)) continue;
+    if (!looks_[device].running()) looks_[device] = look_on(device, record).in_background();
+    if (!failed_[device] && router_.answers(device)) break;
+  }
+}
+
 void Room::look() {
   if (figures_ && !figures()) {
     figures_.reset();
@@ -198,12 +213,7 @@ void Room::look() {
   std::optional<WorkerRecord> record = next_record();
   // A record that was stored only once a second would be believed when it had long been wrong.
   if (!figures_ && !demand_.is_pressing()) record.reset();
-  for (size_t step = 0; step < router_.devices(); ++step) {
-    const size_t device = (home_of(router_.grant().head, router_.devices()) + step) % router_.devices();
-    if (!router_.is_live(device)) continue;
-    if (!looks_[device].running()) looks_[device] = look_on(device, record).in_background();
-    if (!failed_[device] && router_.answers(device)) break;
-  }
+  look_at_home(record);
   next_look_ = runtime_.after(record ? kLookInterval : kAmpleLookInterval, [this] { look(); });
 }
 

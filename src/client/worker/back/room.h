@@ -79,6 +79,7 @@ class Room {
 
   void look_soon();
   void look();
+  void look_at_home(const std::optional<WorkerRecord>& record);
   WorkerRecord next_record();
   Task<> look_on(size_t device, std::optional<WorkerRecord> record);
   void review_debt();
@@ -107,6 +108,7 @@ class Room {
   Instant ask_again_at_;
 
   Instant looked_at_ = Instant::min();
+  Instant loaded_at_ = Instant::min();
   Runtime::Timer next_look_;
   std::array<Task<>, kMaxDevices> looks_;
   DeviceSet failed_;  // their last look did
