@@ -98,3 +98,4 @@ Each part was added for the failure beside it.
 - A listener above its share is refused while what it gave up lies free for a joiner. In a pool of 256 GiB that was filling, this was 4% of its claims, with over 1% free.
 - An extent that an operator adds does not make the receiver's cache yield, as a hand-over does.
 - A large claim of a host above an even share gets no blocks moved for it.
+- The simulation's scenes of a full pool still fail on about one seed in 12,000. In most, a worker with a reserve frees its victims where it should renew them, while a joiner has no share yet. The joiner then keeps more than its share.
