@@ -85,8 +85,9 @@ void DeviceChoice::review(Instant now, const Outlook& outlook) {
     if (!congested_[device]) sum += free_on(device, outlook);
     if (congested_[device] && search(device).looked_at() + kNewsLasts < now) search(device).probe();
   }
-  // With no figures its counts are of different ages, and it would roam on small differences.
-  const BlockCount least = sum / answering.count() * (outlook.figures != nullptr ? 3 : 2) / 4;
+  // Small differences count only if the counts are of one age, and many devices can share those who move.
+  const bool keen = outlook.figures != nullptr && answering.count() >= 8;
+  const BlockCount least = sum / answering.count() * (keen ? 3 : 2) / 4;
   for (const size_t device : members(answering)) {
     const BlockCount ample = router_.grant().devices[device].blocks / kAmplePart;
     cramped_[device] = free_on(device, outlook) < std::min(least, ample);
