@@ -91,7 +91,7 @@ the device would answer up to 50 ms sooner, but would wake every waiter for each
 
 ## On a real machine
 
-[The manual](../docs/placement.md#figures) has the comparison of the code at about `52018a5` with version 0.1. In the same runs, once each, the other designs gave these p99s on `untuned/throng.toml`, in ms, with the
+Version 0.2.0's manual compared the code at about `52018a5` with version 0.1, and [one search](one-search.md) has since replaced it. In the same runs, once each, the other designs gave these p99s on `untuned/throng.toml`, in ms, with the
 share of CASes that failed. `marks` is the median of three.
 
 | Phase | `echo` | `random` | `areas` | **`marks`** | `device` |
