@@ -19,7 +19,7 @@ The machine was a 32-vCPU AMD EPYC guest that ran nothing else, but whose host w
 | One more core, and no polling | 3,000; 1,608; see below | 7.5; 9.3; 10.7 |
 | **One more core, and yielding** | 4,343; 969; 1,574 | 6.3; 9.0; 8.7 |
 
-The idle scheduling class was not tried again, since such a thread can lose its core while it holds a block, and so delay a fence. What was built is the last row, with one bulk thread fewer. In nine more pairs of runs:
+The idle scheduling class was not tried again, since such a thread can lose its core while it holds a block, and so delay a fence. What was built first is the last row, with one bulk thread fewer. In nine more pairs of runs:
 
 | Median (range) | p99 alone | p99 beside writers | p50 | GB/s |
 |---|---|---|---|---|
@@ -27,9 +27,19 @@ The idle scheduling class was not tried again, since such a thread can lose its 
 | After | 248 | 1,516 (646 to 2,456) | 82 | 7.3 (5.3 to 9.2) |
 | `echo`, in three runs | 160 | 1,435 (918 to 1,772) | 61 | 10.7 (6.7 to 10.9) |
 
-So the tail halves, and **the writers lose 38%**. Claims are what callers wait for, so that price is paid. Yielding alone is the choice if writes ever matter more.
+So the tail halves, and **the writers lose 38%**. That seemed a price worth paying, since claims are what callers wait for.
 
-**The aim of twice the usual p99 is missed: it is six times.** A server that only replies, with the same threads, has the same tail. So the rest lies in the kernel or on the hosts' cores, which the writers share with the claimers here. That was not profiled.
+**It was taken out again**, and is kept as [pinning.patch](bulk-beside-claims/pinning.patch). The trial had no caches in it. Their small writes, read-backs and table scans go to the same bulk threads, and a release waits for its claim's accesses.
+With four devices on one machine, all four pinned their bulk threads to the same last cores, and each yield gave the core away. `workloads/inserts/full-4.toml`, three runs each in turn, in ms:
+
+| | Pinned, and yielding | Neither |
+|---|---|---|
+| Release p99 with room | 110; 1,032; 961 | 3.5; 20; 68 |
+| Take p99 in the full pool | 17; 163; 29 | 1.9; 1.6; 9.3 |
+
+Yielding alone was not tried on this workload.
+
+**The aim of twice the usual p99 is missed: it is twelve times, and was six with the pinning.** A server that only replied, with the pinned threads, had the same tail. So the rest lies in the kernel or on the hosts' cores, which the writers share with the claimers here. That was not profiled.
 
 In 2 of these 48 runs, one of them with no variant on, over 1% of claims were refused although the pool had room, which the benchmark counts as 10 s. The cause was not found.
 

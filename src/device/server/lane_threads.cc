@@ -4,7 +4,6 @@
 #include <pthread.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
-#include <unistd.h>
 
 #include <cmath>
 
@@ -42,10 +41,9 @@ unsigned LoadMeter::threads_for(Duration worked, Duration elapsed, unsigned most
 }
 
 LaneThreads::LaneThreads(const std::vector<Lane*>& lanes, const char* name,
-                         std::function<unsigned()> free_cores, unsigned shared_cores)
+                         std::function<unsigned()> free_cores)
     : lanes_(lanes.begin(), lanes.end()),
       free_cores_(std::move(free_cores)),
-      shared_cores_(shared_cores),
       reviewed_(net::steady_now()),
       threads_(lanes.size()) {
   for (unsigned index = 0; index < threads_.size(); ++index) {
@@ -70,11 +68,9 @@ void LaneThreads::run(unsigned index, const std::stop_token& stop) {
   std::atomic<Duration>& worked = threads_[index].worked;
   net::Spinner spinner;
   Instant poll_until;
-  unsigned cores_kept_to = 0;
   while (!stop.stop_requested()) {
     const unsigned awake = awake_;
     const Lane::Turn turn = index < awake ? serve(index, awake) : Lane::Turn{};
-    if (shared_cores_ != 0 && turn.worked > 0s) give_way(cores_kept_to);
     const Instant now = net::steady_now();
     if (turn.worked > 0s) {
       worked.store(worked.load(std::memory_order_relaxed) + turn.worked, std::memory_order_relaxed);
@@ -92,21 +88,6 @@ void LaneThreads::run(unsigned index, const std::stop_token& stop) {
       spinner.reset(net::steady_now());
     }
   }
-}
-
-// A thread that wakes behind a busy one waits for milliseconds. So this one keeps to the last cores, and
-// between turns, when it holds no block, it lets any other run. journal/bulk-beside-claims.md has the
-// figures.
-void LaneThreads::give_way(unsigned& cores_kept_to) const {
-  const unsigned free_cores = free_cores_();
-  cpu_set_t cores;
-  if (std::exchange(cores_kept_to, free_cores) != free_cores &&
-      sched_getaffinity(getpid(), sizeof cores, &cores) == 0) {
-    const int kept = std::max<int>(1, CPU_COUNT(&cores) * free_cores / shared_cores_);
-    for (int core = 0; CPU_COUNT(&cores) > kept; ++core) CPU_CLR(core, &cores);
-    sched_setaffinity(0, sizeof cores, &cores);
-  }
-  sched_yield();
 }
 
 Lane::Turn LaneThreads::serve(unsigned index, unsigned awake) {

@@ -27,11 +27,8 @@ class LoadMeter {
 class LaneThreads {
  public:
   // Serves the lanes until destroyed, with a thread for each at most. The threads are called `name`.
-  // No more are awake than `free_cores` says, but one always may be. If that is a part of
-  // `shared_cores`, they keep to such a part of the process's cores, and leave the rest to more urgent
-  // threads.
-  LaneThreads(const std::vector<Lane*>& lanes, const char* name, std::function<unsigned()> free_cores,
-              unsigned shared_cores = 0);
+  // No more are awake than `free_cores` says, but one always may be.
+  LaneThreads(const std::vector<Lane*>& lanes, const char* name, std::function<unsigned()> free_cores);
   ~LaneThreads();
 
   unsigned awake() const { return awake_; }
@@ -54,13 +51,11 @@ class LaneThreads {
 
   void run(unsigned index, const std::stop_token& stop);
   Lane::Turn serve(unsigned index, unsigned awake);
-  void give_way(unsigned& cores_kept_to) const;
   void sleep(unsigned index, unsigned awake);
   void review(Instant now);
 
   std::deque<SharedLane> lanes_;
   const std::function<unsigned()> free_cores_;
-  const unsigned shared_cores_;
   std::atomic<unsigned> awake_ = 1;
   std::atomic<Instant> reviewed_;
 

@@ -83,19 +83,14 @@ void Server::start(Backend& backend) {
     lane.start(backend);
     by_purpose[lane.purpose()].push_back(&lane);
   }
-  const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores,
-                         unsigned shared = 0) -> const LaneThreads& {
+  const auto serve = [&](Purpose purpose, std::function<unsigned()> free_cores) -> const LaneThreads& {
     return parts_->threads.emplace_back(by_purpose[purpose], kThreadNames[raw(purpose)],
-                                        std::move(free_cores), shared);
+                                        std::move(free_cores));
   };
   const LaneCounts& counts = parts_->options.lanes;
   const LaneThreads& claims = serve(Purpose::kClaims, [&counts] { return counts.claims; });
   // Transfers get the cores that claims leave, since a claims thread that lost its core would hold up a lane.
-  // Where there are many, one more is left for the log, the beats and the next claims thread to wake.
-  const auto left_over = [&counts, &claims] {
-    return counts.cores - std::min(counts.cores, claims.awake() + (counts.cores > 4 ? 1 : 0));
-  };
-  serve(Purpose::kBulk, left_over, counts.cores);
+  serve(Purpose::kBulk, [&counts, &claims] { return counts.cores - std::min(counts.cores, claims.awake()); });
   for (const Purpose purpose : {Purpose::kWatch, Purpose::kService}) serve(purpose, [] { return 1U; });
 }
 
