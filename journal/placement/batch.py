@@ -1,4 +1,4 @@
-"""Times 16,384 contiguous claims in one batch, and one at a time. Run it from the root of a built checkout."""
+"""Times 16,384 contiguous claims in one batch, and one at a time. Run it in a built checkout."""
 
 import random
 import subprocess
