@@ -53,10 +53,12 @@ def inserts(case):
 
 
 def could_evict(case, call, away=None):
-    """Its `evict` never came up empty. If that was not even called, its worker had enough on one device."""
-    if call.victims or call.error != "Refused":
-        return len(victims_of(call)) == len(call.victims)
-    if call.end - call.start >= call.timeout:  # no time was left for a second try
+    """Its `evict` never came up empty. If it was refused, it had time, and enough left on one device."""
+    if len(victims_of(call)) < len(call.victims):
+        return False
+    if call.error != "Refused":
+        return True
+    if call.end - call.start >= call.timeout:
         return False
     held = Counter()
     for claim in case.derive(claims_by_process)[call.process]:
