@@ -255,10 +255,13 @@ def test_garbage_in_the_placement_hints_costs_no_extent(configure, transport, ga
     with cluster.devices[0].memory.open("r+b", buffering=0) as memory:
         offset = homes_offset(extents * 512)
 
-        def occupied():
-            return sum(struct.unpack(f"{extents}H", os.pread(memory.fileno(), 2 * extents, offset + 4096)))
-
-        wait_until(lambda: 0 < occupied() < extents * 512)  # the counts follow the hints, so these are they
+        # The table begins two pages after the hints, so these are they.
+        with cluster.connect(2) as prober:
+            probe = prober.claim(1)
+            word_at = offset + 2 * 4096 + 8 * probe.blocks[0]
+            held = os.pread(memory.fileno(), 8, word_at)
+            probe.release()
+            assert bytes(8) != held != os.pread(memory.fileno(), 8, word_at)
         for _ in range(5):
             load.goes_on()
             words = [GARBAGE[garbage](chance) for _ in range(extents)]
