@@ -256,7 +256,7 @@ def test_garbage_in_the_placement_hints_costs_no_extent(configure, transport, ga
         offset = homes_offset(extents * 512)
 
         # The table begins two pages after the hints, so these are they.
-        with cluster.connect(2) as prober:
+        with cluster.connect(1) as prober:
             probe = prober.claim(1)
             word_at = offset + 2 * 4096 + 8 * probe.blocks[0]
             held = os.pread(memory.fileno(), 8, word_at)
