@@ -302,7 +302,8 @@ std::optional<BlockCount> Claimer::lack(BlockCount blocks, bool contiguous) {
   if (!contiguous && held < size + std::min(3 * size, kMostSpareVictims)) {
     const auto on_one_device =
         static_cast<int64_t>(most_renewable({.blocks = blocks}, router_.usable()).renewed);
-    lack = std::max(lack, size - std::max<int64_t>(may_grow, 0) - on_one_device);
+    // Where nothing is renewed, spare victims would only be freed for a rival.
+    if (on_one_device > 0) lack = std::max(lack, size - std::max<int64_t>(may_grow, 0) - on_one_device);
   }
   return std::max<int64_t>(lack, 0);
 }
