@@ -6,9 +6,9 @@ namespace tenure::worker {
 namespace {
 
 constexpr Duration kQuotaLook = 20ms;
-constexpr Duration kQuotaPatience = 1s;
-constexpr BlockCount kSmallDivisor = 16;  // of the quota
-constexpr Duration kManagerMissed = 2s;   // managers date the board twice a second
+constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes within a second
+constexpr BlockCount kSmallDivisor = 16;    // of the quota
+constexpr Duration kManagerMissed = 2s;     // managers date the board twice a second
 
 // What one device shows of a head's quota.
 struct QuotaReading {
