@@ -12,6 +12,7 @@ using enum WorkerRecord::Flag;
 
 constexpr Duration kAmpleLookInterval = 1s;
 constexpr Duration kShortestLookInterval = 20ms;
+constexpr Duration kPause = 250ms;  // a timer that is later than this shows one
 constexpr BlockCount kSmallReserve = 256;
 constexpr Duration kFreeCountLasts = 10ms;
 constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
@@ -191,7 +192,16 @@ void Room::let_go(BlockCount blocks) {
 
 void Room::look_soon() {
   if (closed_) return;
-  next_look_ = runtime_.at(std::max(runtime_.now(), looked_at_ + kShortestLookInterval), [this] { look(); });
+  plan_look(std::max(runtime_.now(), looked_at_ + kShortestLookInterval));
+}
+
+// A worker that wakes from a pause may be fenced. If it is idle, its program's next call goes first, so that
+// the log shows what that tried.
+void Room::plan_look(Instant due) {
+  next_look_ = runtime_.at(due, [this, due] {
+    if (runtime_.now() < due + kPause || kind_ != 0 || demand_.is_pressing()) return look();
+    next_look_ = runtime_.after(kPatience, [this] { look(); });
+  });
 }
 
 // The record goes to the head's home, and also to the next device while that one fails.
@@ -214,7 +224,7 @@ void Room::look() {
   // A record that was stored only once a second would be believed when it had long been wrong.
   if (!figures_ && !demand_.is_pressing()) record.reset();
   look_at_home(record);
-  next_look_ = runtime_.after(record ? kLookInterval : kAmpleLookInterval, [this] { look(); });
+  plan_look(runtime_.now() + (record ? kLookInterval : kAmpleLookInterval));
 }
 
 WorkerRecord Room::next_record() {

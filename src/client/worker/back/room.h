@@ -78,6 +78,7 @@ class Room {
   int64_t bounded_allowance(BlockCount blocks) const;
 
   void look_soon();
+  void plan_look(Instant due);
   void look();
   void look_at_home(const std::optional<WorkerRecord>& record);
   WorkerRecord next_record();
