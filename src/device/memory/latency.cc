@@ -29,7 +29,8 @@ Latency::Latency(std::string_view profile, const Layout& layout)
       first_line_(layout.header.start),
       table_end_(layout.offer_bodies.start),
       marks_(layout.marks.start),
-      busy_until_((raw(table_end_) - raw(first_line_) + layout.marks.count * sizeof(Mark)) / kLineBytes, is_large(layout)) {}
+      busy_until_((raw(table_end_) - raw(first_line_) + layout.marks.count * sizeof(Mark)) / kLineBytes,
+                  is_large(layout)) {}
 
 Duration Latency::transfer(size_t bytes) const {
   return Duration(static_cast<int64_t>(static_cast<double>(bytes) * profile_.nanoseconds_per_byte));

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/base/thread_annotations.h>
-
 #include <sys/mman.h>
 
 #include <atomic>
@@ -84,7 +83,8 @@ template <typename T>
 requires std::is_trivially_copyable_v<T>
 class SparseArray {
  public:
-  explicit SparseArray(size_t count, bool huge = false) : zeros_(round_up(count * sizeof(T), huge ? kHugePageBytes : 1)) {
+  explicit SparseArray(size_t count, bool huge = false)
+      : zeros_(round_up(count * sizeof(T), huge ? kHugePageBytes : 1)) {
     if (huge) madvise(zeros_.bytes().data(), zeros_.bytes().size(), MADV_HUGEPAGE);
   }
   T& operator[](size_t index) const { return zeros_.as<T>()[index]; }
