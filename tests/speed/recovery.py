@@ -1,9 +1,11 @@
 """Prints how long recoveries take on a real cluster of 8 TiB: python3 tests/speed/recovery.py"""
 
+import json
 import statistics
 import sys
 import tempfile
 import time
+from datetime import datetime
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "cluster"))
@@ -34,10 +36,12 @@ def death_to_free(cluster):
 
 
 def crash_to_fence(cluster):
-    began = time.monotonic()
+    """By the log, since `status` waits half a second before it calls a host stalled."""
+    began = time.time()
     cluster.agents[0].kill()
     until(lambda: cluster.host(0)["state"] == "fenced")
-    took = time.monotonic() - began
+    fence = json.loads(cluster.tenure("events", "--json").stdout.splitlines()[-1])
+    took = datetime.fromisoformat(fence["time"]).timestamp() - began
     cluster.agents[0].start()
     cluster.wait_attached()
     return took
