@@ -7,7 +7,7 @@ A folder beside a page has the code that lost. `performance/` has the runs behin
 | Part | Pages |
 |---|---|
 | Claims | [Straight to the device](workers-go-straight-to-the-device.md), [lost replies](resolving-lost-replies.md), [inserts into a full pool](renewal.md), [reserves](reserves.md), [a silent device](a-silent-device.md), [hand-over](hand-over.md) |
-| Room | [One water level](water-level.md), [fair shares](fair-shares.md), [a quota over several devices](quota-shares.md), [placement by marks](placement-by-marks.md), [leases on segments](placement.md), [the last blocks](the-last-blocks.md) |
+| Room | [One water level](water-level.md), [fair shares](fair-shares.md), [a quota over several devices](quota-shares.md), [one search](one-search.md), [placement by marks](placement-by-marks.md), [leases on segments](placement.md), [the last blocks](the-last-blocks.md) |
 | The library | [Who turns the loop](one-loop-many-threads.md), [cheap calls](cheap-calls.md), [large writes](large-writes.md), [a line for reads and writes](a-line-for-room.md), [where the time goes](speed.md) |
 | Connections | [The transport](transport.md), [its two switches](transport-switches.md), [threads on demand](threads-on-demand.md), [saturation](saturation.md), [bulk work beside claims](bulk-beside-claims.md), [bounding clients](bounding-clients.md) |
 | The device | [Locking](device-locking.md), [the cost of a CAS](cas-path.md), [renewal](renewal-on-the-device.md), [zeros for each new owner](logical-sanitizing.md), [the data path](data-path.md), [restarting](restart.md) |
@@ -26,6 +26,7 @@ A page is not rewritten when a later one changes its decision. These describe so
 | Page | What is gone | See |
 |---|---|---|
 | [Leases on segments](placement.md) | All but the device's exact counts | [Placement by marks](placement-by-marks.md) |
+| [Placement by marks](placement-by-marks.md) | How a worker searches, chooses its device and refuses. The summaries and marks stand | [One search](one-search.md) |
 | [Fair shares](fair-shares.md), [the last blocks](the-last-blocks.md) | The planner, the guard's ceilings, and a worker's own rules for "no room" | [One water level](water-level.md) |
 | [Reserves](reserves.md) | Where the blocks are kept, and emptying in a full pool. The rule for the level stands | [Inserts into a full pool](renewal.md) |
 | [A silent device](a-silent-device.md) | The fixed window of releases, and 50 ms as the longest wait on any link | [Inserts into a full pool](renewal.md) |
