@@ -5,7 +5,7 @@ namespace tenure::worker {
 Stock::~Stock() { HoldingLedger::return_blanks(blanks_); }
 
 Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   if (blocks > terms_.largest_take) return {};
   Shelf* fullest = nullptr;
   size_t most = blocks - 1;
@@ -37,7 +37,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
 Stock::Duty Stock::drop(Drop drop) {
   Holding& holding = *drop.holding;
   const bool gives_blocks = !holding.let_go && !holding.tenancy->session.lost();
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   if (gives_blocks && !holding.condemned && terms_.counted[holding.tenancy->device]) {
     slack_ += std::ssize(holding.entries);
     dropped_blocks_ += std::ssize(holding.entries);
@@ -60,7 +60,7 @@ Stock::Duty Stock::drop(Drop drop) {
 }
 
 Stock::News Stock::collect(Dropped& dropped) {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   has_news_.store(false, std::memory_order_relaxed);
   has_woken_.store(false, std::memory_order_relaxed);
   dropped_blocks_ = 0;
@@ -73,14 +73,14 @@ Stock::News Stock::collect(Dropped& dropped) {
 }
 
 void Stock::stop_watching() {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   watched_ = has_news();
 }
 
 void Stock::set_terms(const Terms& terms) {
   std::vector<Holding*> surplus;
   {
-    const SpinLock::Hold hold(lock_);
+    const SpinLock::Hold hold(ledger_.lock);
     terms_ = terms;
     woken_ = false;
     const auto in_stock = static_cast<int64_t>(blocks_on(terms.counted));
@@ -94,14 +94,14 @@ void Stock::set_terms(const Terms& terms) {
 void Stock::put(const std::shared_ptr<DeviceTenancy>& tenancy, std::span<const TableEntry> entries) {
   size_t lacking = 0;
   {
-    const SpinLock::Hold hold(lock_);
+    const SpinLock::Hold hold(ledger_.lock);
     const size_t needed = blocks_on(~DeviceSet()) + entries.size();
     lacking = needed - std::min(needed, blanks_.size());
   }
   // Outside the lock, since a new slab comes from the kernel. Takes meanwhile use no more blanks than blocks.
   const std::vector<Holding*> blanks = ledger_.lend_blanks(lacking);
 
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   blanks_.insert(blanks_.end(), blanks.begin(), blanks.end());
   auto shelf = std::ranges::find(shelves_, tenancy->device, &Shelf::device);
   if (shelf == shelves_.end()) shelf = shelves_.insert(shelf, {tenancy->device, tenancy});
@@ -110,7 +110,7 @@ void Stock::put(const std::shared_ptr<DeviceTenancy>& tenancy, std::span<const T
 }
 
 Entries Stock::remove(const DeviceTenancy& tenancy, BlockCount most) {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   for (Shelf& shelf : shelves_) {
     if (shelf.tenancy.get() != &tenancy) continue;
     const std::span<const TableEntry> oldest = shelf.entries.pop(std::min(most, shelf.entries.size()));
@@ -120,7 +120,7 @@ Entries Stock::remove(const DeviceTenancy& tenancy, BlockCount most) {
 }
 
 Entries Stock::list(const DeviceTenancy& tenancy) const {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   for (const Shelf& shelf : shelves_) {
     if (shelf.tenancy.get() == &tenancy) return {shelf.entries.all().begin(), shelf.entries.all().end()};
   }
@@ -128,7 +128,7 @@ Entries Stock::list(const DeviceTenancy& tenancy) const {
 }
 
 BlockCount Stock::size(DeviceSet devices) const {
-  const SpinLock::Hold hold(lock_);
+  const SpinLock::Hold hold(ledger_.lock);
   return blocks_on(devices);
 }
 

@@ -98,23 +98,23 @@ class Stock {
     if (wake) has_woken_.store(true, std::memory_order_relaxed);
     return wake;
   }
-  BlockCount blocks_on(DeviceSet devices) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(lock_);
+  BlockCount blocks_on(DeviceSet devices) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(ledger_.lock);
 
   HoldingLedger& ledger_;
-  SpinLock& lock_ = ledger_.lock;
   alignas(64) std::atomic<bool> has_news_ = false;
   alignas(64) std::atomic<bool> has_woken_ = false;  // a busy middle polls this line alone
   alignas(64) bool watched_
-      ABSL_GUARDED_BY(lock_) = false;          // the middle will collect drops without being woken
-  bool woken_ ABSL_GUARDED_BY(lock_) = false;  // by a take, since the terms were set
-  int64_t above_mark_ ABSL_GUARDED_BY(lock_) = 0;
-  int64_t slack_ ABSL_GUARDED_BY(lock_) = INT32_MAX;  // the stock, the drops and the credit
-  int64_t dropped_blocks_ ABSL_GUARDED_BY(lock_) = 0;
-  News news_ ABSL_GUARDED_BY(lock_);
-  std::vector<Shelf> shelves_ ABSL_GUARDED_BY(lock_);
-  std::vector<Holding*> blanks_ ABSL_GUARDED_BY(lock_);  // one for each block, so that no take lacks one
-  std::vector<Drop> drops_ ABSL_GUARDED_BY(lock_);
-  Terms terms_ ABSL_GUARDED_BY(lock_);
+      ABSL_GUARDED_BY(ledger_.lock) = false;          // the middle will collect drops without being woken
+  bool woken_ ABSL_GUARDED_BY(ledger_.lock) = false;  // by a take, since the terms were set
+  int64_t above_mark_ ABSL_GUARDED_BY(ledger_.lock) = 0;
+  int64_t slack_ ABSL_GUARDED_BY(ledger_.lock) = INT32_MAX;  // the stock, the drops and the credit
+  int64_t dropped_blocks_ ABSL_GUARDED_BY(ledger_.lock) = 0;
+  News news_ ABSL_GUARDED_BY(ledger_.lock);
+  std::vector<Shelf> shelves_ ABSL_GUARDED_BY(ledger_.lock);
+  std::vector<Holding*> blanks_
+      ABSL_GUARDED_BY(ledger_.lock);  // one for each block, so that no take lacks one
+  std::vector<Drop> drops_ ABSL_GUARDED_BY(ledger_.lock);
+  Terms terms_ ABSL_GUARDED_BY(ledger_.lock);
 };
 
 }  // namespace tenure::worker
