@@ -85,6 +85,28 @@ Each part was added for the failure beside it.
 | A listener is asked again only when it has paid, or after 0.5 s | Not measured. Programs either add up requests or go by the latest, and this suits both |
 | Three weights within a host, not two | Not measured. A worker with a listener would get only half of what its host's cache has |
 
+## Wants that lay idle
+
+`workloads/inserts/full-4.toml` scored a claim p99 of 10 s for programs that evict when refused, against about 30 ms for 0.2.0: over 1% of their claims were refused while over 1% of the pool was free.
+The first guess was that slow read-backs delayed the victims' releases. With `read_back = false` nothing changed. The cause was the wants. Three times a 100 ms gain is 3% of the pool at that rate, and it lay free while listeners were held to their shares.
+
+The workload was cut to 2 TiB, 16 hosts and 30,000 inserts a second, and run on four machines of 8 cores, once or twice on each. Cells are ranges over those runs, for the filling and the full phase.
+
+| Variant | Refused with room | CASes missed, % | Claim p99, ms |
+|---|---|---|---|
+| 0.2.0 | 0–107; 0–45 | 5–6; 13–14 | 13–36; 25–36 |
+| Before | 3,806–9,838; 909–2,567 | 4–7; 0.2–0.3 | 10,000; mostly 10,000 |
+| Wants capped at 1/200 of the pool, alone (one run) | 0; 0 | 29; 14 | 54; 36 |
+| Listeners pass their share while 1/160 is free, alone | 664–1,572; 197–541 | 4–7; 0.2–0.4 | 10,000; 5–15 |
+| The same, and they are asked for nothing meanwhile | 272–470; 0–46 | 4–8; 0.2–0.4 | 30–54; 4–14 |
+| They pass it while 1/320 is free | 191–468; 0–43 | 3–6; 0.5–0.7 | 18–59; 5–12 |
+| That, asked for nothing, and wants capped at 1/100 | 0; 0 | 17–20; 4–5 | 30–54; 10–20 |
+| That, asked for nothing, and wants capped at 1/70 | 0; 0 | 9–12; 0.8–1.1 | 31–37; 7–16 |
+| **1/320, and wants capped at 1/70** | 0; 0 | 7–16; 0.5–1.7 | 15–51; 6–17 |
+
+A tight cap alone brings back the race for the last blocks, because limits then come only after the pool has hit the wall. The worker's own look at its device is 10 ms old instead of 200, so it holds the free space steady,
+and the loose cap takes off the surges when everyone pays a debt at once. Takes were slower with the cap (p99 2.4–3.5 ms against 1.2–2.4, though always run first), and gain nothing from it, so it applies only when someone can be refused.
+
 ## Wrong guesses
 
 - That a want of three times the pace is harmless when the pool has room. Where claims are large, the difference between claims and releases over 100 ms exceeds the free blocks.
@@ -95,7 +117,7 @@ Each part was added for the failure beside it.
 
 ## What is left
 
-- A listener above its share is refused while what it gave up lies free for a joiner. In a pool of 256 GiB that was filling, this was 4% of its claims, with over 1% free.
+- In pools under 600 GiB the floors of 2 and 8 GiB apply, so a listener may still be refused with over 1% free.
 - An extent that an operator adds does not make the receiver's cache yield, as a hand-over does.
 - A large claim of a host above an even share gets no blocks moved for it.
-- The simulation's scenes of a full pool still fail on about one seed in 12,000. In most, a worker with a reserve frees its victims where it should renew them, while a joiner has no share yet. The joiner then keeps more than its share.
+- The simulation's scenes of a full pool still fail on rare seeds. In one that was traced, a worker evicted spare victims although it could renew none, and a joiner with no share yet kept them; that is mended. In 115069 a joiner that never gives back still ends far above its share.

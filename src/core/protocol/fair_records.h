@@ -53,6 +53,9 @@ struct WorkerRecord {
 
 // Managers store these while room is short, for each head.
 struct Figures {
+  // Wants are guesses, so they keep no more than this free from a worker that would be refused.
+  static constexpr BlockCount most_kept(BlockCount pool) { return std::max<BlockCount>(pool / 320, 1024); }
+
   static constexpr uint32_t kNoShare = UINT32_MAX;
   // What keeps the host's share down.
   enum class Cause : uint8_t { kHosts, kQuota, kMemory };
@@ -62,8 +65,8 @@ struct Figures {
   uint32_t leave = 0;          // other claims leave this many free on `place`, for one that needs them
   float move = 0;              // the part of its blocks there that each worker should move elsewhere
   uint32_t placed = 0;         // the bit of that claim's slot, if it is this head's
-  uint32_t kept =
-      0;  // if not 0, a worker that gives nothing back may pass its share while more than this is free
+  // If not 0, a worker that gives nothing back may pass its share while more than this is free.
+  uint32_t kept = 0;
   uint32_t quota = 0;  // the head's, if that is the cause
   uint32_t zero = 0;
   uint16_t counted = 0;  // a bit for each device whose blocks count in a share

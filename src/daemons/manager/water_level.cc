@@ -22,11 +22,11 @@ constexpr double kMove = 0.5;
 constexpr double kMoveAtLeast = 1.0 / 16;
 // A claim up to this size finds its room wherever another is released.
 constexpr BlockCount kLargestUnplaced = 16;
-// Wants are guesses, so they keep no more than this free from workers that are never asked for anything.
-constexpr BlockCount kMostKeptDivisor = 160;
-constexpr BlockCount kMostKeptAtLeast = 1024;
 constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves together
 constexpr BlockCount kReservesOfQuota = 8;
+// Of the pool, for all workers together. journal/water-level.md has the figures.
+constexpr BlockCount kMostWantedDivisor = 70;
+constexpr BlockCount kMostWantedAtLeast = 4096;
 
 // Within a host, caches yield to all, and workers that give back yield to those that cannot.
 Appetite appetite_of(const WorkerRecord& record) {
@@ -76,6 +76,7 @@ class Sharing {
       free_ += use.free;
     }
     add_refused_offers();
+    trim_wants();
   }
 
   // Room is made only for a claim that would then be granted.
@@ -93,8 +94,7 @@ class Sharing {
     if (placed_slot != 0) figures[placed_host].placed = placed_slot;
     for (size_t host = 0; host < figures.size(); ++host) count_rivals(host, figures[host]);
     for (size_t host = 0; host < figures.size(); ++host) lift_idle_limits(host, figures[host]);
-    const BlockCount kept =
-        holds_back_ ? 0 : std::max(capacity_ / kMostKeptDivisor, kMostKeptAtLeast) + awaited_;
+    const BlockCount kept = holds_back_ ? 0 : Figures::most_kept(capacity_) + awaited_;
     for (Figures& its : figures) its.kept = its.cause == Figures::Cause::kHosts ? kept : 0;
     return figures;
   }
@@ -112,6 +112,26 @@ class Sharing {
       const auto host = std::ranges::find(pool_.hosts, giver.offer_to, &HostUse::head);
       if (host == pool_.hosts.end()) continue;
       host->workers.push_back({.record = {.claim = giver.offer, .flags = kPressed | kWaits}});
+    }
+  }
+
+  // What is wanted lies free until it is claimed. That matters only to workers that are refused meanwhile.
+  void trim_wants() {
+    BlockCount wanted = 0;
+    bool may_be_refused = false;
+    for (const HostUse& host : pool_.hosts) {
+      for (const WorkerUse& worker : host.workers) {
+        wanted += worker.record.want;
+        may_be_refused |= worker.record.want > 0 && !worker.record.has(kEvicts);
+      }
+    }
+    const BlockCount most = std::max(capacity_ / kMostWantedDivisor, kMostWantedAtLeast);
+    if (wanted <= most || !may_be_refused) return;
+    for (HostUse& host : pool_.hosts) {
+      for (WorkerUse& worker : host.workers) {
+        uint32_t& want = worker.record.want;
+        want = std::max<BlockCount>(std::min(want, 2U), want * most / wanted);  // 2 says that it grows
+      }
     }
   }
 

@@ -49,11 +49,21 @@ bool Room::gives_way(BlockCount blocks) const {
   return figures() && figures_->leave > 0 && (!has_placed_claim() || blocks < figures_->leave);
 }
 
-// The figures' free counts may be far behind, so its usual device stands for the pool as well.
+// The figures' free counts may be far behind, so its usual device stands for the pool as well. A worker that
+// gives back goes by that device alone, and may then take what others gave up, since it can be asked again.
+// One that evicts loses nothing by keeping to its share.
 bool Room::has_plenty(BlockCount blocks) const {
-  if (figures_->kept == 0 || (kind_ & WorkerRecord::kGivesBack) != 0) return false;
-  const BlockCount enough = figures_->kept + blocks;
-  if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) return true;
+  const bool gives_back = (kind_ & WorkerRecord::kGivesBack) != 0;
+  if (figures_->cause != Figures::Cause::kHosts || (kind_ & kEvicts) != 0) return false;
+  if (figures_->kept == 0 && !gives_back) return false;
+  BlockCount enough = figures_->kept + blocks;
+  if (gives_back) {
+    BlockCount pool = 0;
+    for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
+    enough = Figures::most_kept(pool) + figures_->leave + blocks;
+  } else if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) {
+    return true;
+  }
   const size_t usual = choice_.usual();
   if (!router_.answers(usual)) return false;
   Search& search = router_.tenancy(usual)->search;
