@@ -55,12 +55,13 @@ bool Room::gives_way(BlockCount blocks) const {
 bool Room::has_plenty(BlockCount blocks) const {
   const bool gives_back = (kind_ & WorkerRecord::kGivesBack) != 0;
   if (figures_->cause != Figures::Cause::kHosts || (kind_ & kEvicts) != 0) return false;
-  if (figures_->kept == 0 && !gives_back) return false;
+  // Room that is gathered on one device says nothing about the others.
+  if (gives_back ? figures_->leave > 0 : figures_->kept == 0) return false;
   BlockCount enough = figures_->kept + blocks;
   if (gives_back) {
     BlockCount pool = 0;
     for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
-    enough = Figures::most_kept(pool) + figures_->leave + blocks;
+    enough = Figures::most_kept(pool) + blocks;
   } else if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) {
     return true;
   }
