@@ -20,9 +20,10 @@ enum class Failure {
 
 class Error : public std::runtime_error {
  public:
-  Error(Failure failure, const std::string& message, std::string detail = {})
-      : std::runtime_error(message), failure_(failure), detail_(std::move(detail)) {}
+  Error(Failure failure, std::string message, std::string detail = {})
+      : std::runtime_error(""), failure_(failure), message_(std::move(message)), detail_(std::move(detail)) {}
 
+  const char* what() const noexcept override { return message_.c_str(); }
   Failure failure() const { return failure_; }
   // Throws the subclass that fits failure().
   [[noreturn]] void raise() const;
@@ -32,6 +33,7 @@ class Error : public std::runtime_error {
 
  private:
   Failure failure_;
+  std::string message_;  // copies would share the base's, in a way that ThreadSanitizer takes for a race
   std::string detail_;
 };
 
