@@ -44,9 +44,11 @@ BlockCount Room::to_move(size_t device) const {
 
 bool Room::has_placed_claim() const { return (figures_->placed >> raw(router_.grant().slot) & 1) != 0; }
 
-// Whether a claim of that size must leave room for another, which is placed.
+// Whether a claim of that size must leave room for another, which is placed. A worker whose own was refused
+// may well have settled for less.
 bool Room::gives_way(BlockCount blocks) const {
-  return figures() && figures_->leave > 0 && (!has_placed_claim() || blocks < figures_->leave);
+  return figures() && figures_->leave > 0 &&
+         (!has_placed_claim() || (demand_.claim_waits() && blocks < figures_->leave));
 }
 
 // The figures' free counts may be far behind, so its usual device stands for the pool as well. A worker that
