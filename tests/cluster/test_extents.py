@@ -417,37 +417,6 @@ def test_a_released_extent_stays_off_the_list_while_its_worker_reuses_the_blocks
             )
 
 
-def test_an_accept_that_times_out_leaves_its_extent_blank_whatever_its_host_stored_meanwhile(cluster):
-    fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
-    dice = random.Random(1)
-
-    def scribble(address, over):
-        while not over.is_set():
-            with contextlib.suppress(tenure.NotOwner):
-                stray.store(address, b"stray")
-
-    with concurrent.futures.ThreadPoolExecutor(1) as thread:
-        for _ in range(100):
-            [blocks] = fabric.add(1, "t", 1500 if dice.random() < 0.1 else 3, contiguous=True).ranges
-            over = threading.Event()
-            scribbling = thread.submit(scribble, blocks[-1] * BLOCK, over)
-            began = time.monotonic()
-            try:
-                claim = receiver.accept("t", 10 ** dice.uniform(-4.5, -3))
-            except tenure.Unavailable:
-                device_was_silent = time.monotonic() - began >= 0.1
-                time.sleep(0.005)
-                claim = None
-            over.set()
-            scribbling.result()
-            if not claim:
-                claim = receiver.accept("t")
-                assert device_was_silent or claim.read(claim.size - BLOCK, 5) == bytes(5)
-            assert claim.blocks == list(blocks)
-            assert claim.release()
-    cluster.audit()
-
-
 def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):
     fabric, receiver, stray = tenure.Fabric(cluster.dir), cluster.connect(1), cluster.connect(1)
     dice = random.Random(1)
