@@ -17,7 +17,6 @@ LOCAL = 1.0  # a take is local only for so long after a request that its device 
 SIGNAL = 0.1  # a listed pause encloses the real one by no more than this
 OVERDUE = 0.1  # a device is late by 51 ms
 MOVES_ON = 0.25
-AT_ONCE = 4  # claims of one worker that may need its victims
 ENOUGH = 50  # calls, for a rule about most of them
 
 
@@ -64,7 +63,13 @@ def could_evict(case, call, away=None):
     for claim in case.derive(claims_by_process)[call.process]:
         if claim.device != away and claim.grant.end < call.start and call.end < claim.last_proof.start:
             held[claim.device] += len(claim.blocks) * all(call.end < end.start for end in claim.endings)
-    return max(held.values(), default=0) >= AT_ONCE * call.count
+    return max(held.values(), default=0) >= wanted_meanwhile(call)
+
+
+def wanted_meanwhile(call):
+    """Its own blocks, and those of its worker's overlapping calls, which may get what it evicts."""
+    asking = (each for each in call.process.calls if each.op in ("claim", "take"))
+    return sum(each.count for each in asking if each.start <= call.end and call.start <= each.end)
 
 
 def claims_by_process(case):

@@ -1791,9 +1791,22 @@ def refused_with_victims_to_spare(s, bad):
     start_caching(s, s.a)
     s.a.insert(2, victims=[s.a.claim(1)])
     s.a.insert(victims=[None])
-    others = s.a.claim(*range(8, 11 + bad))
-    s.a.insert()
+    others = s.a.claim(*range(8, 9 + bad))
+    s.a.insert(count=2)
     s.a.read(others)
+
+
+@story("evicting-inserts-are-granted")
+def another_thread_needs_the_victim(s, bad):
+    start_caching(s, s.a)
+    s.a.insert(2, victims=[s.a.claim(1)])
+    other = s.a.claim(8)
+    s.a.insert()
+    refusal = s.a.records[-1]
+    s.a.claim(9)
+    if not bad:
+        s.a.records[-1]["start"] = refusal["start"]
+    s.a.read(other)
 
 
 @story("evictions-are-needed")
