@@ -52,7 +52,7 @@ def inserts(case):
 
 
 def could_evict(case, call, away=None):
-    """Its `evict` never came up empty. If it was refused, it had time, and enough left on one device."""
+    """Its `evict` never came up empty. If it was refused, it had time, and enough on one device."""
     if len(victims_of(call)) < len(call.victims):
         return False
     if call.error != "Refused":
@@ -61,8 +61,11 @@ def could_evict(case, call, away=None):
         return False
     held = Counter()
     for claim in case.derive(claims_by_process)[call.process]:
-        if claim.device != away and claim.grant.end < call.start and call.end < claim.last_proof.start:
-            held[claim.device] += len(claim.blocks) * all(call.end < end.start for end in claim.endings)
+        ended = [end for end in claim.endings if end.start <= call.end]
+        kept = not ended and claim.grant.end < call.start and call.end < claim.last_proof.start
+        evicted = ended and all(end in call.victims for end in ended)
+        if claim.device != away and (kept or evicted):
+            held[claim.device] += len(claim.blocks)
     return max(held.values(), default=0) >= wanted_meanwhile(call)
 
 

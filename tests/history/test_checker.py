@@ -1809,6 +1809,13 @@ def another_thread_needs_the_victim(s, bad):
     s.a.read(other)
 
 
+@story("evicting-inserts-are-granted")
+def refused_after_evicting_enough(s, bad):
+    start_caching(s, s.a)
+    s.a.insert(2, victims=[s.a.claim(1)])
+    s.a.insert(count=2, victims=[s.a.claim(*range(8, 9 + bad))])
+
+
 @story("evictions-are-needed")
 def evicts_in_an_empty_pool(s, bad):
     start_caching(s, s.a)
