@@ -17,6 +17,7 @@ LOCAL = 1.0  # a take is local only for so long after a request that its device 
 SIGNAL = 0.1  # a listed pause encloses the real one by no more than this
 OVERDUE = 0.1  # a device is late by 51 ms
 MOVES_ON = 0.25
+HASTY = 0.01  # a timeout this short may run out before there is a refusal to evict for
 ENOUGH = 50  # calls, for a rule about most of them
 
 
@@ -57,7 +58,7 @@ def could_evict(case, call, away=None):
         return False
     if call.error != "Refused":
         return True
-    if call.end - call.start >= call.timeout:
+    if call.timeout <= min(HASTY, call.end - call.start):
         return False
     held = Counter()
     for claim in case.derive(claims_by_process)[call.process]:

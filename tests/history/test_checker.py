@@ -1816,6 +1816,15 @@ def refused_after_evicting_enough(s, bad):
     s.a.insert(count=2, victims=[s.a.claim(*range(8, 9 + bad))])
 
 
+@story("evicting-inserts-are-granted")
+def refused_once_its_time_is_up(s, bad):
+    start_caching(s, s.a)
+    s.a.insert(2, victims=[s.a.claim(1)])
+    other = s.a.claim(8)
+    s.a.insert(takes=0.03, timeout=0.02 if bad else 0.01)
+    s.a.read(other)
+
+
 @story("evictions-are-needed")
 def evicts_in_an_empty_pool(s, bad):
     start_caching(s, s.a)
