@@ -105,7 +105,8 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
 
   world_.scheduler.count("commands completed");
   world_.disturb(world_.now());
-  decision = {.limit = limit, .commands = number, .lost = decision.lost || world_.had_older_copy(began)};
+  decision = {.limit = limit, .commands = number, .lost = decision.lost};
+  decision.lost |= world_.had_older_copy(began) && (topic == Topic::kQuota || !limit);
   for (const Server* server : world_.in_pool()) {
     decision.setting = std::max(decision.setting, setting_on(*server, head, topic));
     if (server->witness.live(head)) judge_gain(server->index, head, Gain::kIncarnation);
@@ -136,7 +137,7 @@ void Admin::count_copies() {
         world_.in_pool(), [&](const Server* server) { return setting_on(*server, head, topic) >= setting; });
     // A device with no policy may take an older copy for a survivor.
     const bool may_be_misled =
-        world_.had_older_copy(Time::max()) &&
+        (topic == Topic::kQuota || !decision.limit) && world_.had_older_copy(Time::max()) &&
         std::ranges::any_of(world_.in_pool(), [&](const Server* server) {
           return !server->is_older_copy() && setting_on(*server, head, topic) < setting;
         });

@@ -34,7 +34,7 @@ Task<bool> Admin::set_duty(control::Operator& op, Server& server, Duty duty) {
     world_.scheduler.count("drains and undrains completed");
     drain = {.draining = duty != Duty::kServing, .since = world_.disturb(world_.now()), .commands = number};
   }
-  drains_lost_ |= world_.had_older_copy(began);
+  drains_lost_ |= duty == Duty::kServing && world_.had_older_copy(began);
   co_return outcome.recorded;
 }
 
