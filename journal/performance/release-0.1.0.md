@@ -1,7 +1,7 @@
 # The figures of release 0.1.0, as they were published
 
 Each run had one virtual machine with 32 cores of AMD EPYC and 125 GiB, of which the device or peer had 10 cores. The guard, the log
-and the `switched` latency were on. [On many machines](../../docs/scale.md) has the figures for a network.
+and the `switched` latency were on. [On many machines](machines-0.1.0.md) has the figures for a network.
 
 A figure is the median of three alternating runs, with their range. It is from a family 26 processor unless marked ‡, which is
 the older and slower family 25, or †, which is that too while other guests kept its cores waiting up to 12% of the time.
