@@ -115,11 +115,9 @@ Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& co
   }
   if (const Status status = obstacle_to_attach(agent); status != Status::kOk) return refuse(status);
   if (before != command.expect) return refuse(Status::kMismatch);
+  if (reuses_unswept_bits(head)) return refuse(Status::kUnswept);
   if (!memory_.back(head)) return refuse(Status::kNoMemory);
-  const bool must_wait = reuses_unswept_bits(head);
-  // Its predecessor is gone, even if this one must wait for a sweep.
   if (before.is_live()) fence_head(call, head, FenceCause::kReattached);
-  if (must_wait) return refuse(Status::kUnswept);
 
   // Whoever bans the head now either stops this attach, or finds the new incarnation there to fence.
   const std::lock_guard policy_lock(control_.lock_of(memory_.layout().policy.at(raw(head))));
