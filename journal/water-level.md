@@ -120,7 +120,7 @@ The history check found the reverse: a worker's own refused claim was placed, an
 
 ## What is left
 
-- In pools under 600 GiB the floors of 2 and 8 GiB apply, so a listener may still be refused with over 1% free.
+- In pools under 512 GiB wants are not capped, and 2 GiB is kept free, so a listener may still be refused with over 1% free.
 - An extent that an operator adds does not make the receiver's cache yield, as a hand-over does.
 - A large claim of a host above an even share gets no blocks moved for it.
 - The simulation's scenes of a full pool still fail on rare seeds. In one that was traced, a worker evicted spare victims although it could renew none, and a joiner with no share yet kept them; that is mended. In 115069 a joiner that never gives back still ends far above its share.

@@ -26,7 +26,7 @@ constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves togeth
 constexpr BlockCount kReservesOfQuota = 8;
 // Of the pool, for all workers together. journal/water-level.md has the figures.
 constexpr BlockCount kMostWantedDivisor = 70;
-constexpr BlockCount kMostWantedAtLeast = 4096;
+constexpr BlockCount kSmallestTrimmedPool = 256 << 10;  // in a smaller one, a few claims would be too much
 
 // Within a host, caches yield to all, and workers that give back yield to those that cannot.
 Appetite appetite_of(const WorkerRecord& record) {
@@ -125,8 +125,8 @@ class Sharing {
         may_be_refused |= worker.record.want > 0 && !worker.record.has(kEvicts);
       }
     }
-    const BlockCount most = std::max(capacity_ / kMostWantedDivisor, kMostWantedAtLeast);
-    if (wanted <= most || !may_be_refused) return;
+    const BlockCount most = capacity_ / kMostWantedDivisor;
+    if (wanted <= most || !may_be_refused || capacity_ < kSmallestTrimmedPool) return;
     for (HostUse& host : pool_.hosts) {
       for (WorkerUse& worker : host.workers) {
         uint32_t& want = worker.record.want;
