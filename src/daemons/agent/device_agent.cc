@@ -157,6 +157,12 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   if (!request) co_return Look{kUnsaved};
   if (obstacle_ == Status::kBanned) set_obstacle(Status::kOk);
   const Reply answer = co_await channel.call(Op::kAttach, bytes_of(*request));
+  // The attach would have fenced its predecessor, which is gone even if this one must wait for a sweep.
+  if (answer.status == Status::kUnswept && look.record.tenancy.is_live()) {
+    const Fence fence{look.record.tenancy.number(), look.record.beat, context_.options.head,
+                      FenceCause::kReattached};
+    co_await channel.call(Op::kFence, bytes_of(fence));
+  }
   co_return Look{answer.ok() ? Status::kMismatch : answer.status};
 }
 
