@@ -18,11 +18,12 @@ Commit `6ff1c4a` and 0.2.0 ran 28 workloads in turn, with phases cut to 1 to 8 s
 | `brimming`; `untuned/full`: small claims refused | 63%; 71% | 84%; 78% | Unexplained. Both ask for more than there is, and both use 30 to 40% fewer cores |
 | `rack`: p99; cores | 353 µs; 16.5 | 402 µs; 18.5 | Not traced to a change. The profile below shows where the cores go |
 | `whole`: p99. `stream`: GB/s | 1.2 ms. 10.1 | 2.3 ms. 8.5 | Bulk threads were confined then. Not repeated |
+| `prompts`, tight: large claims refused. `reclaim`: from fence to free | 0.15%. 21 ms | 1.2%. 28 ms | Unexplained, in one run each |
 | p99 in one run of `small-pool` (70%), `churn`, `brim` (97%, 100%), `crowded` (over-asked), `pause`, `untuned/full` (open) | | 1.1 to 1.9 times | Unexplained |
 | p99 in one run of `single` (depth 64), `storm` (settled), `roomy` (closed), `hot` (open), `written` (200k) | | 1.1 to 1.4 times | Unexplained |
 
 Programs that evict when refused also lose on `full-mixed` and `full-tide`, as the performance page shows. On `full-tide`, 11 to 39% of their CASes miss, against 4 to 27% before.
-Before `7815253` it was 3 to 9%, but then over 1% of claims were refused with room. So that change traded false refusals for a race over the last blocks.
+Before `7815253` it was 3 to 9%, but then over 1% of claims were refused with room. That change may have traded false refusals for a race over the last blocks, but the later machine was also disturbed.
 
 The gains: `three-sizes` is granted every 1 GiB claim at 90% full, where 0.2.0 refused 7.6%. The closed loops of `untuned/` serve 1.5 to 3.1 times as much. `prompts`, when tight, has a p99 of 1.7 ms against 12.
 
@@ -39,8 +40,8 @@ This is `perf record -a -e cpu-clock -F 499` for 2 s of `rack.toml` at 200,000 o
 | The same: the kernel | 3,129 | 2,775 | 354 |
 | Idle | 14,117 | 17,619 | |
 
-Four fifths of the gap is on the workers' side, and the device's table is a small part. No function outside polling reaches a tenth of a core, so there is no hot spot to remove:
-the library's 10 µs a call are spread thin, as they would be if its code ran cold after each sleep. In the kernel the largest rise is in `finish_task_switch`, from 963 to 1,491, so Tenure also sleeps and wakes more.
+Four fifths of the gap is on the workers' side, and the device's table is a small part. No function of the library or the table reaches a tenth of a core, so there is no hot spot to remove:
+the workers' extra 10 µs a call are spread thin, as they would be if the library ran cold after each sleep. In the kernel the largest rise is in `finish_task_switch`, from 963 to 1,491, so Tenure also sleeps and wakes more.
 The audit's part was not separated from the workers'.
 
 ## What went wrong
