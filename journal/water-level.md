@@ -107,6 +107,7 @@ The workload was cut to 2 TiB, 16 hosts and 30,000 inserts a second, and run on 
 A tight cap alone brings back the race for the last blocks, because limits then come only after the pool has hit the wall. The worker's own look at its device is 10 ms old instead of 200, so it holds the free space steady,
 and the loose cap takes off the surges when everyone pays a debt at once. Takes were slower with the cap (p99 2.4–3.5 ms against 1.2–2.4, though always run first), and gain nothing from it, so it applies only when someone can be refused.
 
+Both changes were first made for plain workers too, unmeasured. The simulated hall then missed 18% of its CASes with the smaller margin, and 43% with the cap as well, so they apply only to listeners.
 The first form let a listener pass its share while room was being gathered for a waiting claim, since one device's free blocks stood for the pool's. Two of 20,000 seeds caught it.
 The history check found the reverse: a worker's own refused claim was placed, and then kept its smaller claims out for a tenth of a second. Only a claim that waits does that now.
 

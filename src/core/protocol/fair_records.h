@@ -54,7 +54,7 @@ struct WorkerRecord {
 // Managers store these while room is short, for each head.
 struct Figures {
   // Wants are guesses, so they keep no more than this free from a worker that would be refused.
-  static constexpr BlockCount most_kept(BlockCount pool) { return std::max<BlockCount>(pool / 320, 1024); }
+  static constexpr BlockCount most_kept(BlockCount pool) { return std::max<BlockCount>(pool / 160, 1024); }
 
   static constexpr uint32_t kNoShare = UINT32_MAX;
   // What keeps the host's share down.

@@ -115,14 +115,15 @@ class Sharing {
     }
   }
 
-  // What is wanted lies free until it is claimed. That matters only to workers that are refused meanwhile.
+  // What is wanted lies free until it is claimed. That matters only to listeners that are refused meanwhile.
   void trim_wants() {
     BlockCount wanted = 0;
     bool may_be_refused = false;
     for (const HostUse& host : pool_.hosts) {
       for (const WorkerUse& worker : host.workers) {
         wanted += worker.record.want;
-        may_be_refused |= worker.record.want > 0 && !worker.record.has(kEvicts);
+        may_be_refused |=
+            worker.record.want > 0 && worker.record.has(kListens) && !worker.record.has(kEvicts);
       }
     }
     const BlockCount most = capacity_ / kMostWantedDivisor;

@@ -63,7 +63,7 @@ bool Room::has_plenty(BlockCount blocks) const {
   if (gives_back) {
     BlockCount pool = 0;
     for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
-    enough = Figures::most_kept(pool) + blocks;
+    enough = Figures::most_kept(pool / 2) + blocks;  // less, since debts that are paid come on top
   } else if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) {
     return true;
   }
