@@ -70,12 +70,7 @@ std::vector<uint64_t> Worker::incarnations() const {
 }
 
 uint64_t Worker::pool_blocks() const {
-  return engine_->with_core([](WorkerCore& core) {
-    uint64_t blocks = 0;
-    for (const size_t device : worker::members(core.router().serving()))
-      blocks += core.router().grant().devices[device].blocks;
-    return blocks;
-  });
+  return engine_->with_core([](WorkerCore& core) { return core.router().size_of(core.router().serving()); });
 }
 
 unsigned Worker::pool_hosts() const {

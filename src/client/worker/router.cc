@@ -70,6 +70,12 @@ BlockCount Router::held() const {
   return blocks;
 }
 
+BlockCount Router::size_of(DeviceSet devices) const {
+  BlockCount blocks = 0;
+  for (const size_t device : members(devices)) blocks += grant_.devices[device].blocks;
+  return blocks;
+}
+
 BlockCount Router::free() const {
   BlockCount blocks = 0;
   for (const size_t device : members(answering())) blocks += tenancies_[device]->search.free();

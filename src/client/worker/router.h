@@ -49,6 +49,7 @@ class Router {
     return is_live(device) ? tenancies_[device]->session.mine() - tenancies_[device]->outbox.leaving() : 0;
   }
   BlockCount held() const;
+  BlockCount size_of(DeviceSet devices) const;
   BlockCount free() const;  // on the devices that answer, as last seen
   void send_releases();
 

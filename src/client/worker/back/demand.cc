@@ -84,8 +84,7 @@ void Demand::review_place(const Figures& figures, bool placed) {
 // One large claim sets no pace, unless another was just granted. Retries could set any, so they count only up
 // to a cap. Claims that wait were asked for long ago, so grants count as well.
 BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held) const {
-  BlockCount pool = 0;
-  for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
+  const BlockCount pool = router_.size_of(router_.serving());
   const auto ramp = [&](BlockCount blocks) {
     return kRamp * beyond(blocks, pace.let_go) / std::max<int64_t>(over / kLookInterval, 1);
   };

@@ -11,7 +11,7 @@ class QuotaWait {
   QuotaWait(const Router& router, std::function<void(BlockCount)> ask)
       : router_(router), ask_(std::move(ask)) {}
 
-  // Waits up to a second. True: some device would now grant the claim. A worker that is refused all the time,
+  // Waits under a second. True: some device would now grant the claim. A worker that is refused all the time,
   // as one that evicts is, does not wait for the sake of a small claim.
   Task<bool> await(BlockCount blocks);
 

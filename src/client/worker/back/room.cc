@@ -61,8 +61,7 @@ bool Room::has_plenty(BlockCount blocks) const {
   if (gives_back ? figures_->leave > 0 : figures_->kept == 0) return false;
   BlockCount enough = figures_->kept + blocks;
   if (gives_back) {
-    BlockCount pool = 0;
-    for (const size_t device : members(router_.serving())) pool += router_.grant().devices[device].blocks;
+    const BlockCount pool = router_.size_of(router_.serving());
     enough = Figures::most_kept(pool / 2) + blocks;  // less, since debts that are paid come on top
   } else if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) {
     return true;
@@ -92,12 +91,8 @@ int64_t Room::bounded_allowance(BlockCount blocks) const {
 
 // With no figures it cannot know how many reserves there are, and allows for two on each host.
 BlockCount Room::most_reserved() const {
-  BlockCount free = 0;
-  BlockCount blocks = 0;
-  for (const size_t device : members(router_.answering())) {
-    free += router_.tenancy(device)->search.free();
-    blocks += router_.grant().devices[device].blocks;
-  }
+  const BlockCount free = router_.free();
+  const BlockCount blocks = router_.size_of(router_.answering());
   if (blocks == 0) return kMaxClaimBlocks;
   // It may have filled the pool since the figures were made.
   if (figures()) return std::min<BlockCount>(figures_->most_reserved, std::max(free / 4, blocks / 50));

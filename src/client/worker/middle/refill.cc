@@ -15,8 +15,6 @@ constexpr Duration kDebtPatience =
 constexpr Duration kAfterFailure = 100ms;
 constexpr Duration kPoll = 200us;
 
-BlockCount less(BlockCount blocks, BlockCount taken) { return blocks - std::min(blocks, taken); }
-
 }  // namespace
 
 void Refill::open(BlockCount most, bool starts_full, Duration timeout, Done<> filled) {
@@ -89,20 +87,20 @@ void Refill::tend(bool hold_ends) {
   // The last few blocks of a share are not worth a search.
   const bool too_few = growth < static_cast<int64_t>(level / 8) && opening_ == 0;
   if (batch_is_late_ || too_few) growth = std::min<int64_t>(growth, 0);
-  const auto wanted = [&] { return less(level, size() + coming()); };
+  const auto wanted = [&] { return beyond(level, size() + coming()); };
   const bool due = hold_ends || wanted() >= level / 2 || now < hurried_until_;
   if (may_refill && due &&
       (growth < static_cast<int64_t>(std::max<BlockCount>(wanted(), 1)) || now < hurried_until_)) {
     // A little more than the level, since the rest of a victim would be freed only to be claimed again.
     const BlockCount most = std::min(level + level / 2, level_.cap());
     for (const size_t device : members(router_.usable())) {
-      order(claimer_.renewable(device, std::min(less(most, size() + coming()), kMaxClaimBlocks)), device);
+      order(claimer_.renewable(device, std::min(beyond(most, size() + coming()), kMaxClaimBlocks)), device);
     }
   }
   const bool worth_a_batch = wanted() >= level / (hold_ends ? 4 : 2) || opening_ > 0;
   if (may_refill && worth_a_batch && claiming_ == 0 && now >= failed_until_) {
     order(std::min({wanted(), static_cast<BlockCount>(growth), kLargestBatch}), std::nullopt);
-    growth = less(growth, claiming_);
+    growth = beyond(growth, claiming_);
   }
   set_terms(growth);
 }
@@ -128,7 +126,7 @@ void Refill::review(Instant now) {
 // Frees what the worker owes, as far as it can, and returns its growth after that.
 int64_t Refill::pay(int64_t growth, Instant now) {
   if (growth < 0 && now >= owing_since_.value_or(now) + kDebtPatience) {
-    shrink_to(less(size(), -growth), router_.usable());
+    shrink_to(beyond(size(), -growth), router_.usable());
   }
   for (const size_t device : members(router_.usable())) {
     if (growth < 0) growth += static_cast<int64_t>(router_.tenancy(device)->outbox.send(-growth));
