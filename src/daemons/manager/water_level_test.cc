@@ -99,6 +99,17 @@ TEST_F(WaterLevelTest, AQuickJoinerDoesNotTakeWhatASlowOneIsAboutToNeed) {
   EXPECT_EQ(std::pair(share(0), share(1)), std::pair(7900U - 20, 4000U));
 }
 
+TEST_F(WaterLevelTest, BesideAFirmHostWhatIsFreeIsNotKeptForARivalThatHasStopped) {
+  worker(0, {.held = 9000, .want = 400, .flags = kPressed | kFirm});
+  worker(1, {.held = 1400, .want = 60, .flags = kPressed | kEvicts});
+  WorkerRecord& rival = worker(2, {.held = 1400, .want = 200, .flags = kHungry | kListens});
+  run();
+  EXPECT_LT(share(1), 1550);
+  rival.flags &= ~kActive;
+  run();
+  EXPECT_EQ(share(1), 1600);
+}
+
 TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBackIsHeldBack) {
   worker(0, {.held = 8000, .want = 9000, .flags = kHungry | kFirm});
   WorkerRecord& other = worker(1, {.held = 100, .want = 9000, .flags = kHungry | kFirm});
