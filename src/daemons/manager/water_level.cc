@@ -314,6 +314,11 @@ class Sharing {
     const bool over_quota = host.quota && sum.held > *host.quota;
     const Tally siblings = full_ || host.quota ? sum : Tally();
     const Tally& everyone = full_ ? all_ : siblings;
+    // Firm blocks may hold the level below an even share. What is free is then not kept for idle hosts'
+    // wants.
+    const BlockCount even = even_share(index) - gap_of(index, even_share(index));
+    const BlockCount within_reach = std::min({even, sum.held + free_, host.quota.value_or(capacity_)});
+    const BlockCount unclaimed = modest_pressing_ == 0 ? beyond(within_reach, host_shares_[index]) : 0;
     for (const auto& [slot, recorded, record] : host.workers) {
       if (!recorded) continue;
       uint32_t& share = figures.shares[raw(slot)];
@@ -322,7 +327,7 @@ class Sharing {
       if (record.has(WorkerRecord::kGivesBack)) {
         // Asking one that is content for the sake of a worker that has its share would never end.
         const bool helps = record.has(kPressed) ? everyone.pressed > own.pressed : everyone.owed_room;
-        if (!helps && !over_quota) share = Figures::kNoShare;
+        share = helps || over_quota ? share + unclaimed : Figures::kNoShare;
         holds_back_ |= appetite_of(record).most > share;
       } else if (siblings.waiting > own.waiting) {
         continue;

@@ -41,10 +41,13 @@ void Demand::press() {
   if (std::exchange(pressed_until_, denied_at_ + kBusyLasts) < denied_at_) urgent_();
 }
 
-bool Demand::is_pressing() const { return runtime_.now() < std::max(denied_at_ + kLately, offer_until_); }
+bool Demand::is_pressing() const {
+  return runtime_.now() < std::max({denied_at_ + kLately, claim_.until, offer_until_});
+}
 
 void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
-  press();
+  // One that waits for a quota's parts has its room, so no other worker need be held to a share for it.
+  flags == kForQuota ? urgent_() : press();
   const Instant now = runtime_.now();
   if (now >= claim_.until || blocks > claim_.blocks) {
     claim_ = {blocks, flags, device, now};

@@ -23,7 +23,7 @@ class Demand {
 
   BlockCount claim() const { return claim_.blocks; }
   bool claim_waits() const { return (claim_.flags & WorkerRecord::kWaits) != 0; }
-  bool is_pressing() const;  // it was refused within the last second
+  bool is_pressing() const;  // it was refused, or waited, within the last second
   // Covers the time since the last one. `allowance` is what the worker may claim before it must evict.
   WorkerRecord next_record(BlockCount held, std::optional<int64_t> allowance);
 

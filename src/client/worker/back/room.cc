@@ -281,7 +281,10 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
   spare_ = int64_t{fresh.free[place]} - fresh.leave;
-  const auto moved = static_cast<BlockCount>(std::ceil(fresh.move * static_cast<double>(there)));
+  // With no listener only victims move, and one that is renewed is not a victim again for long. So such a
+  // worker does not move its part half by half.
+  const double part = (kind_ & kListens) != 0 ? fresh.move : 2 * fresh.move;
+  const auto moved = static_cast<BlockCount>(std::ceil(part * static_cast<double>(there)));
   keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
   review_debt();
   demand_.review_place(fresh, has_placed_claim());

@@ -31,6 +31,7 @@ class Room {
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
   // The cap on its reserve.
   BlockCount most_reserved() const;
+  BlockCount to_move(size_t device) const;  // for the sake of a placed claim
   // Whether its blocks there should be freed, and not renewed.
   bool should_free(size_t device) const {
     return to_move(device) > 0 || quota_.is_exceeded() || choice_.is_unbacked(device);
@@ -70,7 +71,6 @@ class Room {
   std::optional<BlockCount> share() const;
   BlockCount held() const;
   BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
-  BlockCount to_move(size_t device) const;
   bool has_placed_claim() const;
   bool gives_way(BlockCount blocks) const;
   bool has_plenty(BlockCount blocks) const;

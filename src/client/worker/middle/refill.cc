@@ -119,7 +119,8 @@ void Refill::review(Instant now) {
     Vouching& vouching = router_.tenancy(device)->vouching;
     const DeviceSet only = DeviceSet().set(device);
     if (stock_.size(only) == 0) continue;
-    vouching.unwelcome() ? shrink_to(0, only) : vouching.ask(Vouching::kInterval, changed_);
+    const bool leaves = vouching.unwelcome() || room_.to_move(device) > 0;
+    leaves ? shrink_to(0, only) : vouching.ask(Vouching::kInterval, changed_);
   }
 }
 
