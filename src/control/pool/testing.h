@@ -20,6 +20,14 @@ class TestPool : public Runtime {
     return rigs.emplace_back(device::DeviceOptions{.blocks = blocks});
   }
 
+  // It then admits nobody, as a new device does.
+  void wipe(size_t device) {
+    device::Rig& rig = rigs[device];
+    rig.device.reset();
+    unlink(rig.options.memory.c_str());
+    rig.open();
+  }
+
   Instant now() const override { return now_; }
   uint64_t random() override { return random_ = random_ * 6364136223846793005 + 1442695040888963407; }
   std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
@@ -45,6 +53,9 @@ class TestPool : public Runtime {
   std::vector<bool> down;  // its traffic is dropped
   Duration round_trip = kRoundTrip;
   std::array<Duration, kMaxDevices> lag{};  // on top of that
+  Duration spacing{};                       // the least time between two requests of one link
+  // Asked after each request has run. True: its link passes nothing more.
+  std::function<bool()> loses_reply = [] { return false; };
 
  private:
   class TestLink : public Link {
@@ -72,6 +83,8 @@ class TestPool : public Runtime {
         const device::Reply reply = client.send(op, payload);
         rig.drain();
         rig.sink.records.clear();
+        broken_ = pool_.loses_reply();
+        if (broken_) return;
         observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
       });
     }
@@ -79,8 +92,8 @@ class TestPool : public Runtime {
 
    private:
     void later(const std::function<void(device::Rig&)>& step) {
-      last_due_ =
-          std::max(last_due_, pool_.now() + pool_.round_trip + pool_.lag[device_]);  // a link keeps its order
+      // A link keeps its order.
+      last_due_ = std::max(last_due_ + pool_.spacing, pool_.now() + pool_.round_trip + pool_.lag[device_]);
       timers_.push_back(pool_.at(last_due_, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];

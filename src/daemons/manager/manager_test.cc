@@ -48,15 +48,9 @@ class ManagerTest : public testing::Test {
   }
   BlockCount share_on(size_t device) { return policy_on(device).share.limit(); }
   bool is_live_on(size_t device) { return pool.rigs[device].record(raw(kHead)).tenancy.is_live(); }
-  void wipe(size_t device) {
-    device::Rig& rig = pool.rigs[device];
-    rig.device.reset();
-    unlink(rig.options.memory.c_str());
-    rig.open();
-  }
   void grow(Manager& manager) {
     pool.add(1024);
-    wipe(pool.rigs.size() - 1);  // as a real one starts: admitting nobody
+    pool.wipe(pool.rigs.size() - 1);  // as a real one starts: admitting nobody
     manager.extend(pool.sites);
   }
   // A worker that holds the device's first blocks. Its agent does not beat, so silence is suspended.
@@ -195,7 +189,7 @@ TEST_F(ManagerTest, AChangeAfterAWipeOverridesWhatOnlyAStoppedManagerRemembers) 
     for (const BlockCount blocks : {700, 800, 900}) ASSERT_FALSE(set_quota(blocks).complete());
   }
   ASSERT_EQ(stopped.policy.heads[kHead].limit(), 900);
-  wipe(0);
+  pool.wipe(0);
   pool.down[1] = false;
   const auto manager = start(disk);
   ASSERT_TRUE(set_quota(10).complete());
