@@ -59,3 +59,7 @@ an accept had timed out after its win, the put-back had failed, and the worker h
 But one trace showed why the put-back had failed. A device that drains refused the renewal, so the extent stayed in that worker and was passed on with its old bytes.
 A drain now allows a renewal in a chain, and an extent that is passed on for want of room in the inbox is renewed first. Offering it without the renewal would have
 left the bytes, and freeing it would have ended an offer before its deadline. The renewal and the offer are two CASes, so a stray store of the same host can still land between them.
+
+**An add whose last reply is lost.** It reads the record to see whether its chain ran. If the record had ended by then, it took that for a lost race and added again, though the extent may have been
+accepted and put back, or used and released (seed 158877). The serial cannot tell: four steps are one accepted offer, or two that were withdrawn. A word that is still as it was picked does prove that the chain stopped.
+Without such proof the add now looks for its id, and fails if that is nowhere. Reporting success would be wrong when rivals took every block, and keeping ended records would fill the inbox.

@@ -148,6 +148,12 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
       for (const offers::TableEntry& entry : entries) extend(extent.ranges, session.pool_block(entry.block));
       co_return extent;
     }
+    // Trying again could add twice. An extent that was put back stands in another record.
+    if (outcome == Published::kUnknown) {
+      const std::optional<Extent> moved = co_await earlier_add(head, order);
+      if (!moved) unavailable(explain(outcome)).raise();
+      co_return moved;
+    }
     if (session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
       co_return std::nullopt;
     }

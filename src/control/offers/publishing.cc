@@ -123,7 +123,11 @@ Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offe
       while (done < before.size()) step_done();
       co_return Published::kReady;
     }
-    co_return giver&& done == 0 ? Published::kCalledOff : Published::kBeaten;
+    if (giver) co_return done == 0 ? Published::kCalledOff : Published::kBeaten;
+    // A manager's word that has moved on shows nothing, but one that has not shows that the chain stopped.
+    const bool stopped = steps == 1 || !std::ranges::equal(before, now->entries, std::not_equal_to(),
+                                                           &TableEntry::word, &TableEntry::word);
+    co_return stopped ? Published::kBeaten : Published::kUnknown;
   }
 }
 
@@ -142,6 +146,8 @@ std::string_view explain(Published outcome) {
       return "the receiving host is at its quota";
     case Published::kNoMemory:
       return explain(Status::kNoMemory);
+    case Published::kUnknown:
+      return "the device's answer was lost, and the offer has ended since: the host may have had the extent";
     case Published::kLost:
       return explain(Status::kBroken);
     default:
@@ -173,6 +179,8 @@ Task<Published> publish(TableSession& session, Entries& entries, Proposal propos
     session.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
     co_return outcome;
   }
+
+  if (outcome == Published::kUnknown) co_return outcome;
 
   co_await end_record(session, offer);
   // A giver may not free offered words. Once their record is gone, an OfferCleaner frees them.

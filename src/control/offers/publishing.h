@@ -32,7 +32,8 @@ enum class Published : uint8_t {
   kNoMemory,
   kCalledOff,
   // After each of these they are not.
-  kBeaten,  // a rival took a block first, or the receiver or the record ended part of the way through
+  kBeaten,   // a rival took a block first, or the receiver or the record ended part of the way through
+  kUnknown,  // a manager's reply was lost, and the record has ended since: the offer may have been taken
   kLost,
 };
 inline bool leaves_blocks(Published outcome) {
