@@ -36,6 +36,22 @@ Counters order changes only within one unbroken history. If the devices and the 
 A backup that stands in for a disk has the same founding, so that needs the leap of 256 that was already made for a wiped device. It is now made at every cold start too.
 What is left: the disk that the backup stood in for can repeat one old fence, and foundings are ordered by the devices' clocks.
 
+**A wrong guess: that `founded` could always be written last.** New memory then held a founding's settings under the name 0, and looked like a copy from before foundings. A manager
+with an older disk of the *same* founding read it in that state, and raised its own outdated quota above the current one. The simulation showed a host one block past its quota (seeds 54581 and 96270),
+which looked like a fault of the shares. An unban could have come back in the same way.
+
+| Way out | Verdict |
+|---|---|
+| Take memory that admits nobody to be of the reader's founding | No: an earlier founding's disk that got there first would win by its counters |
+| Write the founding first, if the memory is blank | Not enough. A test that overlaps two disks at every half round trip showed the other disk's settings landing just before or after the name |
+| Make every write of a setting take a turn | No: commands that change different heads would queue, each with a read of the whole policy |
+| **Take turns only while the memory admits nobody, and name the founding in the first turn that has a setting** | Chosen. One more word, and no more round trips |
+
+Two more faults of this kind came from reading the code. "A rival founding has nothing in it to win with" held only until the loser had merged a setting, so an empty policy now drops its founding once a device serves.
+And the records were read before the header that says whose they are, so a device that was admitted in between passed for a survivor with no bans. The header is now read on both sides.
+
+What is left needs two true foundings: a party that lacks the later one's last change, and reaches only the earlier one's device, raises what it has. No order of writes helps, since it cannot know what it lacks.
+
 ## Drains, suspensions and weights
 
 Drains were bits of one setting, so of two changes with one counter the larger mask won. Each device now has its own setting. A suspension was one time for all devices, by the first one's clock.

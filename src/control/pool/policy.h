@@ -100,6 +100,7 @@ struct ManagersBoard {
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
+  uint64_t turns;  // how many requests have brought settings while the device admitted nobody
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.

@@ -120,21 +120,22 @@ class Settlement {
 
   void review() {
     uint32_t blank = 0;  // tells this set of new devices from others, so that one leap serves every settler
-    survivor_ = false;
     std::vector<Policy> policies;
     for (const Replica& copy : copies_) {
       if (!copy.ok()) continue;
       policies.push_back(copy.policy());
-      survivor_ |= copy.admitting();
       if (!copy.admitting()) {
         blank = (blank * 31 + static_cast<uint32_t>(raw(copy.heads.id) % 0xFFFFFFFB)) | 1U << 31;
       }
     }
+    const bool has_begun = std::ranges::any_of(copies_, &Replica::serves);
+    // A founding under which nothing was decided, as one that lost the race to be the first, outranks none.
+    if (has_begun && policy_.highest_counter() == 0) policy_.founded = 0;
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
     Setting& floor = policy_.pool.counter_floor;
-    const bool has_past = survivor_ || policy_.highest_counter() != 0;
+    const bool has_past = has_begun || policy_.highest_counter() != 0;
     if (has_past && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
       floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
     }
@@ -143,6 +144,14 @@ class Settlement {
       if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
     }
+  }
+
+  // A device that drains may have been removed, unknown to this party, and then it has missed changes.
+  bool has_survivor() const {
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      if (copies_[device].serves() && !policy_.drains(device)) return true;
+    }
+    return false;
   }
 
   bool has_every_disk(const Replica& copy) const {
@@ -215,13 +224,22 @@ class Settlement {
     }
     // Last, or what is left of an earlier founding would pass for this one's.
     if (writes.empty()) raise_words(offsetof(ManagersBoard, founded), policy_.founded);
-    return writes;
+    if (writes.empty() || copy.admitting()) return writes;
+
+    // Parties take turns on new memory, so that each knows of which founding the settings there are. The
+    // first names its own at once, or a party with an old disk would raise its settings above these.
+    const Address turns = ManagersBoard::at(layout, offsetof(ManagersBoard, turns));
+    std::vector<Cas> chain{kChainMark, {turns, board.turns, board.turns + 1}};
+    const Address founded = ManagersBoard::at(layout, offsetof(ManagersBoard, founded));
+    if (copy.policy().highest_counter() == 0) chain.push_back({founded, board.founded, policy_.founded});
+    chain.insert(chain.end(), writes.begin(), writes.end());
+    return chain;
   }
 
   // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
   std::vector<Cas> step_to_admit(size_t device) const {
     if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return {};
-    if (survivor_) return admission(device);
+    if (has_survivor()) return admission(device);
     if (party_ == kOperator) return {};
     if (ManagersBoard::of(copies_[device].heads.header).merged.at(raw(party_)) == 0) {
       const size_t merged = offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t);
@@ -266,7 +284,6 @@ class Settlement {
   std::vector<Replica> copies_;
   std::vector<bool> known_;  // the round before read the same memory
   std::vector<bool> slow_;   // waited for in full
-  bool survivor_ = false;    // some device that was read this round admits hosts
   uint32_t leapt_for_ = 0;
   bool unsettled_ = false;
   bool last_round_ = false;
@@ -291,13 +308,23 @@ Policy Replica::policy() const {
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.
 Task<Replica> read_replica(Channel& channel, const Layout& layout) {
-  Future<Reply> policy = channel.load(layout.policy.start, kMaxHeads * sizeof(PolicyRecord));
-  Replica copy;
-  copy.heads = co_await read_heads(channel, layout, kMaxHeads);
-  const Reply reply = co_await policy;
-  if (!reply.ok()) copy.heads = Heads{reply.status};
-  if (copy.ok()) copy.records = read_all<PolicyRecord>(reply.payload);
-  co_return copy;
+  const std::array<Range, 2> ranges{{{layout.header.start, sizeof(ControlHeader)},
+                                     {layout.policy.start, kMaxHeads * sizeof(PolicyRecord)}}};
+  // What the header says of the records must have held before they were read.
+  const auto standing = [](const ControlHeader& header) {
+    const ManagersBoard board = ManagersBoard::of(header);
+    return std::tuple(header.admitting != 0, board.founded, board.turns);
+  };
+  for (;;) {
+    Future<Reply> policy = channel.load(ranges);
+    Replica copy;
+    copy.heads = co_await read_heads(channel, layout, kMaxHeads);
+    const Reply reply = co_await policy;
+    if (!reply.ok()) copy.heads = Heads{reply.status};
+    if (!copy.ok()) co_return copy;
+    copy.records = read_all<PolicyRecord>(ByteView(reply.payload).subspan(sizeof(ControlHeader)));
+    if (standing(read_as<ControlHeader>(reply.payload)) == standing(copy.heads.header)) co_return copy;
+  }
 }
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit) {

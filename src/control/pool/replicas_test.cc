@@ -47,5 +47,92 @@ TEST_P(OvertakenCommand, CannotUndoALaterUndrain) { overtake(Duty::kDraining, Du
 
 INSTANTIATE_TEST_SUITE_P(AtEachStep, OvertakenCommand, testing::Range(1, 8));
 
+class NewMemory : public testing::Test {
+ protected:
+  static constexpr Head kHead{3};
+  static constexpr Head kManager{0};
+
+  struct Party {
+    Party(TestPool& pool, Head party, Policy known, unsigned managers = 2)
+        : replicas(pool, Key(), party, managers), policy(std::move(known)) {
+      replicas.extend(pool.sites);
+    }
+    Task<std::vector<Replica>> settle() { return replicas.settle(policy); }
+    Replicas replicas;
+    Policy policy;
+  };
+
+  static Policy banning(uint64_t founded, uint32_t counter, bool banned) {
+    return {.heads = {{kHead, {.banned = {counter, 8, banned}}}}, .founded = founded};
+  }
+  // Two managers bring their disks to new memory, the second so much later. Whether the host ends up banned.
+  bool bans_after(const Policy& first_disk, const Policy& second_disk, Duration lead) {
+    pool.wipe(0);
+    pool.run(Party(pool, kOperator, {.pool = {.split = {0, 0, 1}}}).settle());  // knows of no founding
+    Party first(pool, kManager, first_disk);
+    Party second(pool, kManager + 1, second_disk);
+    Task<std::vector<Replica>> settling = first.settle();
+    pool.pass(lead);
+    pool.run(second.settle());
+    pool.run(std::move(settling));
+    const Replica copy = pool.run(first.settle()).at(0);
+    EXPECT_TRUE(copy.serves());
+    return copy.policy().bans(kHead);
+  }
+
+  TestPool pool;
+  device::Rig& rig = pool.add(512);
+};
+
+TEST_F(NewMemory, TheLaterChangeWinsHoweverTwoDisksOverlap) {
+  const Policy latest = banning(2, 5, true);
+  // The same founding's older change, an earlier founding's, and one from before foundings.
+  for (const Policy& old : {banning(2, 4, false), banning(1, 9, false), banning(0, 9, false)}) {
+    for (Duration lead{}; lead < 12 * TestPool::kRoundTrip; lead += TestPool::kRoundTrip / 2) {
+      SCOPED_TRACE(fmt::format("founded {}, {} us apart", old.founded, lead / 1us));
+      EXPECT_TRUE(bans_after(latest, old, lead));
+      EXPECT_TRUE(bans_after(old, latest, lead));
+    }
+  }
+}
+
+TEST_F(NewMemory, AFoundingThatLostTheRaceUndoesNothing) {
+  pool.run(Party(pool, kOperator, banning(1, 1, false)).settle());
+  Party loser(pool, kManager, {.founded = 2});
+  pool.lag[0] = 1ms;
+  Task<std::vector<Replica>> settling = loser.settle();
+  while (loser.policy.heads.empty()) pool.pass(TestPool::kRoundTrip);
+  settling = {};  // it has read the device, and gets no further
+  pool.run(Party(pool, kOperator, banning(1, 2, true)).settle());
+  EXPECT_TRUE(pool.run(loser.settle()).at(0).policy().bans(kHead));
+}
+
+TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved) {
+  pool.add(512);
+  for (const Duty duty : {Duty::kServing, Duty::kDraining, Duty::kRemoved}) {
+    Policy policy;
+    policy.devices[0].duty = {raw(duty) + 1U, 8, raw(duty)};
+    pool.run(Party(pool, kOperator, policy).settle());
+    pool.wipe(1);
+    EXPECT_EQ(pool.run(Party(pool, kOperator, {}).settle()).at(1).serves(), duty == Duty::kServing);
+  }
+  pool.run(Party(pool, kManager, {}, 1).settle());
+  EXPECT_NE(pool.rigs[1].header().admitting, 0);
+}
+
+TEST_F(NewMemory, ThatIsAdmittedDuringAReadIsReadWithItsPolicy) {
+  pool.wipe(0);
+  pool.spacing = 1ms;
+  Party reader(pool, kOperator, {});
+  ManagerPort& port = reader.replicas.ports()[0];
+  pool.loses_reply = [this, first = true]() mutable {
+    if (std::exchange(first, false)) rig.set_policy(raw(kHead), offsetof(PolicyRecord, banned), 1);
+    rig.start_admitting();
+    return false;
+  };
+  const Replica copy = pool.run(read_replica(port.reader, port.layout));
+  EXPECT_TRUE(copy.serves() && copy.policy().bans(kHead));
+}
+
 }  // namespace
 }  // namespace tenure::control
