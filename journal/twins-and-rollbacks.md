@@ -33,6 +33,9 @@ A twin ends the whole incarnation, and not only its slot. What copied a worker h
 After that fence both agents attach again, and each could win some devices. So an agent that finds a rival on one device attaches to no other, and gives up those with a higher index.
 That also mends a cloned disk, which split its head when a device rebooted.
 
+**A wrong guess:** that a rival could be forgotten as soon as its device fell silent. With links that kept breaking (seed 108469), the loser gave up a device, lost sight of the rival, attached again and gave way again,
+and each turn fenced its workers. Never forgetting would let one dead device keep a host off the pool after its copy is gone. So a rival that was seen to beat is remembered for 30 s, which is ample time for it to take the other devices.
+
 An agent with an older run folder took its own host's incarnation for a rival's. A tag of the machine in the nonce would not tell clones apart, so the agent now watches whether anybody beats.
 **A wrong guess:** that a second of silence was enough, since a boot unseats at once. The simulation found a live rival fenced for silence too soon, and a take after that fence. It now waits the pool's own limit.
 

@@ -201,6 +201,19 @@ TEST_F(AgentTest, RivalsSettleHoweverTheyOverlap) {
   }
 }
 
+TEST_F(AgentTest, RemembersARivalOnADeviceThatFallsSilentButNotForEver) {
+  host.join(1);
+  const Host rival(pool);
+  pool.pass(2s);
+  const device::Rig& second = pool.add(1100);
+  host.agent->extend(pool.sites, 1);
+  pool.down[0] = true;
+  pool.pass(20s);
+  EXPECT_FALSE(second.record(0).tenancy.is_live());
+  pool.pass(20s);
+  EXPECT_TRUE(second.record(0).tenancy.is_live());
+}
+
 TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
   host.agent.reset();
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 10), Status::kOk);

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kFirstRetry = 1ms;
 constexpr Duration kLongestRetry = 100ms;
 constexpr Duration kPatience = 2s;
+// A rival that was seen to beat counts for this long on a device that does not answer. Otherwise each break
+// of that link would let this agent attach elsewhere, only to give way again.
+constexpr Duration kRivalMemory = 30s;
 constexpr Status kUnsaved = Status::kBroken;  // the run folder takes no writes; the environment has said why
 
 // The two words are not read together, but only this agent's own Attach can have written its nonce.
@@ -111,7 +114,8 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
        {layout_.heads.at(head), sizeof(HeadRecord)}}};
   const Reply reply = co_await channel.load(ranges);
   if (!reply.ok()) {
-    context_.rivals.erase(index_);
+    const bool beats = context_.rivals.contains(index_) && context_.rivals.at(index_);
+    if (!beats || context_.runtime.now() - rival_.seen_at > kRivalMemory) context_.rivals.erase(index_);
     co_return Look{reply.status};
   }
   struct Seen {
