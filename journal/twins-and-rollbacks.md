@@ -47,6 +47,9 @@ So a mark is signed, and the memory keeps its latest mark and its last 64 pauses
 A mark in every reply would cost each claim a hash. Agents get one with each beat, and others only when they connect. So only an agent's mark may end the wait after a start (`only_beats_end_wait`):
 an idle worker's is hours old. To keep that wait short, an agent now dials again at once when its link breaks.
 
+At first only workers waited. A command could then count on from the older copy's settings, succeed, and lose to a change on a manager's disk. Its changes now wait as well, while its reads do not, so that `status` answers at once.
+Having the command read again after the save was the other way, but two commands for one setting could then overwrite each other until they timed out. Marks are shown only in handshakes: a restore breaks every link, so one in each beat would add nothing.
+
 What remains is in [the window](../docs/failures.md#copied-and-restored-machines). Closing it would take a second device or a manager in every grant.
 
 ## Block numbers

@@ -135,6 +135,19 @@ TEST_F(Copies, AfterARestartWorkersWaitForAnAgentsMarkOrASecond) {
   EXPECT_EQ(dial(worker_), Status::kOk);
 }
 
+TEST_F(Copies, AfterARestartACommandMayLookButItsChangesWaitForAnAgentsMark) {
+  dial(agent_);
+  agent_.beat(rig_, later());
+  rig_.open(later());
+  Party looking{{.head = kOperator, .role = Role::kManager}, {}};
+  Party changing = looking;
+  changing.identity.device = agent_.identity.device;
+  EXPECT_EQ(dial(looking), Status::kOk);
+  EXPECT_EQ(dial(changing), Status::kBroken);
+  ASSERT_EQ(dial(agent_), Status::kOk);
+  EXPECT_EQ(dial(changing), Status::kOk);
+}
+
 class Rollback : public Copies {
  protected:
   // Leaves the agent with a mark that the memory has lost.

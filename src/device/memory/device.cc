@@ -202,7 +202,11 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
   Parts& parts = *parts_;
   parts.progress.judge(hail.greeting.mark, identity.role == Role::kAgent && hail.greeting.exclusive != 0);
   const bool uses_blocks = identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
-  if (uses_blocks && parts.progress.is_in_doubt(now)) return {Status::kBroken};
+  // A command names the memory only when it means to change it. Its change could lose to one in the lost
+  // past.
+  const bool gives_orders =
+      identity.role == Role::kManager && identity.head == kOperator && identity.device != DeviceId{};
+  if ((uses_blocks || gives_orders) && parts.progress.is_in_doubt(now)) return {Status::kBroken};
   Admission admission = parts.gate.admit(identity, hail);
   if (admission.cause == FenceCause::kCopied) parts.fence_twins(lane, identity, now);
   if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);
