@@ -15,7 +15,6 @@ constexpr Duration kCheckEvery = 250ms;
 constexpr Duration kStartLimit = 300s;
 // Calls that are under way at the end may take their whole timeout.
 constexpr Duration kDrainLimit = 2 * kDefaultTimeout + 10s;
-constexpr Duration kSettleLimit = kReclaimLimit + 5s;
 
 std::unique_ptr<Testbed> start_testbed(const RunContext& context) {
   switch (context.options.target) {

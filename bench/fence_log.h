@@ -10,6 +10,7 @@
 namespace tenure::bench {
 
 inline constexpr Duration kReclaimLimit = 10s;
+inline constexpr Duration kSettleLimit = kReclaimLimit + 5s;  // for the table to agree with the workers
 
 // An injection as it really fell.
 struct PastInjection {

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "bench/collector.h"
+#include "bench/fence_log.h"
 #include "bench/records.h"
 #include "bench/search.h"
 #include "bench/table.h"
@@ -221,12 +222,10 @@ int run_part(const Arguments& args, const Workload& workload) {
 int merge(const Arguments& args, const Workload& workload) {
   const Harm harm{parse_list<Head>("--hit", args.hit, workload.hosts),
                   parse_list<DeviceIndex>("--wiped", args.wiped, kMaxDevices)};
-  std::optional<PoolView> pool;
-  const Results results = merge_records(workload, args.merge, harm, [&]() -> const PoolView& {
-    if (!pool) pool = view_pool(cluster::load_config(args.dir));
-    return *pool;
-  });
-  return deliver(args, make_report(workload, results), pool.value_or(PoolView()).table);
+  PoolView pool;
+  const auto view = [&]() -> const PoolView& { return pool = view_pool(cluster::load_config(args.dir)); };
+  const Results results = merge_records(workload, args.merge, harm, view, kSettleLimit);
+  return deliver(args, make_report(workload, results), pool.table);
 }
 
 int dispatch(Arguments& args) {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <thread>
 
 #include "bench/fence_log.h"
 #include "bench/table.h"
@@ -143,6 +144,37 @@ void add_life(HolderLedger& ledger, const LifeRecord& record, const PoolView& po
   }
 }
 
+void judge_holdings(Results& sum, const Workload& workload, std::span<const std::vector<LifeRecord>> machines,
+                    const PoolView& pool, const Harm& harm) {
+  HolderLedger ledger(workload.blocks);
+  BlockCount clashed = 0;  // within one machine
+  for (const std::vector<LifeRecord>& lives : machines) {
+    for (const LifeRecord& life : lives) {
+      const bool fenced = was_fenced(life, pool, harm);
+      if (!fenced) add_life(ledger, life, pool);
+      // Machines share no clock, so only a write that succeeded shows that a fence came after a clash.
+      for (const auto& [other, blocks, wrote, other_wrote] : life.clashes) {
+        const bool other_stood = other_wrote || !was_fenced(lives.at(other), pool, harm);
+        if (other_stood && (wrote || !fenced)) clashed += blocks;
+      }
+    }
+  }
+  sum.breaches = ledger.breaches();
+  sum.breaches.double_holds += clashed;
+  const std::vector<Owner> believed = ledger.owners();
+  sum.leaked_blocks = count_leaks(pool.table, believed);
+  if (sum.leaked_blocks == 0) return;
+  BlockCount unknown = 0;
+  for (size_t block = 0; block < believed.size(); ++block)
+    unknown += pool.table[block] != Owner() && believed[block] == Owner() ? 1 : 0;
+  BlockCount stale = 0;
+  for (const std::vector<HeadRecord>& heads : pool.heads) stale += control::Heads{.records = heads}.stale();
+  fmt::print(stderr,
+             "note: the table and the workers differ on {} blocks; no worker holds {} of them, and {} await "
+             "a sweep\n",
+             sum.leaked_blocks, unknown, stale);
+}
+
 // A head record keeps only its last fence.
 std::vector<HostFence> last_fences(const PoolView& pool, DeviceTime start, const Harm& harm) {
   FenceLog log;
@@ -196,16 +228,15 @@ PoolView view_pool(const cluster::Config& config) {
 }
 
 Results merge_records(const Workload& workload, std::span<const std::filesystem::path> files,
-                      const Harm& harm, const std::function<const PoolView&()>& view) {
+                      const Harm& harm, const std::function<const PoolView&()>& view, Duration patience) {
   Results sum{.phases = std::vector<PhaseResult>(workload.phases.size()),
               .seconds = std::vector<Histogram>(Demand(workload).seconds()),
               .room_judged = false};
-  HolderLedger ledger(workload.blocks);
-  BlockCount clashed = 0;  // within one machine
+  std::vector<std::vector<LifeRecord>> machines;
   std::vector<Head> heard;
   std::optional<std::pair<Target, int64_t>> run;
   for (const std::filesystem::path& file : files) {
-    const Records records = load_records(file, workload);
+    Records records = load_records(file, workload);
     if (!run) run = {records.target, records.start_ns};
     if (*run != std::pair(records.target, records.start_ns)) {
       throw std::invalid_argument(
@@ -220,16 +251,7 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
     }
     add_figures(sum, records.results,
                 std::ranges::any_of(records.heads, [&](Head head) { return contains(harm.hosts, head); }));
-    if (records.target != Target::kTenure) continue;
-    for (const LifeRecord& life : records.lives) {
-      const bool fenced = was_fenced(life, view(), harm);
-      if (!fenced) add_life(ledger, life, view());
-      // Machines share no clock, so only a write that succeeded shows that a fence came after a clash.
-      for (const auto& [other, blocks, wrote, other_wrote] : life.clashes) {
-        const bool other_stood = other_wrote || !was_fenced(records.lives.at(other), view(), harm);
-        if (other_stood && (wrote || !fenced)) clashed += blocks;
-      }
-    }
+    machines.push_back(std::move(records.lives));
   }
   for (Head head{}; raw(head) < workload.hosts; head = head + 1) {
     if (!contains(heard, head) && !contains(harm.hosts, head)) {
@@ -237,13 +259,15 @@ Results merge_records(const Workload& workload, std::span<const std::filesystem:
           fmt::format("no file has host {}; add its records, or name it in --hit if it was lost", raw(head)));
     }
   }
-  if (run && run->first == Target::kTenure) {
-    sum.breaches = ledger.breaches();
-    sum.breaches.double_holds += clashed;
-    sum.leaked_blocks = count_leaks(view().table, ledger.owners());
-    sum.fences = last_fences(view(), DeviceTime(Duration(run->second)), harm);
+  if (!run || run->first != Target::kTenure) return sum;
+  // Sweeps and the releases of closed reserves may still be going on, so a difference must last to count.
+  for (const Instant limit = now() + patience;; std::this_thread::sleep_for(250ms)) {
+    const bool is_last = now() >= limit;
+    const PoolView& pool = view();
+    judge_holdings(sum, workload, machines, pool, harm);
+    sum.fences = last_fences(pool, DeviceTime(Duration(run->second)), harm);
+    if (sum.leaked_blocks == 0 || is_last) return sum;
   }
-  return sum;
 }
 
 }  // namespace tenure::bench

@@ -23,8 +23,9 @@ struct PoolView {
 
 PoolView view_pool(const cluster::Config& config);
 
-// `view` is called only if the records are of the tenure target.
+// `view` reads the pool, if the records are of the tenure target. While the table differs from them it is
+// called again, until a reading has begun after `patience`.
 Results merge_records(const Workload& workload, std::span<const std::filesystem::path> files,
-                      const Harm& harm, const std::function<const PoolView&()>& view);
+                      const Harm& harm, const std::function<const PoolView&()>& view, Duration patience = 0s);
 
 }  // namespace tenure::bench

@@ -88,6 +88,18 @@ TEST_F(Merge, FindsLeaksEitherWay) {
   EXPECT_EQ(merge().leaked_blocks, 2);
 }
 
+TEST_F(Merge, WaitsForASweepAndForReleasesThatAreUnderWay) {
+  save_host_1({9});
+  fence_host_1();
+  const PoolView settled = pool;
+  pool.table[9] = Owner::holder(Head{1}, Incarnation{1}, Slot{0});
+  pool.table[10] = pool.table[0];
+  EXPECT_EQ(merge().leaked_blocks, 2);
+  int readings = 0;
+  const auto view = [&]() -> const PoolView& { return ++readings == 1 ? pool : settled; };
+  EXPECT_EQ(merge_records(workload, files, {}, view, 1min).leaked_blocks, 0);
+}
+
 TEST_F(Merge, AFencedHostIsHealthyUnlessItWasHitAndThenItIsApart) {
   save_host_1({3});
   fence_host_1();
