@@ -93,6 +93,7 @@ void Dialler::connected(std::list<Candidate>::iterator candidate) {
   socket_ = std::move(candidate->socket);
   connecting_.erase(candidate);
   if (!say_hello()) return connect_next();
+  ++progress_;
   unproved_ = address;
   connecting_.clear();
   timer_ = {};
@@ -112,6 +113,7 @@ void Dialler::shake_hands() {
     const ssize_t got = receive_some(socket_, handshake_->room(), ring_memory_);
     if (got < 0 && would_block()) return;
     if (got <= 0) throw std::runtime_error("the device hung up");
+    ++progress_;
     if (const ByteView answer = handshake_->received(got); !answer.empty()) send_some(socket_, answer, {});
   }
   entry_.reset();

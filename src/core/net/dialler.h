@@ -25,7 +25,7 @@ class Dialler {
   ~Dialler();
 
   bool looking_up() const { return static_cast<bool>(end_of_lookup_); }
-  // Rises when the look-up ends and with each further address, so that each gets the caller's full patience.
+  // Rises with each step and each further address, so that each gets the caller's full patience.
   uint64_t progress() const { return progress_; }
 
  private:

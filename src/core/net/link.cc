@@ -1,6 +1,7 @@
 #include "core/net/link.h"
 
 #include "core/net/frame.h"
+#include "core/net/socket.h"
 
 namespace tenure::net {
 namespace {
@@ -9,6 +10,7 @@ namespace {
 // wait for a reply and then share a packet, so the slower the path, the fewer packets it is given.
 constexpr size_t kMostFlights = 2;
 constexpr size_t kWorthAPacket = 16 << 10;
+constexpr size_t kLeastUpload = 1 << 10;
 
 }  // namespace
 
@@ -51,7 +53,14 @@ void PipeLink::send(Op op, ByteView first, ByteView second) {
 
 uint64_t PipeLink::progress() const {
   if (dialler_) return dialler_->progress();
-  return pipe_ ? pipe_->progress() : 0;
+  if (!entry_ || pipe_->ring() != nullptr) return pipe_ ? pipe_->progress() : 0;
+  // A socket takes at once what a thin path needs seconds for. Small requests are left out, since a stalled
+  // device's kernel acknowledges them too.
+  return pipe_->progress() - unacknowledged(pipe_->socket()) / kLeastUpload * kLeastUpload;
+}
+
+void PipeLink::abandon() {
+  if (entry_) reset_on_close(pipe_->socket());
 }
 
 void PipeLink::queue() {
@@ -86,11 +95,11 @@ void PipeLink::set_awaited(size_t requests) {
 void PipeLink::serve() {
   // Keeps each payload alive through its callback, and tells whether that closed or destroyed the link.
   const std::shared_ptr<Pipe> pipe = pipe_;
-  const uint64_t before = progress();
+  const uint64_t before = pipe->progress();
   if (pipe->stuck()) write();
   ByteQueue& input = pipe->input();
   pipe->receive(first_frame<ReplyHeader>(input.view()).missing);
-  hub_.moved |= urgent_ && progress() != before;
+  hub_.moved |= urgent_ && pipe->progress() != before;
 
   Frame<ReplyHeader> frame;
   while ((frame = first_frame<ReplyHeader>(input.view())).whole()) {

@@ -29,6 +29,7 @@ class PipeLink : public Link {
 
   void send(Op op, ByteView first, ByteView second) override;
   uint64_t progress() const override;
+  void abandon() override;
   bool looking_up() const override { return dialler_ && dialler_->looking_up(); }
   size_t backlog() const override { return pipe_ ? pipe_->output().size() : 0; }
 

@@ -5,6 +5,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -27,7 +28,7 @@ Fd open_socket(int family, int type) {
   return Fd(checked(socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot open a socket"));
 }
 
-void set_option(const Fd& socket, int level, int option, int value) {
+void set_option(const Fd& socket, int level, int option, const auto& value) {
   checked(setsockopt(socket.get(), level, option, &value, sizeof value), "cannot set a socket option");
 }
 
@@ -39,6 +40,8 @@ Fd open_tcp(const SocketAddress& address) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // A lost request or reply is sent again at an even pace. Doubled waits would soon outlast a host's silence.
+  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // Otherwise the kernel keeps megabytes for each peer that does not read.
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   // On a client too: else its TIME_WAIT could keep a restarting server off a port in the ephemeral range.
@@ -180,6 +183,14 @@ Fd connect_tcp(const SocketAddress& address) {
   }
   return socket;
 }
+
+size_t unacknowledged(const Fd& socket) {
+  int bytes = 0;
+  checked(ioctl(socket.get(), TIOCOUTQ, &bytes), "cannot ask a socket for its queue");
+  return bytes;
+}
+
+void reset_on_close(const Fd& socket) { set_option(socket, SOL_SOCKET, SO_LINGER, linger{.l_onoff = 1}); }
 
 bool is_local(const Fd& socket) {
   SocketAddress peer{.size = sizeof peer.storage};

@@ -57,6 +57,10 @@ Fd listen_tcp(const std::string& address);
 uint16_t port_of(const Fd& listener);
 // Begins to connect: the socket turns writable when that has ended. Throws std::system_error.
 Fd connect_tcp(const SocketAddress& address);
+// The bytes that it has taken, and that the peer has yet to acknowledge.
+size_t unacknowledged(const Fd& socket);
+// Otherwise the kernel goes on sending them after the close.
+void reset_on_close(const Fd& socket);
 // Whether what is sent on this connected socket stays on loopback or in a Unix socket.
 bool is_local(const Fd& socket);
 bool is_loopback(const SocketAddress& address);

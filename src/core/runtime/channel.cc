@@ -7,6 +7,11 @@ namespace {
 
 // Quiet is counted in ticks, not on the clock: a process that was itself paused must not blame the device.
 constexpr Duration kTick = 50ms;
+// Hanging up on a congested path only adds a handshake and the same requests again. So a wait that ends well
+// buys patience for this many times as long, up to so many times the usual, until waits have long been short.
+constexpr int kPatiencePerWait = 4;
+constexpr int kMostStretch = 5;
+constexpr Duration kStretchLasts = 5s;
 constexpr Duration kLongestBackoff = 100ms;
 // A failure before an idle spell says nothing about the device now.
 constexpr Duration kFailureMemory = 1s;
@@ -190,11 +195,21 @@ void Channel::watch() {
   // New requests fill the socket's buffer whether or not the device lives, so their bytes prove nothing.
   const bool moved =
       now.replies != before.replies || (now.link != before.link && now.requests == before.requests);
+  if (moved) end_quiet();
   quiet_ = moved || !before.waiting || !link_ ? 0s : quiet_ + kTick;
-  if (quiet_ >= patience_ && !link_->looking_up()) on_close(Status::kBroken, FenceCause::kNone);
+  if (quiet_ >= patience() && !link_->looking_up()) {
+    link_->abandon();
+    on_close(Status::kBroken, FenceCause::kNone);
+  }
   watching_ = !waiting_.empty() || moved;
   if (watching_) watch_timer_ = runtime_.after(kTick, [this] { watch(); });
   if (overdue() && seems_down()) on_silence_();
+}
+
+void Channel::allow_for(Duration wait) {
+  if (kPatiencePerWait * wait <= patience_) return;
+  stretched_ = std::clamp(kPatiencePerWait * wait, patience(), kMostStretch * patience_);
+  stretched_until_ = runtime_.now() + stretched_ + kStretchLasts;
 }
 
 void Channel::on_welcome(const Welcome& welcome) {
@@ -206,7 +221,7 @@ void Channel::on_open(const DeviceInfo& device) {
   state_ = State::kOpen;
   device_ = device;
   failures_ = 0;
-  quiet_ = {};
+  end_quiet();
   ++links_opened_;
   sent_before_link_ = requests_sent_ - unsent_.size();
   if (on_silence_) overdue_.hear();
@@ -230,7 +245,7 @@ void Channel::on_reply(const ReplyView& reply) {
     timed_.reset();
   }
   if (!is_set() && !(unsent_.empty() && open_cases_.empty())) set(runtime_, Runtime::kBeforeWaiting);
-  quiet_ = {};
+  end_quiet();
   device_time_ = reply.now;
   if (on_silence_) overdue_.hear();
   waiting_.front().cases > 0 ? share_out(reply) : next_awaited().handler(reply);

@@ -49,7 +49,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
     bool in_line_ = false;
   };
 
-  // `patience`: how long a request may wait with no byte moving before the link is taken for dead.
+  // `patience`: how long a request may wait with no byte moving before the link is taken for dead. It grows
+  // while the path is slow.
   Channel(Runtime& runtime, Endpoint endpoint, const Credential& credential, Duration patience = 1s);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
@@ -94,6 +95,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   // Says that no other channel speaks for this tenancy and purpose, as is so for a worker's claims and data.
   // The device then fences the tenancy if another does. Call it before the first request.
   void make_exclusive() { greeting_.exclusive = 1; }
+  // Says that a reply over the same path has just taken that long.
+  void allow_for(Duration wait);
   // Later links show this mark.
   void keep(const ProgressMark& mark) { greeting_.mark = mark; }
 
@@ -147,6 +150,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   void share_out(const ReplyView& reply);
   void dial();
   void watch();
+  void end_quiet() { allow_for(std::exchange(quiet_, {})); }
+  Duration patience() const { return runtime_.now() < stretched_until_ ? stretched_ : patience_; }
   struct Progress {
     uint64_t requests = 0;
     uint64_t replies = 0;
@@ -194,6 +199,8 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   Runtime::Timer watch_timer_;
   bool watching_ = false;
   Duration quiet_{};
+  Duration stretched_{};
+  Instant stretched_until_ = Instant::min();
   Progress at_last_tick_;
 
   DeviceInfo device_;

@@ -58,6 +58,25 @@ TEST_F(MuteDevice, ALinkThatOnlyRingsIsGivenUp) {
   EXPECT_EQ(answer_while(ring), Status::kBroken);
 }
 
+TEST_F(MuteDevice, PatienceGrowsWithTheWaitsThatEndWellAndThenLapses) {
+  Channel channel(*this, {}, {}, 1s);
+  const auto outlasts = [&](Duration wait) {
+    bool broken = false;
+    channel.send(Op::kLoad, {}, {}, [&](const ReplyView& reply) { broken = reply.status != Status::kOk; });
+    for (const Instant end = clock + wait; clock < end && !broken; clock += 10ms) run_due_timers();
+    if (!broken) observer->on_reply({Status::kOk});
+    return !broken;
+  };
+  EXPECT_TRUE(outlasts(200ms));
+  EXPECT_FALSE(outlasts(1200ms));
+  EXPECT_TRUE(outlasts(700ms));
+  EXPECT_TRUE(outlasts(2s));
+  EXPECT_TRUE(outlasts(4s));
+  EXPECT_FALSE(outlasts(6s));
+  clock += 10s;
+  EXPECT_FALSE(outlasts(1200ms));
+}
+
 TEST_F(MuteDevice, AWorkerHasOnePacketInFlightOnlyWhileRoundTripsAreSlow) {
   Credential credential;
   credential.identity.role = Role::kWorker;

@@ -45,6 +45,8 @@ class Link {
   virtual void send(Op op, ByteView first, ByteView second) = 0;
   // Rises whenever bytes move, so that a slow link can be told from a dead one.
   virtual uint64_t progress() const = 0;
+  // It is about to be destroyed, and what it has yet to deliver is of no use.
+  virtual void abandon() {}
   // Whether it waits for a name server, whose silence says nothing about the device.
   virtual bool looking_up() const { return false; }
   // Bytes of requests that it still keeps a copy of.

@@ -78,6 +78,31 @@ TEST_F(AgentTest, ACrashAtAnyStepCostsNoIncarnation) {
   }
 }
 
+struct CountingPool : control::TestPool {
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override {
+    ++dials;
+    return TestPool::dial(endpoint, credential, observer);
+  }
+  int dials = 0;
+};
+
+TEST(AgentOnASlowPath, KeepsItsLinksAndItsPaceOfBeats) {
+  CountingPool pool;
+  const device::Rig& rig = pool.add(1100);
+  const Host host(pool);
+  pool.pass(1s);
+  pool.round_trip = 700ms;
+  pool.pass(5s);
+  const int dials = pool.dials;
+  for (int look = 0; look < 40; ++look) {
+    const uint64_t beat = rig.record(0).beat;
+    pool.pass(300ms);
+    EXPECT_NE(rig.record(0).beat, beat);
+  }
+  EXPECT_EQ(pool.dials, dials);
+}
+
 TEST_F(AgentTest, GivesUpGraceThatItsLastRunAskedForTooLate) {
   host.join(1);
   host.start();

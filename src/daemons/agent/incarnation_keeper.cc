@@ -46,8 +46,10 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
 Task<Reply> IncarnationKeeper::beat() {
   for (;;) {
     const Instant next = context_.runtime.now() + context_.until_tick(kBeatInterval);
+    Task<> meanwhile = beat_meanwhile().in_background();
     ++beat_;
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
+    meanwhile = {};
     if (reply.payload.size() == sizeof(ProgressMark)) beats_.keep(read_as<ProgressMark>(reply.payload));
     if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {
@@ -70,11 +72,23 @@ void IncarnationKeeper::yield() {
   commands_.send(Op::kFence, bytes_of(own), {}, [](const ReplyView& /*the next beat finds out*/) {});
 }
 
-// A link that is merely slow never gets through a handshake within the beats' patience.
+// A beat may wait for a retransmission. The next ones do not wait behind it.
+Task<> IncarnationKeeper::beat_meanwhile() {
+  for (;;) {
+    co_await sleep(context_.runtime, kBeatInterval);
+    beat_patiently();
+  }
+}
+
+// A path that has just turned slow lets no handshake through within the beats' patience, so this tells them.
 void IncarnationKeeper::beat_patiently() {
+  const Instant sent = context_.runtime.now();
   ++beat_;  // a value stored twice could, by arriving late, look like no change
-  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this](const ReplyView& reply) {
-    if (reply.status == Status::kOk) heard_ = context_.runtime.now();
+  commands_.send(Op::kStore, bytes_of(beat_range()), bytes_of(beat_), [this, sent](const ReplyView& reply) {
+    if (reply.status == Status::kOk) {
+      heard_ = context_.runtime.now();
+      beats_.allow_for(heard_ - sent);
+    }
     if (ends_incarnation(reply.status)) last_word_ = Reply{reply.status, reply.cause};
   });
 }

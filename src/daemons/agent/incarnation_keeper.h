@@ -29,6 +29,7 @@ class IncarnationKeeper {
   Address grace_address() const { return record_ + offsetof(HeadRecord, grace_until); }
   void yield();
   void beat_patiently();
+  Task<> beat_meanwhile();
   Task<> look_for_removals();
   Task<> look_for_late_grace();
   Task<> ask_for_grace();
