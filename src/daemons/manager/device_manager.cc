@@ -52,10 +52,13 @@ Task<> DeviceManager::watch() {
     }
 
     const bool suspected = silence_.suspects_network();
+    const bool congested = silence_.suspects_congestion();
     const std::vector<Fence> fences = silence_.observe(latest_);
     if (silence_.suspects_network() && !suspected) {
       report("most hosts fell silent together; suspecting the network");
     }
+    if (silence_.suspects_congestion() && !congested)
+      report("many hosts' beats keep coming late; suspecting congestion");
     for (const Fence& fence : fences) {
       report(fmt::format("fencing head {}, incarnation {}, for silence", raw(fence.head),
                          raw(fence.incarnation)));

@@ -21,11 +21,13 @@ class Silence {
   void start_over();
 
   bool suspects_network() const { return mass_; }
+  bool suspects_congestion() const { return congested_; }
 
  private:
   struct Watched {
     Tenancy<Incarnation> tenancy;
     uint64_t beat = 0;
+    int64_t lateness = 0;      // rises with each beat that came late, and falls with each poll
     int64_t quiet = 0;         // polls since its last beat, or since the count started over
     int64_t quiet_in_all = 0;  // polls since its last beat
   };
@@ -35,6 +37,7 @@ class Silence {
   std::vector<Watched> heads_;
   bool interrupted_ = false;  // the next poll may not come a full interval after the last
   bool mass_ = false;
+  bool congested_ = false;
 };
 
 }  // namespace tenure::manager

@@ -77,6 +77,35 @@ TEST_F(SilenceTest, StragglersAfterAMassSilenceGetAWholeTimeout) {
   EXPECT_EQ(polls_to_fence(1, 100), 32);
 }
 
+TEST_F(SilenceTest, OneLateBeatBuysNoTime) {
+  attach(8);
+  EXPECT_EQ(polls_to_fence(4, 20), 0);
+  EXPECT_EQ(polls_to_fence(0, 1), 0);
+  EXPECT_EQ(polls_to_fence(4, 100), 30);
+}
+
+TEST_F(SilenceTest, AHostWhoseBeatsKeepComingLateGetsUpToTenSeconds) {
+  attach(2);
+  for (int gap = 0; gap < 5; ++gap) ASSERT_EQ(polls_to_fence(1, 10) + polls_to_fence(0, 1), 0);
+  EXPECT_EQ(polls_to_fence(2, 100), 30);
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].head, Head{1});
+  EXPECT_EQ(polls_to_fence(1, 100), 70);
+}
+
+TEST_F(SilenceTest, WhileOverAnEighthKeepComingLateTheOthersGetThirtySeconds) {
+  for (const auto& [heads, expected] : {std::pair(24, 30), std::pair(23, 300)}) {
+    silence = Silence();
+    attach(heads);
+    int polls = -50;
+    for (fences.clear(); fences.empty(); ++polls) {
+      poll.records[0].beat += polls < 0 ? 1 : 0;
+      polls_to_fence(polls % 10 == 0 ? 1 : 4, 1);
+    }
+    EXPECT_EQ(polls, expected);
+  }
+}
+
 TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughMostOthersKeepStalling) {
   attach(12);
   int polls = 0;
