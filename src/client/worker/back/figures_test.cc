@@ -76,6 +76,27 @@ TEST_F(GivenFigures, AReserveLeavesADeviceThatMustBeEmptied) {
   EXPECT_GT(core.router().held(1 - place), 0);
 }
 
+// It may grow by one block, but owes if it asks for the whole batch.
+TEST_F(GivenFigures, VictimsThatAReserveMayNotRenewAreFreed) {
+  add_devices({10000});
+  const Task<> beating = keep_beating(pool, 0);
+  figures.most_reserved = 1000;
+  publish();
+  core.refill().open(64, true, 1s, [](const Result<>&) {});
+  const auto turn_over = [this] {
+    core.drop(Handle::adopt(core.stock().take(core.refill().size(), pool.uptime()).holding));
+    pool.pass(1ms);
+  };
+  pool.pass(10ms);
+  turn_over();
+  figures.shares[0] = 54;
+  figures.free[0] = 10000 - core.router().held();
+  figures.kept = figures.free[0] - 2;
+  publish(2);
+  turn_over();
+  EXPECT_EQ(core.router().tenancy(0)->outbox.held().size(), 0);
+}
+
 TEST_F(GivenFigures, AClaimThatWaitsForItsQuotasPartsIsMadeKnownButDoesNotPress) {
   add_devices({1000, 1000});
   for (const device::Rig& rig : pool.rigs) {

@@ -152,6 +152,10 @@ void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
     under_way -= order.blocks;
     batch_is_late_ &= claiming_ > 0;
     if (batch.ok()) keep(*batch.value(), order, asked);
+    // Victims that stayed would be ordered again at once, and the worker would do nothing else.
+    if (!batch.ok() && order.renews_on && router_.is_live(*order.renews_on)) {
+      router_.tenancy(*order.renews_on)->outbox.send();
+    }
     // A refusal lowers the worker's growth, so the next batch is smaller. Any other failure would only
     // repeat.
     if (!batch.ok() && !order.renews_on && claimer_.growth(1) >= std::min<int64_t>(growth, order.blocks)) {
