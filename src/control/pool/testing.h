@@ -54,6 +54,7 @@ class TestPool : public Runtime {
   Duration round_trip = kRoundTrip;
   std::array<Duration, kMaxDevices> lag{};  // on top of that
   Duration spacing{};                       // the least time between two requests of one link
+  uint64_t bytes_loaded = 0;
   // Asked after each request has run. True: its link passes nothing more.
   std::function<bool()> loses_reply = [] { return false; };
 
@@ -85,6 +86,7 @@ class TestPool : public Runtime {
         rig.sink.records.clear();
         broken_ = pool_.loses_reply();
         if (broken_) return;
+        pool_.bytes_loaded += reply.payload().size();
         observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
       });
     }

@@ -273,6 +273,21 @@ TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
   EXPECT_EQ(rig.record(0).stale, 0);
 }
 
+TEST_F(AgentTest, OnASlowPathTakesAManagersOlderReport) {
+  host.join(1);
+  rig.worker(kMaxHeads - 1);
+  pool.round_trip = 150ms;
+  const Address tended = control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended));
+  for (int word = 0; word < 3; ++word) {
+    const DeviceTime now = rig.manager.now + pool.now().time_since_epoch();
+    ASSERT_EQ(rig.manager.send_store(tended, bytes_of(now)).status(), Status::kOk);
+    pool.pass(5s);
+  }
+  EXPECT_LT(pool.bytes_loaded, kMaxHeads * sizeof(HeadRecord));
+  pool.pass(10s);
+  EXPECT_GT(pool.bytes_loaded, kMaxHeads * sizeof(HeadRecord));
+}
+
 TEST_F(AgentTest, ADeviceThatIsAwayHoldsUpNoOther) {
   pool.add(512);
   pool.down[0] = true;

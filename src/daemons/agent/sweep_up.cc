@@ -14,6 +14,8 @@ constexpr Duration kOverdue = 3s;
 constexpr Duration kTendedLook = 2s;  // nothing that is fenced meanwhile can be overdue by the next
 constexpr int kQuickLooks = 6;  // a new incarnation's, which outlast the word of a manager that has just died
 constexpr uint64_t kMostSweepers = 8;
+constexpr int kTripsPerReport = 50;  // a manager's poll of 128 KiB, at a few packets a round trip
+constexpr Duration kOldestReport = 30s;
 
 // Whether other sweepers will be done within 2 s at their present rate. More agents would only slow them.
 bool in_hand(BlockCount earlier, BlockCount now) {
@@ -49,11 +51,14 @@ bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Head
 }
 
 // Whether a manager has lately reported that it is seeing to the sweeps. That is a load of 8 bytes, where the
-// records of 1,024 heads are 128 KiB.
+// records of 1,024 heads are 128 KiB. A congested link delays the managers' reports, and would never clear if
+// every agent then loaded the records. So the longer this load takes, the older a report may be.
 Task<bool> is_tended(Channel& bulk, const Layout& layout) {
+  const Instant sent = bulk.runtime().now();
   const Reply reply = co_await bulk.load(
       control::ManagersBoard::at(layout, offsetof(control::ManagersBoard, tended)), sizeof(DeviceTime));
-  co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < 1s;
+  const Duration oldest = std::min(1s + kTripsPerReport * (bulk.runtime().now() - sent), kOldestReport);
+  co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < oldest;
 }
 
 // Returns whether nothing is left of what `heads` shows.
