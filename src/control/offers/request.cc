@@ -3,12 +3,19 @@
 namespace tenure::offers {
 namespace {
 
+// Every worker polls, so it loads only these until they have all been needed. A request takes the first place
+// that is free, and leaves its traces there.
+constexpr size_t kFewPlaces = 3;
+constexpr uint64_t kRetracted = 1;  // a time long past
+
+bool was_used(const Request& place) { return place.until != DeviceTime() || place.written != DeviceTime(); }
+
 Address place_of(const Layout& layout, Head head, size_t index) {
   return layout.requests.at(raw(head)) + index * sizeof(Request);
 }
 
-Future<Reply> load_all(Channel& channel, const Layout& layout, Head head) {
-  return channel.load(place_of(layout, head, 0), kRequestsPerHead * sizeof(Request));
+Future<Reply> load_places(Channel& channel, const Layout& layout, Head head, size_t count) {
+  return channel.load(place_of(layout, head, 0), count * sizeof(Request));
 }
 
 uint64_t bits_of(DeviceTime time) { return time.time_since_epoch().count(); }
@@ -16,7 +23,9 @@ uint64_t bits_of(DeviceTime time) { return time.time_since_epoch().count(); }
 }  // namespace
 
 Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head) {
-  const Reply reply = co_await load_all(channel, layout, head);
+  Reply reply = co_await load_places(channel, layout, head, kFewPlaces);
+  if (reply.ok() && was_used(read_as<Request>(reply.payload, kFewPlaces - 1)))
+    reply = co_await load_places(channel, layout, head, kRequestsPerHead);
   if (!reply.ok()) co_return std::nullopt;
   std::vector<Request> requests = read_all<Request>(reply.payload);
   std::erase_if(requests, [&](const Request& request) {
@@ -27,7 +36,7 @@ Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const 
 
 Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Request& request,
                           Duration lifetime) {
-  const Reply places = co_await load_all(channel, layout, head);
+  const Reply places = co_await load_places(channel, layout, head, kRequestsPerHead);
   if (!places.ok()) co_return places.status;
   request.written = request.until = places.now + lifetime;
   for (size_t index = 0; index < kRequestsPerHead; ++index) {
@@ -47,7 +56,7 @@ Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Req
 Task<> retract_request(Channel& channel, const Layout& layout, Head head, DeviceTime until) {
   std::vector<Cas> wherever;
   for (size_t index = 0; index < kRequestsPerHead; ++index) {
-    wherever.push_back({place_of(layout, head, index), bits_of(until), 0});
+    wherever.push_back({place_of(layout, head, index), bits_of(until), kRetracted});
   }
   co_await cas_all(channel, std::move(wherever));
 }

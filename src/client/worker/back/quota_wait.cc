@@ -1,6 +1,6 @@
 #include "client/worker/back/quota_wait.h"
 
-#include "control/pool/policy.h"
+#include "client/worker/head_reading.h"
 
 namespace tenure::worker {
 namespace {
@@ -10,26 +10,8 @@ constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes wit
 constexpr BlockCount kSmallDivisor = 16;    // of the quota
 constexpr Duration kManagerMissed = 2s;     // managers date the board twice a second
 
-// What one device shows of a head's quota.
-struct QuotaReading {
-  ControlHeader header;
-  HeadRecord head;
-  PolicyRecord policy;
-
-  // As if it were head 0's.
-  control::Policy quota() const {
-    return {.heads = {{Head{}, {.quota = policy.quota}}},
-            .default_quota = control::ManagersBoard::of(header).default_quota};
-  }
-};
-
 Future<Reply> read_quota(DeviceSession& session) {
-  const Layout& layout = session.layout();
-  const uint64_t head = raw(session.identity().head);
-  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader)},
-                                     {layout.heads.at(head), sizeof(HeadRecord)},
-                                     {layout.policy.at(head), sizeof(PolicyRecord)}}};
-  return session.claims().load(ranges);
+  return session.claims().load(HeadReading::ranges(session));
 }
 
 }  // namespace
@@ -49,14 +31,13 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
   for (auto& [tenancy, future] : readings) {
     const Reply reply = co_await future;
     if (!reply.ok()) co_return Prospect::kNone;
-    const auto reading = read_as<QuotaReading>(reply.payload);
-    const control::ManagersBoard board = control::ManagersBoard::of(reading.header);
+    const auto reading = HeadReading::of(reply.payload);
     policy.merge(reading.quota());
-    const BlockCount here = reading.head.owned + reading.head.offered;
+    const BlockCount here = reading.held();
     held += here;
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
     grants |= here + blocks <= reading.policy.share.limit();
-    movable |= reply.now - board.tended < kManagerMissed;
+    movable |= reply.now - reading.board().tended < kManagerMissed;
   }
   quota_ = policy.limit(Head{}).value_or(0);
   exceeded_ = held > policy.limit(Head{}).value_or(held);
@@ -71,8 +52,7 @@ Task<bool> QuotaWait::is_above(BlockCount quota) {
   const size_t home = home_of(router_.grant().head, router_.devices());
   const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(usable[home] ? home : *members(usable));
   const Reply reply = co_await read_quota(tenancy->session);
-  co_return reply.ok() &&
-      read_as<QuotaReading>(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
+  co_return reply.ok() && HeadReading::of(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
 }
 
 void QuotaWait::review() {

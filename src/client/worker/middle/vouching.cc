@@ -1,6 +1,6 @@
 #include "client/worker/middle/vouching.h"
 
-#include "control/pool/policy.h"
+#include "client/worker/head_reading.h"
 
 namespace tenure::worker {
 namespace {
@@ -9,13 +9,6 @@ constexpr Duration kLongestTrust = 1s;
 // Renewed blocks keep their memory, so with less than this part of the budget left they are freed instead.
 constexpr uint64_t kShortMemoryParts = 64;
 
-struct Reading {
-  ControlHeader header;
-  Backing backing;
-  HeadRecord head;
-  PolicyRecord policy;
-};
-
 }  // namespace
 
 void Vouching::ask(Duration age, const Runtime::Callback& heard) {
@@ -23,11 +16,7 @@ void Vouching::ask(Duration age, const Runtime::Callback& heard) {
   if (asking_ || now < sent_ + age) return;
   asking_ = true;
   sent_ = now;
-  const Layout& layout = session_.layout();
-  const uint64_t head = raw(session_.identity().head);
-  const std::array<Range, 3> ranges{{{layout.header.start, sizeof(ControlHeader) + sizeof(Backing)},
-                                     {layout.heads.at(head), sizeof(HeadRecord)},
-                                     {layout.policy.at(head), sizeof(PolicyRecord)}}};
+  const auto ranges = HeadReading::ranges(session_);
   session_.claims().send(Op::kLoad, bytes_of_all(ranges), {}, [this, heard](const ReplyView& reply) {
     asking_ = false;
     const bool unanswered = session_.should_retry(reply.status, reply.cause);
@@ -38,7 +27,7 @@ void Vouching::ask(Duration age, const Runtime::Callback& heard) {
 }
 
 void Vouching::hear(Instant sent, const ReplyView& reply) {
-  const auto [header, backing, head, policy] = read_as<Reading>(reply.payload);
+  const auto [backing, head, policy, header] = HeadReading::of(reply.payload);
   const Duration silence = control::ManagersBoard::of(header).policy.silence();
   until_ = sent - Runtime::kUptimeLag + std::min(kLongestTrust, silence - (reply.now - head.heard_at));
   unwelcome_ = header.is_draining() || head.owned + head.offered > policy.share.limit();

@@ -1,0 +1,38 @@
+// What one device shows a worker of its host's standing there, in one small load.
+#pragma once
+
+#include "client/worker/device_session.h"
+#include "control/pool/policy.h"
+
+namespace tenure::worker {
+
+struct HeadReading {
+  static std::array<Range, 4> ranges(const DeviceSession& session) {
+    const Layout& layout = session.layout();
+    const uint64_t own = raw(session.identity().head);
+    return {{{layout.backing.start, sizeof(Backing)},
+             {layout.heads.at(own), sizeof(HeadRecord)},
+             {layout.policy.at(own), sizeof(PolicyRecord)},
+             {layout.header.start,
+              offsetof(ControlHeader, managers) + offsetof(control::ManagersBoard, sharing)}}};
+  }
+  static HeadReading of(ByteView payload) {
+    HeadReading reading{};
+    std::ranges::copy(payload.first(std::min(payload.size(), sizeof reading)), room_of(reading).begin());
+    return reading;
+  }
+
+  control::ManagersBoard board() const { return control::ManagersBoard::of(header); }
+  BlockCount held() const { return head.owned + head.offered; }
+  // As if it were head 0's.
+  control::Policy quota() const {
+    return {.heads = {{Head{}, {.quota = policy.quota}}}, .default_quota = board().default_quota};
+  }
+
+  Backing backing;
+  HeadRecord head;
+  PolicyRecord policy;
+  ControlHeader header;  // with the board only as far as its default quota
+};
+
+}  // namespace tenure::worker

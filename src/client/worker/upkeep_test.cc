@@ -1,0 +1,45 @@
+// What a worker's standing loads cost a device's link. Thousands of workers share one.
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+#include "control/offers/request.h"
+
+namespace tenure::worker {
+namespace {
+
+TEST(Upkeep, AReserveCostsUnderTwoKiBASecond) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 1, 32 * kSegmentBlocks));
+  const Task<> beating = keep_beating(pool, 0);
+  core.refill().open(4096, true, 1s, [](const Result<>&) {});
+  pool.pass(10ms);
+  const uint64_t before = pool.bytes_loaded;
+  std::vector<Handle> taken;
+  for (int take = 0; take < 90; ++take) {
+    ASSERT_TRUE(taken.emplace_back(core.take(1)));
+    pool.pass(10ms);
+  }
+  EXPECT_LT(pool.bytes_loaded - before, 2048);
+}
+
+TEST(Upkeep, ARequestIsReadWhereverItLiesThoughThoseBeforeItAreGone) {
+  for (size_t count = 1; count <= offers::kRequestsPerHead; ++count) {
+    control::TestPool pool;
+    const device::Rig& rig = pool.add(kSegmentBlocks);
+    Channel channel(pool, pool.sites[0].endpoint, {rig.manager.identity()});
+    std::vector<offers::Request> requests(count);
+    for (offers::Request& request : requests) {
+      ASSERT_EQ(pool.run(offers::post_request(channel, rig.layout, Head{}, request, 1min)), Status::kOk);
+    }
+    for (const offers::Request& request : std::span(requests).first(count - 1)) {
+      pool.run(offers::retract_request(channel, rig.layout, Head{}, request.until));
+    }
+    const auto read = pool.run(offers::read_requests(channel, rig.layout, Head{})).value_or(requests);
+    ASSERT_EQ(read.size(), 1);
+    EXPECT_EQ(read[0].until, requests.back().until);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::worker
