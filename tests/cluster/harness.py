@@ -14,7 +14,7 @@ import time
 import tomllib
 from pathlib import Path
 
-from remote import PAUSABLE, RemoteWorker, pause
+from remote import UNFORKED, RemoteWorker, pause, start_pausable
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build")).resolve()
@@ -41,7 +41,14 @@ def run(*argv, check=True, timeout=120, env=None, **options):
     env = native_env() | (env or {})
     argv = [str(word) for word in argv]
     done = subprocess.run(
-        argv, capture_output=True, errors="replace", timeout=timeout, env=env, check=False, **options
+        argv,
+        capture_output=True,
+        errors="replace",
+        timeout=timeout,
+        env=env,
+        check=False,
+        **UNFORKED,
+        **options,
     )
     story = f"{' '.join(argv)} exited with {done.returncode}:\n{done.stdout[-4000:]}{done.stderr[-4000:]}"
     assert done.returncode not in CRASHES, story
@@ -90,8 +97,8 @@ class Daemon:
         self._reap()
         self.output.parent.mkdir(exist_ok=True)
         with self.output.open("ab") as output:
-            argv = ["setpriv", "--pdeathsig", "KILL", *map(str, [*self.argv, *more_arguments])]
-            self.process = subprocess.Popen(argv, stdout=output, stderr=output, env=native_env(), **PAUSABLE)
+            argv = [*self.argv, *more_arguments]
+            self.process = start_pausable(argv, stdout=output, stderr=output, env=native_env())
 
     def kill(self):
         self._end(signal.SIGKILL)

@@ -2,6 +2,7 @@
 
 import os
 import pickle
+import shutil
 import signal
 import subprocess
 import sys
@@ -9,8 +10,18 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-# For Popen. In the tests' own group, a paused process would be woken when the shell that began them exits.
-PAUSABLE = {"process_group": 0}
+# For Popen, which can then use posix_spawn. Under ThreadSanitizer it would fork, and the child may
+# wait for ever for a lock of the sanitizer's that another thread held. Python's descriptors close on exec.
+UNFORKED = {"close_fds": False}
+
+
+def start_pausable(argv, **options):
+    """Starts a program that dies with the thread that starts it.
+
+    In the tests' own session, a paused process would be woken when the shell that began them exits.
+    """
+    argv = [shutil.which("setsid"), "setpriv", "--pdeathsig", "KILL", *map(str, argv)]
+    return subprocess.Popen(argv, **UNFORKED, **options)
 
 
 def pause(pid):
@@ -42,8 +53,8 @@ class RemoteWorker(Proxy):
     def __init__(self, directory, head):
         super().__init__(self, 0)
         self.on_head = head
-        argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, __file__, str(directory), str(head)]
-        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, **PAUSABLE)
+        argv = [sys.executable, __file__, directory, head]
+        self.process = start_pausable(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.pid = self.process.pid
 
     def connect(self, **options):

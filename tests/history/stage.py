@@ -17,7 +17,7 @@ from actors import HERE, PACE, Actor, save_log
 from tape import Lines, Tape
 
 from harness import TENURE, native_env, run, wait_until
-from remote import PAUSABLE
+from remote import start_pausable
 
 WORKERS = 2
 CACHE_HEAD = 0
@@ -114,16 +114,13 @@ class Stage:
             replace_text(folder / "cluster.toml", f'keys = "{self.cluster.dir}/keys"\n{rest}')
 
     def start_keeper(self):
-        argv = ["setpriv", "--pdeathsig", "KILL", sys.executable, "-m", "tenure.cache"]
-        argv += ["--dir", self.cluster.dir, "--head", str(CACHE_HEAD)]
+        argv = [sys.executable, "-m", "tenure.cache", "--dir", self.cluster.dir, "--head", CACHE_HEAD]
         log = self.cluster.dir / "logs" / "keeper.log"
 
         def serves():
             with log.open("ab") as output:
                 start = output.tell()
-                self.keeper = self.starter.submit(
-                    subprocess.Popen, argv, stdout=output, stderr=output, **PAUSABLE
-                ).result()
+                self.keeper = self.starter.submit(start_pausable, argv, stdout=output, stderr=output).result()
             wait_until(lambda: b"serving" in log.read_bytes()[start:] or self.keeper.poll() is not None, 120)
             if self.keeper.poll() is not None:
                 self.kill_users_keeper()
