@@ -17,12 +17,13 @@ struct Accesses {
   std::map<std::filesystem::path, std::weak_ptr<HostAccess>> by_socket ABSL_GUARDED_BY(mutex);
 };
 
-// Never destroyed, since a Cache may be used until the process ends. A forked child starts with none.
+// Never destroyed, since a Cache may be used until the process ends. A forked child starts with none, and
+// allocates nothing for that: another thread may have held the allocator's lock.
 Accesses* accesses = new Accesses;
 std::atomic<unsigned> forks = 0;
 [[maybe_unused]] const int kWatchingForks = pthread_atfork(nullptr, nullptr, [] {
   ++forks;
-  accesses = new Accesses;
+  std::construct_at(accesses);
 });
 
 }  // namespace
