@@ -101,6 +101,7 @@ class Rig {
   explicit Rig(DeviceOptions settings = {}) : options(std::move(settings)) {
     static std::atomic<unsigned> count = 0;
     options.memory = fmt::format("/dev/shm/tenure-rig-{}-{}", getpid(), count++);
+    unlink(options.memory.c_str());  // a killed test that had this process id may have left it
     if (options.blocks == 0) options.blocks = 1100;  // three segments, the last one short
     layout = Layout(options.blocks);
     open();
