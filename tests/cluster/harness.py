@@ -66,6 +66,16 @@ def wait_until(condition, timeout=30, what=None):
     return value
 
 
+def copy_live(source, target, *left_out):
+    """Copies a folder that daemons are using, without their sockets and the drafts that they rename."""
+    named = shutil.ignore_patterns("*.new", *left_out)
+
+    def ignored(folder, names):
+        return {*named(folder, names), *(name for name in names if Path(folder, name).is_socket())}
+
+    shutil.copytree(source, target, ignore=ignored, dirs_exist_ok=True)
+
+
 def is_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"

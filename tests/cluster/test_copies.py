@@ -10,7 +10,7 @@ import pytest
 
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
-from harness import TENURE, run, wait_until
+from harness import TENURE, copy_live, run, wait_until
 
 
 @contextlib.contextmanager
@@ -21,7 +21,7 @@ def second_machine(cluster, folder, with_memory=False):
     settings = re.sub(r"(?m)^http = .*\n", "", (cluster.dir / "cluster.toml").read_text())
     (folder / "cluster.toml").write_text(f'runtime = "{runtime}"\n{settings}')
     if with_memory:
-        shutil.copytree(cluster.agents[0].memory, runtime / "host-0")
+        copy_live(cluster.agents[0].memory, runtime / "host-0")
     agent = cluster.agent_daemon(0, folder)
     try:
         yield agent
@@ -117,7 +117,7 @@ def test_a_device_that_is_put_back_with_its_disk_becomes_a_new_one(configure, di
 def test_an_older_run_folder_does_not_lock_its_own_host_out(configure, tmp_path):
     cluster = configure().start()
     agent = cluster.agents[0]
-    shutil.copytree(agent.memory, tmp_path / "older")
+    copy_live(agent.memory, tmp_path / "older")
     cluster.tenure("fence", 0)
     wait_until(lambda: cluster.host(0)["incarnation"] == 2)
     cluster.managers[0].kill()

@@ -8,7 +8,7 @@ import time
 import pytest
 
 import tenure
-from harness import TENURE, Daemon, run, wait_until
+from harness import TENURE, Daemon, copy_live, run, wait_until
 from test_outage import has_problems
 from wiretap import Link, tapped  # noqa: F401
 
@@ -41,7 +41,7 @@ def test_another_pools_policy_is_set_aside_and_named(configure):
     claims = [cluster.connect(head).claim(1) for head in (0, 1)]
     manager = cluster.managers[0]
     manager.stop()
-    shutil.copytree(other.managers[0].disk, manager.disk, dirs_exist_ok=True)
+    copy_live(other.managers[0].disk, manager.disk)
     manager.start()
     has_problems(cluster, ("not-ready", "Manager 0"))
     cluster.tenure("quota", 0, "1GiB")  # so the manager has settled the policy

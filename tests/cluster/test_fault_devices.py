@@ -23,7 +23,7 @@ from faults import (
     settles_at,
     small_disk,
 )
-from harness import BLOCK, TENURE, native_env, run, wait_until
+from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from hints import GARBAGE, homes_offset
 from wiretap import *  # noqa: F403
 
@@ -92,7 +92,7 @@ def test_other_memory_fences_every_holder_and_bans_hold(configure, transport, me
     device, forgetful = cluster.devices[0], cluster.managers[0]
     cluster.tenure("quota", 1, "1GiB")
     wait_until(lambda: all(any(manager.disk.glob("*.json")) for manager in cluster.managers))
-    shutil.copytree(forgetful.disk, tmp_path / "old")
+    copy_live(forgetful.disk, tmp_path / "old")
     load = Load(cluster, 1)
     worker = cluster.connect(0)
     claim = worker.claim(4)

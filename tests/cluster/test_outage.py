@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from faults import small_disk
-from harness import BLOCK, TENURE, is_running, run, wait_until
+from harness import BLOCK, TENURE, copy_live, is_running, run, wait_until
 from monitoring import address, get, wait_ready
 
 
@@ -171,7 +171,7 @@ def test_after_a_logout_empties_dev_shm_claims_go_on_and_the_risk_is_named(confi
 def test_down_stops_a_cluster_whose_runtime_folder_was_removed(configure, tmp_path, supervised):
     cluster = configure().up()
     pids = [int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]]
-    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=shutil.ignore_patterns("device-0"))
+    copy_live(cluster.dir, tmp_path / "copy", "device-0")
     if not supervised:
         run("kill", "-KILL", pids[0])
     shutil.rmtree(cluster.runtime)

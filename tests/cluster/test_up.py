@@ -1,6 +1,5 @@
 """`tenure up` and `tenure down`."""
 
-import functools
 import json
 import os
 import shutil
@@ -12,10 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TENURE, is_running, native_env, run, wait_until
+from harness import TENURE, copy_live, is_running, native_env, run, wait_until
 from remote import pause
 
-WITHOUT_LOG = shutil.ignore_patterns("device-0")
+
+def copy_without_log(source, target):
+    copy_live(source, target, "device-0")
 
 
 def pids(cluster):
@@ -147,7 +148,7 @@ def test_a_running_cluster_follows_its_folder(cluster, configure, tmp_path):
     assert not successor.runtime.exists()
 
 
-@pytest.mark.parametrize("leave", [os.symlink, functools.partial(shutil.copytree, ignore=WITHOUT_LOG)])
+@pytest.mark.parametrize("leave", [os.symlink, copy_without_log])
 def test_a_link_or_a_copy_at_the_old_path_costs_no_claim(cluster, tmp_path, leave):
     claim = cluster.connect(0).claim(blocks=1)
     claim.write(0, b"kept")
@@ -165,7 +166,7 @@ def test_down_finds_a_moved_cluster_with_no_supervisor_and_not_by_a_copy(configu
     cluster = configure().up()
     claim = cluster.connect(0).claim(blocks=1)
     processes = pids(cluster)
-    shutil.copytree(cluster.dir, tmp_path / "copy", ignore=WITHOUT_LOG)
+    copy_without_log(cluster.dir, tmp_path / "copy")
     assert "was not running" in run(TENURE, "down", "--dir", tmp_path / "copy").stdout
 
     os.kill(supervisor_of(cluster), signal.SIGKILL)

@@ -4,14 +4,13 @@ import contextlib
 import os
 import shutil
 import time
-from pathlib import Path
 
 import nemesis
 from inspector import run_json
 from scenarios import CHANGES, POLICY, Twin, await_first_machine
 from tape import now
 
-from harness import TENURE, run, wait_until
+from harness import TENURE, copy_live, run, wait_until
 
 COPIES = []
 
@@ -23,7 +22,7 @@ def clone_host(turn):
     turn.kill(turn.random.choice(stage.living(turn.head, "worker")))
     turn.linger(0.2, 0.4)
     with turn.fault("clone", "host", head=turn.head) as fields:
-        shutil.copytree(turn.agent.memory, clone.agent.memory, ignore=sockets_in)
+        copy_live(turn.agent.memory, clone.agent.memory)
         worker = clone.resume("worker")
         stage.populate(turn.head)
         wait_until(lambda: worker.has_noted("connect") or worker.has_noted("claim"), 120, "the worker starts")
@@ -34,10 +33,6 @@ def clone_host(turn):
         clone.end()
         turn.kill(worker)
         await_first_machine(turn, incarnations, fields["leaves"])
-
-
-def sockets_in(folder, names):
-    return [name for name in names if Path(folder, name).is_socket()]
 
 
 def written_parts(path):
