@@ -1,12 +1,12 @@
 // What lanes use to share memory: atomic access to plain fields, and locks for a few nanoseconds' work.
 #pragma once
 
-#include <absl/base/thread_annotations.h>
 #include <sys/mman.h>
 
 #include <atomic>
 #include <thread>
 
+#include "core/base/spin_lock.h"
 #include "core/base/system.h"
 #include "core/base/units.h"
 
@@ -41,42 +41,23 @@ void raise_to(T& field, std::type_identity_t<T> value) {
 }
 
 // Spins, then yields, then sleeps: the wait may be for a few instructions, a long store or a stalled disk.
-template <typename Condition>
-void wait_until(Condition done) {
-  for (uint64_t tries = 0; !done(); ++tries) {
-    if (tries > 512) {
-      std::this_thread::sleep_for(20us);
-    } else if (tries > 256) {
-      std::this_thread::yield();
-    } else {
-      relax_cpu();
-    }
+inline void give_way(uint64_t tries) {
+  if (tries > 512) {
+    std::this_thread::sleep_for(20us);
+  } else if (tries > 256) {
+    std::this_thread::yield();
+  } else {
+    relax_cpu();
   }
 }
 
-class ABSL_LOCKABLE SpinLock {
- public:
-  void lock() ABSL_EXCLUSIVE_LOCK_FUNCTION() {
-    if (take()) return;
-    wait_until([this] { return !get(held_) && take(); });
-  }
-  void unlock() ABSL_UNLOCK_FUNCTION() { put(held_, false); }
+template <typename Condition>
+void wait_until(Condition done) {
+  for (uint64_t tries = 0; !done(); ++tries) give_way(tries);
+}
 
- private:
-  bool take() { return !std::atomic_ref(held_).exchange(true, std::memory_order_acquire); }
-  bool held_ = false;
-};
-
-// A std::lock_guard that clang's thread-safety analysis understands.
-class ABSL_SCOPED_LOCKABLE SpinGuard {
- public:
-  explicit SpinGuard(SpinLock& lock) ABSL_EXCLUSIVE_LOCK_FUNCTION(lock) : lock_(lock) { lock.lock(); }
-  SpinGuard(const SpinGuard&) = delete;
-  ~SpinGuard() ABSL_UNLOCK_FUNCTION() { lock_.unlock(); }
-
- private:
-  SpinLock& lock_;
-};
+using SpinLock = BasicSpinLock<give_way>;
+using SpinGuard = SpinLock::Hold;
 
 // An array that starts as zero bytes and costs nothing until touched, for state that grows with the pool.
 template <typename T>
