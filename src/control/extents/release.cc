@@ -180,15 +180,15 @@ Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request 
       left += reached(held, raw(device));
     }
   } else if (request.wish == Wish::kAmount) {
-    const Region<SlotRecord> region{on.layout.slots.at(Layout::slot_index(head, Slot{})), kMaxSlots};
-    const auto slots = co_await control::read_region(on.reader, region, region.count);
+    const auto slots = co_await control::read_region(on.reader, on.layout.slots, kMaxSlots,
+                                                     Layout::slot_index(head, Slot{}));
     if (!slots.ok()) unreachable(raw(device));
     for (size_t slot = 0; slot < kMaxSlots; ++slot) {
       left += slots.records[slot].owned - std::min<BlockCount>(slots.records[slot].owned, request.keep[slot]);
     }
   } else {
-    const Region<Word> region{on.layout.table.at(raw(request.first)), request.count};
-    const auto words = co_await control::read_region(on.reader, region, region.count);
+    const auto words =
+        co_await control::read_region(on.reader, on.layout.table, request.count, raw(request.first));
     if (!words.ok()) unreachable(raw(device));
     left = std::ranges::count_if(words.records,
                                  [&](Word word) { return word.owner().names(head, incarnation); });

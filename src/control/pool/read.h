@@ -16,14 +16,14 @@ struct Loaded {
   bool ok() const { return status == Status::kOk; }
 };
 
-// The first `count` records of a region, however many requests that takes.
+// So many records of a region, however many requests that takes.
 template <typename Record>
-Task<Loaded<Record>> read_region(Channel& channel, Region<Record> region, uint64_t count) {
+Task<Loaded<Record>> read_region(Channel& channel, Region<Record> region, uint64_t count, uint64_t from = 0) {
   constexpr uint64_t kStep = (1 << 20) / sizeof(Record);
   Loaded<Record> loaded{Status::kOk, std::vector<Record>(count)};
   for (uint64_t first = 0; first < count; first += kStep) {
     const uint64_t bytes = std::min(kStep, count - first) * sizeof(Record);
-    const Reply reply = co_await channel.load(region.at(first), bytes);
+    const Reply reply = co_await channel.load(region.at(from + first), bytes);
     if (!reply.ok()) co_return Loaded<Record>{reply.status, {}};
     std::memcpy(static_cast<void*>(&loaded.records[first]), reply.payload.data(), bytes);
   }

@@ -170,9 +170,8 @@ class LeakSearch {
       const BlockCount block = suspect.block - port.site.first_block;
       if (block >= first + piece.records.size()) {
         first = block - block % kPieceBlocks;
-        const Region<Word> words{port.layout.table.at(first),
-                                 std::min(kPieceBlocks, port.layout.blocks - first)};
-        piece = co_await control::read_region(port.reader, words, words.count);
+        const BlockCount count = std::min(kPieceBlocks, port.layout.blocks - first);
+        piece = co_await control::read_region(port.reader, port.layout.table, count, first);
         if (!piece.ok()) co_return note(device, piece.status);
       }
       if (piece.records[block - first] == suspect.word) unchanged.push_back(suspect);

@@ -92,7 +92,7 @@ Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock 
   control::ManagerPort& port = pool.port(device);
   Present present;
   const auto read = [&]<typename Record>(const Region<Record>& region, uint64_t index) {
-    const auto loaded = loop.run(control::read_region(port.reader, Region<Record>{region.at(index), 1}, 1));
+    const auto loaded = loop.run(control::read_region(port.reader, region, 1, index));
     if (present.status == Status::kOk) present.status = loaded.status;
     return loaded.ok() ? loaded.records[0] : Record{};
   };
