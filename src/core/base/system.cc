@@ -45,6 +45,14 @@ PipeEnds make_pipe() {
 
 Fd make_eventfd() { return Fd(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "cannot make an eventfd")); }
 
+bool poll_until(Duration patience, Duration pause, const std::function<bool()>& done) {
+  for (const Instant deadline = Instant::clock::now() + patience; !done();
+       std::this_thread::sleep_for(pause)) {
+    if (Instant::clock::now() >= deadline) return false;
+  }
+  return true;
+}
+
 bool lock_within(Duration patience, const Fd& file, int kind, const std::filesystem::path& path) {
   constexpr Duration kPause = 2ms;
   for (; flock(file.get(), kind | LOCK_NB) != 0; patience -= kPause) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -51,6 +52,9 @@ struct PipeEnds {
 };
 PipeEnds make_pipe();  // closed on exec
 Fd make_eventfd();     // likewise, and non-blocking
+
+// Asks `done` at once, and then after each `pause`. False if `patience` runs out first.
+bool poll_until(Duration patience, Duration pause, const std::function<bool()>& done);
 
 // flock(2) with LOCK_EX or LOCK_SH; false if another still holds it after `patience`. A process that was
 // killed keeps its lock until the kernel has taken its mappings down.

@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <csignal>
-#include <thread>
 
 #include "core/base/system.h"
 
@@ -96,8 +95,7 @@ std::optional<int> Child::poll() {
 }
 
 std::optional<int> Child::wait_for(Duration patience) {
-  const Instant deadline = Instant::clock::now() + patience;
-  while (!poll() && Instant::clock::now() < deadline) std::this_thread::sleep_for(2ms);
+  poll_until(patience, 2ms, [this] { return poll().has_value(); });
   return status_;
 }
 

@@ -109,25 +109,23 @@ int drain(const Common& common, const DeviceFlags& flags) {
                     "gone for good, run `tenure device remove {0} --force`",
                     device.index()));
   }
-  const Instant deadline = Instant::clock::now() + flags.wait;
   control::Heads heads = device.look();
   device.stop_asking();  // a head has room for only a few requests
   device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));
-  const auto is_empty = [&heads] { return heads.ok() && heads.held() == 0; };
-  while (!is_empty() && Instant::clock::now() < deadline) {
-    std::this_thread::sleep_for(kLookAgain);
+  const bool is_empty = poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
-  }
+    return heads.ok() && heads.held() == 0;
+  });
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
-  const std::string state = is_empty() ? "is empty."
-                                       : fmt::format(
-                                             "{} blocks are still held on it. Wait longer, or take them with "
-                                             "`tenure device remove {} --force`.",
-                                             heads.held(), device.index());
-  report(common, {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty()}},
+  const std::string state = is_empty ? "is empty."
+                                     : fmt::format(
+                                           "{} blocks are still held on it. Wait longer, or take them with "
+                                           "`tenure device remove {} --force`.",
+                                           heads.held(), device.index());
+  report(common, {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}},
          fmt::format("Device {} grants no more claims, and {}", device.index(), state));
-  return is_empty() ? 0 : 1;
+  return is_empty ? 0 : 1;
 }
 
 int undrain(const Common& common, const DeviceFlags& flags) {
@@ -154,10 +152,7 @@ void refuse_if_held(const control::Heads& heads, unsigned index) {
 
 void await_supervisor(const cluster::Path& dir, unsigned index) {
   std::this_thread::sleep_for(kConfigDelay);
-  const Instant deadline = Instant::clock::now() + kStopPatience;
-  while (cluster::read_pids(dir).device(index) && Instant::clock::now() < deadline) {
-    std::this_thread::sleep_for(kLookAgain);
-  }
+  poll_until(kStopPatience, kLookAgain, [&] { return !cluster::read_pids(dir).device(index); });
 }
 
 int remove_device(const Common& common, const DeviceFlags& flags) {

@@ -3,7 +3,6 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "control/pool/operator.h"
 #include "core/config/deployment.h"
@@ -162,10 +161,10 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const HostConfig& host = config.host(flags.host);
   HostOnPool member(config, host.head);
   member.set_drained(true);
-  const Instant deadline = Instant::clock::now() + flags.wait.value_or(60s);
-  for (member.look(); member.held() > 0 && Instant::clock::now() < deadline; member.look()) {
-    std::this_thread::sleep_for(100ms);
-  }
+  poll_until(flags.wait.value_or(60s), 100ms, [&member] {
+    member.look();
+    return member.held() == 0;
+  });
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
          {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},

@@ -7,7 +7,6 @@
 #include <csignal>
 #include <fstream>
 #include <set>
-#include <thread>
 
 #include "core/config/runtime_folder.h"
 
@@ -56,11 +55,10 @@ void signal_and_wait(std::vector<cluster::Process>& processes, int number, Durat
     kill(process.pid, SIGCONT);  // first: one that lands in LeakSanitizer's last check hangs it
     kill(process.pid, number);
   }
-  const Instant deadline = Instant::clock::now() + patience;
-  while (!processes.empty() && Instant::clock::now() < deadline) {
-    std::this_thread::sleep_for(5ms);
+  poll_until(patience, 5ms, [&processes] {
     std::erase_if(processes, [](const cluster::Process& process) { return !process.alive(); });
-  }
+    return processes.empty();
+  });
 }
 
 size_t stop_kind(const Path& dir, Kind kind, Duration patience) {
