@@ -15,7 +15,8 @@
 #include "core/base/system.h"
 #include "device/log/clock.h"
 #include "device/log/codec.h"
-#include "device/log/reader.h"
+#include "device/log/place.h"
+#include "device/log/record.h"
 
 namespace tenure::log {
 

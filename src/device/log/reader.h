@@ -5,25 +5,12 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <optional>
 
-#include "device/log/place.h"
-#include "device/log/record.h"
+#include "device/log/codec.h"
+#include "device/log/file.h"
 
 namespace tenure::log {
-
-// kTraffic has every record. The others keep copies of the rare ones, for longer.
-enum class Ring : uint8_t { kTraffic, kRejections, kEvents };
-
-// Why what follows does not carry on from what came before.
-enum class Break : uint8_t {
-  kNone,
-  kNewMemory,  // the device starts empty: its first life, or a wipe
-  kDiskLost,   // the last second before a power loss, or a log that was wiped while the memory lived on
-  kOverrun,    // the ring was reused before this reader got there
-  kDamage,     // nothing explains it
-};
 
 std::string_view name_of(Break kind);  // "disk-lost"
 
@@ -40,25 +27,24 @@ struct Batch {
 class Reader {
  public:
   // Starts at the oldest record kept, or a little before `since`. Throws if `place` has no readable log.
-  explicit Reader(const Place& place, Ring ring = Ring::kTraffic, DeviceTime since = {});
-  ~Reader();
+  explicit Reader(Place place, Ring ring = Ring::kTraffic, DeviceTime since = {});
 
-  const DeviceInfo& device() const;
+  const DeviceInfo& device() const { return device_; }
 
   // Valid until the next call. None at the end of what the log held when it was opened or last refreshed.
   std::optional<Batch> next();
   // The stamp up to which next() gives every record.
-  DeviceTime through() const;
+  DeviceTime through() const { return tip_.through + wall_lead_; }
   // Every record made so far has an earlier stamp.
   DeviceTime now() const;
   // The ring has every record of its kind from this stamp on.
   DeviceTime retained_from() const;
   // Whether the ring has overwritten any records.
-  bool has_wrapped() const;
+  bool has_wrapped() const { return start() != 0; }
   // Whether a device has the log open.
-  bool has_writer() const;
+  bool has_writer() const { return file_.has_writer(); }
   // What the reader adds to a time on the device's clock.
-  Duration wall_lead() const;
+  Duration wall_lead() const { return wall_lead_; }
 
   // Takes in what has been written since.
   void refresh();
@@ -67,8 +53,31 @@ class Reader {
   bool catch_up(DeviceTime moment = std::chrono::system_clock::now());
 
  private:
-  class Cursor;
-  std::unique_ptr<Cursor> cursor_;
+  Position start() const { return file_.start(ring_, tip_); }
+  Position end() const { return tip_.ends[raw(ring_)]; }
+  bool has_running_clock() const { return !place_.remote && tip_.is_extended() && tip_.boot == this_boot(); }
+  void seek(Position page);
+  void seek(DeviceTime since);
+  void read_tip();
+  std::optional<DeviceTime> stamp_of(Position page) const;
+  std::optional<Batch> read_chunk();
+  Break skip_unreadable();
+
+  Place place_;
+  Ring ring_;
+  File file_;
+  Tip tip_;
+  DeviceInfo device_;
+  Duration wall_lead_{};  // fixed, so that the stamps that one reader gives always rise
+  Position position_ = 0;
+  Position loaded_until_ = 0;  // page_ has the bytes from position_ to here
+  Bytes page_ = Bytes(kPageBytes + kMaxRecordBytes);
+  Codec codec_;
+  std::vector<Record> records_;
+  bool begun_ = false;
+  bool began_again_ = false;
+  bool in_gap_ = false;
+  Break last_gap_ = Break::kNone;
 };
 
 // How far back the whole of the traffic is kept. Cheap enough for every scrape of the metrics.

@@ -7,6 +7,18 @@
 
 namespace tenure::log {
 
+// kTraffic has every record. The others keep copies of the rare ones, for longer.
+enum class Ring : uint8_t { kTraffic, kRejections, kEvents };
+
+// Why what follows does not carry on from what came before.
+enum class Break : uint8_t {
+  kNone,
+  kNewMemory,  // the device starts empty: its first life, or a wipe
+  kDiskLost,   // the last second before a power loss, or a log that was wiped while the memory lived on
+  kOverrun,    // the ring was reused before this reader got there
+  kDamage,     // nothing explains it
+};
+
 // What the fields mean, by operation:
 //   load, store         `address` and `length` are bytes
 //   cas on the table    `address` is the first word, `length` counts adjacent words with the same result,

@@ -8,6 +8,7 @@
 #include "core/base/temp_folder.h"
 #include "core/protocol/layout.h"
 #include "device/log/file.h"
+#include "device/log/reader.h"
 
 namespace tenure::log::testing {
 

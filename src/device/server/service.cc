@@ -6,7 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "device/log/file.h"
+#include "device/log/reader.h"
 
 namespace tenure::server {
 namespace {
