@@ -50,6 +50,9 @@ an idle worker's is hours old. To keep that wait short, an agent now dials again
 At first only workers waited. A command could then count on from the older copy's settings, succeed, and lose to a change on a manager's disk. Its changes now wait as well, while its reads do not, so that `status` answers at once.
 Having the command read again after the save was the other way, but two commands for one setting could then overwrite each other until they timed out. Marks are shown only in handshakes: a restore breaks every link, so one in each beat would add nothing.
 
+Managers are served at once, and one with an old disk seeded a wiped device from the older copy, so that a banned host attached (seed 313405). Holding managers back would delay every sweep after a restart.
+The device now shows its doubt in its header, and until that ends it is no survivor.
+
 What remains is in [the window](../docs/failures.md#copied-and-restored-machines). Closing it would take a second device or a manager in every grant.
 
 ## Block numbers

@@ -146,10 +146,13 @@ class Settlement {
     }
   }
 
-  // A device that drains may have been removed, unknown to this party, and then it has missed changes.
+  // One that drains may have been removed, unknown to this party, and one that is in doubt may have been
+  // restored. Either has missed changes.
   bool has_survivor() const {
     for (size_t device = 0; device < copies_.size(); ++device) {
-      if (copies_[device].serves() && !policy_.drains(device)) return true;
+      const Replica& copy = copies_[device];
+      const bool in_doubt = copy.heads.now < copy.heads.header.in_doubt_until;
+      if (copy.serves() && !policy_.drains(device) && !in_doubt) return true;
     }
     return false;
   }
@@ -222,18 +225,20 @@ class Settlement {
       raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
       raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
     }
-    // Last, or what is left of an earlier founding would pass for this one's.
-    if (writes.empty()) raise_words(offsetof(ManagersBoard, founded), policy_.founded);
+    // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
+    // or a party with an old disk would take these settings for an earlier founding's, and raise its own
+    // above them.
+    if (writes.empty() || (!copy.admitting() && copy.policy().highest_counter() == 0)) {
+      const auto others = std::ssize(writes);
+      raise_words(offsetof(ManagersBoard, founded), policy_.founded);
+      std::ranges::rotate(writes, writes.begin() + others);
+    }
     if (writes.empty() || copy.admitting()) return writes;
 
-    // Parties take turns on new memory, so that each knows of which founding the settings there are. The
-    // first names its own at once, or a party with an old disk would raise its settings above these.
+    // Parties take turns on new memory, so that each knows of which founding the settings there are.
     const Address turns = ManagersBoard::at(layout, offsetof(ManagersBoard, turns));
-    std::vector<Cas> chain{kChainMark, {turns, board.turns, board.turns + 1}};
-    const Address founded = ManagersBoard::at(layout, offsetof(ManagersBoard, founded));
-    if (copy.policy().highest_counter() == 0) chain.push_back({founded, board.founded, policy_.founded});
-    chain.insert(chain.end(), writes.begin(), writes.end());
-    return chain;
+    writes.insert(writes.begin(), {kChainMark, {turns, board.turns, board.turns + 1}});
+    return writes;
   }
 
   // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.

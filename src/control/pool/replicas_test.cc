@@ -120,6 +120,17 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved) {
   EXPECT_NE(pool.rigs[1].header().admitting, 0);
 }
 
+TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored) {
+  pool.add(512);
+  pool.wipe(1);
+  const Address doubt = rig.layout.header.start + offsetof(ControlHeader, in_doubt_until);
+  ASSERT_EQ(rig.manager.send_store(doubt, bytes_of(device::kStart + 1s)).status(), Status::kOk);
+  Party manager(pool, kManager, {});
+  EXPECT_FALSE(pool.run(manager.settle()).at(1).serves());
+  pool.pass(1s);
+  EXPECT_TRUE(pool.run(manager.settle()).at(1).serves());
+}
+
 TEST_F(NewMemory, ThatIsAdmittedDuringAReadIsReadWithItsPolicy) {
   pool.wipe(0);
   pool.spacing = 1ms;

@@ -144,7 +144,9 @@ TEST_F(Copies, AfterARestartACommandMayLookButItsChangesWaitForAnAgentsMark) {
   changing.identity.device = agent_.identity.device;
   EXPECT_EQ(dial(looking), Status::kOk);
   EXPECT_EQ(dial(changing), Status::kBroken);
+  EXPECT_GT(rig_.header().in_doubt_until, now_);
   ASSERT_EQ(dial(agent_), Status::kOk);
+  EXPECT_LT(rig_.header().in_doubt_until, now_);
   EXPECT_EQ(dial(changing), Status::kOk);
 }
 

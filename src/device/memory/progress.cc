@@ -11,14 +11,18 @@ constexpr Duration kLongestDoubt = 1s;
 
 // A kill between any two of these stores leaves a pause that is empty or true.
 Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
-    : superblock_(memory.superblock()), key_(key), id_(superblock_.info.id), started_(now) {
+    : superblock_(memory.superblock()),
+      key_(key),
+      id_(superblock_.info.id),
+      started_(now),
+      in_doubt_until_(memory.header().in_doubt_until) {
   Pause& pause = superblock_.pauses[superblock_.starts % superblock_.pauses.size()];
   put(pause.before, {});
   put(pause.after, superblock_.marked);
   put(pause.before, now);
   put(superblock_.starts, superblock_.starts + 1);
   raise_to(superblock_.marked, now);
-  if (superblock_.has_marked_beats != 0) in_doubt_until_ = now + kLongestDoubt;
+  put(in_doubt_until_, superblock_.has_marked_beats != 0 ? now + kLongestDoubt : DeviceTime());
 }
 
 // The input is shorter than the Identity which keys are derived from, so no signature is part of a key.

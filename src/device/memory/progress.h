@@ -29,7 +29,7 @@ class Progress {
   const Key key_;
   const DeviceId id_;
   const DeviceTime started_;
-  DeviceTime in_doubt_until_{};
+  DeviceTime& in_doubt_until_;
 };
 
 }  // namespace tenure::device
