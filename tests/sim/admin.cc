@@ -111,6 +111,19 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
     decision.setting = std::max(decision.setting, setting_on(*server, head, topic));
     if (server->witness.live(head)) judge_gain(server->index, head, Gain::kIncarnation);
   }
+  // No witness watches an older copy, and a setting of 0 would seem to survive every loss.
+  if (decision.setting == 0) decision.setting = setting_on_disks(head, topic);
+}
+
+uint64_t Admin::setting_on_disks(Head head, Topic topic) const {
+  uint64_t latest = 0;
+  for (const ManagerHost& manager : managers_) {
+    const auto found = manager.disk().heads.find(head);
+    if (found == manager.disk().heads.end()) continue;
+    const control::HeadPolicy& saved = found->second;
+    latest = std::max(latest, std::array{saved.banned, saved.quota, saved.key_floor}[raw(topic)].bits());
+  }
+  return latest;
 }
 
 uint64_t Admin::setting_on(const Server& server, Head head, Topic topic) const {
@@ -127,12 +140,7 @@ void Admin::count_copies() {
     const Head head = subject.first;
     const Topic topic = subject.second;
     const uint64_t setting = decision.setting;
-    const bool on_a_disk = std::ranges::any_of(managers_, [&](const ManagerHost& manager) {
-      const auto found = manager.disk().heads.find(head);
-      if (found == manager.disk().heads.end()) return false;
-      const control::HeadPolicy& saved = found->second;
-      return std::array{saved.banned, saved.quota, saved.key_floor}[raw(topic)].bits() >= setting;
-    });
+    const bool on_a_disk = setting_on_disks(head, topic) >= setting;
     const bool on_every_device = std::ranges::all_of(
         world_.in_pool(), [&](const Server* server) { return setting_on(*server, head, topic) >= setting; });
     // A device with no policy may take an older copy for a survivor.

@@ -78,6 +78,7 @@ class Admin {
   void judge_take(const Server& server);
   void judge_gain(DeviceIndex device, Head head, Gain gain);
   uint64_t setting_on(const Server& server, Head head, Topic topic) const;
+  uint64_t setting_on_disks(Head head, Topic topic) const;
 
   World& world_;
   const std::deque<ManagerHost>& managers_;
