@@ -78,11 +78,13 @@ void Search::freed(std::span<const TableEntry> entries) {
 
 // How many blocks this worker may mark for later claims, of those that it wishes for: the fewer, the more all
 // workers have marked. Marked runs keep others out of the gaps that they should fill, so they stop sooner,
-// and the longer they are the sooner.
+// and the longer they are the sooner. Runs of whole segments are in no such gap.
 BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
   BlockCount budget =
       room_.free - std::min(room_.free, std::max(room_.free / 4, session_.layout().blocks / kTight));
-  if (shelf.finder.finds_runs()) budget /= std::clamp<BlockCount>(shelf.largest / 32, 2, 6);
+  if (shelf.finder.finds_runs()) {
+    budget /= shelf.largest < kSegmentBlocks ? std::clamp<BlockCount>(shelf.largest / 32, 2, 6) : 4;
+  }
   const BlockCount spare = budget - std::min(budget, room_.free - room_.unmarked);
   const BlockCount most = std::min(spare / 32, Finder::kLargestSmall);
   if (!shelf.finder.finds_runs()) wish = wish * spare / (budget + 1);
@@ -95,15 +97,17 @@ bool Search::is_at_last_blocks() const { return free() < session_.layout().block
 void Search::plan_ahead(Shelf& shelf, Instant now) {
   if (shelf.ahead > 0 || shelf.largest > Finder::kLargestSmall) return;
   const bool runs = shelf.finder.finds_runs();
-  const BlockCount burst = shelf.largest * (runs && shelf.largest >= kSegmentBlocks ? 1 : kAheadClaims);
+  const bool single = runs && shelf.largest >= kSegmentBlocks;
+  const BlockCount burst = shelf.largest * (single ? 1 : kAheadClaims);
   const BlockCount steady =
       shelf.taken * kAheadTime.count() / std::max(now - shelf.counted_at, kAheadTime / 4).count();
   const bool marks = markable(shelf, burst) > 0;
   const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
-  // Marks last twice as long as they should be needed, since what is left of them is in others' way.
-  const Duration needed =
-      steady == 0 ? Mark::kLongest
-                  : kAheadTime * static_cast<int64_t>(burst + steady) / static_cast<int64_t>(steady);
+  // Marks last twice as long as they should be needed, since what is left of them is in others' way. Of a
+  // single run nothing is left, and one interval says little about the next.
+  const Duration needed = steady == 0 || single ? Mark::kLongest
+                                                : kAheadTime * static_cast<int64_t>(burst + steady) /
+                                                      static_cast<int64_t>(steady);
   const Duration life = marks ? std::min(2 * needed, Mark::kLongest) : trusted_for_;
   const BlockCount at_hand = shelf.found.usable(shelf.largest, now + std::min(life, shelf.life) / 2);
   if (at_hand >= part_of((runs ? burst / 2 : burst) + steady / 4)) return;

@@ -313,6 +313,17 @@ TEST(Runs, ShortOnesAreNotCutFromASegmentThatWasReadiedForALongOne) {
   EXPECT_LE(segments.size(), 16);
 }
 
+TEST(Runs, AWholeSegmentIsStillAtHandAfterALongerPauseThanTheLast) {
+  control::TestPool pool;
+  pool.add(32 * kBlocks);
+  TestWorker worker(pool, 0);
+  worker.claim(kSegmentBlocks, true);
+  for (const Duration pause : {10ms, 10ms, 10ms, 900ms}) {
+    pool.pass(pause);
+    EXPECT_EQ(worker.claim(kSegmentBlocks, true).took, kRoundTrip);
+  }
+}
+
 // Whatever the worker sees free, a rival takes first.
 TEST_F(FullDevice, AClaimGivesUpTheLastBlocksOnceItHasLostARaceForThem) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
