@@ -93,7 +93,8 @@ BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
 
 bool Search::is_at_last_blocks() const { return free() < session_.layout().blocks / kLastPart; }
 
-// Where it cannot mark, a worker still loads a few small candidates, which it trusts only briefly.
+// Where it cannot mark, a worker still loads a few small candidates. It trusts them only briefly, so they go
+// by its pace, however large one claim was.
 void Search::plan_ahead(Shelf& shelf, Instant now) {
   if (shelf.ahead > 0 || shelf.largest > Finder::kLargestSmall) return;
   const bool runs = shelf.finder.finds_runs();
@@ -102,7 +103,9 @@ void Search::plan_ahead(Shelf& shelf, Instant now) {
   const BlockCount steady =
       shelf.taken * kAheadTime.count() / std::max(now - shelf.counted_at, kAheadTime / 4).count();
   const bool marks = markable(shelf, burst) > 0;
-  const auto part_of = [&](BlockCount wish) { return marks || runs ? markable(shelf, wish) : wish / 2; };
+  const auto part_of = [&](BlockCount wish) {
+    return marks || runs ? markable(shelf, wish) : std::min(wish / 2, 2 * steady);
+  };
   // Marks last twice as long as they should be needed, since what is left of them is in others' way. Of a
   // single run nothing is left, and one interval says little about the next.
   const Duration needed = steady == 0 || single ? Mark::kLongest

@@ -368,6 +368,17 @@ RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {
   for (int count = 0; count < 4; ++count) RC_ASSERT(worker.claim(kSegmentBlocks, contiguous).granted());
 }
 
+TEST(Candidates, AreNotLoadedByTheThousandAfterOneLargeClaim) {
+  control::TestPool pool;
+  pool.add(kBlocks);
+  TestWorker worker(pool, 0);
+  worker.claim(1024);
+  pool.pass(1s);
+  const uint64_t before = pool.bytes_loaded;
+  for (int count = 0; count < 10; ++count, pool.pass(50ms)) ASSERT_TRUE(worker.claim(5).granted());
+  EXPECT_LT(pool.bytes_loaded - before, 10'000);
+}
+
 TEST(Candidates, ThatAnIdleWorkerHasMarkedAreNotKeptFromOthers) {
   control::TestPool pool;
   pool.add(8 * kBlocks);
