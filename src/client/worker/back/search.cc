@@ -12,10 +12,10 @@ constexpr BlockCount kAheadClaims = 4;
 // A device is tight with under this part of it free. A worker then marks nothing, and takes back what it
 // frees.
 constexpr BlockCount kTight = 128;
-// Until shares bind, races for this last part would keep every worker searching. So a claim that has lost one
-// gives it up.
+// Until shares bind, races for this last part would keep every worker searching. So a worker that has lately
+// lost one leaves it alone, for as long as it sees others at work.
 constexpr BlockCount kLastPart = 512;
-constexpr Duration kRecall = 100ms;    // it does not ask a device again that it saw so within this time
+constexpr Duration kRecall = 100ms;    // of such a race, and of a device that it saw so
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -30,12 +30,17 @@ void Search::Gather::await_suspend(std::coroutine_handle<> coroutine) {
 
 // Whether the claim has its answer.
 bool Search::settle(Gather& claim, Instant now) {
-  const Need& need = claim.need;
+  Need& need = claim.need;
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
   if (claim.failure) return true;
-  if (need.outraced && is_at_last_blocks()) {
-    if (looked_at_ >= need.since - kRecall) claim.failure = Failure::kFull;
-    return claim.failure.has_value();
+  if (is_at_last_blocks()) {
+    if (!need.outraced && need.since < missed_at_ + kRecall && just_freed(need) < need.blocks) {
+      if (looked_at_ < need.since) return false;
+      // The look took at least about half a round trip to arrive.
+      need.outraced = room_.quiet < looked_at_ - need.since + quickest_trip_ / 2;
+    }
+    if (need.outraced && looked_at_ >= need.since - kRecall) claim.failure = Failure::kFull;
+    if (need.outraced) return claim.failure.has_value();
   }
 
   Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
@@ -55,10 +60,10 @@ void Search::missed(Need& need, BlockCount blocks) {
   Shelf& shelf = shelves_[kind_of(need)];
   trusted_for_ /= 2;  // so about one claim in a hundred misses
   if (need.contiguous) shelf.finder.note_lost_race();
-  need.outraced |= need.afresh;
+  missed_at_ = session_.runtime().now();
   // One miss may be chance. Two mean that the candidates are stale.
-  need.afresh = std::exchange(need.missed, true) || is_at_last_blocks();
-  if (need.afresh) shelf.found.drop_if([](const auto&) { return true; });
+  if (std::exchange(need.missed, true) || is_at_last_blocks())
+    shelf.found.drop_if([](const auto&) { return true; });
 }
 
 void Search::freed(std::span<const TableEntry> entries) {
@@ -180,6 +185,7 @@ void Search::hear(const ReplyView& reply) {
   look_took_ = session_.runtime().now() - look.sent;
   // One slow look, such as the one that dials, says little about the next.
   round_trip_ = std::min({*look_took_, 2 * round_trip_ + 250us, Mark::kLongest / 8});
+  quickest_trip_ = std::min(quickest_trip_, *look_took_);
   ByteView bytes = reply.payload.subspan(sizeof room_);
   for (Shelf& shelf : shelves_) {
     if (shelf.looking) learn(shelf, bytes, reply.now);

@@ -15,10 +15,9 @@ struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
   Instant since;  // what was seen before this is no ground for refusing it
-  // Search::missed keeps these.
+  // The search keeps these.
   bool missed = false;    // on this device
-  bool afresh = false;    // its candidates there are all newer than that miss
-  bool outraced = false;  // it has missed even such candidates, here or on another device
+  bool outraced = false;  // it has left the last blocks to rivals, here or on another device
 };
 
 class Search final : private Runtime::Alarm {
@@ -31,7 +30,7 @@ class Search final : private Runtime::Alarm {
     std::optional<Failure> await_resume() const { return failure; }
 
     Search& search;
-    const Need need;
+    Need& need;
     Entries& out;
     absl::FunctionRef<bool()> wanted;
     std::optional<Failure> failure{};
@@ -40,7 +39,7 @@ class Search final : private Runtime::Alarm {
   // Awaitable. It appends free entries to `out` and makes them mine, and the caller sends their CASes at
   // once. Or else it resumes with why not, which may be anything once `wanted` is false or the session is
   // lost.
-  Gather find(const Need& need, Entries& out, absl::FunctionRef<bool()> wanted) {
+  Gather find(Need& need, Entries& out, absl::FunctionRef<bool()> wanted) {
     return {*this, need, out, wanted};
   }
   // How many of the blocks that it has just freed the claim could take back.
@@ -124,6 +123,8 @@ class Search final : private Runtime::Alarm {
   Instant looked_at_ = Instant::min();
   std::optional<Duration> look_took_;
   Duration round_trip_{};
+  Duration quickest_trip_ = Duration::max();
+  Instant missed_at_ = Instant::min();
   Duration trusted_for_ = 32ms;  // candidates with no mark
   int64_t change_ = 0;           // that this worker has made to room_.free
 

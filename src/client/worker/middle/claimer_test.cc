@@ -348,8 +348,8 @@ TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
   Entries found;
   const auto find = [&]() -> Task<std::optional<Failure>> {
     const auto wanted = [] { return true; };
-    Search::Gather finding =
-        other.placement().find({.blocks = 4, .since = pool.now(), .outraced = true}, found, wanted);
+    Need need{.blocks = 4, .since = pool.now(), .outraced = true};
+    Search::Gather finding = other.placement().find(need, found, wanted);
     co_return co_await finding;
   };
   EXPECT_EQ(pool.run(find()), std::nullopt);
