@@ -325,19 +325,22 @@ TEST(Runs, AWholeSegmentIsStillAtHandAfterALongerPauseThanTheLast) {
 }
 
 // Whatever the worker sees free, a rival takes first.
-TEST_F(FullDevice, AClaimGivesUpTheLastBlocksOnceItHasLostARaceForThem) {
+TEST_F(FullDevice, AWorkerThatHasLostARaceLeavesTheLastBlocksUntilItsRivalStops) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
-  const device::Client rival = rig.worker(2);
+  device::Client rival = rig.worker(2);
   release_range(0, 4);
   const uint64_t before = other.traffic().cases.sent;
-  const Outcome& outcome = other.begin({4});
-  for (int turn = 0; turn < 100 && !outcome.result; ++turn) {
-    pool.pass(kRoundTrip / 2);
-    ASSERT_EQ(rig.claim(rival, 0, 4), Status::kOk);
-    ASSERT_EQ(rig.release(rival, 0, 4), Status::kOk);
+  for (int claim = 0; claim < 3; ++claim) {
+    const Outcome& outcome = other.begin({4});
+    for (int turn = 0; turn < 100 && !outcome.result; ++turn) {
+      pool.pass(kRoundTrip / 4);
+      rival.now = device::kStart + pool.now().time_since_epoch();
+      ASSERT_EQ(rig.claim(rival, 0, 4), Status::kOk);
+      ASSERT_EQ(rig.release(rival, 0, 4), Status::kOk);
+    }
+    EXPECT_EQ(outcome.refusal(), "full");
   }
-  EXPECT_EQ(outcome.refusal(), "full");
-  EXPECT_EQ(other.traffic().cases.sent - before, 8);
+  EXPECT_EQ(other.traffic().cases.sent - before, 4);
   EXPECT_TRUE(other.claim(4).granted());
 }
 
