@@ -48,11 +48,11 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
 
 Task<bool> QuotaWait::is_above(BlockCount quota) {
   const DeviceSet usable = router_.usable();
-  if (usable.none()) co_return false;
+  if (usable.none()) co_return true;
   const size_t home = home_of(router_.grant().head, router_.devices());
   const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(usable[home] ? home : *members(usable));
   const Reply reply = co_await read_quota(tenancy->session);
-  co_return reply.ok() && HeadReading::of(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
+  co_return !reply.ok() || HeadReading::of(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
 }
 
 void QuotaWait::review() {

@@ -15,7 +15,7 @@ class QuotaWait {
   // as one that evicts is, does not wait for the sake of a small claim.
   Task<bool> await(BlockCount blocks);
 
-  // Whether a device shows that the host's quota is now above that, or gone.
+  // Whether the host's quota is now above that, or gone. It may well be if no device can be asked.
   Task<bool> is_above(BlockCount quota);
   // Reads the quota again in the background, unless it has lately.
   void review();
