@@ -51,7 +51,7 @@ At first only workers waited. A command could then count on from the older copy'
 Having the command read again after the save was the other way, but two commands for one setting could then overwrite each other until they timed out. Marks are shown only in handshakes: a restore breaks every link, so one in each beat would add nothing.
 
 Managers are served at once, and one with an old disk seeded a wiped device from the older copy, so that a banned host attached (seed 313405). Holding managers back would delay every sweep after a restart.
-The device now shows its doubt in its header, and until that ends it is no survivor.
+The device now shows its doubt in its header, and until that ends it is no survivor. That holds also for a copy from before the first beat (seed 96137), for which workers do not wait.
 
 What remains is in [the window](../docs/failures.md#copied-and-restored-machines). Closing it would take a second device or a manager in every grant.
 

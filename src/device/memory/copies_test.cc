@@ -150,6 +150,13 @@ TEST_F(Copies, AfterARestartACommandMayLookButItsChangesWaitForAnAgentsMark) {
   EXPECT_EQ(dial(changing), Status::kOk);
 }
 
+TEST_F(Copies, MemoryFromBeforeTheFirstBeatIsInDoubtTooButHoldsUpNoWorker) {
+  EXPECT_LT(rig_.header().in_doubt_until, now_);
+  rig_.open(later());
+  EXPECT_GT(rig_.header().in_doubt_until, now_);
+  EXPECT_EQ(dial(worker_), Status::kOk);
+}
+
 class Rollback : public Copies {
  protected:
   // Leaves the agent with a mark that the memory has lost.

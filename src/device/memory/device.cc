@@ -206,7 +206,8 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
   // past.
   const bool gives_orders =
       identity.role == Role::kManager && identity.head == kOperator && identity.device != DeviceId{};
-  if ((uses_blocks || gives_orders) && parts.progress.is_in_doubt(now)) return {Status::kBroken};
+  if (uses_blocks && parts.progress.holds_up_workers(now)) return {Status::kBroken};
+  if (gives_orders && parts.progress.is_in_doubt(now)) return {Status::kBroken};
   Admission admission = parts.gate.admit(identity, hail);
   if (admission.cause == FenceCause::kCopied) parts.fence_twins(lane, identity, now);
   if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);

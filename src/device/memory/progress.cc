@@ -22,7 +22,7 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
   put(pause.before, now);
   put(superblock_.starts, superblock_.starts + 1);
   raise_to(superblock_.marked, now);
-  put(in_doubt_until_, superblock_.has_marked_beats != 0 ? now + kLongestDoubt : DeviceTime());
+  put(in_doubt_until_, memory.is_new() ? DeviceTime() : now + kLongestDoubt);
 }
 
 // The input is shorter than the Identity which keys are derived from, so no signature is part of a key.

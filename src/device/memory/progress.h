@@ -21,6 +21,8 @@ class Progress {
   void judge(const ProgressMark& shown, bool of_a_beat);
   // Whether the device has only just started, and no agent has yet shown a mark.
   bool is_in_doubt(DeviceTime now) const { return now < get(in_doubt_until_); }
+  // Workers do not wait where no agent has had a mark, as when all are of version 0.2.0.
+  bool holds_up_workers(DeviceTime now) const { return had_marked_beats_ && is_in_doubt(now); }
 
  private:
   ProgressMark sign(DeviceTime at) const;
@@ -29,6 +31,7 @@ class Progress {
   const Key key_;
   const DeviceId id_;
   const DeviceTime started_;
+  const bool had_marked_beats_ = superblock_.has_marked_beats != 0;
   DeviceTime& in_doubt_until_;
 };
 
