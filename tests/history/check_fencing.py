@@ -206,7 +206,8 @@ def silent_hosts_fenced(case):
         patient |= in_grace and excuses.may_be_in_grace(fault.head).touches(start, end)
         patient |= CROWD <= len(history.heads) < 2 * len(silent)
         timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(start, end))
-        if unfenced[-1].earliest > excuses.stalls().after(start, timeout + min(timeout, 2)) and not patient:
+        due = excuses.fence_due(fault.head, start, excuses.stalls().after(start, timeout + min(timeout, 2)))
+        if unfenced[-1].earliest > due and not patient:
             yield verdict(False, "a silent host was not fenced", fault, unfenced[-1])
         elif fenced := during[len(unfenced) :]:
             yield from [None] * (host_in(fenced[0], fault.head)["last_fence"] == "silence")

@@ -60,8 +60,8 @@ def minorities_are_fenced(case):
         )  # when most of them are back
         timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(since, ends[-1]))
         due = (excuses.stalls() | excuses.maybe_suspended()).after(since, timeout + 2)
-        status = next(history.statuses_from(due), None)
         for cut in group:
+            status = next(history.statuses_from(excuses.fence_due(cut.head, since, due)), None)
             if status and status.latest < cut.end - 0.5:
                 is_in = host_in(status, cut.head)["state"] in ("live", "partial")
                 yield verdict(not is_in, f"head {cut.head} was still in the pool", cut, status)
@@ -85,8 +85,10 @@ def patience_ends(case):
         timeout = max(seconds for seconds, when in excuses.timeouts() if when.touches(fault.start, fault.end))
         # Polls are at least their interval apart, so a count of them runs slow.
         due = (excuses.stalls() | excuses.maybe_suspended()).after(fault.start, 1.1 * limit + timeout + 2)
-        status = next(history.statuses_from(due), None)
-        if status and status.latest < fault.end - 1:
-            for head in history.heads if fault.head is None else [fault.head]:
+        for head in history.heads if fault.head is None else [fault.head]:
+            status = next(
+                history.statuses_from(due if limit else excuses.fence_due(head, fault.start, due)), None
+            )
+            if status and status.latest < fault.end - 1:
                 live = host_in(status, head)["state"] in ("live", "partial")
                 yield verdict(not live, f"head {head} was still in the pool", fault, status)

@@ -15,6 +15,9 @@ GRACE = 60.0
 STAND_IN = 5.0  # how long the workers that beat for a stopped agent may be silent
 BLACKOUT = 30.0  # what hosts get when most of at least CROWD fall silent together
 CROWD = 8
+GAP = 0.5  # between two beats, after which the second is late
+REMEMBERED = 5.5  # each gap, by 50 polls, which run slow
+MOST_REMEMBERED = 3
 
 # Claims of `head` on `device` that were granted before `before` are lost by `by`. None stands for all.
 Barrier = namedtuple("Barrier", "head device before by evidence")
@@ -187,6 +190,45 @@ class Excuses:
         stretches = own | spans(self.select("device", device=device)).extended(RETRY + BEAT)
         counted = ((start, end) for start, end in stretches if own.measure(start, end) >= timeout)
         return Spans((start + timeout - BEAT_INTERVAL - self.history.skew, end) for start, end in counted)
+
+    def gaps(self, head):
+        """The latest moment at which each gap in that host's beats may have ended."""
+        faults = self.select("agent host", head=head) + self.select("link", role="agent", head=head)
+        restarts = [fault for fault in self.select("device") if fault.kind != "pause"]
+        ends = [end for start, end in self.stalls() if end - start > GAP - BEAT_INTERVAL]
+        for fault in faults + restarts:
+            # These let some beats through, so one fault can make several gaps.
+            fitful = fault.target == "link" and fault.kind not in ("cut", "hold-requests")
+            count = 1 + fitful * int((fault.end - fault.start) / GAP)
+            ends += [fault.end + RETRY + BEAT] * count
+        return sorted(ends)
+
+    def comes_late(self, head):
+        """When a manager may remember more than one gap in that host's beats."""
+        unpolled = self.managers_out(False) | self.device_out() | self.stalls()
+        pairs, left, last = [], 0.0, self.history.statuses[0].start
+        for end in self.gaps(head):
+            polled = max(0.0, end - last - unpolled.measure(last, end))
+            left, last = min(max(0.0, left - polled) + REMEMBERED, MOST_REMEMBERED * REMEMBERED), end
+            if left > REMEMBERED:
+                pairs.append((end - RETRY - BEAT, unpolled.after(end, left - REMEMBERED)))
+        return Spans(pairs)
+
+    def congested(self):
+        """When that is so for more than an eighth of a crowd."""
+        heads = self.history.heads
+        lates = [self.comes_late(head) for head in heads] if len(heads) >= CROWD else []
+        edges = itertools.pairwise(sorted(edge for late in lates for pair in late for edge in pair))
+        return Spans(
+            pair
+            for pair in edges
+            if CROWD * sum(late.touches(sum(pair) / 2, sum(pair) / 2) for late in lates) > len(heads)
+        )
+
+    def fence_due(self, head, start, due):
+        """Puts off `due`, by which a silence from `start` gets a fence, while late beats hold that off."""
+        held_off = (self.comes_late(head) | self.congested()).onward(start)
+        return max([due, *(self.stalls().after(end, 1.0) for first, end in held_off if first < due)])
 
     def has_grace(self, stop):
         """The agent could record its grace: it had a worker, and was attached as it stopped."""

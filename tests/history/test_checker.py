@@ -346,6 +346,41 @@ def most_of_too_few_hosts_are_silent(s, bad):
     live_through_a_pause(s, hosts=7 if bad else 8)
 
 
+@story("silent-hosts-fenced")
+def one_gap_buys_no_time(s, bad):
+    for _ in range(1 if bad else 3):
+        s.fault("pause", "agent", 1, head=0)
+        s.wait(0.5)
+    s.fault("pause", "agent", 9, meanwhile=True, head=0)
+    for seconds in (0, 5.2):
+        s.wait(seconds)
+        s.status()
+    s.status(state="fenced", last_fence="silence")
+
+
+@story("silent-hosts-fenced")
+def late_beats_buy_ten_seconds_at_most(s, bad):
+    s.fault("slow", "link", 6, head=0, role="agent")
+    s.wait(0.6)
+    s.fault("pause", "agent", 20, meanwhile=True, head=0)
+    for seconds in (0, 12.5 if bad else 10):
+        s.wait(seconds)
+        s.status()
+    s.status(state="fenced", last_fence="silence")
+
+
+@story("silent-hosts-fenced")
+def an_eighth_of_the_hosts_come_late(s, bad):
+    for head in (1,) if bad else (1, 2):
+        s.fault("slow", "link", 3, meanwhile=True, head=head, role="agent")
+    s.wait(3.6)
+    s.fault("pause", "agent", 9, meanwhile=True, head=0)
+    for seconds in (0, 6):
+        s.wait(seconds)
+        s.status(hosts=8)
+    s.status(hosts=8, state="fenced", last_fence="silence")
+
+
 @story("totals-add-up")
 def block_missing(s, bad):
     s.status(pool={"free": 16 - bad})
