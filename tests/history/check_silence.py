@@ -1,7 +1,9 @@
 """How long a host may be silent. excuses.py allows a fence only after the timeout that was in force."""
 
+import itertools
+
 from check_fencing import is_hit, outlived
-from excuses import BLACKOUT, CROWD, GRACE, SILENCE
+from excuses import BEAT, BEAT_INTERVAL, BLACKOUT, CROWD, GAP, GRACE, SILENCE, spans
 from history import host_in
 from promises import promise, verdict
 
@@ -65,6 +67,35 @@ def minorities_are_fenced(case):
             if status and status.latest < cut.end - 0.5:
                 is_in = host_in(status, cut.head)["state"] in ("live", "partial")
                 yield verdict(not is_in, f"head {cut.head} was still in the pool", cut, status)
+
+
+def clear_gaps(case, pause):
+    """The agent's pauses in the 9 s before this one that surely made a gap each, with a beat after it."""
+    stalls, pauses = case.excuses.stalls(), case.history.select("agent", "pause", head=pause.head)
+    return [
+        each
+        for each, following in itertools.pairwise(pauses)
+        if pause.start - 9 < each.end < pause.start
+        and stalls.after(each.start, 1.5 * GAP) < each.end
+        and stalls.after(each.end, BEAT_INTERVAL + BEAT) < following.start
+    ]
+
+
+@promise
+def late_beats_buy_time(case):
+    """A host whose beats have kept coming late is not fenced for a silence a little over the timeout."""
+    history = case.history
+    for pause in history.select("agent", "pause"):
+        own = history.select("agent", "pause", head=pause.head)
+        others = spans(fault for fault in history.faults if fault not in own)
+        calm = not others.touches(pause.start - 11, pause.end + 1)
+        if calm and SILENCE < pause.end - pause.start < 4.5 and len(gaps := clear_gaps(case, pause)) >= 4:
+            fences = [
+                fence.evidence
+                for fence, _ in case.excuses.seen_fences()
+                if fence.head == pause.head and fence.before < pause.end and pause.start < fence.by
+            ]
+            yield verdict(not fences, f"head {pause.head} was fenced", *gaps, pause, *fences)
 
 
 @promise

@@ -432,4 +432,9 @@ def play_silences(stage, _seconds):
         time.sleep(1.2)
         with turn.paused("agent", [turn.agent.process], head=turn.head):
             time.sleep(16)
+    with alone():
+        for seconds in (1.2,) * 5 + (4,):
+            time.sleep(0.7)
+            with turn.paused("agent", [turn.agent.process], head=turn.head):
+                time.sleep(seconds)
     time.sleep(2)

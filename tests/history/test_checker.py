@@ -889,6 +889,15 @@ def fenced_while_suspended(s, bad):
     s.a.read(claim, **failing("Fenced", bad))
 
 
+@story("late-beats-buy-time")
+def fenced_though_its_beats_came_late(s, bad):
+    for seconds in (1.2, 1.2, 1.2, 1.2, 4):
+        s.wait(0.7)
+        s.status()
+        s.fault("pause", "agent", seconds, head=0)
+    s.status(incarnations=[1 + bad] * 2)
+
+
 @story("blackouts-fence-nobody")
 def everyone_is_cut_off(s, bad):
     claim = s.a.claim(1)

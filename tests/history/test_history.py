@@ -161,7 +161,7 @@ def test_long_silences_keep_every_promise(configure, tmp_path, shape):
     )
     crowds = ["blackouts-fence-nobody", "majorities-are-spared", "minorities-are-fenced"]
     assert not missed.intersection([*ALWAYS_EXERCISED, *crowds, "patience-ends", "grace-after-sigterm"])
-    assert "silence-is-bounded" not in missed
+    assert missed.isdisjoint(["silence-is-bounded", "late-beats-buy-time"])
 
 
 @pytest.mark.long
