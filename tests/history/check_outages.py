@@ -132,7 +132,7 @@ def health_names_outages(case):
 
 def is_true(history, problem, call):
     if problem["kind"] == "host-copied":
-        copies = history.select("host", "clone")
+        copies = history.select("host", "clone twin" if len(history.devices) > 1 else "clone")
     elif problem["kind"] == "not-ready" and "snapshot" in problem["next"]:
         copies = history.select("device", "rollback", device=int(problem["subject"].split()[-1]))
     else:

@@ -187,7 +187,8 @@ def events_give_true_causes(case):
                 what = (
                     ("policy", ORDERS[cause]) if cause in ORDERS else ("host", "reboot power-loss twin clone")
                 )
-                what = ("host", "clone") if cause == "copied" else what
+                if cause == "copied":  # also by an agent that has met its rival on an earlier device
+                    what = "host", "clone twin" if device else "clone"
                 # The cause began before the fence, and the host has been open to one since it ended.
                 right = any(
                     fault.start < end and start < last

@@ -1336,6 +1336,13 @@ def blames_a_boot(s, bad):
     fence_is_listed(s, "reattached" if bad else "operator")
 
 
+@story("events-give-true-causes")
+def gives_a_later_device_up_to_its_twin(s, bad):
+    s.twin(5)
+    s.wait(0.5)
+    s.machine.call("events", device=0 if bad else 1, value=[[s.now - 0.05, 0, "copied"]])
+
+
 def scrape(s, free, owned, of_host):
     pool = [["pool_blocks", {"state": "free"}, free], ["pool_blocks", {"state": "owned"}, owned]]
     s.operator.call("scrape", value=[*pool, ["host_blocks", {"host": "host-0", "state": "owned"}, of_host]])
