@@ -1,6 +1,7 @@
 """Inserts that evict, and reserves at any fill. The other checks judge each of their claims as any other."""
 
 import bisect
+import functools
 import itertools
 from collections import Counter, defaultdict
 
@@ -16,6 +17,7 @@ MOST_LATE = 4  # claims of a late device that one take may end
 LOCAL = 1.0  # a take is local only for so long after a request that its device answered
 SIGNAL = 0.1  # a listed pause encloses the real one by no more than this
 OVERDUE = 0.1  # a device is late by 51 ms
+ON_A_SLOW_LINK = 0.45  # and so much later, if replies have been slow for a second
 MOVES_ON = 0.25
 HASTY = 0.01  # a timeout this short may run out before there is a refusal to evict for
 ENOUGH = 50  # calls, for a rule about most of them
@@ -43,6 +45,26 @@ def covers(moments, start, end):
 
 def all_pauses(case):
     return [pauses(case, device) for device in case.history.devices]
+
+
+def slow_replies(case, process, device):
+    """When something may have kept that device's replies from that worker for long."""
+    excuses = case.excuses
+    stalls = Spans((start, end) for start, end in excuses.stalls(process) if 3 * (end - start) > OVERDUE)
+    return excuses.device_out(device) | excuses.host_hindered(process.head) | stalls
+
+
+def more_patience(case, call, device):
+    """What a slow link may add to the time by which a device that was paused during that call is late."""
+    start = max(
+        f.start for f in case.history.select("device", "pause", device=device) if f.start <= call.latest
+    )
+    slow = case.derive(slow_links)(call.process, device).between(start - 2.5, start - 1e-6)
+    return ON_A_SLOW_LINK if slow and slow[-1][1] - slow[0][0] > 0.5 else 0
+
+
+def slow_links(case):
+    return functools.cache(functools.partial(slow_replies, case))
 
 
 def inserts(case):
@@ -189,6 +211,27 @@ def takes_spare_late_claims(case):
             yield verdict(count <= MOST_LATE, f"it ended {count}", call, *late)
 
 
+def timed_out(case):
+    """The accesses that waited in vain for long, by worker and device."""
+    found = defaultdict(list)
+    for claim in case.history.claims:
+        for call in claim.calls:
+            if call.op in ACCESSES and call.error == "Unavailable" and call.end - call.start > OVERDUE:
+                found[claim.process, claim.device].append(call)
+    return found
+
+
+def is_overdue(case, claim, note):
+    """The device was paused all the while since some access of that worker began, long enough ago."""
+    paused = case.derive(all_pauses)[claim.device]
+    return any(
+        call.end <= note.start
+        and covers(paused, call.earliest, note.latest)
+        and note.start - call.start > OVERDUE + more_patience(case, call, claim.device)
+        for call in case.derive(timed_out)[claim.process, claim.device]
+    )
+
+
 @promise
 def late_is_true(case):
     """`claim.late` is true while an answer of a paused device is overdue, and as a rule not otherwise."""
@@ -204,6 +247,7 @@ def late_is_true(case):
                 access.error == "Unavailable"
                 and access.end - access.start > OVERDUE
                 and covers(case.derive(all_pauses)[claim.device], access.earliest, note.latest)
+                and is_overdue(case, claim, note)
                 and not stalled
                 and not case.excuses.host_hindered(claim.head).touches(access.earliest - 1, note.latest)
             ):
@@ -232,7 +276,7 @@ def inserts_pass_silent_devices(case):
             calm = not trouble[call.head].touches(call.earliest, call.latest)
             if elsewhere and calm and could_evict(case, call, away=device):
                 took = call.end - call.start - excuses.stalls(call.process).measure(call.start, call.end)
-                right = took <= MOVES_ON and call.error != "Refused"
+                right = took <= MOVES_ON + more_patience(case, call, device) and call.error != "Refused"
                 yield verdict(right, f"it ended so after {took:.3f} s", call, *call.victims)
 
 

@@ -1913,6 +1913,28 @@ def overdue_device_is_not_late(s, bad):
     s.a.call("late", claim=claim, value=not bad)
 
 
+def overdue_after_restarts(s, restarts, late):
+    claim = s.a.claim(1)
+    for _ in range(restarts):
+        s.fault("stop", "device", 0.4, device=0)
+        s.wait(0.4)
+    s.fault("pause", "device", 2, meanwhile=True, device=0)
+    s.wait(0.2)
+    for value in late:
+        s.a.read(claim, takes=0.2, timeout=0.2, error="Unavailable")
+        s.a.call("late", claim=claim, value=value)
+
+
+@story("late-is-true")
+def one_slow_reply_is_no_slow_link(s, bad):
+    overdue_after_restarts(s, 1 if bad else 2, [False, False, True])
+
+
+@story("late-is-true")
+def slow_link_is_late_in_half_a_second(s, bad):
+    overdue_after_restarts(s, 2, [False, False, not bad])
+
+
 @story("late-is-true")
 def always_late(s, bad):
     claim = s.a.claim(1)
