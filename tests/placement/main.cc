@@ -22,16 +22,19 @@ std::string spread(const Times& times, Duration round_trip) {
 
 void print(const bench::Workload& workload, const PhaseFigures& phase, Duration round_trip) {
   fmt::print(
-      "{}: held {:.2f}%, {:.2f} requests and {:.2f} packets an operation, {:.2f}% of CASes missed, {} "
+      "{}: held {:.2f}% ({:.2f}% on average), {} blocks asked back, {:.2f} requests and {:.2f} packets an "
+      "operation, {:.2f}% of CASes missed, {} "
       "unanswered\n",
-      phase.name, 100 * phase.held, ratio(phase.requests, phase.operations),
-      ratio(phase.packets, phase.operations), 100 * phase.missed, phase.unanswered);
+      phase.name, 100 * phase.held, 100 * phase.held_contested, phase.given,
+      ratio(phase.requests, phase.operations), ratio(phase.packets, phase.operations), 100 * phase.missed,
+      phase.unanswered);
   for (size_t index = 0; index < phase.kinds.size(); ++index) {
     const KindFigures& kind = phase.kinds[index];
     fmt::print("  {}: {} granted {}", workload.kinds[index].name, kind.grants.size(),
                spread(kind.grants, round_trip));
     if (!kind.refusals.empty())
       fmt::print(", {} refused {}", kind.refusals.size(), spread(kind.refusals, round_trip));
+    if (kind.refused_with_room > 0) fmt::print(", {} of them with room", kind.refused_with_room);
     if (kind.timeouts > 0) fmt::print(", {} timed out", kind.timeouts);
     fmt::print("\n");
   }
@@ -41,6 +44,7 @@ int run(int argc, char** argv) {
   std::string file;
   unsigned microseconds = 0;
   double most_seconds = 1e9;
+  bool replace = false;
   Conditions conditions;
   CLI::App app("Plays a workload against real workers and devices on a simulated clock");
   app.add_option("workload", file)->required();
@@ -50,11 +54,16 @@ int run(int argc, char** argv) {
                  "That each device serves in a second. By default nothing queues");
   app.add_option("--slowdown", conditions.slowdown, "How many times longer the last device takes");
   app.add_flag("!--no-manager", conditions.manager, "No shares bind, and claims race for the last blocks");
+  app.add_flag("--replace", replace, "Kinds that evict when refused pass evict= to each claim instead");
   CLI11_PARSE(app, argc, argv);
 
   conditions.round_trip = 1us * microseconds;
   bench::Workload workload = bench::load_workload(file);
   for (bench::Phase& phase : workload.phases) phase.seconds = std::min(phase.seconds, most_seconds);
+  for (bench::Kind& kind : workload.kinds) {
+    if (replace && kind.when_refused == bench::WhenRefused::kEvict)
+      kind.when_refused = bench::WhenRefused::kReplace;
+  }
   for (const PhaseFigures& phase : play(workload, conditions)) print(workload, phase, conditions.round_trip);
   return 0;
 }

@@ -19,6 +19,7 @@ struct Run {
   std::vector<device::Client> agents{};  // of each host on each device
   BlockCount held = 0;
   uint64_t unanswered = 0;
+  bool contested = false;  // a claim has been refused since a tenth of the pool was last free
 };
 
 // The benchmark's mix of calls, for one worker.
@@ -32,6 +33,8 @@ class Player {
         kinds_(run.workload.kinds.size()),
         core_(run.network) {
     core_.update(grant);
+    if (std::ranges::none_of(run.workload.kinds, &bench::Kind::answers_requests)) return;
+    core_.extents().on_release_request([this](const ReleaseRequest& request) { give_back(request); });
   }
 
   // Makes one claim towards the first phase's targets, of the kind that is furthest behind.
@@ -115,6 +118,9 @@ class Player {
       held.filled = true;
       if (won.error().failure() == Failure::kUnavailable) return void(++figures.timeouts);
       figures.refusals.push_back(now() - asked);
+      run_.contested = true;
+      figures.refused_with_room +=
+          run_.held + blocks + run_.workload.blocks / 100 < run_.workload.blocks ? 1 : 0;
       if (run_.start) after_refusal(kind, blocks, first_asked);
     };
     core_.claim({blocks, shape.contiguous}, 10s, answered,
@@ -144,9 +150,28 @@ class Player {
     claim(kind, blocks, first_asked);
   }
 
-  Handle next_victim(size_t kind) {
+  Job give_back(ReleaseRequest request) {
+    co_await sleep(run_.network, 0s);
+    BlockCount given = 0;
+    for (size_t kind = 0; kind < kinds_.size(); ++kind) {
+      std::deque<Handle>& claims = kinds_[kind].claims;
+      if (!run_.workload.kinds[kind].answers_requests) continue;
+      const auto named = std::ranges::stable_partition(
+          claims, [&](const Handle& claim) { return std::ranges::count(request.claims, claim->id) == 0; });
+      for (size_t left = request.claims.empty() ? claims.size() : named.size();
+           left > 0 && given < request.amount; --left) {
+        const Handle gone =
+            next_victim(kind, request.claims.empty() ? std::nullopt : std::optional(bench::Victim::kNewest));
+        given += gone->entries.size();
+        run_.figures.given += gone->entries.size();
+        core_.release(gone, 100s, [](const Result<bool>&) {});
+      }
+    }
+  }
+
+  Handle next_victim(size_t kind, std::optional<bench::Victim> which = {}) {
     std::deque<Handle>& claims = kinds_[kind].claims;
-    const bench::Victim victim = run_.workload.kinds[kind].release;
+    const bench::Victim victim = which.value_or(run_.workload.kinds[kind].release);
     if (victim == bench::Victim::kRandom) std::swap(claims[random_.below(claims.size())], claims.back());
     Handle gone = std::move(victim == bench::Victim::kOldest ? claims.front() : claims.back());
     victim == bench::Victim::kOldest ? claims.pop_front() : claims.pop_back();
@@ -223,7 +248,13 @@ PhaseFigures play_phase(Run& run, const bench::Phase& phase, const std::deque<Pl
   const worker::Traffic before = traffic_of(players);
   run.figures = {phase.name, std::vector<KindFigures>(run.workload.kinds.size())};
   run.network.packets = 0;
-  run.network.pass(bench::from_seconds(phase.seconds));
+  constexpr int kSamples = 100;
+  for (int sample = 0, counted = 0; sample < kSamples; ++sample) {
+    run.network.pass(bench::from_seconds(phase.seconds) / kSamples);
+    const double held = static_cast<double>(run.held) / static_cast<double>(run.workload.blocks);
+    run.contested &= held > 0.9;
+    if (run.contested) run.figures.held_contested += (held - run.figures.held_contested) / ++counted;
+  }
   const worker::Traffic after = traffic_of(players);
 
   PhaseFigures figures = run.figures;

@@ -24,13 +24,16 @@ struct KindFigures {
   Times grants;
   Times refusals;
   uint64_t timeouts = 0;
+  uint64_t refused_with_room = 0;  // while no program held over 1% of the pool
 };
 
 struct PhaseFigures {
   std::string name;
   std::vector<KindFigures> kinds;
-  double held = 0;    // of the pool, at the end
-  double missed = 0;  // of the table's CASes
+  double held = 0;            // of the pool, at the end
+  double held_contested = 0;  // on average, from the first refusal on
+  double missed = 0;          // of the table's CASes
+  BlockCount given = 0;       // back, by listeners
   uint64_t operations = 0;
   uint64_t requests = 0;
   uint64_t packets = 0;
