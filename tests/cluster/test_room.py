@@ -152,6 +152,21 @@ def test_an_idle_cache_yields_backing_memory_to_another_hosts_write(configure):
     assert len(held) >= 8
 
 
+def test_backing_memory_limits_no_share_while_no_write_lacks_any(configure):
+    cluster = with_budgets(configure, 1)
+    kept = cluster.connect(0).claim(16)
+    for block in range(16):
+        kept.write(block * len(BLOCK), BLOCK)
+    unwritten = cluster.connect(0).claim(1024)
+    with (
+        Hoarder(cluster.connect(0), answers=True) as first,
+        Hoarder(cluster.connect(1), answers=True) as other,
+    ):
+        wait_until(lambda: first.reasons and other.reasons and other.held >= 1000)
+        unwritten.release()
+        wait_until(lambda: first.held >= 950)
+
+
 def test_claims_leave_a_device_whose_backing_memory_is_used_up(configure):
     worker = with_budgets(configure, 2).connect(0)
     held = []

@@ -44,6 +44,23 @@ TEST_P(Scaled, WithNoManagerTheyAreRefusedAfterBoundedWork) {
   EXPECT_LT(full.kinds[0].refusals.percentile(0.999) / kRoundTrip, 30);
 }
 
+TEST_P(Scaled, ListenersThatEvictWhenRefusedAreNotRefusedWithRoom) {
+  bench::Workload workload = load("evict.toml");
+  workload.phases[0].seconds = 0.5;
+  for (const PhaseFigures& phase : play(workload, {})) {
+    EXPECT_LT(phase.kinds[0].refused_with_room, phase.kinds[0].grants.size() / 100) << phase.name;
+  }
+}
+
+TEST_P(Scaled, LittleLiesIdleWhileSlowCachesCatchUpWithQuickOnes) {
+  bench::Workload workload = load("inserts/skewed.toml");
+  workload.phases.pop_back();
+  workload.phases[0].seconds = 0.5;
+  workload.phases[1].seconds = 3;
+  workload.kinds[0].when_refused = bench::WhenRefused::kReplace;
+  EXPECT_GT(play(workload, {}).back().held_contested, 0.992);
+}
+
 TEST_P(Scaled, GigabyteClaimsAreGrantedBesideShortRunsInANearlyFullPool) {
   for (const char* name : {"three-sizes.toml", "ragged.toml"}) {
     bench::Workload workload = load(name);

@@ -31,10 +31,12 @@ struct WorkerRecord {
     kPressed = 32,  // one has found none lately, or did before the worker went on claiming
     kActive = 64,   // it has claimed since its last record
     kReserves = 128,
-    kWaits = 256,     // the claim does
-    kForQuota = 512,  // the claim fits its host's quota, but no device's part of it
-    kInPlace = 1024,  // the claim needs its room on `device`, and nowhere else
-    kAgain = 2048,    // the claim has found no room since the last record
+    kWaits = 256,      // the claim does
+    kForQuota = 512,   // the claim fits its host's quota, but no device's part of it
+    kInPlace = 1024,   // the claim needs its room on `device`, and nowhere else
+    kAgain = 2048,     // the claim is being retried, and has found no room since the last record
+    kSteady = 4096,    // it has been pressed, and has claimed with no pause, for seconds
+    kUnbacked = 8192,  // a write has found no backing memory since it became pressed
   };
   static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;
   bool has(unsigned any) const { return (flags & any) != 0; }
@@ -48,14 +50,11 @@ struct WorkerRecord {
   uint16_t flags = 0;
   DeviceIndex offer_on{};
   DeviceIndex device{};  // where to start looking for the claim's room
-  uint16_t zero = 0;
+  uint16_t largest = 0;  // of its latest claims, granted or not
 };
 
 // Managers store these while room is short, for each head.
 struct Figures {
-  // Wants are guesses, so they keep no more than this free from a worker that would be refused.
-  static constexpr BlockCount most_kept(BlockCount pool) { return std::max<BlockCount>(pool / 160, 1024); }
-
   static constexpr uint32_t kNoShare = UINT32_MAX;
   // What keeps the host's share down.
   enum class Cause : uint8_t { kHosts, kQuota, kMemory };
@@ -65,11 +64,10 @@ struct Figures {
   uint32_t leave = 0;          // other claims leave this many free on `place`, for one that needs them
   float move = 0;              // the part of its blocks there that each worker should move elsewhere
   uint32_t placed = 0;         // the bit of that claim's slot, if it is this head's
-  // If not 0, a worker that gives nothing back may pass its share while more than this is free.
-  uint32_t kept = 0;
-  uint32_t quota = 0;  // the head's, if that is the cause
-  uint32_t zero = 0;
-  uint16_t counted = 0;  // a bit for each device whose blocks count in a share
+  uint32_t kept = 0;           // the largest claim of any worker that is owed room
+  uint32_t quota = 0;          // the head's, if that is the cause
+  uint32_t holds_back = 0;     // 1 if a share limits a worker that gives back: idle room may be what it gave
+  uint16_t counted = 0;        // a bit for each device whose blocks count in a share
   DeviceIndex place{};
   Cause cause{};
   std::array<uint32_t, kMaxDevices> free{};  // that the device could grant and back

@@ -80,7 +80,11 @@ Task<> FairShares::play_round() {
   // Hosts whose records were missed would seem to hold nothing.
   if (read_from_.size() < pool.hosts.size()) co_return;
   co_await on_each(&FairShares::read_slots, pool);
-  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device));
+  const bool unbacked = std::ranges::any_of(pool.hosts, [](const HostUse& host) {
+    return std::ranges::any_of(host.workers,
+                               [](auto& each) { return each.record.has(WorkerRecord::kUnbacked); });
+  });
+  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device, unbacked));
   std::vector<BlockCount> quotas;
   for (HostUse& host : pool.hosts) {
     quotas.push_back(host.quota.value_or(0));
@@ -187,14 +191,15 @@ Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
   co_return true;
 }
 
-DeviceUse FairShares::use_of(size_t device) const {
+DeviceUse FairShares::use_of(size_t device, bool unbacked) const {
   const Seen& seen = seen_[device];
   if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.is_draining()) return {};
   const BlockCount blocks = replicas_.sites()[device].blocks;
   const BlockCount free = std::min(blocks, seen.heads.header.free + seen.heads.stale());
   const auto [used, resident, budget] = seen.backing;
-  // Before half of the budget is used, the blocks in use say too little about the rest.
-  if (2 * used <= budget) return {true, seen.answers, false, blocks, free};
+  // Blocks that nobody writes need no memory, and giving them back would free none. And before half of the
+  // budget is used, the blocks in use say too little about the rest.
+  if (!unbacked || 2 * used <= budget) return {true, seen.answers, false, blocks, free};
   const BlockCount taken = blocks - free;
   const auto backed = static_cast<BlockCount>(static_cast<double>(budget - std::min(budget, used)) *
                                               static_cast<double>(taken) / static_cast<double>(used));

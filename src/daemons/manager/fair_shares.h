@@ -39,7 +39,7 @@ class FairShares {
   std::optional<size_t> home(Head head) const;
   Task<bool> read_records(size_t device, PoolUse& pool);
   Task<bool> read_slots(size_t device, PoolUse& pool);
-  DeviceUse use_of(size_t device) const;
+  DeviceUse use_of(size_t device, bool unbacked) const;  // if some worker's write has found no memory
   void add_counts(HostUse& host, PoolUse& pool) const;
   void note_quota_wants(const PoolUse& pool);
 

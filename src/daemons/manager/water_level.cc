@@ -24,9 +24,6 @@ constexpr double kMoveAtLeast = 1.0 / 16;
 constexpr BlockCount kLargestUnplaced = 16;
 constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves together
 constexpr BlockCount kReservesOfQuota = 8;
-// Of the pool, for all workers together. journal/water-level.md has the figures.
-constexpr BlockCount kMostWantedDivisor = 70;
-constexpr BlockCount kSmallestTrimmedPool = 256 << 10;  // in a smaller one, a few claims would be too much
 
 // Within a host, caches yield to all, and workers that give back yield to those that cannot.
 Appetite appetite_of(const WorkerRecord& record) {
@@ -43,6 +40,7 @@ struct Tally {
   unsigned growing = 0;
   unsigned pressed = 0;
   unsigned pressing = 0;  // pressed, and claiming right now
+  unsigned steady = 0;
   unsigned waiting = 0;
   unsigned reserves = 0;
   bool owed_room = false;  // to a pressed worker that is below its share
@@ -56,6 +54,7 @@ struct Tally {
     growing += record.want > 1 && record.has(kActive | kWaits) ? 1 : 0;
     pressed += record.has(kPressed) ? 1 : 0;
     pressing += record.has(kPressed) && record.has(kActive | kWaits) ? 1 : 0;
+    steady += record.has(kSteady) ? 1 : 0;
     waiting += record.has(kWaits) ? 1 : 0;
     reserves += record.has(kReserves) ? 1 : 0;
   }
@@ -76,7 +75,6 @@ class Sharing {
       free_ += use.free;
     }
     add_refused_offers();
-    trim_wants();
   }
 
   // Room is made only for a claim that would then be granted.
@@ -94,8 +92,11 @@ class Sharing {
     if (placed_slot != 0) figures[placed_host].placed = placed_slot;
     for (size_t host = 0; host < figures.size(); ++host) count_rivals(host, figures[host]);
     for (size_t host = 0; host < figures.size(); ++host) lift_idle_limits(host, figures[host]);
-    const BlockCount kept = holds_back_ ? 0 : Figures::most_kept(capacity_) + awaited_;
-    for (Figures& its : figures) its.kept = its.cause == Figures::Cause::kHosts ? kept : 0;
+    for (size_t host = 0; host < figures.size(); ++host) {
+      figures[host].kept = largest_owed_;
+      figures[host].holds_back = holds_back_ ? 1 : 0;
+      if (is_modest(host) && !insists_) figures[host].leave = 0;
+    }
     return figures;
   }
 
@@ -112,27 +113,6 @@ class Sharing {
       const auto host = std::ranges::find(pool_.hosts, giver.offer_to, &HostUse::head);
       if (host == pool_.hosts.end()) continue;
       host->workers.push_back({.record = {.claim = giver.offer, .flags = kPressed | kWaits}});
-    }
-  }
-
-  // What is wanted lies free until it is claimed. That matters only to listeners that are refused meanwhile.
-  void trim_wants() {
-    BlockCount wanted = 0;
-    bool may_be_refused = false;
-    for (const HostUse& host : pool_.hosts) {
-      for (const WorkerUse& worker : host.workers) {
-        wanted += worker.record.want;
-        may_be_refused |=
-            worker.record.want > 0 && worker.record.has(kListens) && !worker.record.has(kEvicts);
-      }
-    }
-    const BlockCount most = capacity_ / kMostWantedDivisor;
-    if (wanted <= most || !may_be_refused || capacity_ < kSmallestTrimmedPool) return;
-    for (HostUse& host : pool_.hosts) {
-      for (WorkerUse& worker : host.workers) {
-        uint32_t& want = worker.record.want;
-        want = std::max<BlockCount>(std::min(want, 2U), want * most / wanted);  // 2 says that it grows
-      }
     }
   }
 
@@ -180,8 +160,10 @@ class Sharing {
         const BlockCount at_hand = record.has(kInPlace) ? common_.free[device] : most_free;
         const bool spread = at_hand < record.claim && record.claim <= free_;
         if (record.claim <= kLargestUnplaced && !(spread && record.has(kInPlace))) {
-          // No device has enough for it, so it needs room beyond what is free.
-          if (at_hand < record.claim) record.want = std::max<BlockCount>(record.want, free_);
+          // What is free on devices that have too little is of no use to it.
+          BlockCount useless = 0;
+          for (const BlockCount free : common_.free) useless += free < record.claim ? free : 0;
+          record.want = std::max<BlockCount>(record.want, useless);
           continue;
         }
         if (!record.has(kWaits | kAgain | kInPlace)) continue;  // it may never come again
@@ -192,7 +174,7 @@ class Sharing {
         const auto yielding = static_cast<double>(pool_.devices[device].yielding);
         placed = {host, 1U << raw(slot)};
         common_.leave = record.claim;
-        awaited_ = record.has(kWaits) ? record.claim : 0;
+        insists_ = record.has(kWaits | kInPlace | kSteady);
         common_.place = static_cast<DeviceIndex>(device);
         // A host that is asked to move blocks may never claim them again, so nobody is asked for a rich one.
         const bool moves = spread && hosts_[host].held + record.claim <= even_share(host);
@@ -299,10 +281,12 @@ class Sharing {
 
   void count_rivals(size_t host, const Figures& figures) {
     modest_pressing_ += is_modest(host) ? hosts_[host].pressing : 0;
+    modest_steady_ += is_modest(host) ? hosts_[host].steady : 0;
     for (const auto& [slot, recorded, record] : pool_.hosts[host].workers) {
       if (!record.has(kPressed) || record.want + record.claim == 0) continue;
-      if (!recorded || record.held < figures.shares[raw(slot)])
-        all_.owed_room = hosts_[host].owed_room = true;
+      if (recorded && record.held >= figures.shares[raw(slot)]) continue;
+      all_.owed_room = hosts_[host].owed_room = true;
+      largest_owed_ = std::max<BlockCount>({largest_owed_, record.largest, record.claim});
     }
   }
 
@@ -333,8 +317,9 @@ class Sharing {
         continue;
       } else if (everyone.pressed == siblings.pressed) {
         share = Figures::kNoShare;
-      } else if (is_modest(index) && modest_pressing_ == sum.pressing) {
-        // Only firm blocks hold the level below an even share, and no host like this one is competing.
+      } else if (is_modest(index) && modest_steady_ == sum.steady) {
+        // Only firm blocks hold the level below an even share, and no host like this one is competing
+        // steadily.
         share = std::max<BlockCount>(share, record.held + even_share(index) - sum.held);
       }
     }
@@ -344,9 +329,11 @@ class Sharing {
   BlockCount capacity_ = 0;
   BlockCount reachable_ = 0;
   BlockCount free_ = 0;
-  BlockCount awaited_ = 0;  // by the placed claim, if it waits
+  bool insists_ = false;  // the placed claim does, so hosts below an even share give way too
+  BlockCount largest_owed_ = 0;
   Figures common_;
   unsigned modest_pressing_ = 0;
+  unsigned modest_steady_ = 0;
   bool holds_back_ = false;  // a worker that gives back. Others must not take what that one leaves
   Tally all_;
   std::vector<Tally> hosts_;

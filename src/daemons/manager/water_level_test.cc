@@ -120,6 +120,51 @@ TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBack
   EXPECT_EQ(figures[0].kept, 0);
 }
 
+TEST_F(WaterLevelTest, WhatIsLentLeavesRoomForAClaimOfEachWorkerBelowItsShare) {
+  worker(0, {.held = 11100, .want = 900, .flags = kHungry, .largest = 300});
+  WorkerRecord& poor = worker(1, {.held = 900, .want = 200, .flags = kHungry | kEvicts, .largest = 40});
+  run();
+  EXPECT_EQ(figures[0].kept, 40);
+  poor = {.held = 900, .claim = 15, .flags = kPressed | kWaits};
+  run();
+  EXPECT_EQ(figures[0].kept, 15);
+}
+
+TEST_F(WaterLevelTest, BesideAFirmHostOneBelowAnEvenShareYieldsOnlyToSteadyDemand) {
+  worker(0, {.held = 11000, .flags = kFirm});
+  worker(1, {.held = 600, .want = 400, .flags = kHungry});
+  WorkerRecord& rival = worker(2, {.held = 300, .want = 400, .flags = kHungry});
+  run();
+  EXPECT_EQ(share(1), 4000);
+  rival.flags |= kSteady;
+  run();
+  EXPECT_LT(share(1), 500);
+}
+
+TEST_F(WaterLevelTest, AHostBelowAnEvenShareGivesWayOnlyToAClaimThatWaitsOrIsRetriedSteadily) {
+  worker(0, {.held = 10000, .flags = kListens});
+  worker(1, {.held = 1900, .want = 10, .flags = kActive});
+  WorkerRecord& asker = worker(2, {.claim = 500});
+  for (const uint16_t flag : {kActive, kWaits, kSteady}) {
+    asker.flags = kPressed | kAgain | flag;
+    run();
+    EXPECT_EQ(std::pair(figures[0].leave, figures[1].leave), std::pair(500U, flag == kActive ? 0U : 500U));
+  }
+}
+
+TEST_F(WaterLevelTest, RoomThatWasMadeForASmallClaimStaysMadeUntilItIsTaken) {
+  WorkerRecord& holder = worker(0, {.held = 11989, .want = 500, .flags = kHungry});
+  worker(1, {.want = 1, .claim = 6, .flags = kPressed | kWaits | kFirm});
+  for (const BlockCount free : {4, 16}) {
+    holder.held = kBlocks - 7 - free;
+    lay_out(3);
+    pool.devices[0].free = 4;
+    pool.devices[1].free = 3;
+    pool.devices[2].free = free;
+    EXPECT_LE(share_room(pool)[0].shares[0], kBlocks - 30 - 7 - 6);  // 30 are the gap
+  }
+}
+
 TEST_F(WaterLevelTest, NobodyIsAskedForAWorkerThatHasItsShare) {
   worker(0, {.held = 5990, .flags = kListens});
   worker(1, {.held = 6010, .want = 9000, .claim = 4, .flags = kHungry | kFirm});

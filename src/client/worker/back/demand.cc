@@ -6,13 +6,18 @@ namespace {
 using enum WorkerRecord::Flag;
 
 // A worker wants this many times what it gained in one interval, since its share comes that much later.
-constexpr BlockCount kRamp = 3;
+// What it does not use lies idle, so it is generous only when it is being refused, or its network is slow.
+constexpr BlockCount kRamp = 2;
+constexpr BlockCount kGenerousRamp = 3;
 constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one which holds nothing may want
 // A retried claim counts only once if it is larger than this, and than a sixteenth of what the worker holds.
 constexpr BlockCount kLargestRepeated = 16;
 constexpr Duration kLately = 1s;
 constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
 constexpr Duration kBusyLasts = 2s;
+constexpr Duration kRetriedAfter = 50ms;  // a program that evicts when it is refused has its claim sooner
+constexpr Duration kSteadyAfter = 4s;
+constexpr Duration kLongestPause = 300ms;  // in steady demand
 // The managers cannot see that the blocks where a claim is placed belong to workers that will not move them.
 // So when no more room has come for this long, it moves on to the next device, and wants as much again.
 constexpr Duration kPlaceStalls = 500ms;
@@ -37,20 +42,27 @@ void Demand::granted(BlockCount blocks) {
 }
 
 void Demand::press() {
-  denied_at_ = runtime_.now();
-  if (std::exchange(pressed_until_, denied_at_ + kBusyLasts) < denied_at_) urgent_();
+  // It may be looking only once a second, even if it has been pressed ever since an earlier shortage.
+  if (std::exchange(denied_at_, runtime_.now()) + kLately <= runtime_.now()) urgent_();
+  pressed_until_ = denied_at_ + kBusyLasts;
 }
 
 bool Demand::is_pressing() const {
   return runtime_.now() < std::max({denied_at_ + kLately, claim_.until, offer_until_});
 }
 
+bool Demand::is_steady() const {
+  return runtime_.now() <= competed_at_ + kLongestPause && competed_at_ >= competes_since_ + kSteadyAfter;
+}
+
 void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
   // One that waits for a quota's parts has its room, so no other worker need be held to a share for it.
   flags == kForQuota ? urgent_() : press();
+  pace_.stood = true;
+  unbacked_ |= (flags & kInPlace) != 0;
   const Instant now = runtime_.now();
   if (now >= claim_.until || blocks > claim_.blocks) {
-    claim_ = {blocks, flags, device, now};
+    claim_ = {blocks, flags, device, now, now};
     if (blocks > kLargestRepeated) urgent_();
   }
   if (blocks < claim_.blocks) {
@@ -58,7 +70,7 @@ void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
     return;
   }
   if ((flags & kInPlace) != 0) claim_.device = device;
-  claim_.flags |= flags | kAgain;
+  claim_.flags |= flags | (now >= claim_.since + kRetriedAfter ? kAgain : 0);
   claim_.until = now + ((flags & kWaits) != 0 ? kWaitStands : kLately);
 }
 
@@ -86,10 +98,11 @@ void Demand::review_place(const Figures& figures, bool placed) {
 
 // One large claim sets no pace, unless another was just granted. Retries could set any, so they count only up
 // to a cap. Claims that wait were asked for long ago, so grants count as well.
-BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held) const {
+BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held, bool generous) const {
   const BlockCount pool = router_.size_of(router_.serving());
   const auto ramp = [&](BlockCount blocks) {
-    return kRamp * beyond(blocks, pace.let_go) / std::max<int64_t>(over / kLookInterval, 1);
+    return (generous ? kGenerousRamp : kRamp) * beyond(blocks, pace.let_go) /
+           std::max<int64_t>(over / kLookInterval, 1);
   };
   const BlockCount cap =
       claim_.blocks == 0 ? pool : held + pool / kFirstWantDivisor + router_.devices() * pace.largest;
@@ -97,7 +110,7 @@ BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held) c
                   ramp(beyond(pace.granted, pace.largest_granted)));
 }
 
-WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowance) {
+WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowance, bool is_far) {
   const Instant now = runtime_.now();
   const Instant before = std::exchange(recorded_at_, now);
   const Pace pace = std::exchange(pace_, {});
@@ -114,20 +127,27 @@ WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowan
   if (pace.let_go > 0) lets_go_until_ = now + kLately;
   if (pace.granted > 0) granted_until_ = now + kLately;
   if (now >= granted_until_) last_granted_ = 0;
-  want_ = std::max(want_from(pace, now - std::max(before, now - kLately), held),
-                   beyond(want_ * 4 / 5, beyond(pace.let_go, pace.asked)));
+  const bool generous = is_far || pace.stood;
+  want_ = std::max(want_from(pace, now - std::max(before, now - kLately), held, generous),
+                   beyond(generous ? want_ * 4 / 5 : want_ / 2, beyond(pace.let_go, pace.asked)));
 
   WorkerRecord record = now < offer_until_ ? offer_ : WorkerRecord();
   record.held = held;
   record.want = std::max({now < hungry_until_ ? want_ : 0, pace.denied, claim_.stalls * claim_.blocks,
                           BlockCount{now < busy_until_ ? 1U : 0U}});
   record.claim = claim_.blocks;
+  record.largest = std::min<BlockCount>(std::max(pace.largest, last_granted_), UINT16_MAX);
   record.device = static_cast<DeviceIndex>(claim_.device);
   record.flags = std::exchange(claim_.flags, claim_.flags & ~kAgain);
   if (now >= lets_go_until_) record.flags |= kFirm;
   if (denied_at_ > before) record.flags |= kDenied;
   if (now < pressed_until_) record.flags |= kPressed;
   if (pace.asked > 0) record.flags |= kActive;
+  const bool competes = record.has(kPressed) && record.has(kActive | kWaits);
+  if (competes && std::exchange(competed_at_, now) + kLongestPause < now) competes_since_ = now;
+  if (competes && is_steady()) record.flags |= kSteady;
+  if (!record.has(kPressed)) unbacked_ = false;
+  if (unbacked_) record.flags |= kUnbacked;
   return record;
 }
 

@@ -12,7 +12,7 @@ class Demand {
 
   void asked(BlockCount blocks, BlockCount largest);
   void granted(BlockCount blocks);
-  void let_go(BlockCount blocks) { pace_.let_go += blocks; }
+  BlockCount let_go(BlockCount blocks) { return pace_.let_go += blocks; }  // since the last record
   // Some claim has found no room.
   void press();
   // This one has, and room should be made for it, on `device` if possible.
@@ -24,8 +24,10 @@ class Demand {
   BlockCount claim() const { return claim_.blocks; }
   bool claim_waits() const { return (claim_.flags & WorkerRecord::kWaits) != 0; }
   bool is_pressing() const;  // it was refused, or waited, within the last second
+  bool is_steady() const;    // see WorkerRecord::kSteady
   // Covers the time since the last one. `allowance` is what the worker may claim before it must evict.
-  WorkerRecord next_record(BlockCount held, std::optional<int64_t> allowance);
+  // One that `is_far` has a slow network.
+  WorkerRecord next_record(BlockCount held, std::optional<int64_t> allowance, bool is_far);
 
  private:
   // Since the last record.
@@ -37,19 +39,21 @@ class Demand {
     BlockCount largest_granted = 0;
     BlockCount let_go = 0;
     BlockCount denied = 0;  // the latest claim that was, besides the standing one
+    bool stood = false;     // a caller was refused, or waits
   };
   // The largest claim that has lately found no room.
   struct Standing {
     BlockCount blocks = 0;
     unsigned flags = 0;
     size_t device = 0;
+    Instant since;
     Instant rose_at;
     Instant until;
     BlockCount most_free = 0;  // where it is placed, since `rose_at`
     size_t stalls = 0;
   };
 
-  BlockCount want_from(const Pace& pace, Duration over, BlockCount held) const;
+  BlockCount want_from(const Pace& pace, Duration over, BlockCount held, bool generous) const;
 
   const Router& router_;
   Runtime& runtime_ = router_.runtime();
@@ -60,9 +64,12 @@ class Demand {
   BlockCount peak_ = 0;          // what it held when `hungry_until_` was last set
   Standing claim_;
   WorkerRecord offer_;
+  bool unbacked_ = false;
 
   Instant recorded_at_ = Instant::min();
   Instant denied_at_ = Instant::min();
+  Instant competes_since_;
+  Instant competed_at_ = Instant::min();
   Instant granted_until_ = Instant::min();
   Instant offer_until_ = Instant::min();
   Instant lets_go_until_ = Instant::min();

@@ -121,7 +121,7 @@ bool DeviceChoice::has_room(size_t device, const Need& need, const Outlook& outl
 // They are all asked at once, so that the order finds each one's answer waiting.
 bool DeviceChoice::may_ask_all(const Need& need, DeviceSet devices, const Outlook& outlook) {
   if (need.since == asked_all_for_) return true;
-  if (outlook.contested && need.since < asked_all_for_ + kNewsLasts) return false;
+  if (outlook.sparing && need.since < asked_all_for_ + kNewsLasts) return false;
   asked_all_for_ = need.since;
   for (const size_t device : members(devices)) {
     if (search(device).looked_at() < need.since) search(device).probe();

@@ -12,7 +12,8 @@ class DeviceChoice {
     const Figures* figures = nullptr;
     Instant figures_at;
     bool in_turn = false;    // it alternates between those two
-    bool contested = false;  // so it seldom asks the devices that are not known to have room
+    bool contested = false;  // a share binds it
+    bool sparing = false;    // it seldom asks the devices that are not known to have room
   };
 
   explicit DeviceChoice(const Router& router) : router_(router) {}
@@ -24,6 +25,8 @@ class DeviceChoice {
   void refused_by(size_t device, const Need& need, Failure failure);
   void forget_refusals() { refusals_ = {}; }
 
+  // By the figures, or by the worker's own look if that is newer.
+  BlockCount free_on(size_t device, const Outlook& outlook) const;
   // Whether a write has lately found no backing memory there.
   bool is_unbacked(size_t device) const;
   // Whether the devices have that many blocks free between them, but none has alone.
@@ -39,7 +42,6 @@ class DeviceChoice {
 
   void arrange();
   void review(Instant now, const Outlook& outlook);
-  BlockCount free_on(size_t device, const Outlook& outlook) const;
   bool has_room(size_t device, const Need& need, const Outlook& outlook) const;
   bool may_ask_all(const Need& need, DeviceSet devices, const Outlook& outlook);
   Search& search(size_t device) const { return router_.tenancy(device)->search; }

@@ -36,7 +36,23 @@ class GivenFigures : public testing::Test {
     return *answer;
   }
 
+  BlockCount claim_all(BlockCount blocks) {
+    while (claim(blocks)) continue;
+    return core.router().held();
+  }
+  WorkerRecord record() { return pool.rigs[0].manager.read<WorkerRecord>(pool.rigs[0].layout.records.at(0)); }
+  // The head's other worker claims or releases those blocks.
+  void rival_takes(size_t device, uint32_t blocks, bool takes = true) {
+    device::Rig& rig = pool.rigs[device];
+    if (!rivals.contains(device)) rivals.emplace(device, rig.worker(1));
+    for (uint32_t block = 0; block < blocks; ++block) {
+      takes ? rig.claim(rivals.at(device), block) : rig.release(rivals.at(device), block);
+      rig.drain();
+    }
+  }
+
   control::TestPool pool;
+  std::map<size_t, device::Client> rivals;
   Figures figures;
   WorkerCore core{pool};
 };
@@ -97,6 +113,126 @@ TEST_F(GivenFigures, VictimsThatAReserveMayNotRenewAreFreed) {
   EXPECT_EQ(core.router().tenancy(0)->outbox.held().size(), 0);
 }
 
+TEST_F(GivenFigures, AWorkerAtItsShareTakesIdleRoomOnEachDeviceDownToWhatOthersNeed) {
+  add_devices({2000, 10000});
+  figures.shares[0] = 0;
+  figures.free = {2000, 10000};
+  figures.kept = 8;
+  figures.leave = 24;
+  publish();
+  claim_all(100);
+  claim_all(1);
+  EXPECT_EQ(std::pair(pool.rigs[0].header().free, pool.rigs[1].header().free),
+            std::pair(10 + 32UL, 50 + 32UL));
+}
+
+TEST_F(GivenFigures, RoomThatOthersGaveUpIsLentOnlyToAWorkerThatMakesRoomUnasked) {
+  add_devices({10000});
+  std::vector<Handle> held{claim(10), claim(10)};
+  core.extents().on_release_request([](const ReleaseRequest&) {});
+  figures.shares[0] = 10;
+  figures.free = {9980};
+  figures.holds_back = 1;
+  publish();
+  core.release(held[0], 1s, [](const Result<bool>&) {});  // as it was asked to
+  EXPECT_FALSE(claim(20));
+  core.release(held[1], 1s, [](const Result<bool>&) {});
+  EXPECT_TRUE(claim(20));
+  publish(4);
+  EXPECT_FALSE(claim(20)) << "it has not paid since";
+}
+
+TEST_F(GivenFigures, AClaimWhoseVictimsRanOutTakesIdleRoom) {
+  add_devices({10000});
+  figures.shares[0] = 5;
+  figures.free = {10000};
+  figures.holds_back = 1;
+  publish();
+  EXPECT_FALSE(claim(10));
+  core.lack(10, false);
+  EXPECT_TRUE(claim(10));
+}
+
+TEST_F(GivenFigures, WhatAWorkerFreesOnThePlacedDeviceCountsBeforeTheNextFigures) {
+  add_devices({1000});
+  const Handle large = claim(200);
+  ASSERT_TRUE(claim(800));
+  figures.leave = 100;
+  publish();
+  core.release(large, 1s, [](const Result<bool>&) {});
+  pool.pass(1ms);
+  EXPECT_EQ(claim_all(10), 900);
+}
+
+TEST_F(GivenFigures, OnlyAClaimThatIsRefusedForAWhileCountsAsRetried) {
+  add_devices({1000});
+  ASSERT_TRUE(claim(990));
+  EXPECT_FALSE(claim(20) || claim(20));
+  pool.pass(60ms);
+  EXPECT_EQ(std::pair(record().claim, record().has(WorkerRecord::kAgain)), std::pair(20U, false));
+  EXPECT_FALSE(claim(20));
+  pool.pass(kLookInterval);
+  EXPECT_TRUE(record().has(WorkerRecord::kAgain));
+}
+
+TEST_F(GivenFigures, ASecondShortageIsRecordedAtOnceThoughTheWorkerNeverPaused) {
+  add_devices({1000});
+  ASSERT_TRUE(claim(980));
+  for (const int claims : {15, 18}) {
+    EXPECT_FALSE(claim(16) && claim(16));
+    pool.pass(25ms);
+    EXPECT_LT(device_time() - record().stored, 30ms);
+    for (int count = 0; count < claims; ++count, pool.pass(100ms)) core.drop(claim(1));
+  }
+}
+
+TEST_F(GivenFigures, ALargeReleaseIsRecordedAtOnce) {
+  add_devices({1000});
+  const std::vector<Handle> held{claim(300), claim(300)};
+  publish();
+  for (const Handle& each : held) {
+    core.release(each, 1s, [](const Result<bool>&) {});
+    pool.pass(25ms);
+    EXPECT_EQ(record().held, core.router().held());
+  }
+}
+
+TEST_F(GivenFigures, WithFewDevicesAllAreAskedBeforeEachRefusal) {
+  add_devices({100, 100, 100});
+  for (size_t device = 0; device < 3; ++device) rival_takes(device, 100);
+  figures.shares[0] = 100;
+  publish();
+  for (size_t device = 0; device < 3; ++device) {
+    EXPECT_FALSE(claim(4));
+    rival_takes(device, 4, false);
+    EXPECT_TRUE(claim(4)) << device;
+  }
+}
+
+TEST_F(GivenFigures, AWorkerThatEvictsFarBelowItsShareSoonTriesToGrowAgain) {
+  add_devices({1000});
+  rival_takes(0, 900);
+  figures.shares[0] = 500;
+  publish();
+  claim_all(10);
+  EXPECT_EQ(core.lack(10, false), 10);
+  pool.pass(15ms);
+  EXPECT_EQ(core.lack(10, false), 0);
+}
+
+TEST_F(GivenFigures, DemandIsSteadyOnlyAfterSecondsWithNoPause) {
+  add_devices({100});
+  rival_takes(0, 100);
+  const auto steady_after = [this](Duration time) {
+    for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(20ms)) claim(1);
+    return record().has(WorkerRecord::kSteady);
+  };
+  EXPECT_FALSE(steady_after(3500ms));
+  pool.pass(500ms);
+  EXPECT_FALSE(steady_after(3500ms));
+  EXPECT_TRUE(steady_after(1s));
+}
+
 TEST_F(GivenFigures, AClaimThatWaitsForItsQuotasPartsIsMadeKnownButDoesNotPress) {
   add_devices({1000, 1000});
   for (const device::Rig& rig : pool.rigs) {
@@ -109,7 +245,7 @@ TEST_F(GivenFigures, AClaimThatWaitsForItsQuotasPartsIsMadeKnownButDoesNotPress)
   }
   core.claim({15}, 10s, [](const Result<Handle>&) {});
   pool.pass(50ms);
-  const auto record = pool.rigs[0].manager.read<WorkerRecord>(pool.rigs[0].layout.records.at(0));
+  const WorkerRecord record = this->record();
   EXPECT_EQ(record.claim, 15);
   EXPECT_TRUE(record.has(WorkerRecord::kForQuota));
   EXPECT_FALSE(record.has(WorkerRecord::kPressed | WorkerRecord::kDenied));

@@ -14,7 +14,14 @@ constexpr Duration kAmpleLookInterval = 1s;
 constexpr Duration kShortestLookInterval = 20ms;
 constexpr Duration kPause = 250ms;  // a timer that is later than this shows one
 constexpr BlockCount kSmallReserve = 256;
-constexpr Duration kFreeCountLasts = 10ms;
+constexpr Duration kFreeCountLasts = 5ms;
+// Divisors of a device's size. journal/water-level.md has the figures.
+constexpr BlockCount kMargin = 200;
+constexpr BlockCount kFarMargin = 128;
+constexpr BlockCount kFarUnwatchedMargin = 40;  // many workers go by one old count there
+constexpr size_t kFewDevices = 4;               // asking them all costs little more than asking its own two
+constexpr BlockCount kLargePart = 16;           // of the pool
+constexpr Duration kFarRoundTrip = 2ms;
 constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
 constexpr Duration kAskAgain = 500ms;  // after a listener's last sign of life
 
@@ -51,42 +58,51 @@ bool Room::gives_way(BlockCount blocks) const {
          (!has_placed_claim() || (demand_.claim_waits() && blocks < figures_->leave));
 }
 
-// The figures' free counts may be far behind, so its usual device stands for the pool as well. A worker that
-// gives back goes by that device alone, and may then take what others gave up, since it can be asked again.
-// One that evicts loses nothing by keeping to its share.
-bool Room::has_plenty(BlockCount blocks) const {
-  const bool gives_back = (kind_ & WorkerRecord::kGivesBack) != 0;
-  if (figures_->cause != Figures::Cause::kHosts || (kind_ & kEvicts) != 0) return false;
-  // Room that is gathered on one device says nothing about the others.
-  if (gives_back ? figures_->leave > 0 : figures_->kept == 0) return false;
-  BlockCount enough = figures_->kept + blocks;
-  if (gives_back) {
-    const BlockCount pool = router_.size_of(router_.serving());
-    enough = Figures::most_kept(pool / 2) + blocks;  // less, since debts that are paid come on top
-  } else if (std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{}) > enough) {
-    return true;
-  }
-  const size_t usual = choice_.usual();
-  if (!router_.answers(usual)) return false;
-  Search& search = router_.tenancy(usual)->search;
-  if (search.looked_at() + kFreeCountLasts < runtime_.now()) search.probe();
-  return search.free() * router_.serving().count() > enough;
+// What it may still take on the placed device. Its own releases count, or one that evicts would go on doing
+// so until the next figures.
+int64_t Room::spare() const {
+  const size_t place = raw(figures_->place);
+  const bool saw = router_.is_live(place) && search(place).looked_at() >= outlook().figures_at;
+  const BlockCount free = saw ? search(place).free() : beyond(free_or_own_, router_.held(place));
+  return static_cast<int64_t>(free) - figures_->leave;
 }
 
 DeviceSet Room::barred(BlockCount blocks) const {
-  const bool bars = gives_way(blocks) && static_cast<int64_t>(blocks) > spare_ && !has_plenty(blocks);
+  const bool bars = gives_way(blocks) && static_cast<int64_t>(blocks) > spare();
   return bars ? DeviceSet().set(raw(figures_->place)) : DeviceSet();
 }
 
 int64_t Room::bounded_allowance(BlockCount blocks) const {
   const std::optional<BlockCount> limit = share();
   int64_t left = limit ? static_cast<int64_t>(*limit) - static_cast<int64_t>(held()) : kNoLimit;
-  if ((std::cmp_less(left, blocks) || gives_way(blocks)) && has_plenty(blocks)) return kNoLimit;
   if (left <= 0 || !gives_way(blocks)) return left;
   // Its smaller claims must not use up the share that its own placed claim waits for.
   if (has_placed_claim()) left = static_cast<int64_t>(beyond(left, demand_.claim()));
   const bool only_there = figures_->counted == 1U << raw(figures_->place);
-  return only_there ? std::min(left, std::max<int64_t>(spare_, 0)) : left;
+  return only_there ? std::min(left, std::max<int64_t>(spare(), 0)) : left;
+}
+
+// Room that others gave up is lent only to a worker that makes room by itself, and pays its debts.
+bool Room::may_borrow() const {
+  if (!figures() || figures_->cause != Figures::Cause::kHosts) return false;
+  if (has_placed_claim() && demand_.claim_waits()) return false;  // it needs its share for that one
+  const bool makes_room = made_room_ || runtime_.now() < made_room_at_ + kAskAgain;
+  return figures_->holds_back == 0 || (makes_room && !is_overdue());
+}
+
+// Wants are guesses, so all that they keep from a claim is a margin. Those below their shares claim from
+// that, and the refusals that follow fill it again.
+std::optional<size_t> Room::borrow(const Need& need, DeviceSet tried) {
+  if (!may_borrow()) return std::nullopt;
+  const DeviceChoice::Outlook seen = outlook();
+  const BlockCount needed = need.blocks + figures_->kept + (has_placed_claim() ? 0 : figures_->leave);
+  const bool far = is_far();
+  DeviceSet idle;
+  for (const size_t device : members(router_.prompt() & DeviceSet(figures_->counted) & ~tried)) {
+    const BlockCount divisor = !far ? kMargin : device == choice_.usual() ? kFarMargin : kFarUnwatchedMargin;
+    idle[device] = choice_.free_on(device, seen) >= needed + router_.grant().devices[device].blocks / divisor;
+  }
+  return choice_.choose(need, ~idle, seen);
 }
 
 // With no figures it cannot know how many reserves there are, and allows for two on each host.
@@ -121,19 +137,26 @@ Dues Room::take_dues(BlockCount idle) {
 // Only a cache gains by lying on two devices: a claim that meets a late one simply tries the next.
 std::optional<size_t> Room::choose(const Need& need, DeviceSet tried, bool growing) {
   return choice_.choose(need, tried | barred(need.blocks),
-                        {.figures = figures(),
-                         .figures_at = figures_until_ - kFiguresLast,
-                         .in_turn = growing && (kind_ & (kCache | kEvicts | kReserves)) != 0,
-                         .contested = share() && !has_plenty(need.blocks)});
+                        outlook(growing && (kind_ & (kCache | kEvicts | kReserves)) != 0));
 }
 
-void Room::granted(size_t device, const Need& need) {
+// Its counts and candidates are then older, so it needs more to be free if it is not to race for blocks.
+bool Room::is_far() const {
+  return router_.is_live(choice_.usual()) && search(choice_.usual()).look_took() > kFarRoundTrip;
+}
+
+DeviceChoice::Outlook Room::outlook(bool in_turn) const {
+  const bool contested = share().has_value();
+  return {figures(), figures_until_ - kFiguresLast, in_turn, contested,
+          contested && (router_.devices() > kFewDevices || demand_.is_steady())};
+}
+
+void Room::granted(const Need& need) {
   demand_.granted(need.blocks);
   // Others may have their shares already. Until it has its own, it would take all that they give up.
   if (figures_ && !share() && runtime_.now() >= loaded_at_ + kShortestLookInterval && demand_.is_pressing()) {
     look_at_home(std::nullopt);
   }
-  if (figures_ && raw(figures_->place) == device) spare_ -= static_cast<int64_t>(need.blocks);
 }
 
 void Room::refused_by(size_t device, const Need& need, Failure failure) {
@@ -145,6 +168,10 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
   // Enough blocks but no run is the defragmenter's business.
   lacked_a_run_ = need.contiguous && from_devices == Failure::kFragmented;
   if ((kind_ & kEvicts) != 0 && !lacked_a_run_) demand_.press();
+  if (may_borrow()) recount(choice_.usual());
+  // Debts are paid in lumps, which may lie on any device.
+  if (debt() > 0 && may_borrow() && !is_far()) recount(++recounts_ % router_.devices());
+  if (gives_way(need.blocks)) recount(raw(figures_->place));
   const auto blocks = static_cast<int64_t>(need.blocks);
   const std::optional<BlockCount> limit = share();
   if (limit && held() + need.blocks > *limit && allowance(need.blocks) < blocks) {
@@ -167,6 +194,13 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
                    "again shortly");
   }
   return refused(choice_.is_spread(need) ? Failure::kFragmented : Failure::kFull, need.blocks);
+}
+
+// So that the next refusal does not rest on an old count.
+void Room::recount(size_t device) {
+  if (router_.answers(device) && search(device).looked_at() + kFreeCountLasts < runtime_.now()) {
+    search(device).probe();
+  }
 }
 
 bool Room::blames_quota(BlockCount blocks, std::optional<Failure> from_devices) const {
@@ -192,7 +226,10 @@ void Room::denied(const Need& need, bool waits) {
 }
 
 void Room::let_go(BlockCount blocks) {
-  demand_.let_go(blocks);
+  const BlockCount gone = demand_.let_go(blocks);
+  // By its last record, others would be asked to make room that is already there.
+  if (figures_ && gone > router_.size_of(router_.serving()) / kLargePart) look_soon();
+  made_room_ |= unanswered_ == 0 && (kind_ & kListens) != 0;
   if (unanswered_ == 0) return;
   unanswered_ = beyond(unanswered_, blocks);
   ask_again_at_ = runtime_.now() + kAskAgain;
@@ -242,14 +279,15 @@ WorkerRecord Room::next_record() {
   }
   looked_at_ = runtime_.now();
   if (std::exchange(evicted_, false)) evicted_at_ = looked_at_;
-  WorkerRecord record =
-      demand_.next_record(held(), (kind_ & kEvicts) != 0 ? std::optional(allowance(1)) : std::nullopt);
+  if (std::exchange(made_room_, false)) made_room_at_ = looked_at_;
+  WorkerRecord record = demand_.next_record(
+      held(), (kind_ & kEvicts) != 0 ? std::optional(allowance(1)) : std::nullopt, is_far());
   record.flags |= kind_;
   if (record.has(kEvicts | kListens)) record.flags &= ~kFirm;
   review_debt();
   // A debt that merely lapses proves nothing, or the managers would count on it again and again.
   if (held() != held_in_default_) held_in_default_ = 0;
-  if (owes_since_ && looked_at_ > *owes_since_ + kPatience) held_in_default_ = held();
+  if (is_overdue()) held_in_default_ = held();
   if (held_in_default_ > 0) record.flags |= kFirm;
   return record;
 }
@@ -280,17 +318,19 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   figures_until_ = until;
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
-  spare_ = int64_t{fresh.free[place]} - fresh.leave;
   // With no listener only victims move, and one that is renewed is not a victim again for long. So such a
   // worker does not move its part half by half.
   const double part = (kind_ & kListens) != 0 ? fresh.move : 2 * fresh.move;
   const auto moved = static_cast<BlockCount>(std::ceil(part * static_cast<double>(there)));
+  free_or_own_ = there + fresh.free[place];
   keep_ = moved > 0 ? beyond(there, moved) : Figures::kNoShare;
   review_debt();
   demand_.review_place(fresh, has_placed_claim());
   if (was_ample) look_soon();
   changed_();
 }
+
+bool Room::is_overdue() const { return owes_since_ && runtime_.now() > *owes_since_ + kPatience; }
 
 void Room::review_debt() {
   const BlockCount owed = debt();

@@ -29,6 +29,7 @@ class Room {
 
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
+  bool is_owed_much() const { return share().value_or(0) > held() + held() / 16; }
   // The cap on its reserve.
   BlockCount most_reserved() const;
   BlockCount to_move(size_t device) const;  // for the sake of a placed claim
@@ -41,7 +42,9 @@ class Room {
 
   // The next device to try: not one in `tried`, nor one that seems down.
   std::optional<size_t> choose(const Need& need, DeviceSet tried, bool growing);
-  void granted(size_t device, const Need& need);
+  // For a claim that its share would refuse: a device on which room lies idle.
+  std::optional<size_t> borrow(const Need& need, DeviceSet tried);
+  void granted(const Need& need);
   void refused_by(size_t device, const Need& need, Failure failure);
   // Why an order has no room. With nothing `from_devices`, none was asked.
   Error refusal(const Need& need, std::optional<Failure> from_devices);
@@ -60,7 +63,7 @@ class Room {
   void let_go(BlockCount blocks);  // of the program's own accord
   void set_gives_back() {
     kind_ |= WorkerRecord::kEvicts;
-    evicted_ = true;
+    evicted_ = made_room_ = true;
   }
   void set_kind(WorkerRecord::Flag kind, bool is) { kind_ = is ? kind_ | kind : kind_ & ~kind; }
 
@@ -73,7 +76,12 @@ class Room {
   BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
   bool has_placed_claim() const;
   bool gives_way(BlockCount blocks) const;
-  bool has_plenty(BlockCount blocks) const;
+  int64_t spare() const;
+  bool may_borrow() const;
+  bool is_far() const;
+  void recount(size_t device);
+  Search& search(size_t device) const { return router_.tenancy(device)->search; }
+  DeviceChoice::Outlook outlook(bool in_turn = false) const;
   DeviceSet barred(BlockCount blocks) const;
   int64_t bounded_allowance(BlockCount blocks) const;
 
@@ -83,6 +91,7 @@ class Room {
   void look_at_home(const std::optional<WorkerRecord>& record);
   WorkerRecord next_record();
   Task<> look_on(size_t device, std::optional<WorkerRecord> record);
+  bool is_overdue() const;
   void review_debt();
 
   Router& router_;
@@ -95,13 +104,16 @@ class Room {
 
   std::optional<Figures> figures_;
   Instant figures_until_;
-  int64_t spare_ = 0;    // what it may still take on the placed device
-  BlockCount keep_ = 0;  // and what it may keep there
+  BlockCount free_or_own_ = 0;  // on the placed device, when those came
+  BlockCount keep_ = 0;         // what it may keep there
 
+  size_t recounts_ = 0;
   bool lacked_a_run_ = false;  // the last refusal did
 
   bool evicted_ = false;  // since the last look
   Instant evicted_at_ = Instant::min();
+  bool made_room_ = false;  // likewise: it evicted, or it listens and released blocks unasked
+  Instant made_room_at_ = Instant::min();
   std::optional<Instant> owes_since_;
   BlockCount paying_below_ = 0;     // holding no more than this shows that it is paying that debt
   BlockCount held_in_default_ = 0;  // when it last failed to: it is firm until that changes

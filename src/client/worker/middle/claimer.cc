@@ -11,6 +11,7 @@ constexpr Duration kPatience = 500ms;
 constexpr Duration kLongestRace = 100ms;
 constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
 constexpr Duration kCeilingLasts = 250ms;
+constexpr Duration kOwedCeilingLasts = 10ms;  // room that is made for it would be lent to others meanwhile
 constexpr Duration kRefillPoll = 500us;
 // Victims beyond a claim's size, at most, so that one device has enough of them to renew.
 constexpr int64_t kMostSpareVictims = 64;
@@ -98,7 +99,11 @@ std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
   // Held blocks stay for other orders, unless they would make up this one's lack.
   const bool may_renew = order.customer != Customer::kStock || order.renews_on;
   const int64_t own = may_renew && (may_grow < blocks || order.renews_on || open.tried_own) ? held_back() : 0;
-  if (allowance(order.blocks) + own < blocks) return std::nullopt;
+  if (allowance(order.blocks) + own < blocks) {
+    const auto lender =
+        order.customer == Customer::kCaller ? room_.borrow(open.need(), open.tried) : std::nullopt;
+    return lender ? std::optional(Source{*lender}) : std::nullopt;
+  }
   const bool uses_own = own > 0 && (may_grow + own >= blocks || open.tried_own);
   const Source source = uses_own ? most_renewable(order, router_.usable() & ~open.tried) : Source();
   if (source.renewed > 0) return source;
@@ -153,7 +158,7 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   }
 
   if (wanted()) {
-    if (need.blocks > 0) room_.granted(source.device, open.need());
+    if (need.blocks > 0) room_.granted(open.need());
     end(open, ledger_.add(tenancy, std::move(won)));
     if (open.waited_out) waiting_.pass_on();
     co_return;
@@ -280,7 +285,7 @@ void Claimer::note_ceiling(const OpenOrder& open) {
   const BlockCount most =
       open.order.customer == Customer::kStock ? open.order.blocks / 2 : open.order.blocks - 1;
   ceiling_ = static_cast<int64_t>(router_.held() + std::min(most, router_.free()));
-  ceiling_until_ = runtime_.now() + kCeilingLasts;
+  ceiling_until_ = runtime_.now() + (room_.is_owed_much() ? kOwedCeilingLasts : kCeilingLasts);
 }
 
 BlockCount Claimer::reach() {
