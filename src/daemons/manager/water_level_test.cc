@@ -114,10 +114,10 @@ TEST_F(WaterLevelTest, WantsKeepLittleFreeFromPlainWorkersUnlessOneThatGivesBack
   worker(0, {.held = 8000, .want = 9000, .flags = kHungry | kFirm});
   WorkerRecord& other = worker(1, {.held = 100, .want = 9000, .flags = kHungry | kFirm});
   run();
-  EXPECT_EQ(figures[0].kept, 1024);
+  EXPECT_EQ(figures[0].holds_back, 0);
   other.flags = kHungry | kListens;
   run();
-  EXPECT_EQ(figures[0].kept, 0);
+  EXPECT_EQ(figures[0].holds_back, 1);
 }
 
 TEST_F(WaterLevelTest, WhatIsLentLeavesRoomForAClaimOfEachWorkerBelowItsShare) {
