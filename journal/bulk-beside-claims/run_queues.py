@@ -1,7 +1,8 @@
 """Who waits for a core beside whole-block writers, and what it costs claims: run_queues.py BUILD VARIANT...
 
 A variant joins these with "+": "none", "bulk" (the device's bulk threads get the idle class), "nice" (they
-get nice 19), "batch" (the batch class), "writers" (the writing workers get the idle class) and "echo".
+get nice 19), "batch" (the batch class), "writers" (the writing workers get the idle class),
+"apart" (they get 8 of the hosts' cores, and the other workers the rest) and "echo".
 """
 
 import json
@@ -10,7 +11,6 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
@@ -65,17 +65,20 @@ def run(variant: str, folder: str) -> str:
             if sum(sum(each[:2]) for each in during(0.15, bulk).values()) > 4e8:
                 break
     device = every[bulk[0]][0]
-    used: dict[int, int] = defaultdict(int)
-    for tid, each in during(0.4, list(every)).items():
-        used[every[tid][0]] += each[0] + each[1]
-    workers = [pid for pid in used if b"worker" in Path(f"/proc/{pid}/cmdline").read_bytes()]
-    writers = sorted(workers, key=used.__getitem__)[-32:]
+    outputs = {pid: Path(f"/proc/{pid}/fd/1").resolve().stem.split("-") for pid, _ in every.values()}
+    workers = {pid: int(words[1]) for pid, words in outputs.items() if words[0] == "worker"}
+    writers = sorted(workers, key=workers.__getitem__)[-32:]
     kinds = {
         "claims": [tid for tid, entry in every.items() if entry == (device, "claims")],
         "bulk": bulk,
         "writers": [tid for tid, (pid, _) in every.items() if pid in writers],
         "claimers": [tid for tid, (pid, _) in every.items() if pid in workers and pid not in writers],
     }
+    if "apart" in variant:
+        cores = sorted(os.sched_getaffinity(writers[0]))
+        for kind, own in (("writers", cores[:8]), ("claimers", cores[8:])):
+            for tid in kinds[kind]:
+                os.sched_setaffinity(tid, own)
     for word in variant.split("+"):
         for tid in kinds.get(word, []):
             os.sched_setscheduler(tid, os.SCHED_IDLE, os.sched_param(0))
@@ -83,16 +86,16 @@ def run(variant: str, folder: str) -> str:
             os.setpriority(os.PRIO_PROCESS, tid, 19)
         for tid in bulk if word == "batch" else []:
             os.sched_setscheduler(tid, os.SCHED_BATCH, os.sched_param(0))
-    time.sleep(0.7)
+    time.sleep(1.1)
     seen = during(1, list(every))
     bench.wait()
     phases = json.loads(Path(folder, "out").read_text())["phases"]
     alone, beside = (phases[name]["claim_from_send_us"]["p99"] for name in ("alone", "beside"))
-    cores = " ".join(
+    waits = " ".join(
         f"{kind[:6]} {sum(seen[t][0] for t in tids) / 1e9:.1f}/{sum(seen[t][1] for t in tids) / 1e9:.1f}"
         for kind, tids in kinds.items()
     )
-    return f"p99 {alone:.0f}>{beside:.0f} {phases['beside']['streamed_bytes_per_s'] / 1e9:.1f}GB/s run/wait: {cores}"
+    return f"p99 {alone:.0f}>{beside:.0f} {phases['beside']['streamed_bytes_per_s'] / 1e9:.1f}GB/s run/wait: {waits}"
 
 
 for variant in VARIANTS:
