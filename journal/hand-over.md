@@ -63,3 +63,6 @@ left the bytes, and freeing it would have ended an offer before its deadline. Th
 **An add whose last reply is lost.** It reads the record to see whether its chain ran. If the record had ended by then, it took that for a lost race and added again, though the extent may have been
 accepted and put back, or used and released (seed 158877). The serial cannot tell: four steps are one accepted offer, or two that were withdrawn. A word that is still as it was picked does prove that the chain stopped.
 Without such proof the add now looks for its id, and fails if that is nowhere. Reporting success would be wrong when rivals took every block, and keeping ended records would fill the inbox.
+
+**Overdue offers, one at a time.** A withdrawal takes three round trips, and a manager made them in turn for all heads. Agents hid that, since each clears its own inbox. With the agents cut off and a 60 ms round trip,
+40 offers stood for 7.6 s past their deadline. A manager now clears 16 inboxes at once, and all of an inbox's offers together. All heads at once would put no bound on the lists of blocks in flight.

@@ -12,6 +12,8 @@ constexpr Duration kManagersRound = 250ms;
 constexpr Duration kAgentsRound = 1s;
 // Records that tie up no blocks can wait.
 constexpr uint64_t kRoundsPerFullCheck = 16;
+// Each withdrawal takes several round trips, so over a slow link one at a time would fall behind.
+constexpr size_t kHeadsAtOnce = 16;
 
 }  // namespace
 
@@ -29,10 +31,15 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
     }
     const Head first = only.value_or(Head{});
     const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
+    std::vector<Task<>> tending;
     for (uint64_t index = 0; heads.ok() && index < count; ++index) {
       const bool full_check =
           (round + index) % kRoundsPerFullCheck == 0 || with_unfinished_.erase(first + index) > 0;
-      if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0) co_await tend(first + index);
+      if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0)
+        tending.push_back(tend(first + index));
+      if (tending.size() < kHeadsAtOnce && index + 1 < count) continue;
+      for (Task<>& task : tending) co_await task;
+      tending.clear();
     }
   }
 }
@@ -41,13 +48,12 @@ Task<> OfferCleaner::tend(Head head) {
   const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
   if (!inbox) co_return;
   BlockCount listed = 0;
+  std::vector<Task<>> ending;
   for (const Offer& offer : inbox->offers) {
     if (offer.is_open()) listed += offer.terms.count;
-    const bool spent = co_await is_spent(*inbox, offer);
-    const bool expired = offer.is_open() && offer.state.stage() != OfferStage::kWriting &&
-                         inbox->is_for_live_head(offer) && inbox->now >= offer.terms.deadline;
-    if (spent) co_await withdraw(channel_, layout_, offer, expired);
+    ending.push_back(end_if_spent(*inbox, offer));
   }
+  for (Task<>& task : ending) co_await task;
   // The count and the records are read at different moments, so the table is scanned only if they disagree
   // twice.
   if (inbox->head.offered <= listed) {
@@ -56,6 +62,13 @@ Task<> OfferCleaner::tend(Head head) {
     may_have_orphans_.erase(head);
     co_await free_orphans(head, inbox->head.tenancy.number());
   }
+}
+
+Task<> OfferCleaner::end_if_spent(const Inbox& inbox, const Offer& offer) {
+  const bool spent = co_await is_spent(inbox, offer);
+  const bool expired = offer.is_open() && offer.state.stage() != OfferStage::kWriting &&
+                       inbox.is_for_live_head(offer) && inbox.now >= offer.terms.deadline;
+  if (spent) co_await withdraw(channel_, layout_, offer, expired);
 }
 
 Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {

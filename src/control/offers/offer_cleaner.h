@@ -18,6 +18,7 @@ class OfferCleaner {
 
  private:
   Task<> tend(Head head);
+  Task<> end_if_spent(const Inbox& inbox, const Offer& offer);
   Task<bool> is_spent(const Inbox& inbox, const Offer& offer);
   Task<bool> may_be_live_slot(Owner party);
   Task<> free_orphans(Head head, Incarnation incarnation);
