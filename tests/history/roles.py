@@ -246,7 +246,9 @@ def end_with_parent():
 
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
-    loads = dict.fromkeys(("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves", "origin"), False)
+    loads = dict.fromkeys(
+        ("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves", "origin", "hurries"), False
+    )
     options = argparse.Namespace(**(loads | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)
     tape.measure_stalls()

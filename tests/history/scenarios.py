@@ -25,6 +25,10 @@ UNDER_QUOTAS = [each for each in nemesis.DECK if each[0] is not nemesis.quota]
 POLICY = "copies of the policy"
 
 
+class HurriedStage(Stage):
+    more_options = MappingProxyType({"hurries": True})
+
+
 class WideStage(Stage):
     def __init__(self, cluster, out, seed, grows_by=0, budget=None, workers=2, pace=0.008):
         """`budget` is each device's, in blocks."""

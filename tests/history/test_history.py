@@ -114,9 +114,8 @@ def test_a_short_history_of_inserts_and_copies_keeps_every_promise(configure, tm
 @pytest.mark.parametrize("shape", LONG, ids=name)
 def test_a_long_history_exercises_and_keeps_every_promise(configure, tmp_path, shape):
     needless = {"devices-fail-alone", "claims-move", "refusals-are-prompt"} if shape[1] == 1 else set()
-    missed = exercise(configure, tmp_path / "history", shape, 300) & set(
-        all_promises([*BASIC_TOPICS, "reports"])
-    )
+    missed = exercise(configure, tmp_path / "history", shape, 300, make=scenarios.HurriedStage)
+    missed &= set(all_promises([*BASIC_TOPICS, "reports"]))
     needless |= set() if RESERVES in shape else set(all_promises(["reserves"]))
     # Requests to defragment are seen only in the pool that has several segments on each device.
     rare = {"defragmenting-takes-nothing"} if shape[2] != "6GiB" else set()

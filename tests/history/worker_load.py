@@ -41,6 +41,7 @@ class Load:
         users = map(self.user, range(MIXERS + 8))
         busy = [next(users).mix for _ in range(MIXERS)] + [next(users).keep]
         busy.append(Scribbler(self.user("bytes")).live)
+        busy += [self.user("hurried").hurry] * self.options.hurries
         gift, extent, hasty, rushed, late, kept, listener = users
         return busy, [
             lambda: gift.receive("gift", 1.0, 0),
@@ -126,6 +127,15 @@ class User:
                 self.fork(self.held[0])
             if self.held and self.random.random() < 0.01:
                 self.retire(self.held[0])
+        return self.held
+
+    def hurry(self):
+        """Gives with the timeout that is enough half of the time, so that some end in their last step."""
+        timeout = 0.002
+        while not self.phases.resting.wait(0.1):
+            if claim := self.held.pop() if self.held else self.claim(1, False, 0.5):
+                self.give(claim, timeout)
+                timeout = min(timeout * (1.2 if self.held else 1 / 1.2), 0.02)
         return self.held
 
     def receive(self, tag, timeout, pause, holds=0):
@@ -392,12 +402,12 @@ class User:
         fields = {"claim": claim.id, "blocks": blocks, "timeout": timeout}
         self.call("release_blocks", lambda: claim.release_blocks(blocks, timeout), **fields)
 
-    def give(self, claim):
+    def give(self, claim, timeout=None):
         if self.write(claim, cells.HEAD, 1, 0.5):
             self.release(claim, 0.5)
         else:
             head = self.random.choice(self.load.options.heads or range(self.worker.pool_hosts))
-            tag, timeout = self.random.choice(["gift", "gift", "hasty"]), self.timeout()
+            tag, timeout = self.random.choice(["gift", "gift", "hasty"]), timeout or self.timeout()
             fields = {"claim": claim.id, "to": head, "tag": tag, "timeout": timeout}
             _, failure = self.call("give", lambda: claim.give(head, tag, timeout), **fields)
             if "stays with the giver" in str(failure):
