@@ -40,8 +40,6 @@ Fd open_tcp(const SocketAddress& address) {
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
-  // A lost request or reply is sent again at an even pace. Doubled waits would soon outlast a host's silence.
-  set_option(socket, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   // Otherwise the kernel keeps megabytes for each peer that does not read.
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kUnsentBytes);
   // On a client too: else its TIME_WAIT could keep a restarting server off a port in the ephemeral range.
