@@ -54,6 +54,7 @@ class TestPool : public Runtime {
   Duration round_trip = kRoundTrip;
   std::array<Duration, kMaxDevices> lag{};  // on top of that
   Duration spacing{};                       // the least time between two requests of one link
+  Duration per_byte{};                      // of a request, on top of that
   uint64_t bytes_loaded = 0;
   // Asked after each request has run. True: its link passes nothing more.
   std::function<bool()> loses_reply = [] { return false; };
@@ -78,6 +79,7 @@ class TestPool : public Runtime {
     void send(Op op, ByteView first, ByteView second) override {
       Bytes payload(first.begin(), first.end());
       payload.insert(payload.end(), second.begin(), second.end());
+      sent_at_ = std::max(sent_at_, pool_.now()) + pool_.per_byte * std::ssize(payload);
       later([this, op, payload](device::Rig& rig) {
         const device::Client client{
             &*rig.device, session_, {}, device::kStart + pool_.now().time_since_epoch()};
@@ -90,12 +92,15 @@ class TestPool : public Runtime {
         observer_.on_reply({reply.status(), reply.header().cause, reply.header().now, reply.payload()});
       });
     }
-    uint64_t progress() const override { return 0; }
+    uint64_t progress() const override {
+      return pool_.now() < sent_at_ ? pool_.now().time_since_epoch().count() : 0;
+    }
 
    private:
     void later(const std::function<void(device::Rig&)>& step) {
       // A link keeps its order.
-      last_due_ = std::max(last_due_ + pool_.spacing, pool_.now() + pool_.round_trip + pool_.lag[device_]);
+      last_due_ = std::max(last_due_ + pool_.spacing,
+                           std::max(sent_at_, pool_.now()) + pool_.round_trip + pool_.lag[device_]);
       timers_.push_back(pool_.at(last_due_, [this, step] {
         timers_.pop_front();
         broken_ = broken_ || pool_.down[device_];
@@ -108,6 +113,7 @@ class TestPool : public Runtime {
     Observer& observer_;
     device::Session session_;
     bool broken_ = false;
+    Instant sent_at_;  // the last byte so far
     Instant last_due_;
     std::deque<Timer> timers_;
   };

@@ -63,7 +63,12 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
   while (!open->answered() && !open->paused && (open->under_way & router_.prompt()).none()) {
     if (const std::optional<Source> source = choose(*open)) {
       if (!router_.is_prompt(source->device)) look_again();
+      Window& window = windows_[source->device];
+      const Instant began = runtime_.now();
+      if (!window.admits(open, began)) break;
       co_await attempt(*open, *source);
+      window.end(began, runtime_.now());
+      if (window.has_line() && !next_turns_) next_turns_ = runtime_.after(0s, [this] { give_turns(); });
       continue;
     }
     if (waits_for_a_device(*open)) break;
@@ -90,6 +95,15 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
     open->start_over(runtime_.now());
   }
   if (emptied_reserve) --needing_reserve_;
+}
+
+void Claimer::give_turns() {
+  next_turns_.reset();
+  for (Window& window : windows_) {
+    while (const std::shared_ptr<OpenOrder> open = window.next(runtime_.now())) {
+      if (!open->paused) serve(open);
+    }
+  }
 }
 
 std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {

@@ -12,6 +12,7 @@
 
 #include "client/worker/back/room.h"
 #include "client/worker/middle/waiting.h"
+#include "client/worker/middle/window.h"
 #include "client/worker/tally.h"
 #include "core/runtime/job.h"
 
@@ -64,6 +65,7 @@ class Claimer final : private OpenOrder::Book {
   };
 
   Job serve(std::shared_ptr<OpenOrder> open);
+  void give_turns();
   std::optional<Source> choose(const OpenOrder& open);
   Source most_renewable(const Order& order, DeviceSet devices) const;
   Task<> attempt(OpenOrder& open, Source source);
@@ -89,6 +91,8 @@ class Claimer final : private OpenOrder::Book {
                      open->start_over(runtime_.now());
                      serve(open);
                    }};
+  std::array<Window, kMaxDevices> windows_;
+  std::optional<Runtime::Timer> next_turns_;
   std::optional<Runtime::Timer> next_look_;
   int64_t searched_for_ = 0;  // blocks that attempts will hold once their searches end
   size_t needing_reserve_ = 0;
