@@ -39,7 +39,28 @@ With four devices on one machine, all four pinned their bulk threads to the same
 
 Yielding alone was not tried on this workload.
 
-**The aim of twice the usual p99 is missed: it is twelve times, and was six with the pinning.** A server that only replied, with the pinned threads, had the same tail. So the rest lies in the kernel or on the hosts' cores, which the writers share with the claimers here. That was not profiled.
+**The aim of twice the usual p99 is missed: it is twelve times, and was six with the pinning.** A server that only replied, with the pinned threads, had the same tail.
+
+### Where the tail comes from
+
+[run_queues.py](bulk-beside-claims/run_queues.py) reads the kernel's count of how long each thread waited for a core, and changes one thing at a time from outside. The p99 alone was 234 to 293.
+Waits are in threads that were waiting, on average. There were three rounds, in which the vCPUs waited 29 to 53 s of 42 × 32.
+
+| Change | p99 beside writers | GB/s | The device's claims threads wait | The claiming workers wait |
+|---|---|---|---|---|
+| None | 2,450; 3,058; 2,891 | 13.3; 13.1; 11.9 | 0.1 to 0.2 | 21 to 23 |
+| The writers are in the idle class | 1,186; 1,265; 1,140 | 10.7; 10.6; 11.9 | 0.1 to 0.2 | 7 to 8 |
+| **The writers have 8 of the hosts' 22 cores to themselves** | 1,711; 1,212; 918 | 9.4; 10.1; 10.7 | 0.2 to 0.4 | 9.5 to 10.5 |
+| That, and bulk threads in the batch class | 1,201; 1,313; 755 | 9.4; 10.2; 10.2 | 0.1 to 0.2 | 7 to 11 |
+| That, and bulk threads at nice 19 | 1,668; 555; 795 | 9.3; 11.1; 9.9 | 0.0 to 0.1 | 6 to 13 |
+| That, and bulk threads in the idle class | 815; 564; 438 | 10.6; 11.4; 10.6 | 0.0 | 6 to 8 |
+| `echo`, with the writers apart | 453; 268; 320 | 13.6; 13.9; 14.2 | 0.0 | 3.5 to 4.3 |
+
+So the first guess, that the wait is on the device, was mostly wrong. Two thirds of the tail is claiming workers that queue behind writing ones, which happens only because 64 hosts share one machine's cores here.
+With the writers apart it is 5 times the usual p99, where `echo`'s is twice its own. The idle class would bring that to 2.4 times, but a bulk thread that gets no core while it holds a block delays a fence,
+and in a trial on a busy machine it stopped all writes. Nice 19 has the same danger in a milder form, and its runs overlap those without it. Neither was taken.
+
+A first version of the trial took the 32 busiest workers for the writers. Some were busy claimers, so demoting "the writers" raised the p99 to 16 to 82 ms.
 
 In 2 of these 48 runs, one of them with no variant on, over 1% of claims were refused although the pool had room, which the benchmark counts as 10 s. The cause was not found.
 

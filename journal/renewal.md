@@ -81,6 +81,21 @@ The second run also had a change to the choice of device, which keeps workers of
 That looked like a cure, and was only a wider margin. The finished code had p99s of 291 and 650 ms on one set of 82 machines, and 3.7 ms on the next. In the bad runs the roomy phase, at two million
 operations a second, already missed a third of its CASes, and the pool never recovered. Nothing sheds load, and beats queue behind everything else on a full link. [The figures](../docs/scale.md) are the place to start.
 
+## The devices' cores
+
+Unwritten inserts at 100,000 a second cost four devices 0.83, 0.88 and 0.89 of a core in all, against an aim of 0.5. This is `perf` on the devices during the first of those runs, in `inserts/unwritten.toml`.
+
+| Part | Cores |
+|---|---|
+| Claims threads, in the kernel: sleeping, waking and TCP for 14,000 packets a second | 0.51 |
+| Claims threads, in Tenure's code: 450,000 CASes a second, and polling | 0.12 |
+| Claims threads, in the C library and the clock | 0.04 |
+| Beats and polls, in the kernel | 0.09 |
+| The rest, the log included | 0.12 |
+
+A third of the first row is one function, `finish_task_switch`: a thread that wakes on an idle virtual core. Each device gets a packet every 285 µs, so nearly every packet pays that.
+Only fewer packets would reach the aim. Refills every 50 ms in place of 25 would halve them, and double the stock, which is already at its limit of 0.75% of the pool. A third of a core is worth less than 30 GiB, so it stays.
+
 ## A take's cost
 
 The limit that it is held against is `malloc` and `free`, at 14 to 17 ns on these machines. `take_speed` ran on two virtual machines of 8 cores, twice on each, with the builds in turn.
