@@ -56,7 +56,7 @@ Waits are in threads that were waiting, on average. There were three rounds, in 
 | That, and bulk threads in the idle class | 815; 564; 438 | 10.6; 11.4; 10.6 | 0.0 | 6 to 8 |
 | `echo`, with the writers apart | 453; 268; 320 | 13.6; 13.9; 14.2 | 0.0 | 3.5 to 4.3 |
 
-So the first guess, that the wait is on the device, was mostly wrong. Two thirds of the tail is claiming workers that queue behind writing ones, which happens only because 64 hosts share one machine's cores here.
+So the first guess, that the wait is on the device, was mostly wrong. Over half of the tail is claiming workers that queue behind writing ones, which happens only because 64 hosts share one machine's cores here.
 With the writers apart it is 5 times the usual p99, where `echo`'s is twice its own. The idle class would bring that to 2.4 times, but a bulk thread that gets no core while it holds a block delays a fence,
 and in a trial on a busy machine it stopped all writes. Nice 19 has the same danger in a milder form, and its runs overlap those without it. Neither was taken.
 

@@ -94,7 +94,8 @@ Unwritten inserts at 100,000 a second cost four devices 0.83, 0.88 and 0.89 of a
 | The rest, the log included | 0.12 |
 
 A third of the first row is one function, `finish_task_switch`: a thread that wakes on an idle virtual core. Each device gets a packet every 285 µs, so nearly every packet pays that.
-Only fewer packets would reach the aim. Refills every 50 ms in place of 25 would halve them, and double the stock, which is already at its limit of 0.75% of the pool. A third of a core is worth less than 30 GiB, so it stays.
+Only fewer packets would reach the aim. Refills every 50 ms in place of 25 should halve them, but would double the stock, to 1% of the pool where 0.75% is allowed.
+A third of a core is worth less than 40 GiB, so that was not built.
 
 ## A take's cost
 
