@@ -209,6 +209,17 @@ TEST_F(GivenFigures, WithFewDevicesAllAreAskedBeforeEachRefusal) {
   }
 }
 
+TEST_F(GivenFigures, WithManyDevicesEachRefusalLooksAtOneMore) {
+  add_devices({100, 100, 100, 100, 100, 100});
+  for (size_t device = 0; device < 6; ++device) rival_takes(device, 100);
+  figures.shares[0] = 100;
+  publish();
+  EXPECT_FALSE(claim(4));
+  for (size_t device = 0; device < 6; ++device) rival_takes(device, 4, false);
+  for (int tries = 0; tries < 14; ++tries, pool.pass(6ms)) claim(4);
+  EXPECT_EQ(core.router().held(), 24);
+}
+
 TEST_F(GivenFigures, AWorkerThatEvictsFarBelowItsShareSoonTriesToGrowAgain) {
   add_devices({1000});
   rival_takes(0, 900);

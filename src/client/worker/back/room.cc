@@ -170,7 +170,7 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
   if ((kind_ & kEvicts) != 0 && !lacked_a_run_) demand_.press();
   if (may_borrow()) recount(choice_.usual());
   // Debts are paid in lumps, which may lie on any device.
-  if (debt() > 0 && may_borrow() && !is_far()) {
+  if ((debt() > 0 || from_devices) && may_borrow() && !is_far()) {
     const size_t devices = router_.devices();
     for (size_t left = devices > kFewDevices ? 1 : devices; left > 0; --left) recount(++recounts_ % devices);
   }
