@@ -78,38 +78,104 @@ Each part was added for the failure beside it.
 |---|---|
 | No host grows past the share that it would have if refused hosts wanted everything | 64 hosts of weights 1 to 100 gave back 1.7 to 1.8 times the pool, against 1.0. Light hosts took what heavy ones were about to need |
 | A share binds only while that helps another worker | Figures are 0.2 s old, so a lone worker would be refused what had just been released |
-| A want counts only after a refusal, a lack of a run is no refusal, and plain workers pass their shares while 0.625% is free | With 1 GiB claims beside small ones, 60 to 83% of small claims were refused with a seventh of the pool or more free. Now none is, and 0.4% with claims of up to 22 GiB |
+| A want counts only after a refusal, a lack of a run is no refusal, and [idle room is lent](#lending-idle-room) | With 1 GiB claims beside small ones, 60 to 83% of small claims were refused with a seventh of the pool or more free. Now none is, and 0.4% with claims of up to 22 GiB |
 | Content workers are asked only for one that is below its share | A lone joiner ate the gap at each round, and had 142% of its share after 2 s |
 | Blocks are moved only for a claim of over 16 blocks, within an even share | Caches that were asked to move did not grow again, so a rich host drained them one claim at a time |
 | A quota is confirmed before a refusal for it | Workers were refused for 0.15 s after their quota was lifted |
 | A listener is asked again only when it has paid, or after 0.5 s | Not measured. Programs either add up requests or go by the latest, and this suits both |
 | Three weights within a host, not two | Not measured. A worker with a listener would get only half of what its host's cache has |
 
-## Wants that lay idle
+## Lending idle room
 
-`workloads/inserts/full-4.toml` scored a claim p99 of 10 s for programs that evict when refused, against about 30 ms for 0.2.0: over 1% of their claims were refused while over 1% of the pool was free.
-The first guess was that slow read-backs delayed the victims' releases. With `read_back = false` nothing changed. The cause was the wants. Three times a 100 ms gain is 3% of the pool at that rate, and it lay free while listeners were held to their shares.
+Programs that evict when refused scored a claim p99 of 10 s, against 13 to 30 ms for 0.2.0: over 1% of their claims were refused while over 1% of the pool was free. Three times a 100 ms gain
+is 3% of the pool on `inserts/full-4.toml` and 24% on `evict.toml`, and it lay free while others were held to their shares. Slow read-backs were the first guess, and `read_back = false` changed nothing.
 
-The workload was cut to 2 TiB, 16 hosts and 30,000 inserts a second, and run on four machines of 8 cores, once or twice on each. Cells are ranges over those runs, for the filling and the full phase.
+### The first cure
+
+It was tuned on `full-4.toml`, cut to 2 TiB, 16 hosts and 30,000 inserts a second, on four machines of 8 cores. Cells are ranges over one or two runs on each, for the filling and the full phase.
 
 | Variant | Refused with room | CASes missed, % | Claim p99, ms |
 |---|---|---|---|
 | 0.2.0 | 0–107; 0–45 | 5–6; 13–14 | 13–36; 25–36 |
 | Before | 3,806–9,838; 909–2,567 | 4–7; 0.2–0.3 | 10,000; mostly 10,000 |
 | Wants capped at 1/200 of the pool, alone (one run) | 0; 0 | 29; 14 | 54; 36 |
-| Listeners pass their share while 1/160 is free, alone | 664–1,572; 197–541 | 4–7; 0.2–0.4 | 10,000; 5–15 |
+| Listeners pass their share while their usual device suggests that 1/160 of the pool is free, alone | 664–1,572; 197–541 | 4–7; 0.2–0.4 | 10,000; 5–15 |
 | The same, and they are asked for nothing meanwhile | 272–470; 0–46 | 4–8; 0.2–0.4 | 30–54; 4–14 |
 | They pass it while 1/320 is free | 191–468; 0–43 | 3–6; 0.5–0.7 | 18–59; 5–12 |
 | That, asked for nothing, and wants capped at 1/100 | 0; 0 | 17–20; 4–5 | 30–54; 10–20 |
 | That, asked for nothing, and wants capped at 1/70 | 0; 0 | 9–12; 0.8–1.1 | 31–37; 7–16 |
-| **1/320, and wants capped at 1/70** | 0; 0 | 7–16; 0.5–1.7 | 15–51; 6–17 |
+| 1/320, and wants capped at 1/70, which was kept at first | 0; 0 | 7–16; 0.5–1.7 | 15–51; 6–17 |
 
-A tight cap alone brings back the race for the last blocks, because limits then come only after the pool has hit the wall. The worker's own look at its device is 10 ms old instead of 200, so it holds the free space steady,
-and the loose cap takes off the surges when everyone pays a debt at once. Takes were slower with the cap (p99 2.4–3.5 ms against 1.2–2.4, though always run first), and gain nothing from it, so it applies only when someone can be refused.
+It did not carry over. One device stood for the pool, which is wrong if they differ in size or room is being gathered on one, so passing was switched off while any claim was placed. On `evict.toml` a claim of
+17 to 24 blocks nearly always was. And the cap made limits come only after the pool had run out, so a quarter of the CASes missed.
 
-Both changes were first made for plain workers too, unmeasured. The simulated hall then missed 18% of its CASes with the smaller margin, and 43% with the cap as well, so they apply only to listeners.
-The first form let a listener pass its share while room was being gathered for a waiting claim, since one device's free blocks stood for the pool's. Two of 20,000 seeds caught it.
-The history check found the reverse: a worker's own refused claim was placed, and then kept its smaller claims out for a tenth of a second. Only a claim that waits does that now.
+### The rule now
+
+A want decides who gives back. It keeps no room free beyond a margin: a claim that its share would refuse takes what *one device* has free beyond 1/200 of its size. Those below their shares claim from
+the margin, and the refusals of the others fill it again. The pool-wide estimate, the cap, the two margins and the 2 GiB minimum are gone.
+
+These figures are from `placement_speed` with round trips of 150 µs, since a run repeats exactly. `evict` is whole. `mixed` and `tide` are `unseen/full-mixed.toml` and `full-tide.toml` with a third of the pool,
+hosts and rates, so **those two are no longer unseen**, and neither is `full-joiners.toml`. A phase has 50,000 to 200,000 claims. Each row adds one change to the code of its time, or takes one away.
+
+| Change | Where | Without | With |
+|---|---|---|---|
+| Lending by device, in place of the first cure | `evict`, full: refused with room; CASes missed; p99 in round trips | 61,570; 28%; 39 | 0; 0.3%; 5 |
+| A claim is placed only once it has been refused for 50 ms | `mixed`, filling: refused with room | 402 | 33 |
+| The placed device goes by the worker's own count, if that is newer, and a refusal has another device counted | The same | 1,972 | 937 |
+| A refused debtor has another device counted | `tide`, full again: refused with room | 1,865 | 423 |
+| It has all of up to four counted | `evict` with two hosts, joining: the same | 179 | 90 |
+| A refusal by the devices has another counted | `full-joiners` at half size, filling, three seeds: the same | 676 to 986 | 412 to 479 |
+| A refusal is recorded at once, though the worker has been pressed since an earlier shortage | `tide`, full again: CASes missed | 6.5%, and 14.5% at worst | 2.3% |
+| A want is twice the gain, not three times, unless the worker is refused | `tide` with `evict=`: held, full; full again | 98.0%; 98.3% | 98.8%; 98.9% |
+| That for workers that evict too, and it halves at each look | The same | 98.8%; 98.9% | 99.2%; 99.2% |
+| Over round trips of 2 ms, wants stay at three times | `evicting-hall.toml` at an eighth, with no lending, three seeds: CASes missed when full | 5.5 to 8.0% | 2.2 to 2.8% |
+| And the margin is 1/128, or 1/40 away from the usual device | The same, with lending | 9.3 to 10.5% | 2.4 to 2.9% |
+
+The slow record was the worst fault for latency. A worker that kept claiming stayed pressed through a roomy spell, so its next refusal was no news, and it went on looking once a second. No share bound for up to a second.
+
+| Tried and dropped | Result |
+|---|---|
+| Asking a listener for nothing while half of the margin is free | A quarter or a fifth of the blocks asked back, and 0.2 points more held. But debts pile up and are paid in larger lumps: 877 and 1,387 refusals with room on `tide`, against 98 and 321 |
+| Managers take what lies idle off the wants | 0.1 to 0.5 points more held on `tide` with `evict=`, against 0.6 to 0.7 for the smaller factor. Their count is too old |
+| Wants of 1.5 times the gain, or once | 98.9% and 98.5% held on `tide`, full again, against 99.1% for twice: the pool runs out, and debts come in lumps |
+| A count behind every borrowing claim; a wider margin for old counts on a quick network | No gain |
+| A margin of 1/160 | No fewer misses on a quick network, and twice the refusals with room on `tide` |
+
+Lending needed four limits, each found by the simulation.
+
+| Limit | Without it |
+|---|---|
+| While a share holds back a worker that gives back, only one that makes room unasked, and pays its debts, may borrow | A holder paid its listener and borrowed the blocks straight back |
+| The margin grows by the largest claim of any worker that is owed room | In a small pool the joiner's claim never fitted the margin |
+| It grows by the placed claim, on every device | A debtor turned over its blocks on another device, and never reached those on the placed one |
+| A worker that evicts, and is far below its share, tries to grow again after 10 ms, not 250 | It took one margin in each 250 ms, and had a sixth of its share after 3 s |
+
+As a check, a workload written afterwards had 33 workers with a skew of 1.1 on six devices, claims of 1 to 3 and 30 to 90 blocks, and two joiners. Refusals with room fell from 5,907 and 1,471 to 106 and 38.
+With `evict=`, 99.2% and 99.3% were held, against 97.7% and 98.3%. `room/measure.py` gave joiners 100% of their shares at 1.0 to 1.2, and 16 GiB in 0.14 to 0.58 s at 1.0 to 1.9, in one run.
+
+## Hosts below an even share
+
+The history `brim` broke `full-means-full` and `last-blocks-granted`, which let no free block be kept from a host within an even share. Idle wants were the guess, and were not the cause. One host held 95% and gave none of it back.
+
+| Cause, of 52 refusals in one run | Count | Cure |
+|---|---|---|
+| The firm host held the level down, and a rival's record still said that it was claiming | 32 | A worker that gives nothing back yields below an even share only to *steady* demand |
+| A worker with a share asked its third device only once a second | 12 | With up to four devices it asks all, unless its own demand is steady |
+| Blocks were kept for a claim that had been refused once | 8 | Such a host gives way only to a claim that waits, or to steady demand |
+
+The shares cannot simply be lifted there, since promise 12 needs them: a host that releases a block and claims it again at once never lets a rival in. And records cannot show within 50 ms that a rival has stopped.
+But promise 12 is about 10 s of steady demand, so the level applies after 4 s with no pause. The price is paid in those 4 s. On `flood.toml` at half size, requests an operation rose from 0.8 to 1.8, and misses from 19% to 39%, about
+half for each of the first two cures. [Leaving the last blocks alone](one-search.md) has since brought that to 1.3 and 13%.
+
+## Seeds that broke promise 12
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 123024, 133129, 145561, 167828 | A few pages had used up a device's backing memory. Its capacity was then whatever was held, so each release of unwritten blocks lowered it, and holders were drained in vain | Backing memory limits shares only after a write has lacked it, and while that worker stays pressed |
+| 150948, 173045 | The free count of the largest device, times three, passed for the pool's. A worker that never gave back took the room | Lending by device |
+| 115069 | A worker that evicts was barred from the placed device by a count that left out its own releases, so it evicted again at every insert | They count |
+| 89911 | Room for a small claim included the useless blocks of other devices only in rounds in which none had enough. So it was made and unmade in turn, always just as the waiter looked | It always includes them |
+| One in 10,000 full pools, later | Records still showed blocks that had all been released, so a lone cache was asked for two thirds of the pool | A release of 1/16 of the pool is recorded within 20 ms |
 
 ## Wrong guesses
 
@@ -121,7 +187,9 @@ The history check found the reverse: a worker's own refused claim was placed, an
 
 ## What is left
 
-- In pools under 512 GiB wants are not capped, and 2 GiB is kept free, so a listener may still be refused with over 1% free.
+- Up to 0.7% of claims are still refused with room while a pool first fills, or a quick host joins. Traces show a listener's debt paid in one lump on a device that the refused worker had counted a few milliseconds before, or, with many devices, had not yet come round to.
+- Under 99.2% is held for some tenths of a second after a pool runs out, if it fills by 1% or more in 100 ms. Every worker below the level then wants twice its gain, and the others pay at once. With `evict=` and phases of about 2 s, that made 98.5% on `full-joiners` and 99.0% on `tide`.
+- A claim with `evict=` is refused if its worker is above its share, `evict` has nothing left, and no room lies idle. The benchmark's `evict` gives only claims of the kind being inserted, so one debt can use a kind up. That is the likely cause of the 0.1% that `full-mixed` still has refused after its hosts change; none of those had room.
+- `evicting-hall.toml` with `evict=` falls far behind on its slow, queueing network, before and after lending: 20 to 50% of CASes miss. The cause was not traced.
 - An extent that an operator adds does not make the receiver's cache yield, as a hand-over does.
 - A large claim of a host above an even share gets no blocks moved for it.
-- The simulation's scenes of a full pool still fail on rare seeds. In one that was traced, a worker evicted spare victims although it could renew none, and a joiner with no share yet kept them; that is mended. In 115069 a joiner that never gives back still ends far above its share.
