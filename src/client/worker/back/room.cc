@@ -94,6 +94,7 @@ bool Room::may_borrow() const {
 // that, and the refusals that follow fill it again.
 std::optional<size_t> Room::borrow(const Need& need, DeviceSet tried) {
   if (!may_borrow()) return std::nullopt;
+  recount_some(debt() > 0);
   const DeviceChoice::Outlook seen = outlook();
   const BlockCount needed = need.blocks + figures_->kept + (has_placed_claim() ? 0 : figures_->leave);
   const bool far = is_far();
@@ -168,12 +169,7 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
   // Enough blocks but no run is the defragmenter's business.
   lacked_a_run_ = need.contiguous && from_devices == Failure::kFragmented;
   if ((kind_ & kEvicts) != 0 && !lacked_a_run_) demand_.press();
-  if (may_borrow()) recount(choice_.usual());
-  // Debts are paid in lumps, which may lie on any device.
-  if ((debt() > 0 || from_devices) && may_borrow() && !is_far()) {
-    const size_t devices = router_.devices();
-    for (size_t left = devices > kFewDevices ? 1 : devices; left > 0; --left) recount(++recounts_ % devices);
-  }
+  if (from_devices && may_borrow()) recount_some(true);
   if (gives_way(need.blocks)) recount(raw(figures_->place));
   const auto blocks = static_cast<int64_t>(need.blocks);
   const std::optional<BlockCount> limit = share();
@@ -197,6 +193,14 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
                    "again shortly");
   }
   return refused(choice_.is_spread(need) ? Failure::kFragmented : Failure::kFull, need.blocks);
+}
+
+// Its usual device, and if `widely` others too: debts are paid in lumps, which may lie anywhere.
+void Room::recount_some(bool widely) {
+  recount(choice_.usual());
+  if (!widely || is_far()) return;
+  const size_t devices = router_.devices();
+  for (size_t left = devices > kFewDevices ? 1 : devices; left > 0; --left) recount(++recounts_ % devices);
 }
 
 // So that the next refusal does not rest on an old count.

@@ -79,6 +79,7 @@ class Room {
   int64_t spare() const;
   bool may_borrow() const;
   bool is_far() const;
+  void recount_some(bool widely);
   void recount(size_t device);
   Search& search(size_t device) const { return router_.tenancy(device)->search; }
   DeviceChoice::Outlook outlook(bool in_turn = false) const;
