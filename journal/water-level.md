@@ -125,6 +125,7 @@ hosts and rates, so **those two are no longer unseen**, and neither is `full-joi
 | A refused debtor has another device counted | `tide`, full again: refused with room | 1,865 | 423 |
 | It has all of up to four counted | `evict` with two hosts, joining: the same | 179 | 90 |
 | A refusal by the devices has another counted | `full-joiners` at half size, filling, three seeds: the same | 676 to 986 | 412 to 479 |
+| Those counts are asked for whenever it borrows, not after a refusal | `evict` with two hosts, joining, four seeds: the same | 124 to 176 | 86 to 123 |
 | A refusal is recorded at once, though the worker has been pressed since an earlier shortage | `tide`, full again: CASes missed | 6.5%, and 14.5% at worst | 2.3% |
 | A want is twice the gain, not three times, unless the worker is refused | `tide` with `evict=`: held, full; full again | 98.0%; 98.3% | 98.8%; 98.9% |
 | That for workers that evict too, and it halves at each look | The same | 98.8%; 98.9% | 99.2%; 99.2% |
@@ -139,6 +140,7 @@ The slow record was the worst fault for latency. A worker that kept claiming sta
 | Managers take what lies idle off the wants | 0.1 to 0.5 points more held on `tide` with `evict=`, against 0.6 to 0.7 for the smaller factor. Their count is too old |
 | Wants of 1.5 times the gain, or once | 98.9% and 98.5% held on `tide`, full again, against 99.1% for twice: the pool runs out, and debts come in lumps |
 | A count behind every borrowing claim; a wider margin for old counts on a quick network | No gain |
+| A debtor's counts last 1 ms, not 5 | A quarter fewer refusals with room with two hosts and none fewer on `tide`, for 0.1 to 0.3 more requests an operation |
 | A margin of 1/160 | No fewer misses on a quick network, and twice the refusals with room on `tide` |
 
 Lending needed four limits, each found by the simulation.
@@ -187,7 +189,7 @@ half for each of the first two cures. [Leaving the last blocks alone](one-search
 
 ## What is left
 
-- Up to 0.7% of claims are still refused with room while a pool first fills, or a quick host joins. Traces show a listener's debt paid in one lump on a device that the refused worker had counted a few milliseconds before, or, with many devices, had not yet come round to.
+- Up to 0.4% of claims are still refused with room while a pool first fills, and up to 1% while one of only two hosts joins, at 5% of the pool in 100 ms. Traces show a listener's debt paid in one lump on a device that the refused worker had counted a few milliseconds before, or, with many devices, had not yet come round to.
 - Under 99.2% is held for some tenths of a second after a pool runs out, if it fills by 1% or more in 100 ms. Every worker below the level then wants twice its gain, and the others pay at once. With `evict=` and phases of about 2 s, that made 98.5% on `full-joiners` and 99.0% on `tide`.
 - A claim with `evict=` is refused if its worker is above its share, `evict` has nothing left, and no room lies idle. The benchmark's `evict` gives only claims of the kind being inserted, so one debt can use a kind up. That is the likely cause of the 0.1% that `full-mixed` still has refused after its hosts change; none of those had room.
 - `evicting-hall.toml` with `evict=` falls far behind on its slow, queueing network, before and after lending: 20 to 50% of CASes miss. The cause was not traced.
