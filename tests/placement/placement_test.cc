@@ -46,9 +46,10 @@ TEST_P(Scaled, WithNoManagerTheyAreRefusedAfterBoundedWork) {
 
 TEST_P(Scaled, ListenersThatEvictWhenRefusedAreNotRefusedWithRoom) {
   bench::Workload workload = load("evict.toml");
+  workload.hosts *= GetParam();  // so that the joiner stays a sixteenth of the load
   workload.phases[0].seconds = 0.5;
   for (const PhaseFigures& phase : play(workload, {})) {
-    EXPECT_LT(phase.kinds[0].refused_with_room, phase.kinds[0].grants.size() / 100) << phase.name;
+    EXPECT_LT(phase.kinds[0].refused_with_room, phase.kinds[0].grants.size() / 500) << phase.name;
   }
 }
 
