@@ -33,7 +33,9 @@ bool Search::settle(Gather& claim, Instant now) {
   Need& need = claim.need;
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
   if (claim.failure) return true;
-  if (is_at_last_blocks()) {
+  // To finish costs no more than to give back, and blocks that came back would start the next race.
+  const bool finishes = !claim.out.empty() && looked_at_ < need.since + kRecall;
+  if (is_at_last_blocks() && !finishes) {
     if (!need.outraced && need.since < missed_at_ + kRecall && just_freed(need) < need.blocks) {
       if (looked_at_ < need.since) return false;
       // The look took at least about half a round trip to arrive.

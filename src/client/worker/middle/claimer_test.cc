@@ -344,6 +344,21 @@ TEST_F(FullDevice, AWorkerThatHasLostARaceLeavesTheLastBlocksUntilItsRivalStops)
   EXPECT_TRUE(other.claim(4).granted());
 }
 
+TEST_F(FullDevice, AClaimThatHasWonSomeOfTheLastBlocksFinishes) {
+  EXPECT_EQ(other.claim(1).refusal(), "full");
+  device::Client rival = rig.worker(2);
+  release_range(0, 4);
+  const Outcome& outcome = other.begin({4});
+  for (int turn = 0; turn < 100 && !outcome.result; ++turn) {
+    pool.pass(kRoundTrip / 4);
+    rival.now = device::kStart + pool.now().time_since_epoch();
+    if (turn > 12) continue;
+    ASSERT_EQ(rig.claim(rival, 0), Status::kOk);
+    ASSERT_EQ(rig.release(rival, 0), Status::kOk);
+  }
+  EXPECT_TRUE(outcome.granted()) << outcome.refusal();
+}
+
 TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
   release_range(0, 1000);
