@@ -38,11 +38,15 @@ bool Search::settle(Gather& claim, Instant now) {
   if (is_at_last_blocks() && !finishes) {
     if (!need.outraced && need.since < missed_at_ + kRecall && just_freed(need) < need.blocks) {
       if (looked_at_ < need.since) return false;
-      // The look took at least about half a round trip to arrive.
-      need.outraced = room_.quiet < looked_at_ - need.since + quickest_trip_ / 2;
+      need.outraced = saw_rival(need);
     }
     if (need.outraced && looked_at_ >= need.since - kRecall) claim.failure = Failure::kFull;
     if (need.outraced) return claim.failure.has_value();
+  }
+  // A large claim that took the last of a device would have hundreds of small ones refused.
+  if (need.yields && claim.out.empty() && free() < need.blocks + session_.layout().blocks / kTight) {
+    if (looked_at_ < need.since) return false;
+    if (saw_rival(need)) return (claim.failure = Failure::kFull).has_value();
   }
 
   Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
@@ -55,6 +59,11 @@ bool Search::settle(Gather& claim, Instant now) {
   if (++shelf.claims % 16 == 0) shelf.largest = std::exchange(shelf.lately, 0);
   if (!shelf.looking) plan_ahead(shelf, now);
   return true;
+}
+
+// REQUIRES: the last look was sent after the claim began. It took about half a round trip to arrive, or more.
+bool Search::saw_rival(const Need& need) const {
+  return room_.quiet < looked_at_ - need.since + quickest_trip_ / 2;
 }
 
 void Search::missed(Need& need, BlockCount blocks) {

@@ -14,7 +14,8 @@ namespace tenure::worker {
 struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
-  Instant since;  // what was seen before this is no ground for refusing it
+  bool yields = false;  // it is large, and leaves some room for others' small claims
+  Instant since;        // what was seen before this is no ground for refusing it
   // The search keeps these.
   bool missed = false;    // on this device
   bool outraced = false;  // it has left the last blocks to rivals, here or on another device
@@ -93,6 +94,7 @@ class Search final : private Runtime::Alarm {
 
   static Finder::Kind kind_of(const Need& need) { return Finder::kind_of(need.blocks, need.contiguous); }
   bool settle(Gather& claim, Instant now);
+  bool saw_rival(const Need& need) const;
   std::optional<Failure> refusal(const Need& need) const;
   void plan_ahead(Shelf& shelf, Instant now);
   BlockCount markable(const Shelf& shelf, BlockCount wish) const;
