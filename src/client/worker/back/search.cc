@@ -222,9 +222,14 @@ void Search::stock(Shelf& shelf, std::vector<offers::Piece> pieces, DeviceTime n
     found += piece.size();
     shelf.found.add({std::move(piece), session_.runtime().now() + trusted_for_, Origin::kSeen});
   }
+  const int64_t before = change_;
   serve_waiters(shelf);
   if (std::exchange(shelf.ahead, 0) > 0 && shelf.reach < Reach::kMarkedToo && markable(shelf, 1) > 0) {
     shelf.found.mark(now, std::min(shelf.life + 4 * round_trip_, Mark::kLongest));
+  }
+  // Where CASes miss, the look for the next try travels with them. That halves the packets of a race.
+  if (&shelf == &shelves_[Finder::kSmall] && looked_at_ < missed_at_ + kRecall) {
+    shelf.ahead = std::max<int64_t>(before - change_, 0);
   }
   shelf.found.drop_if([](const Candidates::Batch& batch) { return batch.blocks.empty(); });
   const bool enough = found >= shelf.asked || shelf.waiters.empty();
