@@ -6,8 +6,9 @@ namespace tenure::control {
 namespace {
 
 constexpr Duration kProbeInterval = 5s;
-constexpr size_t kProbeBytes = 16 << 10;  // fills a jumbo frame
-constexpr unsigned kLossesToTell = 2;     // one may be a device's restart
+constexpr Duration kProbeSpacing = 250ms;  // among all the probes that one device gets
+constexpr size_t kProbeBytes = 16 << 10;   // fills a jumbo frame
+constexpr unsigned kLossesToTell = 2;      // one may be a device's restart
 
 }  // namespace
 
@@ -33,15 +34,24 @@ Future<Reply> ServiceLinks::call(DeviceIndex device, const ServiceRequest& reque
   return channels_.at(raw(device)).call(kServiceOp, bytes_of(request), more);
 }
 
-NoticeSender::NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem)
-    : links_(links), when_(when), problem_(std::move(problem)), task_(run().in_background()) {}
+NoticeSender::NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem,
+                           unsigned peers)
+    : links_(links),
+      when_(when),
+      problem_(std::move(problem)),
+      probe_interval_(std::max(kProbeInterval, peers * kProbeSpacing)),
+      task_(run().in_background()) {}
 
 Task<> NoticeSender::run() {
   for (bool was_in_trouble = false;;) {
     const std::string problem = trouble().substr(0, kMaxNoticeBytes);
     const bool due =
         std::exchange(was_in_trouble, !problem.empty()) || was_in_trouble || when_ == When::kAlways;
-    while (paths_.size() < links_.size()) paths_.push_back({.probed_at = links_.runtime().now()});
+    while (paths_.size() < links_.size()) {
+      // Daemons that start together must not probe together.
+      const Duration lead(links_.runtime().random() % (probe_interval_ - kProbeInterval + 1ns).count());
+      paths_.push_back({.probed_at = links_.runtime().now() - lead});
+    }
     for (size_t device = 0; device < paths_.size(); ++device) {
       Task<>& sending = paths_[device].sending;
       if (!sending.running()) sending = tend(DeviceIndex{} + device, problem, due);
@@ -62,7 +72,7 @@ std::string NoticeSender::trouble() const {
 Task<> NoticeSender::tend(DeviceIndex device, std::string problem, bool is_due) {
   if (is_due) co_await send(device, problem);
   Path& path = paths_[raw(device)];
-  if (path.losses != 1 && links_.runtime().now() - path.probed_at < kProbeInterval) co_return;
+  if (path.losses != 1 && links_.runtime().now() - path.probed_at < probe_interval_) co_return;
   path.probed_at = links_.runtime().now();
   // An answer to no question: the device reads all of it, and refuses it.
   const ServiceRequest probe{.call = ServiceCall::kAnswer};

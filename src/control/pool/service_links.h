@@ -39,8 +39,9 @@ class NoticeSender {
  public:
   enum class When : uint8_t { kAlways, kInTrouble };
 
-  // `problem` says what is wrong with the daemon, and is empty if nothing is.
-  NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem);
+  // `problem` says what is wrong with the daemon, and is empty if nothing is. `peers`: how many daemons of
+  // its kind there are.
+  NoticeSender(ServiceLinks& links, When when, std::function<std::string()> problem, unsigned peers = 1);
 
   // From now on the notices say that the daemon acts on a cluster.toml with this digest.
   void set_config(uint64_t digest) { config_ = digest; }
@@ -60,6 +61,7 @@ class NoticeSender {
   ServiceLinks& links_;
   const When when_;
   const std::function<std::string()> problem_;
+  const Duration probe_interval_;
   uint64_t config_ = 0;
   std::deque<Path> paths_;  // by device
   Task<> task_;

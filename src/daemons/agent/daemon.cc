@@ -53,7 +53,9 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
           options.devices),
       agent_(loop, std::move(options), *this, folder_.load()),
       answerer_(services_, [this] { return list_holdings(); }),
-      notices_(services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); }),
+      notices_(
+          services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
+          config.hosts.size()),
       restoring_(every(loop, kRestoreInterval, [this] { restore_files(); })) {
   listen();
 }
