@@ -37,7 +37,8 @@ Task<> FairShares::run() {
   for (Future<bool> due = sleep(runtime_, kLookInterval);;) {
     co_await due;
     due = sleep(runtime_, kLookInterval);
-    if (is_short()) co_await play_round();
+    const auto lags = [](const Seen& seen) { return seen.answers && seen.behind; };
+    if (is_short() && std::ranges::none_of(seen_, lags)) co_await play_round();
   }
 }
 
@@ -113,7 +114,13 @@ Task<> FairShares::on_each(Task<bool> (FairShares::*read)(size_t, PoolUse&), Poo
   }
   for (auto& [device, task] : reads) {
     const std::optional<bool> answered = co_await task;
-    seen_[device].answers = answered == true;
+    Seen& seen = seen_[device];
+    seen.answers = answered == true;
+    seen.behind = !answered;
+    if (answered) continue;
+    control::ManagerPort& port = replicas_.ports()[device];
+    port.reader.send(Op::kLoad, bytes_of(Range{port.layout.header.start, sizeof(uint64_t)}), {},
+                     [&seen](const ReplyView& /*any*/) { seen.behind = false; });
   }
 }
 

@@ -30,6 +30,7 @@ class FairShares {
         slots;  // of the heads that have a worker with no record
     Instant polled = Instant::min();
     bool answers = false;
+    bool behind = false;  // a load that was given up is still under way, and another would only queue
   };
 
   Task<> run();

@@ -65,6 +65,22 @@ class ManagerTest : public testing::Test {
   FakeDisk disk;
 };
 
+TEST_F(ManagerTest, RoundsThatASlowLinkCutsShortLeaveNoBacklog) {
+  FakeDisk its;
+  const auto running = start(its);
+  hold(0, 1);
+  hold(1, 1);
+  set_quota(100);
+  pool.pass(1s);
+  pool.per_byte = 10ms;
+  pool.pass(20s);
+  pool.per_byte = {};
+  const DeviceTime cleared = device::kStart + pool.now().time_since_epoch();
+  pool.pass(3s);
+  device::Rig& home = pool.rigs[home_of(kHead, 2)];
+  EXPECT_GT(home.manager.read<Figures>(home.layout.figures.at(raw(kHead))).polled, cleared);
+}
+
 TEST_F(ManagerTest, FencesASilentHostAndFreesItsBlocksWhileAnotherDeviceIsAway) {
   device::Rig& rig = pool.rigs[1];
   ASSERT_EQ(rig.claim(rig.worker(raw(kHead)), 0, 100), Status::kOk);
