@@ -12,6 +12,8 @@ constexpr Duration kLongestRace = 100ms;
 constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
 constexpr Duration kCeilingLasts = 250ms;
 constexpr Duration kOwedCeilingLasts = 10ms;  // room that is made for it would be lent to others meanwhile
+constexpr Duration kRestFromRaces = 1s;
+constexpr BlockCount kTightPart = 8;  // of a device, that is free
 constexpr Duration kRefillPoll = 500us;
 // Victims beyond a claim's size, at most, so that one device has enough of them to renew.
 constexpr int64_t kMostSpareVictims = 64;
@@ -165,7 +167,10 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
     const size_t renewals = std::exchange(source.renewed, 0);
     if (misses.empty()) continue;
     failure = drop_misses(*tenancy, won, first, renewals, misses);
-    if (!failure && misses.back().index >= renewals) tenancy->search.missed(need, misses.size());
+    if (!failure && misses.back().index >= renewals) {
+      tenancy->search.missed(need, misses.size());
+      note_lost_race(*tenancy, need);
+    }
     moves_on = !failure && !order.renews_on && router_.devices() > 1 && order.blocks <= kSegmentBlocks &&
                runtime_.now() > need.since + kLongestRace && !tenancy->search.is_at_last_blocks();
     if (order.contiguous) co_await give_back(*tenancy, std::exchange(won, {}));
@@ -300,6 +305,15 @@ void Claimer::note_ceiling(const OpenOrder& open) {
       open.order.customer == Customer::kStock ? open.order.blocks / 2 : open.order.blocks - 1;
   ceiling_ = static_cast<int64_t>(router_.held() + std::min(most, router_.free()));
   ceiling_until_ = runtime_.now() + (room_.is_owed_much() ? kOwedCeilingLasts : kCeilingLasts);
+}
+
+// Races in a nearly full pool slow the link, and on a slow link more of them are lost. Renewals race with
+// nobody.
+void Claimer::note_lost_race(const DeviceTenancy& tenancy, const Need& need) {
+  const bool tight = tenancy.search.free() < tenancy.session.layout().blocks / kTightPart;
+  if (!tight || runtime_.now() <= need.since + kLongestRace) return;
+  ceiling_ = static_cast<int64_t>(router_.held());
+  ceiling_until_ = runtime_.now() + kRestFromRaces;
 }
 
 BlockCount Claimer::reach() {

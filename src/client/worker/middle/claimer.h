@@ -78,6 +78,7 @@ class Claimer final : private OpenOrder::Book {
 
   int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }
   void note_ceiling(const OpenOrder& open);
+  void note_lost_race(const DeviceTenancy& tenancy, const Need& need);
 
   Router& router_;
   Runtime& runtime_ = router_.runtime();
@@ -96,8 +97,8 @@ class Claimer final : private OpenOrder::Book {
   std::optional<Runtime::Timer> next_look_;
   int64_t searched_for_ = 0;  // blocks that attempts will hold once their searches end
   size_t needing_reserve_ = 0;
-  // What the worker could hold when the devices last refused it. With no share, this alone says when to
-  // renew. It is never the ground for a refusal.
+  // What the worker could hold when the devices last refused it, or it lost a slow race. With no share, this
+  // alone says when to renew. It is never the ground for a refusal.
   int64_t ceiling_ = 0;
   Instant ceiling_until_ = Instant::min();
   bool closed_ = false;
