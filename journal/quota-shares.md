@@ -46,3 +46,14 @@ the same round with the whole of what is left on one device, so the argument for
 
 A worker that evicts at its quota is refused all the time, often with a few blocks left on each device. Waiting for a move each time would cost it a
 manager's round for each insert. So it waits only for its first refusal in a second, or for a claim of at least a sixteenth of the quota.
+
+## How long a claim waits for the parts
+
+A move takes the worker's record, a manager's look and a round on every device, so a few tenths of a second. The worker first reads the quota and the counts from all devices, and waits only if the
+claim fits and a manager has been seen within 2 s. It then reads them again every 20 ms. The wait was 1 s at first. But a claim that got no move was then refused after just over a second, so it is 0.8 s.
+No other length was measured.
+
+The simulation and the history check found two faults near this wait:
+
+- **It pressed its worker,** as a refusal does. The claim was then granted, and for 2 s another host was held to a share for nobody's sake: 3 seeds in 200,000. Such a claim has its room, so it presses nobody.
+- **A quota that could not be confirmed was believed.** If the device went away just after a quota was lifted, claims were refused on the old figures. Now the worker drops those, and the devices decide.
