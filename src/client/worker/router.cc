@@ -46,6 +46,7 @@ void Router::update(const Grant& grant) {
     }
     tenancy->session.watch_lateness(changed_);
   }
+  for (const size_t device : members(live())) tenancies_[device]->search.set_hosts(grant.hosts);
 }
 
 void Router::end_all(FenceCause cause) {

@@ -15,7 +15,13 @@ constexpr BlockCount kTight = 128;
 // Until shares bind, races for this last part would keep every worker searching. So a worker that has lately
 // lost one leaves it alone, for as long as it sees others at work.
 constexpr BlockCount kLastPart = 512;
-constexpr Duration kRecall = 100ms;    // of such a race, and of a device that it saw so
+constexpr Duration kRecall = 100ms;    // of such a race
+constexpr Duration kCountLasts = 5ms;  // for which it then goes by what it saw of the other devices
+// A crowd on slow links would overload them by asking so often, so it goes by kRecall. It also gives them up
+// sooner, or all such claims would gather on one that has a little more.
+constexpr uint32_t kCrowd = 32;  // hosts
+constexpr Duration kSlowTrip = 500us;
+constexpr BlockCount kCrowdsLastPart = 340;
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -35,13 +41,18 @@ bool Search::settle(Gather& claim, Instant now) {
   if (claim.failure) return true;
   // To finish costs no more than to give back, and blocks that came back would start the next race.
   const bool finishes = !claim.out.empty() && looked_at_ < need.since + kRecall;
-  if (is_at_last_blocks() && !finishes) {
-    if (!need.outraced && need.since < missed_at_ + kRecall && just_freed(need) < need.blocks) {
+  const bool crowded = hosts_ >= kCrowd && round_trip_ > kSlowTrip;
+  const BlockCount last = session_.layout().blocks / (crowded && need.outraced ? kCrowdsLastPart : kLastPart);
+  if (free() < last && !finishes) {
+    if (!need.outraced && need.since < raced_at_ + kRecall && just_freed(need) < need.blocks) {
       if (looked_at_ < need.since) return false;
       need.outraced = saw_rival(need);
     }
-    if (need.outraced && looked_at_ >= need.since - kRecall) claim.failure = Failure::kFull;
-    if (need.outraced) return claim.failure.has_value();
+    if (need.outraced) {
+      if (looked_at_ >= need.since) raced_at_ = std::max(raced_at_, looked_at_);
+      if (looked_at_ >= need.since - (crowded ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
+      return claim.failure.has_value();
+    }
   }
   // A large claim that took the last of a device would have hundreds of small ones refused.
   if (need.yields && claim.out.empty() && free() < need.blocks + session_.layout().blocks / kTight) {
@@ -71,7 +82,7 @@ void Search::missed(Need& need, BlockCount blocks) {
   Shelf& shelf = shelves_[kind_of(need)];
   trusted_for_ /= 2;  // so about one claim in a hundred misses
   if (need.contiguous) shelf.finder.note_lost_race();
-  missed_at_ = session_.runtime().now();
+  raced_at_ = session_.runtime().now();
   // One miss may be chance. Two mean that the candidates are stale.
   if (std::exchange(need.missed, true) || is_at_last_blocks())
     shelf.found.drop_if([](const auto&) { return true; });
@@ -228,7 +239,7 @@ void Search::stock(Shelf& shelf, std::vector<offers::Piece> pieces, DeviceTime n
     shelf.found.mark(now, std::min(shelf.life + 4 * round_trip_, Mark::kLongest));
   }
   // Where CASes miss, the look for the next try travels with them. That halves the packets of a race.
-  if (&shelf == &shelves_[Finder::kSmall] && looked_at_ < missed_at_ + kRecall) {
+  if (&shelf == &shelves_[Finder::kSmall] && looked_at_ < raced_at_ + kRecall) {
     shelf.ahead = std::max<int64_t>(before - change_, 0);
   }
   shelf.found.drop_if([](const Candidates::Batch& batch) { return batch.blocks.empty(); });

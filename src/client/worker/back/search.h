@@ -64,6 +64,7 @@ class Search final : private Runtime::Alarm {
   Instant looked_at() const { return looked_at_; }
   std::optional<Duration> look_took() const { return look_took_; }
   void probe();
+  void set_hosts(uint32_t hosts) { hosts_ = hosts; }
 
  private:
   using Finder = offers::Finder;
@@ -120,15 +121,16 @@ class Search final : private Runtime::Alarm {
   };
   std::optional<Look> in_flight_;
   bool probing_ = false;
+  uint32_t hosts_ = 1;
 
   tenure::Room room_{session_.layout().blocks, session_.layout().blocks, {}};
   Instant looked_at_ = Instant::min();
   std::optional<Duration> look_took_;
   Duration round_trip_{};
   Duration quickest_trip_ = Duration::max();
-  Instant missed_at_ = Instant::min();
-  Duration trusted_for_ = 32ms;  // candidates with no mark
-  int64_t change_ = 0;           // that this worker has made to room_.free
+  Instant raced_at_ = Instant::min();  // it missed, or left the last blocks to rivals
+  Duration trusted_for_ = 32ms;        // candidates with no mark
+  int64_t change_ = 0;                 // that this worker has made to room_.free
 
   std::set<Block> avoided_;
   Instant avoided_until_ = Instant::min();

@@ -383,7 +383,7 @@ TEST_F(FullDevice, ALargeClaimLeavesRoomForSmallOnesWhileARivalWorksUnlessItWait
 TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
   release_range(0, 1000);
-  pool.pass(101ms);
+  pool.pass(6ms);
   Entries found;
   const auto find = [&]() -> Task<std::optional<Failure>> {
     const auto wanted = [] { return true; };
