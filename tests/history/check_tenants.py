@@ -8,6 +8,7 @@ from history import host_in
 from promises import promise, verdict
 
 SHARING = 2.0  # room that was released comes back "within about a second"
+BRIEF = 0.25  # stalls of so long in all fit into that, and into a claim's 0.8 s of waiting for the parts
 
 
 def holdings(history, process):
@@ -29,13 +30,15 @@ def judge_room(case, moved):
     history, excuses = case.history, case.excuses
     for process in {note.process for note in history.calls("tenant")}:
         head = process.head
-        unrest = excuses.host_disturbed(head) | excuses.managers_out(True) | excuses.stalls(process)
+        stalls, unrest = excuses.stalls(process), excuses.host_disturbed(head) | excuses.managers_out(True)
         unrest |= spans(history.select("worker", head=head))
         unrest |= spans(call for call in process.calls if call.error == "Unavailable")
         for call, held, past in holdings(history, process):
             quota = next((each for each in excuses.quotas(head) if is_within(each, call)), None)
             since = call.start - SHARING
             if not quota or call.error not in (None, "Refused") or unrest.touches(since, call.end):
+                continue
+            if stalls.measure(since, call.end) > BRIEF:
                 continue
             while past and past[-1][0] < since:
                 past.pop()
