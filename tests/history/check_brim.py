@@ -16,6 +16,10 @@ from spans import Spans
 
 BRIM = 0.003  # of a device: with less free, a claim may give way to rivals
 RECALL = 0.005  # for how long a worker may go by what it saw of a device
+GIVEN_UP = (
+    0.1  # and for how long it may pass over one that had under LAST, once it has lost a race on another
+)
+LAST = 1 / 512
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
@@ -96,7 +100,7 @@ def refusals(case):
         if call.value is not False:
             changes[call.process].append(busy(case, call, AFTERMATH))
     changes = {process: Spans(pairs) for process, pairs in changes.items()}
-    disturbed, contest = unrest(case), Contest(case)
+    disturbed, contest = unrest(case), case.derive(Contest)
     coming = sorted((each for each in free_times(history) if each[0] < each[1]), reverse=True)
     found, free = [], {}
     for call in history.calls("claim"):
@@ -121,6 +125,24 @@ def brim_refusals(case):
     return case.derive(refusals) if case.history.by_op["brim"] else []
 
 
+def free_counts(case):
+    """For each device, the moments at which its surely free blocks changed, and how many there then were."""
+    steps = [[] for _ in case.history.devices]
+    for since, until, block in free_times(case.history):
+        if since < until:
+            steps[case.history.device_of(block)] += [(since, 1), (until, -1)]
+    steps = [sorted(each) for each in steps]
+    return [([at for at, _ in each], [0, *itertools.accumulate(step for _, step in each)]) for each in steps]
+
+
+def may_be_given_up(case, call, device):
+    moments, counts = case.derive(free_counts)[device]
+    start = call.earliest - GIVEN_UP - RECALL
+    fewest = min(counts[bisect.bisect(moments, start) : bisect.bisect(moments, call.latest) + 1])
+    contested = case.derive(Contest).blocks(call, start, call.latest)
+    return fewest - contested < LAST * len(case.history.blocks_on(device))
+
+
 def judge_room(case, refusal, kept):
     """`kept` says how many free blocks may have been kept for others."""
     call, free, contested, alone = refusal
@@ -129,8 +151,12 @@ def judge_room(case, refusal, kept):
     def is_right(withheld):
         if alone and call.contiguous and call.detail == "fragmented":
             return withheld or max(map(longest_run, free)) < call.count
-        needed = (max(call.count, 0 if alone else BRIM * size) for size in sizes)
-        return all(len(blocks) - withheld < need for blocks, need in zip(free, needed, strict=True))
+        left = [len(blocks) - withheld for blocks in free]
+        raced = [not alone and count < BRIM * size for count, size in zip(left, sizes, strict=True)]
+        return all(
+            left[device] < call.count or raced[device] or (any(raced) and may_be_given_up(case, call, device))
+            for device in case.history.devices
+        )
 
     right = is_right(contested) or is_right(contested + kept(case, call, sum(map(len, free))))
     return verdict(right, f"the devices had {[*map(len, free)]} blocks free, less {contested} at most", call)
@@ -142,7 +168,7 @@ def is_for_room(call):
 
 @promise
 def full_means_full(case):
-    """Amid rivals, a claim is refused as `full` only if each device has too few free, or under 0.3%."""
+    """Amid rivals, a claim is refused as `full` only if each device has too few, or just had under 0.3%."""
     for refusal in brim_refusals(case):
         if is_for_room(refusal.call) and not refusal.alone:
             yield judge_room(case, refusal, kept_from)

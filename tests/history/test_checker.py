@@ -1108,6 +1108,18 @@ def gave_way_with_room(s, bad):
     s.b.fail_claim("Refused", "full", count=3 - bad)
 
 
+@story("full-means-full")
+def passed_over_a_device_that_was_full_lately(s, bad):
+    fill_but_for(s, 9, 11, 13)
+    claims = [s.a.claim(block) for block in (9, 11, 13)]
+    s.wait(1)
+    for claim in claims:
+        s.a.release(claim)
+    s.wait(0.12 if bad else 0.07)
+    s.a.claim(13)
+    s.b.fail_claim("Refused", "full")
+
+
 @story("last-blocks-granted")
 def last_block_withheld(s, bad):
     fill_but_for(s, 9)
