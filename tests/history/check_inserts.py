@@ -172,17 +172,25 @@ def roomy(case):
 @promise
 def evictions_are_needed(case):
     """While half of the pool is free and nothing is wrong, only a late refill evicts, which is rare."""
+
+    def judge(calls):
+        evicting = [call for call in calls if call.victims]
+        what = f"{len(evicting)} of {len(calls)} inserts evicted"
+        return verdict(10 * len(evicting) <= len(calls), what, calls[0], *evicting[:5])
+
     by_process = defaultdict(list)
     for call in case.derive(inserts):
-        stalled = case.excuses.stalls(call.process).touches(call.start - 0.5, call.end)
         disturbed = case.derive(all_unrest)[call.head].touches(call.earliest - 1, call.latest)
-        if covers(case.derive(roomy), call.earliest, call.latest) and not (stalled or disturbed):
+        if covers(case.derive(roomy), call.earliest, call.latest) and not disturbed:
             by_process[call.process].append(call)
-    for calls in by_process.values():
-        if len(calls) >= ENOUGH:
-            evicting = [call for call in calls if call.victims]
-            what = f"{len(evicting)} of {len(calls)} inserts evicted"
-            yield verdict(10 * len(evicting) <= len(calls), what, calls[0], *evicting[:5])
+    for process, calls in by_process.items():
+        smooth = [
+            call for call in calls if not case.excuses.stalls(process).touches(call.start - 0.5, call.end)
+        ]
+        if len(smooth) >= ENOUGH:
+            yield judge(smooth)
+        elif len(calls) >= ENOUGH and not judge(calls):
+            yield None  # it held with no need of the excuse
 
 
 @promise

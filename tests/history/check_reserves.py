@@ -76,13 +76,16 @@ def looks_between(case, process, start, end):
     return looks[first:last]
 
 
+def is_stalled(case, process, start, end):
+    return case.excuses.stalls(process).measure(start, end) > 0.5
+
+
 def is_hindered(case, process, start, end):
-    stalled = case.excuses.stalls(process).measure(start, end) > 0.5
     opened = any(
         each.process is process and start < each.end and each.start < end
         for each in case.history.calls("reserve")
     )
-    return stalled or opened or case.excuses.host_disturbed(process.head).touches(start, end)
+    return opened or case.excuses.host_disturbed(process.head).touches(start, end)
 
 
 @promise
@@ -100,7 +103,7 @@ def reserves_stay_small(case):
                 look
                 for process in list(case.derive(looks_by_process))
                 for look in looks_between(case, process, end - LOOK, end)[-1:]
-                if not is_hindered(case, process, start, end)
+                if not (is_hindered(case, process, start, end) or is_stalled(case, process, start, end))
             ]
             held = sum(look.value for look in looks)
             if looks:
@@ -129,4 +132,6 @@ def reserves_yield(case):
         start, end = first.earliest, first.latest + YIELDS + LOOK
         looks = looks_between(case, process, start, end)
         if looks and looks[-1].start > end - LOOK and not is_hindered(case, process, start - 1, end):
-            yield verdict(not all(look.value for look in looks), "it kept blocks", first, last, looks[-1])
+            emptied = not all(look.value for look in looks)
+            if emptied or not is_stalled(case, process, start - 1, end):
+                yield verdict(emptied, "it kept blocks", first, last, looks[-1])

@@ -150,7 +150,7 @@ def max_min_shares(total, demands, weight):
 
 
 def dues(case):
-    """For each steady 2 s in which nobody stalled for long: its statuses, and each host's due."""
+    """For each steady 2 s: its statuses, each host's due, and whether workers stalled for long."""
     history, found = case.history, []
     stalls = Spans(pair for note in history.calls("demand") for pair in case.excuses.stalls(note.process))
     asks = sorted(history.calls("claim", "take"), key=lambda call: call.start)
@@ -160,8 +160,6 @@ def dues(case):
             statuses = history.statuses[index : bisect.bisect(history.status_starts, begin + WINDOW)]
             if begin + WINDOW > min(end, history.status_starts[-1]):
                 break
-            if stalls.measure(begin, begin + WINDOW) > WINDOW / 2:
-                continue
             first, last = (
                 bisect.bisect(asks, at, key=lambda call: call.start) for at in (begin, begin + WINDOW)
             )
@@ -174,32 +172,39 @@ def dues(case):
             wants = {head: held[head] + 2 * asked[head] for head in held}
             shares = max_min_shares(history.edges[-1], wants, case.derive(weights))
             due = {h: 0.9 * min(held[h] + asked[h], shares[h]) - slack[h] for h in held}
-            found.append((statuses, due))
+            found.append((statuses, due, stalls.measure(begin, begin + WINDOW) > WINDOW / 2))
     return found
+
+
+def unless_excused(verdicts, stalled):
+    """Stalls void a window in which something was wrong, but not one that needed no excuse."""
+    return [] if stalled and any(verdicts) else verdicts
 
 
 @promise
 def hosts_hold_their_due(case):
     """12. Under steady demand, in any 2 s each host at some moment holds its due."""
-    for statuses, due in case.derive(dues):
+    for statuses, due, stalled in case.derive(dues):
+        verdicts = []
         for head in due:
             held = max(host_in(status, head)["blocks"] for status in statuses)
             what = f"head {head} held at most {held} of a due of {due[head]:.0f}"
-            yield verdict(held >= due[head], what, statuses[0], statuses[-1])
+            verdicts.append(verdict(held >= due[head], what, statuses[0], statuses[-1]))
+        yield from unless_excused(verdicts, stalled)
 
 
 @promise
 def dues_are_not_asked_for(case):
     """12. Under steady demand, no host is asked to go below its due."""
     listeners = {note.head for note in case.history.calls("demand") if note.habit == "answers"}
-    for statuses, due in case.derive(dues):
-        yield from [None] * len(listeners)
+    for statuses, due, stalled in case.derive(dues):
+        verdicts = [None] * len(listeners)
         for note in shortages(case):
             if statuses[0].latest + STALE < note.start < statuses[-1].earliest:
                 left = max(host_in(status, note.head)["blocks"] for status in statuses) - note.amount
-                yield verdict(
-                    left >= due[note.head], f"that leaves {left} of a due of {due[note.head]:.0f}", note
-                )
+                what = f"that leaves {left} of a due of {due[note.head]:.0f}"
+                verdicts.append(verdict(left >= due[note.head], what, note))
+        yield from unless_excused(verdicts, stalled)
 
 
 def shortages(case):
