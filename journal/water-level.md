@@ -163,7 +163,8 @@ The history `brim` broke `full-means-full` and `last-blocks-granted`, which let 
 |---|---|---|
 | The firm host held the level down, and a rival's record still said that it was claiming | 32 | A worker that gives nothing back yields below an even share only to *steady* demand |
 | A worker with a share asked its third device only once a second | 12 | With up to four devices it asks all, unless its own demand is steady |
-| Blocks were kept for a claim that had been refused once | 8 | Such a host gives way only to a claim that waits, or to steady demand |
+| Blocks were kept for a claim that had been refused once | 8 | Such a host gives way only to steady demand |
+| Later runs: blocks were kept for a claim, also a sibling's, that waited for at most 0.2 s | 6 in three runs | A wait counts as steady demand only after 250 ms |
 
 The shares cannot simply be lifted there, since promise 12 needs them: a host that releases a block and claims it again at once never lets a rival in. And records cannot show within 50 ms that a rival has stopped.
 But promise 12 is about 10 s of steady demand, so the level applies after 4 s with no pause. The price is paid in those 4 s. On `flood.toml` at half size, requests an operation rose from 0.8 to 1.8, and misses from 19% to 39%, about
@@ -193,5 +194,6 @@ half for each of the first two cures. [Leaving the last blocks alone](one-search
 - Under 99.2% is held for some tenths of a second after a pool runs out, if it fills by 1% or more in 100 ms. Every worker below the level then wants twice its gain, and the others pay at once. With `evict=` and phases of about 2 s, that made 98.5% on `full-joiners` and 99.0% on `tide`.
 - A claim with `evict=` is refused if its worker is above its share, `evict` has nothing left, and no room lies idle. The benchmark's `evict` gives only claims of the kind being inserted, so one debt can use a kind up. That is the likely cause of the 0.1% that `full-mixed` still has refused after its hosts change; none of those had room.
 - `evicting-hall.toml` with `evict=` falls far behind on its slow, queueing network, before and after lending: 20 to 50% of CASes miss. The cause was not traced.
+- `drops-make-room` failed once in the history `inserts`, at 51% against a limit of 50%. That worker lived for 32 s, and 98% of its refusals came while it was above its share and dropping the excess. Whether lending had made the excess larger is not known.
 - An extent that an operator adds does not make the receiver's cache yield, as a hand-over does.
 - A large claim of a host above an even share gets no blocks moved for it.

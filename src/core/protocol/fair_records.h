@@ -35,7 +35,7 @@ struct WorkerRecord {
     kForQuota = 512,   // the claim fits its host's quota, but no device's part of it
     kInPlace = 1024,   // the claim needs its room on `device`, and nowhere else
     kAgain = 2048,     // the claim is being retried, and has found no room since the last record
-    kSteady = 4096,    // it has been pressed, and has claimed with no pause, for seconds
+    kSteady = 4096,    // it has been pressed with no pause for seconds, or the claim has waited long
     kUnbacked = 8192,  // a write has found no backing memory since it became pressed
   };
   static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;

@@ -174,7 +174,7 @@ class Sharing {
         const auto yielding = static_cast<double>(pool_.devices[device].yielding);
         placed = {host, 1U << raw(slot)};
         common_.leave = record.claim;
-        insists_ = record.has(kWaits | kInPlace | kSteady);
+        insists_ = record.has(kInPlace | kSteady);
         common_.place = static_cast<DeviceIndex>(device);
         // A host that is asked to move blocks may never claim them again, so nobody is asked for a rich one.
         const bool moves = spread && hosts_[host].held + record.claim <= even_share(host);
@@ -313,7 +313,7 @@ class Sharing {
         const bool helps = record.has(kPressed) ? everyone.pressed > own.pressed : everyone.owed_room;
         share = helps || over_quota ? share + unclaimed : Figures::kNoShare;
         holds_back_ |= appetite_of(record).most > share;
-      } else if (siblings.waiting > own.waiting) {
+      } else if (siblings.waiting > own.waiting && (!is_modest(index) || siblings.steady > own.steady)) {
         continue;
       } else if (everyone.pressed == siblings.pressed) {
         share = Figures::kNoShare;

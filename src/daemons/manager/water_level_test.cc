@@ -152,6 +152,17 @@ TEST_F(WaterLevelTest, AHostBelowAnEvenShareGivesWayOnlyToAClaimThatWaitsOrIsRet
   }
 }
 
+TEST_F(WaterLevelTest, BelowAnEvenShareASiblingsWaitBindsOnlyOnceItIsLong) {
+  worker(0, {.held = 11800, .flags = kFirm});
+  worker(1, {.held = 150, .want = 100, .flags = kHungry});
+  WorkerRecord& waiter = worker(1, {.held = 40, .claim = 20, .flags = kPressed | kWaits});
+  run();
+  EXPECT_EQ(share(1), kNone);
+  waiter.flags |= kSteady;
+  run();
+  EXPECT_LT(share(1), 150);
+}
+
 TEST_F(WaterLevelTest, RoomThatWasMadeForASmallClaimStaysMadeUntilItIsTaken) {
   WorkerRecord& holder = worker(0, {.held = 11989, .want = 500, .flags = kHungry});
   worker(1, {.want = 1, .claim = 6, .flags = kPressed | kWaits | kFirm});

@@ -244,6 +244,16 @@ TEST_F(GivenFigures, DemandIsSteadyOnlyAfterSecondsWithNoPause) {
   EXPECT_TRUE(steady_after(1s));
 }
 
+TEST_F(GivenFigures, AWaitingClaimIsSteadyDemandOnlyAfterAQuarterOfASecond) {
+  add_devices({100});
+  rival_takes(0, 100);
+  core.claim({.blocks = 4, .wait = true}, 1s, [](const Result<Handle>&) {});
+  for (const bool steady : {false, true}) {
+    pool.pass(240ms);
+    EXPECT_EQ(record().has(WorkerRecord::kSteady), steady);
+  }
+}
+
 TEST_F(GivenFigures, AClaimThatWaitsForItsQuotasPartsIsMadeKnownButDoesNotPress) {
   add_devices({1000, 1000});
   for (const device::Rig& rig : pool.rigs) {

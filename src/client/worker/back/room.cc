@@ -22,7 +22,7 @@ constexpr BlockCount kFarUnwatchedMargin = 40;  // many workers go by one old co
 constexpr size_t kFewDevices = 4;               // asking them all costs little more than asking its own two
 constexpr BlockCount kLargePart = 16;           // of the pool
 constexpr Duration kFarRoundTrip = 2ms;
-constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid
+constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid, and of a waiting claim
 constexpr Duration kAskAgain = 500ms;  // after a listener's last sign of life
 
 }  // namespace
@@ -233,8 +233,9 @@ Task<bool> Room::await_quota(BlockCount blocks) {
   co_return moved;
 }
 
-void Room::denied(const Need& need, bool waits) {
-  if (!lacked_a_run_) demand_.stand(need.blocks, waits ? kWaits : 0, choice_.usual());
+void Room::denied(const Need& need, bool waits, Instant began) {
+  const unsigned waiting = kWaits | (runtime_.now() > began + kPatience ? kSteady : 0);
+  if (!lacked_a_run_) demand_.stand(need.blocks, waits ? waiting : 0, choice_.usual());
 }
 
 void Room::let_go(BlockCount blocks) {

@@ -55,7 +55,7 @@ class Room {
   Task<bool> await_quota(BlockCount blocks);
 
   // A caller's claim was refused, or waits.
-  void denied(const Need& need, bool waits);
+  void denied(const Need& need, bool waits, Instant began);
   // A hand-over has ended, and this many blocks of it were refused for the receiver's quota.
   void offered(Head receiver, size_t device, BlockCount refused) {
     demand_.offered(receiver, device, refused);

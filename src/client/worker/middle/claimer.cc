@@ -251,7 +251,7 @@ void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
     return end(*open, fenced(FenceCause::kBan));
   }
   const Error error = room_.refusal(open->need(), open->refusal);
-  if (order.customer == Customer::kCaller) room_.denied(open->need(), order.wait);
+  if (order.customer == Customer::kCaller) room_.denied(open->need(), order.wait, order.began);
   const auto could_hold = [&](size_t device) {
     return router_.grant().devices[device].blocks >= order.blocks;
   };
