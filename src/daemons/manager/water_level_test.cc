@@ -141,14 +141,14 @@ TEST_F(WaterLevelTest, BesideAFirmHostOneBelowAnEvenShareYieldsOnlyToSteadyDeman
   EXPECT_LT(share(1), 500);
 }
 
-TEST_F(WaterLevelTest, AHostBelowAnEvenShareGivesWayOnlyToAClaimThatWaitsOrIsRetriedSteadily) {
+TEST_F(WaterLevelTest, AHostBelowAnEvenShareGivesWayOnlyToSteadyDemand) {
   worker(0, {.held = 10000, .flags = kListens});
   worker(1, {.held = 1900, .want = 10, .flags = kActive});
   WorkerRecord& asker = worker(2, {.claim = 500});
   for (const uint16_t flag : {kActive, kWaits, kSteady}) {
     asker.flags = kPressed | kAgain | flag;
     run();
-    EXPECT_EQ(std::pair(figures[0].leave, figures[1].leave), std::pair(500U, flag == kActive ? 0U : 500U));
+    EXPECT_EQ(std::pair(figures[0].leave, figures[1].leave), std::pair(500U, flag == kSteady ? 500U : 0U));
   }
 }
 
