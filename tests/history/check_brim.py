@@ -16,10 +16,8 @@ from spans import Spans
 
 BRIM = 0.003  # of a device: with less free, a claim may give way to rivals
 RECALL = 0.005  # for how long a worker may go by what it saw of a device
-GIVEN_UP = (
-    0.1  # and for how long it may pass over one that had under LAST, once it has lost a race on another
-)
-LAST = 1 / 512
+GIVEN_UP = 0.1  # or for so long, of one at its last blocks, among this many hosts
+MANY_HOSTS = 32
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
@@ -136,11 +134,13 @@ def free_counts(case):
 
 
 def may_be_given_up(case, call, device):
+    if len(case.history.heads) < MANY_HOSTS:
+        return False
     moments, counts = case.derive(free_counts)[device]
     start = call.earliest - GIVEN_UP - RECALL
     fewest = min(counts[bisect.bisect(moments, start) : bisect.bisect(moments, call.latest) + 1])
     contested = case.derive(Contest).blocks(call, start, call.latest)
-    return fewest - contested < LAST * len(case.history.blocks_on(device))
+    return fewest - contested < BRIM * len(case.history.blocks_on(device))
 
 
 def judge_room(case, refusal, kept):

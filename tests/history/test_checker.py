@@ -1108,16 +1108,26 @@ def gave_way_with_room(s, bad):
     s.b.fail_claim("Refused", "full", count=3 - bad)
 
 
-@story("full-means-full")
-def passed_over_a_device_that_was_full_lately(s, bad):
+def pass_over_a_device_that_was_full(s, hosts, ago):
+    s.status(hosts=hosts)
     fill_but_for(s, 9, 11, 13)
     claims = [s.a.claim(block) for block in (9, 11, 13)]
     s.wait(1)
     for claim in claims:
         s.a.release(claim)
-    s.wait(0.12 if bad else 0.07)
+    s.wait(ago)
     s.a.claim(13)
     s.b.fail_claim("Refused", "full")
+
+
+@story("full-means-full")
+def a_crowd_goes_by_too_old_a_count(s, bad):
+    pass_over_a_device_that_was_full(s, 32, 0.12 if bad else 0.07)
+
+
+@story("full-means-full")
+def few_hosts_go_by_an_old_count(s, bad):
+    pass_over_a_device_that_was_full(s, 31 if bad else 32, 0.07)
 
 
 @story("last-blocks-granted")
