@@ -41,16 +41,14 @@ bool Search::settle(Gather& claim, Instant now) {
   if (claim.failure) return true;
   // To finish costs no more than to give back, and blocks that came back would start the next race.
   const bool finishes = !claim.out.empty() && looked_at_ < need.since + kRecall;
-  const bool crowded = hosts_ >= kCrowd && round_trip_ > kSlowTrip;
-  const BlockCount last = session_.layout().blocks / (crowded && need.outraced ? kCrowdsLastPart : kLastPart);
-  if (free() < last && !finishes) {
+  if (free() < session_.layout().blocks / last_part(need) && !finishes) {
     if (!need.outraced && need.since < raced_at_ + kRecall && just_freed(need) < need.blocks) {
       if (looked_at_ < need.since) return false;
       need.outraced = saw_rival(need);
     }
     if (need.outraced) {
       if (looked_at_ >= need.since) raced_at_ = std::max(raced_at_, looked_at_);
-      if (looked_at_ >= need.since - (crowded ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
+      if (looked_at_ >= need.since - (is_crowded() ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
       return claim.failure.has_value();
     }
   }
@@ -70,6 +68,14 @@ bool Search::settle(Gather& claim, Instant now) {
   if (++shelf.claims % 16 == 0) shelf.largest = std::exchange(shelf.lately, 0);
   if (!shelf.looking) plan_ahead(shelf, now);
   return true;
+}
+
+bool Search::is_crowded() const { return hosts_ >= kCrowd && round_trip_ > kSlowTrip; }
+
+// The part of the device that the claim would give up. Misses on one that queues only lengthen the queue.
+BlockCount Search::last_part(const Need& need) const {
+  if (!need.outraced || !is_crowded()) return kLastPart;
+  return round_trip_ > 2 * quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kCrowdsLastPart;
 }
 
 // REQUIRES: the last look was sent after the claim began. It took about half a round trip to arrive, or more.

@@ -95,6 +95,8 @@ class Search final : private Runtime::Alarm {
 
   static Finder::Kind kind_of(const Need& need) { return Finder::kind_of(need.blocks, need.contiguous); }
   bool settle(Gather& claim, Instant now);
+  bool is_crowded() const;
+  BlockCount last_part(const Need& need) const;
   bool saw_rival(const Need& need) const;
   std::optional<Failure> refusal(const Need& need) const;
   void plan_ahead(Shelf& shelf, Instant now);
