@@ -83,3 +83,5 @@ With `evict=` and no reserve, `inserts/full-4.toml` at 2.5 ms has a p99 of 2.8 w
 
 On one machine of 32 cores, that workload with evictions after refusals missed 0.25% of its CASes when full, against 14% in version 0.2.0. But the pool dipped below 99% while hosts
 above their shares were refused. The benchmark counted 2 to 5% of the refusals in that phase as made with room, and charges each 10 s. The cause was not isolated.
+
+[Racing for the last blocks, again](racing-for-the-last-blocks.md) has since changed when a claim gives up, and how long a 1 GiB mark lasts.

@@ -35,7 +35,25 @@ One device rose just above its last blocks, so every claim that had given up the
 | Instead: a claim that gave up elsewhere never moves on | 18% | 49 |
 | Instead: it still tries blocks that it has just freed on another device | 27% | 93 |
 
-FULLSIZE
+That was not enough at full size, where a run either recovers from the first rush or does not. Cells are the CASes missed in the full phase, for three seeds. Each row adds to the one before, but for the last two.
+
+| At full size | Seed 3 | 4 | 5 |
+|---|---|---|---|
+| The look for the next try travels with each CAS | 3.7% | 64% | |
+| A claim that gave up elsewhere gives up at 1/340 | 3.7% | 13% | 29% |
+| Seeing a rival prolongs the 100 ms | 3.3% | 5.0% | 4.5% |
+| **And it gives up at 1/128 where it has missed and round trips have doubled** | 3.1% | 5.3% | 4.9% |
+| The third row without the first | 16% | 2.3% | 7.2% |
+| The third row, but 1/340 only by a look since the call | | 58% | 62% |
+
+The third row still failed the long test, with 95 round trips from the tail of that rush. The fourth gives 14. Its price is a refusal with up to 0.8% of one overloaded device free.
+
+**How old a count may be.** The history check caught a refusal on a count that was 65 ms old, while that device had 4% free. So a claim goes by counts of 5 ms. But where links are slow, the extra looks
+took the misses from 18% to 61% (256 hosts, 300 µs, devices that queue), and from 21% to 69% (`evict.toml`, 1.5 ms). Only slow links keep the 100 ms, and the wider parts. Those two now miss 0.7% and 15%.
+On 16 quick devices, the shorter memory raises the p99 of the filling phase from 7 round trips to 13.
+
+**Still missed.** `evict.toml` with round trips of 1.5 ms and 20,000 packets a second misses 5 to 24%, against 25 to 41% before. In real runs on a busy machine, it missed 0.4 to 3.2%, `full-16` 2.5 to 5.8%,
+and `full-tide` 3.3%, or 12% in the phase that overloaded the cores. Flat out, 13 to 21% miss.
 
 ## A large claim leaves room for small ones
 

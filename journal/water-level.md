@@ -168,7 +168,7 @@ The history `brim` broke `full-means-full` and `last-blocks-granted`, which let 
 
 The shares cannot simply be lifted there, since promise 12 needs them: a host that releases a block and claims it again at once never lets a rival in. And records cannot show within 50 ms that a rival has stopped.
 But promise 12 is about 10 s of steady demand, so the level applies after 4 s with no pause. The price is paid in those 4 s. On `flood.toml` at half size, requests an operation rose from 0.8 to 1.8, and misses from 19% to 39%, about
-half for each of the first two cures. [Leaving the last blocks alone](one-search.md) has since brought that to 1.3 and 13%.
+half for each of the first two cures. [Leaving the last blocks alone](racing-for-the-last-blocks.md) has since brought that to 1.3 and 13%.
 
 ## Seeds that broke promise 12
 

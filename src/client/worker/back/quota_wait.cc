@@ -46,7 +46,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
   co_return (movable && fits ? Prospect::kAfterAMove : Prospect::kNone);
 }
 
-Task<bool> QuotaWait::is_above(BlockCount quota) {
+Task<bool> QuotaWait::may_be_above(BlockCount quota) {
   const DeviceSet usable = router_.usable();
   if (usable.none()) co_return true;
   const size_t home = home_of(router_.grant().head, router_.devices());

@@ -15,8 +15,8 @@ class QuotaWait {
   // as one that evicts is, does not wait for the sake of a small claim.
   Task<bool> await(BlockCount blocks);
 
-  // Whether the host's quota is now above that, or gone. It may well be if no device can be asked.
-  Task<bool> is_above(BlockCount quota);
+  // False if a device shows that the host's quota is still no more than that.
+  Task<bool> may_be_above(BlockCount quota);
   // Reads the quota again in the background, unless it has lately.
   void review();
   // Whether the host then held more than that. The devices refuse no renewal, so the worker must hold back.

@@ -224,7 +224,7 @@ Task<bool> Room::await_quota(BlockCount blocks) {
   if (blames_quota(blocks, std::nullopt)) {
     // An operator may just have raised it.
     const BlockCount reckoned = figures_->quota;
-    const bool raised = co_await quota_.is_above(reckoned);
+    const bool raised = co_await quota_.may_be_above(reckoned);
     if (raised) figures_.reset();
     co_return raised;
   }

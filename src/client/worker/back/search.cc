@@ -17,11 +17,11 @@ constexpr BlockCount kTight = 128;
 constexpr BlockCount kLastPart = 512;
 constexpr Duration kRecall = 100ms;    // of such a race
 constexpr Duration kCountLasts = 5ms;  // for which it then goes by what it saw of the other devices
-// A crowd on slow links would overload them by asking so often, so it goes by kRecall. It also gives them up
+// Asking so often would overload slow links, so there it goes by kRecall. It also gives them up
 // sooner, or all such claims would gather on one that has a little more.
 constexpr uint32_t kCrowd = 32;  // hosts
 constexpr Duration kSlowTrip = 500us;
-constexpr BlockCount kCrowdsLastPart = 340;
+constexpr BlockCount kSlowLastPart = 340;
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -48,7 +48,7 @@ bool Search::settle(Gather& claim, Instant now) {
     }
     if (need.outraced) {
       if (looked_at_ >= need.since) raced_at_ = std::max(raced_at_, looked_at_);
-      if (looked_at_ >= need.since - (is_crowded() ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
+      if (looked_at_ >= need.since - (is_slow() ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
       return claim.failure.has_value();
     }
   }
@@ -70,12 +70,13 @@ bool Search::settle(Gather& claim, Instant now) {
   return true;
 }
 
-bool Search::is_crowded() const { return hosts_ >= kCrowd && round_trip_ > kSlowTrip; }
+// A few hosts cannot make a quick link slow, so their late answers are taken for chance.
+bool Search::is_slow() const { return (hosts_ >= kCrowd ? round_trip_ : quickest_trip_) > kSlowTrip; }
 
 // The part of the device that the claim would give up. Misses on one that queues only lengthen the queue.
 BlockCount Search::last_part(const Need& need) const {
-  if (!need.outraced || !is_crowded()) return kLastPart;
-  return round_trip_ > 2 * quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kCrowdsLastPart;
+  if (!need.outraced || !is_slow()) return kLastPart;
+  return round_trip_ > 2 * quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kSlowLastPart;
 }
 
 // REQUIRES: the last look was sent after the claim began. It took about half a round trip to arrive, or more.

@@ -95,7 +95,7 @@ class Search final : private Runtime::Alarm {
 
   static Finder::Kind kind_of(const Need& need) { return Finder::kind_of(need.blocks, need.contiguous); }
   bool settle(Gather& claim, Instant now);
-  bool is_crowded() const;
+  bool is_slow() const;
   BlockCount last_part(const Need& need) const;
   bool saw_rival(const Need& need) const;
   std::optional<Failure> refusal(const Need& need) const;
