@@ -3,7 +3,7 @@
 **Problem.** [One search](one-search.md) dropped 0.2.0's rules about rivals, on the guess that shares would keep the last blocks free. But shares bind only some tenths of a second after a pool fills, and
 never with no manager. Programs that evict when refused missed 6 to 39% of their CASes on most workloads, and the aim is 5%.
 
-**Method.** `placement_speed`, one run for each cell. A count by origin showed where the misses were. In `full-tide`, half of the unmarked candidates missed, and so did a quarter of the blocks that the worker had
+**Method.** `placement_speed`, one run for each cell. The shares changed meanwhile, so compare only within a table. A count by origin showed where the misses were. In `full-tide`, half of the unmarked candidates missed, and so did a quarter of the blocks that the worker had
 just freed. Each claim that raced took what another had freed for itself, and that one then raced too.
 
 ## Who gives up
