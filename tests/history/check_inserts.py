@@ -307,9 +307,12 @@ def takes_need_an_answer(case):
 def drains_stop_takes(case):
     """Takes from a drained device stop within a second."""
     for drain in case.excuses.drains():
-        for claim in case.derive(takes):
+        during = (claim for claim in case.derive(takes) if is_within(drain, claim.grant))
+        later = [claim for claim in during if claim.grant.earliest > drain.since + LOCAL]
+        needs_excuse = any(claim.device == drain.fault.device for claim in later)
+        for claim in later:
             due = case.excuses.stalls(claim.process).after(drain.since, LOCAL)
-            if is_within(drain, claim.grant) and claim.grant.earliest > due:
+            if claim.grant.earliest > due or not needs_excuse:
                 right = claim.device != drain.fault.device
                 yield verdict(right, "the take has that device's blocks", drain.fault, claim.grant)
 
