@@ -50,3 +50,21 @@ changed. A trace of six such refusals showed that each was true, because two fen
 
 A manager learnt that its link had broken only at its next poll, up to 100 ms later, and until then no device could ring it. A device that lived for about
 that long could go through two fences unheard. A broken link now ends the wait. With twelve copies of the test at once, 9 runs of 48 failed before, and 0 of 72 after.
+
+## Agents that only look
+
+On 82 machines, 208 of 1,024 hosts lost power over 13 s and came back. Fourteen devices were swept within 3.3 to 7.5 s of each fence, and two took 11.1 and 11.9 s, which breaks promise 4.
+The two managers, of 2 cores each, needed about 2 s for a pass over 16 tables. On those two devices a fence grew 5 s old, so the managers stopped saying that they coped.
+
+One of the two sent 17 MB/s before the fault, about 60 while the managers swept, and then 130 to 140 for the rest of the sweep, which is all that its tunnel could carry. The managers' next pass there took 10 s.
+The lots had limited how many agents *sweep*, but every agent first loaded 128 KiB of head records, twice, and a rebooted one did so every half second. So the call for help was what kept the work from being done.
+That cause is inferred from those rates and from the code. The agents' own loads were not recorded.
+
+| Option | Verdict |
+|---|---|
+| Managers never call for help while they make headway | No. A manager on a thin link makes headway for minutes |
+| Agents draw the lot before they load | No. The odds need the number of living agents, which is in the records. Fixed odds of 8 in 1,024 would leave a lone survivor idle |
+| An agent that helps sets the managers' `tended` | No. On a slow path that word counts for up to 30 s, and would hold off the very agent that set it |
+| **A hint of its own, which one agent in 250 ms wins by CAS** | With 200 agents and no manager, on the simulated clock: 32 MB loaded in 4 s and nothing swept before; under 5 MB, and swept, after |
+
+The run on 82 machines was not repeated.

@@ -79,7 +79,8 @@ struct ControlHeader {
   uint64_t
       admitting;      // managers CAS: one of the above once it has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
-  std::array<uint64_t, 121> managers;  // managers store and CAS; the device gives these no meaning
+  std::array<uint64_t, 120> managers;  // managers store and CAS; the device gives these no meaning
+  DeviceTime looked;  // hint, anyone live: when an agent last took its turn to look for blocks to sweep
   DeviceTime
       in_doubt_until;  // device: it has just started, and no agent has shown that it is not an old copy
   uint64_t unused;     // managers of version 0.2 store

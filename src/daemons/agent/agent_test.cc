@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 
 #include "client/agent_link/messages.h"
@@ -271,6 +272,23 @@ TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {
   EXPECT_EQ(rig.record(0).stale, 10);
   pool.pass(6s);
   EXPECT_EQ(rig.record(0).stale, 0);
+}
+
+TEST_F(AgentTest, InALargeClusterWithNoManagerLoadsNoMoreForMoreAgents) {
+  host.agent.reset();
+  const device::Client last = rig.worker(kMaxHeads - 1);
+  ASSERT_EQ(rig.claim(last, 0, 10), Status::kOk);
+  std::deque<Agent> crowd;
+  for (Head head{1}; raw(head) <= 200; head = head + 1)
+    crowd.emplace_back(pool, AgentOptions{.head = head, .hosts = kMaxHeads, .devices = pool.sites}, host,
+                       State());
+  pool.pass(1s);
+  rig.manager.now += pool.now().time_since_epoch();
+  rig.fence(last);
+  pool.bytes_loaded = 0;
+  pool.pass(4s);
+  EXPECT_EQ(rig.record(kMaxHeads - 1).stale, 0);
+  EXPECT_LT(pool.bytes_loaded, 40 * kMaxHeads * sizeof(HeadRecord));
 }
 
 TEST_F(AgentTest, OnASlowPathTakesAManagersOlderReport) {

@@ -39,15 +39,16 @@ bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
 // Decides at random whether this agent sweeps, so that only about kMostSweepers do. Hundreds would fill the
 // device's link and hold up heartbeats. With no manager, nobody fences dead hosts, so it counts the running
 // agents by the beats since an `earlier` look if it has one.
-bool wins_lot(Runtime& runtime, const control::Heads& heads, const control::Heads* earlier, Head own) {
-  const bool succeeds = control::needs_sweep(heads.of(own));
+bool wins_lot(const AgentContext& context, const control::Heads& heads, const control::Heads* earlier) {
+  if (context.is_large()) return true;  // it has had to take a turn
+  const bool succeeds = control::needs_sweep(heads.of(context.options.head));
   uint64_t rivals = 0;
   for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
     const HeadRecord& record = heads.records[raw(head)];
     const bool lives = earlier != nullptr ? record.beat != earlier->of(head).beat : record.tenancy.is_live();
     rivals += lives && (!succeeds || control::needs_sweep(record)) ? 1 : 0;
   }
-  return rivals <= kMostSweepers || runtime.random() % rivals < kMostSweepers;
+  return rivals <= kMostSweepers || context.runtime.random() % rivals < kMostSweepers;
 }
 
 // Whether a manager has lately reported that it is seeing to the sweeps. That is a load of 8 bytes, where the
@@ -59,6 +60,20 @@ Task<bool> is_tended(Channel& bulk, const Layout& layout) {
       control::ManagersBoard::at(layout, offsetof(control::ManagersBoard, tended)), sizeof(DeviceTime));
   const Duration oldest = std::min(1s + kTripsPerReport * (bulk.runtime().now() - sent), kOldestReport);
   co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < oldest;
+}
+
+// In a large cluster one agent in each kLook may load the records. If all did whenever the managers fell
+// behind, they would fill the link that the sweep needs.
+Task<bool> takes_turn(const AgentContext& context, Channel& bulk, const Layout& layout) {
+  if (!context.is_large()) co_return true;
+  const Address looked = layout.header.start + offsetof(ControlHeader, looked);
+  const Reply seen = co_await bulk.load(looked, sizeof(DeviceTime));
+  if (!seen.ok()) co_return false;
+  const auto last = read_as<DeviceTime>(seen.payload);
+  if (last <= seen.now && last > seen.now - kLook) co_return false;
+  const Reply taken =
+      co_await bulk.cas(looked, std::bit_cast<uint64_t>(last), std::bit_cast<uint64_t>(seen.now));
+  co_return won(taken);
 }
 
 // Returns whether nothing is left of what `heads` shows.
@@ -78,9 +93,11 @@ Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bul
 Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool behind) {
   const bool tended = co_await is_tended(bulk, layout);
   if (tended && !behind) co_return;
+  const bool looks = co_await takes_turn(context, bulk, layout);
+  if (!looks) co_return;
   const control::Heads heads = co_await control::read_heads(bulk, layout);
   const Head own = context.options.head;
-  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context.runtime, heads, nullptr, own)) {
+  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context, heads, nullptr)) {
     co_await sweep(context, layout, bulk, heads);
   }
 }
@@ -100,6 +117,7 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
     // In a small cluster the head records are cheap to read, so an agent in a hurry skips this check.
     bool tended = false;
     if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
+    if (!tended) tended = !co_await takes_turn(context, bulk, layout);
     if (tended) {
       pause = quick_looks > 0 && --quick_looks > 0
                   ? kLook
@@ -113,7 +131,7 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
 
     co_await sleep(runtime, kLook);
     const control::Heads second = co_await control::read_heads(bulk, layout, count);
-    if (!wins_lot(runtime, second, &first, own)) continue;
+    if (!wins_lot(context, second, &first)) continue;
     bool done = false;
     if (!in_hand(first.stale(), second.stale())) done = co_await sweep(context, layout, bulk, second);
     if (!done) pause = kLook;

@@ -76,7 +76,10 @@ bool may_store(const Caller& caller, const Layout& layout, Address address, uint
            within(layout.requests.start, layout.requests.end()) ||
            within(layout.figures.start, layout.figures.end());
   }
-  if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers))) return true;
+  if (in_header(offsetof(ControlHeader, wanted), offsetof(ControlHeader, managers)) ||
+      in_header(offsetof(ControlHeader, looked), offsetof(ControlHeader, in_doubt_until))) {
+    return true;
+  }
   const Address record = layout.heads.at(raw(caller.head));
   const uint64_t first_label = Layout::slot_index(caller.head, Slot{0});
   if (caller.role == Role::kWorker) {
