@@ -36,3 +36,18 @@ already been sent, and whether a healthy device was late for a moment.
 - The first rollback copied the older memory over the file with `cp`. Every check passed, but the device had changed its identity as it started, before any peer
   could show it a mark. Only writes in place, with no truncation, reach the marks.
 - A bound on refusals from what all rivals want seemed tight. With six workers it came to hundreds of blocks in a pool that has a dozen free.
+
+## The first whole long run
+
+Thirty-four clusters ran three to a machine of 8 cores, so workers stalled for up to 90% of their lives.
+
+| Seen as | Cause | Outcome |
+|---|---|---|
+| A fence after 3 s under a timeout of 5 s, a quota of 6 that became 12, and a lifted quota that came back | A change was lost when the only device was wiped just after it | A loop of changes and wipes lost 7 of 132 before the mend, and 0 of 123 after |
+| Refusals for a quota 20 ms after its removal | The device went away, and the worker refused without its confirmation | Mended |
+| Offers that outlived their deadline while all agents were cut off | Managers withdrew one at a time | At 60 ms a round trip, 40 offers took 7.6 s before the mend, and 0.5 s after |
+| The cause `copied` for a machine with a copied disk | The check was wrong: two machines did speak for one head | Allowed, except on the first device |
+| A paused device was not late after 0.4 s | The check was wrong: restarts had made the link slow | It demands 0.5 s there |
+
+**A wrong guess:** that a period of lighter load would give the rules about dues and evictions moments with no stall. It did on three cores of its own, but not
+beside two other clusters. Those rules now count a case that held with no need of its excuse. What breaks them is unchanged.
