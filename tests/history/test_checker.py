@@ -1108,8 +1108,9 @@ def gave_way_with_room(s, bad):
     s.b.fail_claim("Refused", "full", count=3 - bad)
 
 
-def pass_over_a_device_that_was_full(s, hosts, ago):
+def pass_over_a_device_that_was_full(s, hosts, ago, quickest=0.0004):
     s.status(hosts=hosts)
+    s.b.release(s.b.claim(9, takes=quickest))
     fill_but_for(s, 9, 11, 13)
     claims = [s.a.claim(block) for block in (9, 11, 13)]
     s.wait(1)
@@ -1128,6 +1129,11 @@ def a_crowd_goes_by_too_old_a_count(s, bad):
 @story("full-means-full")
 def few_hosts_go_by_an_old_count(s, bad):
     pass_over_a_device_that_was_full(s, 31 if bad else 32, 0.07)
+
+
+@story("full-means-full")
+def a_quick_link_goes_by_an_old_count(s, bad):
+    pass_over_a_device_that_was_full(s, 2, 0.07, 0.0004 if bad else 0.0006)
 
 
 @story("last-blocks-granted")
