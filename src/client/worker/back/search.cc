@@ -76,7 +76,7 @@ bool Search::is_slow() const { return (hosts_ >= kCrowd ? round_trip_ : quickest
 // The part of the device that the claim would give up. Misses on one that queues only lengthen the queue.
 BlockCount Search::last_part(const Need& need) const {
   if (!need.outraced || !is_slow()) return kLastPart;
-  return round_trip_ > 2 * quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kSlowLastPart;
+  return round_trip_ / 2 > quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kSlowLastPart;
 }
 
 // REQUIRES: the last look was sent after the claim began. It took about half a round trip to arrive, or more.
