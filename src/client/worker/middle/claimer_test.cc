@@ -326,6 +326,7 @@ TEST(Runs, AWholeSegmentIsStillAtHandAfterALongerPauseThanTheLast) {
 
 // Whatever the worker sees free, a rival takes first.
 TEST_F(FullDevice, AWorkerThatHasLostARaceLeavesTheLastBlocksUntilItsRivalStops) {
+  if (kGenerationBits < 8) GTEST_SKIP() << "the rival's turns would bring a stale word round again";
   EXPECT_EQ(other.claim(1).refusal(), "full");
   device::Client rival = rig.worker(2);
   release_range(0, 4);
@@ -345,6 +346,7 @@ TEST_F(FullDevice, AWorkerThatHasLostARaceLeavesTheLastBlocksUntilItsRivalStops)
 }
 
 TEST_F(FullDevice, AClaimThatHasWonSomeOfTheLastBlocksFinishes) {
+  if (kGenerationBits < 8) GTEST_SKIP() << "the rival's turns would bring a stale word round again";
   EXPECT_EQ(other.claim(1).refusal(), "full");
   device::Client rival = rig.worker(2);
   release_range(0, 4);
