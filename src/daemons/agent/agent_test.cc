@@ -279,9 +279,10 @@ TEST_F(AgentTest, InALargeClusterWithNoManagerLoadsNoMoreForMoreAgents) {
   const device::Client last = rig.worker(kMaxHeads - 1);
   ASSERT_EQ(rig.claim(last, 0, 10), Status::kOk);
   std::deque<Agent> crowd;
-  for (Head head{1}; raw(head) <= 200; head = head + 1)
+  for (Head head{1}; raw(head) <= 200; head = head + 1) {
     crowd.emplace_back(pool, AgentOptions{.head = head, .hosts = kMaxHeads, .devices = pool.sites}, host,
                        State());
+  }
   pool.pass(1s);
   rig.manager.now += pool.now().time_since_epoch();
   rig.fence(last);
