@@ -94,3 +94,22 @@ the state of the 82 machines' bad runs: a steady take p99 near 300 ms, with a th
 - A quarter of the CASes still miss on a link with little to spare.
 - The managers' own loads were not cut. By arithmetic two of them take 50 Mbit/s from each device of a full pool of 1,024 hosts.
 - A host's own saturated link was not tried, only the devices'.
+
+## On 82 machines
+
+These runs came before the changes above. [The manual](../docs/scale.md) has those after them: takes had a p99 of 2.3 and 2.5 ms, and the same cap fenced nobody. The machines were others, and the changes were not run one by one.
+
+| Inserts by | Claim p50 | p99 | Waited for no device | CASes missed | Timed out | The devices' cores |
+|---|---|---|---|---|---|---|
+| `take(evict=)` | 102 µs | 3.7 ms | 99.6% | 4.5% | 0 | 17 |
+| The same | 141 µs | 291 ms | 96.6% | 19% | 0 | 30 |
+| The same | 137 µs | 650 ms | 96.1% | 24% | 1 | 30 |
+| `noop` | 54 µs | 1.4 ms | | | | |
+| Evicting when refused | 197 ms | 7.3 s | | 58% | 24,526 | 35 |
+
+**At this size the tail depends on the network having room to spare.** Where it has none, refills come late and takes fall back on claims. Programs that evict when refused
+get calls that time out, so use reserves.
+
+**A saturated network can get healthy hosts fenced,** since heartbeats share it. With each device's link held to 90 Mbit/s, 609 hosts were fenced for silence, and most inserts timed out.
+No block was held twice and no stamp changed, but at the end the table and the workers still disagreed on 66,882 blocks. The third run above also failed the benchmark's checks, with no such limit.
+Its report was not kept, so which check failed is not known.

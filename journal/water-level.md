@@ -114,7 +114,7 @@ It did not carry over. One device stood for the pool, which is wrong if they dif
 A want decides who gives back. It keeps no room free beyond a margin: a claim that its share would refuse takes what *one device* has free beyond 1/200 of its size. Those below their shares claim from
 the margin, and the refusals of the others fill it again. The pool-wide estimate, the cap, the two margins and the 2 GiB minimum are gone.
 
-These figures are from `placement_speed` with round trips of 150 µs, since a run repeats exactly. `evict` is whole. `mixed` and `tide` are `unseen/full-mixed.toml` and `full-tide.toml` with a third of the pool,
+These figures are from `placement_speed` with round trips of 150 µs, since a run repeats exactly. `evict` is whole. `mixed` and `tide` are `inserts/full-mixed.toml` and `full-tide.toml` with a third of the pool,
 hosts and rates, so **those two are no longer unseen**, and neither is `full-joiners.toml`. A phase has 50,000 to 200,000 claims. Each row adds one change to the code of its time, or takes one away.
 
 | Change | Where | Without | With |
