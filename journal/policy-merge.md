@@ -32,6 +32,9 @@ That was still wrong. The simulator (seed 595) had a device return with an *earl
 its own and reported success with the host still live. Ordering again whenever the tie is older than what the command first sees there would
 fence twice if a manager had been quicker. The command now goes by the age of that device's last fence: any since it began will do.
 
+**A ban is read on both sides of the heads.** It is read before them, so that whoever attached before it is seen. But in seed 96210 the ban was lifted and the host
+attached between the two loads, and a command fenced that new incarnation. The other order would miss hosts, so a party that is about to fence for a ban reads the bans once more.
+
 **A survivor must be in the pool.** A device that was removed still runs, and still admits hosts, but no change waits for it. In seed 73708 a command that had begun before the removal seeded a wiped
 device from it, and a revoked key attached. A device that drains now vouches for nothing. Leaving out only those marked as removed would miss one that went away between its drain and its removal.
 The price is that a new device needs every manager if all others drain. Letting only managers admit would also cover a device that never heard of its removal, but `tenure fence` could then not finish on a wiped device with no manager.

@@ -276,8 +276,16 @@ class Settlement {
   }
 
   Task<> enforce(size_t device) {
-    const Status status =
-        co_await ports_[device].fence(copies_[device].heads.id, fences_due(copies_[device]));
+    std::vector<Fence> fences = fences_due(copies_[device]);
+    // The heads were read after the bans, so a host may have attached after its ban was lifted.
+    if (std::ranges::count(fences, FenceCause::kBan, &Fence::cause) > 0) {
+      Replica later = co_await read_replica(ports_[device].reader, ports_[device].layout);
+      if (!later.ok()) co_return fail(device, later.heads.status);
+      if (later.heads.id != copies_[device].heads.id) co_return fail(device, Status::kWrongDevice);
+      later.heads = copies_[device].heads;
+      fences = fences_due(later);
+    }
+    const Status status = co_await ports_[device].fence(copies_[device].heads.id, std::move(fences));
     if (status != Status::kOk) fail(device, status);
   }
 

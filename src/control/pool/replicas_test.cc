@@ -145,5 +145,28 @@ TEST_F(NewMemory, ThatIsAdmittedDuringAReadIsReadWithItsPolicy) {
   EXPECT_TRUE(copy.serves() && copy.policy().bans(kHead));
 }
 
+TEST_F(NewMemory, ALiftedBanFencesNoLaterIncarnation) {
+  pool.spacing = 1ms;
+  for (int requests = 1; requests <= 4; ++requests) {
+    const Head head = kHead + requests;
+    const auto ban = [&](Setting held, Setting wanted) {
+      const Address banned = rig.layout.policy.at(raw(head)) + offsetof(PolicyRecord, banned);
+      ASSERT_EQ(rig.manager.send(Op::kCas, bytes_of(Cas{banned, held.bits(), wanted.bits()})).status(),
+                Status::kOk);
+    };
+    ban({}, {1, 8, 1});
+    pool.run(Party(pool, kOperator, {}).settle());
+    pool.loses_reply = [&, left = requests]() mutable {
+      if (--left != 0) return false;
+      ban({1, 8, 1}, {2, 8, 0});
+      rig.attach(raw(head));
+      return false;
+    };
+    EXPECT_TRUE(pool.run(Party(pool, kOperator, {}).settle()).at(0).serves());
+    EXPECT_TRUE(rig.record(raw(head)).tenancy.is_live()) << "after request " << requests;
+    pool.loses_reply = [] { return false; };
+  }
+}
+
 }  // namespace
 }  // namespace tenure::control
