@@ -30,6 +30,8 @@ waits; it used to take effect on the others at once.
 - **Each device needs a mark that the quota is in force.** The command knows, since it runs a round itself. Managers need only compare.
 - **A round must read the quota again before it opens.** It read the quota along with the shares that it expects, so if a newer round came
   first it has already lost. If the newer one comes later, that one has the last word.
+- **Of two rounds, one wins.** In seed 40754 two managers looked at the same instant every 100 ms. Each won the CAS on another device, so both lost, eight times in a row,
+  and a claim that fitted was refused. After a lost round a manager now begins its next one later, by 5 ms times its index.
 - **Split the room evenly.** With 20 blocks left and two devices open, a claim of 20 fits the quota and either part, and would be refused by both.
 
 ## Moving the parts

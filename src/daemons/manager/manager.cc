@@ -10,6 +10,9 @@ namespace {
 // command that died before it asked. It also restores the shares of a host that has released what it held
 // above its part of a device.
 constexpr Duration kSettleInterval = 1s;
+// Managers that are in step can each win a round's CAS on another device, and so all lose, every time. After
+// a lost round each begins the next this much later than the one before it.
+constexpr Duration kTurn = 5ms;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
     : runtime_(runtime),
       environment_(environment),
       sweep_start_(control::start_of(options.index, options.managers)),
+      turn_(options.index * kTurn),
       policy_(saved),
       on_disk_(std::move(saved)),
       replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
@@ -50,15 +54,16 @@ std::vector<control::Heads> Manager::polls() const {
 }
 
 Task<> Manager::keep_policy() {
-  for (;;) {
+  for (bool shared = true;;) {
     co_await policy_due_.wait(kSettleInterval);
+    if (!shared) co_await sleep(runtime_, turn_);
     // The manager confirms a command's request to save only if it saw that request before it read the policy.
     const std::vector<control::Heads> questions = polls();
     const std::vector<control::Replica> copies = co_await replicas_.settle(policy_);
     const control::QuotaWants wants = fair_shares_.quota_wants();
     Task<bool> sharing = control::share_out(replicas_, policy_, copies,
                                             control::shares_due(replicas_, policy_, copies, wants), wants);
-    co_await sharing;
+    shared = co_await sharing;
     if (policy_ != on_disk_ && !environment_.save(policy_)) {
       co_await sleep(runtime_, kSettleInterval);
       continue;

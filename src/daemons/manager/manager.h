@@ -48,6 +48,7 @@ class Manager {
   Runtime& runtime_;
   ManagerEnvironment& environment_;
   const control::Start sweep_start_;
+  const Duration turn_;
   control::Policy policy_;
   control::Policy on_disk_;
   control::Replicas replicas_;

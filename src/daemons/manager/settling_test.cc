@@ -116,5 +116,57 @@ TEST_F(Settling, NorDoesTheDiskThatABackupStoodInFor) {
   EXPECT_TRUE(is_banned());
 }
 
+// Each manager's requests reach the device with its own index a moment before the other manager's.
+class CrossedPool : public control::TestPool {
+ public:
+  std::unique_ptr<Link> dial(const Endpoint& endpoint, const Credential& credential,
+                             Link::Observer& observer) override {
+    const bool near = std::stoul(endpoint.address) == raw(credential.identity.head);
+    return std::make_unique<LateLink>(*this, TestPool::dial(endpoint, credential, observer),
+                                      near ? 0us : 10us);
+  }
+
+ private:
+  struct LateLink : Link {
+    LateLink(Runtime& its_runtime, std::unique_ptr<Link> its_link, Duration its_delay)
+        : runtime(its_runtime), link(std::move(its_link)), delay(its_delay) {}
+    void send(Op op, ByteView first, ByteView second) override {
+      Bytes payload(first.begin(), first.end());
+      payload.insert(payload.end(), second.begin(), second.end());
+      timers.push_back(runtime.after(delay, [this, op, payload] { link->send(op, payload, {}); }));
+    }
+    uint64_t progress() const override { return link->progress(); }
+
+    Runtime& runtime;
+    std::unique_ptr<Link> link;
+    Duration delay;
+    std::deque<Timer> timers;
+  };
+};
+
+TEST(ManagersInStep, StillShareOutAQuota) {
+  CrossedPool pool;
+  pool.add(1024);
+  pool.add(1024);
+  control::Operator op(pool, pool.sites, {});
+  KeptDisk disk;
+  {
+    const Manager alone(pool, {.devices = pool.sites}, disk, {});
+    ASSERT_TRUE(pool.run(op.set_quota(kHead, 100)).complete());
+  }
+  const auto share_on = [](device::Rig& rig) {
+    const Range range{rig.layout.policy.at(raw(kHead)), sizeof(PolicyRecord)};
+    return read_as<PolicyRecord>(rig.manager.send(Op::kLoad, bytes_of(range)).payload()).share;
+  };
+  for (device::Rig& rig : pool.rigs) {
+    const Cas close = control::change_share(rig.layout, kHead, share_on(rig), 0);
+    ASSERT_EQ(rig.manager.send(Op::kCas, bytes_of(close)).status(), Status::kOk);
+  }
+  const Manager first(pool, {.index = 0, .managers = 2, .devices = pool.sites}, disk, disk.policy);
+  const Manager second(pool, {.index = 1, .managers = 2, .devices = pool.sites}, disk, disk.policy);
+  pool.pass(2500ms);
+  for (device::Rig& rig : pool.rigs) EXPECT_EQ(share_on(rig).limit(), 50);
+}
+
 }  // namespace
 }  // namespace tenure::manager
