@@ -128,7 +128,8 @@ class User {
   bool take(const Wish& wish);
   void order(const Wish& wish, Time began, unsigned round);
   void claim_many(size_t count);
-  void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result);
+  void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result,
+                    bool evicts = false);
   ClaimRef granted(const ClaimRequest& request, worker::Handle handle, Time since);
   void note_asked(const ClaimRequest& request);
   std::shared_ptr<Asking> begin_asking(const ClaimRequest& request);
