@@ -35,3 +35,30 @@ hand-overs.
 
 A device that has come back counts as room at once, but workers take a moment to rejoin it. The benchmark charges each scattered claim that is refused
 meanwhile 10 s, which sets the p99 of six of the 1,800 seconds. Workers' memory rises with the calls that wait out an outage, and falls as workers are restarted.
+
+## The long runs of 0.3.0
+
+The whole long history check first ran at `f844246`, when all the quick checks passed. Twelve of its 34 clusters failed, and so did two of six in the narrow build. The worst was a quota, or a longer silence timeout, that was
+lost when the only device was wiped just after the change. A host was then fenced after 3 s where it had been promised 5. The simulation had found the same fault on two seeds of 200,000, as a quota passed by one block, which made it look small.
+
+| Check | Commit | Result |
+|---|---|---|
+| The long history | `db69eb2`; `026f530` | 30 of 34 clusters passed; all 34 |
+| 200,000 seeds | `8823a27`; `026f530`; `42b78b3` | 20 failed; 3; 1 |
+| The history on 9 machines | `8823a27`; `42b78b3` | Two reads timed out in a stall of 0.2 s, for no cause that was found; every rule held |
+| `soak-full.toml`, at 30,000 inserts/s on 8 cores | `026f530` | 423 fences and 297 million records, with no violation or leak |
+| `soak.toml`, at 60,000 operations/s on 8 cores | `026f530` | 424 fences and 388 million records, with no violation or leak. Of 295,139 claims of an extent, 12,241 were refused with room |
+| The long model | `eb7da6d` | All 15 cases passed |
+| `faults/largest.toml` | `db69eb2`, on 8 cores beside three other long tests; `949c0d7`, on 32 | Blocks stood for over 10 s after a fence; passed |
+
+Each change to the product shifts what the seeds do, so each sweep found new failures. The rate is what fell.
+
+## Tests that failed by chance
+
+One run of CI failed three tests that had passed before. Each suite then ran three times in each build, on machines with about twice CI's load.
+
+- **The runbook's example** expected a fenced worker's first rejection to be its store. In 2 runs of 40 it was the library's own load.
+- **A child process never reached its `exec`** under ThreadSanitizer, where Python's `vfork` becomes a `fork`. That was not reproduced in 12,000 forks. The tests now use `posix_spawn`.
+- **A short history failed,** and its report was lost. It passed about 170 reruns. CI now ends with each failure's own lines.
+- The reruns found a test that copied a manager's folder while it renamed a draft, which is mended. Two tests of the benchmark each failed once in six sanitizer runs, and are as they were:
+  one missed a fence that another followed within 1.6 s, and one did not fill its pool in a phase of 1 s.
