@@ -178,7 +178,6 @@ half for each of the first two cures. [Leaving the last blocks alone](racing-for
 | 150948, 173045 | The free count of the largest device, times three, passed for the pool's. A worker that never gave back took the room | Lending by device |
 | 115069 | A worker that evicts was barred from the placed device by a count that left out its own releases, so it evicted again at every insert | They count |
 | 89911 | Room for a small claim included the useless blocks of other devices only in rounds in which none had enough. So it was made and unmade in turn, always just as the waiter looked | It always includes them |
-| 125300 | A worker wants 1 block for 2 s after its last claim. A cache gave up a block for each such sibling, a firm host borrowed those, and so the level fell by 2 blocks of 106 every 200 ms | That want takes nothing from a sibling, unless its worker is claiming or pressed |
 | One in 10,000 full pools, later | Records still showed blocks that had all been released, so a lone cache was asked for two thirds of the pool | A release of 1/16 of the pool is recorded within 20 ms |
 
 ## Wrong guesses

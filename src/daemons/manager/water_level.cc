@@ -262,12 +262,7 @@ class Sharing {
   static void divide_host(const HostUse& host, BlockCount share, Figures& figures) {
     std::vector<Appetite> appetites;
     appetites.reserve(host.workers.size());
-    for (const WorkerUse& worker : host.workers) {
-      WorkerRecord record = worker.record;
-      // It only claimed lately. A block that a sibling gave up for it would be lent to another host.
-      if (record.want == 1 && record.claim == 0 && !record.has(kActive | kPressed)) record.want = 0;
-      appetites.push_back(appetite_of(record));
-    }
+    for (const WorkerUse& worker : host.workers) appetites.push_back(appetite_of(worker.record));
     const std::optional<double> level = control::fair_level(share, appetites);
     figures.shares.fill(Figures::kNoShare);
     for (size_t index = 0; index < appetites.size(); ++index) {
