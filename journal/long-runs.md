@@ -38,12 +38,13 @@ meanwhile 10 s, which sets the p99 of six of the 1,800 seconds. Workers' memory 
 
 ## The long runs of 0.3.0
 
-The whole long history check first ran at `f844246`, when all the quick checks passed. Twelve of its 34 clusters failed, and so did two of six in the narrow build. The worst was a quota, or a longer silence timeout, that was
+The whole long history check first ran at `f844246`, when all the quick checks passed. Thirteen of its 34 clusters failed, and so did two of six in the narrow build. The worst was a quota, or a longer silence timeout, that was
 lost when the only device was wiped just after the change. A host was then fenced after 3 s where it had been promised 5. The simulation had found the same fault on two seeds of 200,000, as a quota passed by one block, which made it look small.
 
 | Check | Commit | Result |
 |---|---|---|
-| The long history | `db69eb2`; `026f530` | 30 of 34 clusters passed; all 34 |
+| The long history | `db69eb2`; `026f530`; `42b78b3` | 30 of 34 clusters passed; all 34; 29 |
+| The long fault tests, but for `largest` and the upgrade | `42b78b3` | 50 of 52 passed. Two were refused [a large claim](racing-for-the-last-blocks.md#a-large-claim-leaves-room-for-small-ones), and pass since that was mended |
 | 200,000 seeds | `8823a27`; `026f530`; `42b78b3` | 20 failed; 3; 1 |
 | The history on 9 machines | `8823a27`; `42b78b3` | Two reads timed out in a stall of 0.2 s, for no cause that was found; every rule held |
 | `soak-full.toml`, at 30,000 inserts/s on 8 cores | `026f530` | 423 fences and 297 million records, with no violation or leak |
@@ -52,6 +53,12 @@ lost when the only device was wiped just after the change. A host was then fence
 | `faults/largest.toml` | `db69eb2`, on 8 cores beside three other long tests; `949c0d7`, on 32 | Blocks stood for over 10 s after a fence; passed |
 
 Each change to the product shifts what the seeds do, so each sweep found new failures. The rate is what fell.
+
+**A mend for one seed broke the long history.** In seed 125300, a cache gave up blocks for idle siblings' token want of one block, and another host borrowed them. `4fec97f` left that want out of a host's division.
+Two of the four histories at the brim then had the last blocks refused to a worker whose share was what it held. It was undone, and the four passed again. The seed passes too, but only because its run has shifted, so its cause remains.
+
+The other three failures at `42b78b3` were not traced: `drops-make-room` with both managers dead, `evicting-inserts-are-granted` for one insert of 63,727 whose victims were late,
+and `refused-give-keeps` for one give of 6,969, whose worker was paused past its timeout and was told that the outcome was open.
 
 ## Tests that failed by chance
 
