@@ -67,9 +67,6 @@ That rule of 0.2.0 had gone too, with its test. Nothing promised it, but a measu
 
 Under shares the room was counted as the large claims' own, so it lay idle while small ones were refused.
 
-On a device of 2.5 TiB that part is 20 GiB, and a long fault test was refused its last claim of 128 GiB with 8 GiB to spare. So at most 2,048 blocks are left, twice the largest small claim.
-In 3 s of the tight phase, 341 small claims were then refused, against 531, and 25 large ones against 19.
-
 ## Flat out with reserves
 
 Version 0.2.0 was once seen to take 2.3 s for a refusal on 16 devices. That was not reproduced: in `flat-wide.toml` its slowest took 0.5 and 0.6 s. The same load on the simulated clock, with

@@ -53,8 +53,7 @@ bool Search::settle(Gather& claim, Instant now) {
     }
   }
   // A large claim that took the last of a device would have hundreds of small ones refused.
-  const BlockCount left = std::min(session_.layout().blocks / kTight, 2 * Finder::kLargestSmall);
-  if (need.yields && claim.out.empty() && free() < need.blocks + left) {
+  if (need.yields && claim.out.empty() && free() < need.blocks + session_.layout().blocks / kTight) {
     if (looked_at_ < need.since) return false;
     if (saw_rival(need)) return (claim.failure = Failure::kFull).has_value();
   }
