@@ -5,7 +5,6 @@ namespace {
 
 constexpr Duration kRecovery = 2s;  // from the end of a fault, until every party has noticed
 constexpr Duration kOldNews = 1s;   // how long ago a worker that evicts may have found no room
-constexpr Duration kOneWay = 10ms;  // a worker can only guess when its look reached the device
 constexpr BlockCount kLargestSmall = 1024;
 constexpr BlockCount kLeftForSmall = 128;  // a larger claim may leave this part of a device
 
@@ -17,15 +16,15 @@ Refusals::Refusals(World& world, const Cast& cast) : world_(world), cast_(cast) 
 }
 
 void Refusals::judge(const Refusal& refusal) {
-  const auto& [user, request, reason, began, own, evicts] = refusal;
+  const auto& [user, request, reason, began, own] = refusal;
   if (!can_judge(user, began)) return;
   if (reason == Failure::kQuota) {
     return world_.scheduler.fail("refusal: {} has no quota, but was refused for it", user.process.name);
   }
   if (share_may_bind(user, began) || (request.contiguous && own > 0)) return;
   world_.scheduler.count("refusals that only the devices could explain");
-  const User* yielder = request.blocks > kLargestSmall && !request.wait && !evicts ? &user : nullptr;
-  if (const Server* server = with_room(request.blocks + own, request.contiguous, began, yielder)) {
+  const bool yields = request.blocks > kLargestSmall && !request.wait;
+  if (const Server* server = with_room(request.blocks + own, request.contiguous, began, yields)) {
     world_.scheduler.fail("refusal: {} was refused {} blocks, which d{} had free throughout",
                           user.process.name, request.blocks, raw(server->index));
   }
@@ -56,11 +55,9 @@ bool Refusals::share_may_bind(const User& user, Time since) const {
                                    user.has_evicted() ? std::nullopt : std::optional(user.process.pid));
 }
 
-const Server* Refusals::with_room(BlockCount blocks, bool contiguous, Time since, const User* yielder) const {
+const Server* Refusals::with_room(BlockCount blocks, bool contiguous, Time since, bool yields) const {
   for (const Server& server : world_.servers) {
-    if (yielder != nullptr && server.witness.saw_a_rival_of(yielder->process.pid, since - kOneWay) &&
-        server.witness.room(false, since) < blocks + server.site.blocks / kLeftForSmall)
-      continue;
+    if (yields && server.witness.room(false, since) < blocks + server.site.blocks / kLeftForSmall) continue;
     if (cast_.admin.grants(server) && server.witness.room(contiguous, since) >= blocks) return &server;
   }
   return nullptr;

@@ -15,10 +15,8 @@ class Refusals {
   void judge_eviction(const User& user, BlockCount needed);
   bool can_judge(const User& user, Time since) const;
   bool share_may_bind(const User& user, Time since) const;
-  // A device that grants, and on which those blocks have been free since then. `yielder` leaves the last of a
-  // device where another is at work.
-  const Server* with_room(BlockCount blocks, bool contiguous, Time since,
-                          const User* yielder = nullptr) const;
+  // A device that grants, and on which those blocks have been free since then.
+  const Server* with_room(BlockCount blocks, bool contiguous, Time since, bool yields = false) const;
 
   World& world_;
   const Cast& cast_;

@@ -128,8 +128,7 @@ class User {
   bool take(const Wish& wish);
   void order(const Wish& wish, Time began, unsigned round);
   void claim_many(size_t count);
-  void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result,
-                    bool evicts = false);
+  void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result);
   ClaimRef granted(const ClaimRequest& request, worker::Handle handle, Time since);
   void note_asked(const ClaimRequest& request);
   std::shared_ptr<Asking> begin_asking(const ClaimRequest& request);

@@ -65,7 +65,7 @@ void User::order(const Wish& wish, Time began, unsigned round) {
   const bool evicts = wish.evicts && round < kMostRounds && make_room(request) && left > 0s;
   const auto judge = [=, this, asked = begin_asking(request)](Result<worker::Handle>& result) {
     const bool refused = !result.ok() && is_refusal(result.error());
-    judge_answer(request, *asked, began, result, evicts);
+    judge_answer(request, *asked, began, result);
     if (refused && evicts) {
       ++calls_open_;
       return process.post(0s, [=, this] {
@@ -104,7 +104,7 @@ void User::claim_many(size_t count) {
 }
 
 void User::judge_answer(const ClaimRequest& request, Asking& asked, Time began,
-                        Result<worker::Handle>& result, bool evicts) {
+                        Result<worker::Handle>& result) {
   const BlockCount own = own_blocks_since(asked.began) - request.blocks;
   asked.ended = world_.now();
   if (request.wait) world_.pressure.end_wait(process.pid);
@@ -118,7 +118,7 @@ void User::judge_answer(const ClaimRequest& request, Asking& asked, Time began,
   world_.scheduler.count("claims not granted");
   if (!is_refusal(result.error())) return;
   has_been_refused_ |= request.blocks == 1;
-  world_.on_refusal({*this, request, result.error().failure(), asked.began, own, evicts});
+  world_.on_refusal({*this, request, result.error().failure(), asked.began, own});
   world_.pressure.press(process.pid);
 }
 

@@ -35,11 +35,7 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
 
   switch (op) {
     case Op::kLoad:
-      for (const Range& range : read_all<Range>(request)) {
-        access(caller, range);
-        const auto lists = [&](const auto& entries) { return entries.contains(range.address); };
-        if (std::ranges::any_of(layout_.free_blocks, lists)) worked_at_[caller.pid] = scheduler_.now();
-      }
+      for (const Range& range : read_all<Range>(request)) access(caller, range);
       return;
     case Op::kStore:
       if (read_as<Range>(request).address == layout_.heads.at(raw(who.head)) + offsetof(HeadRecord, beat)) {
@@ -136,7 +132,6 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
     scheduler_.fail("promise 1: {} renewed block {}, which is {}", describe(who), raw(block),
                     describe(before));
   }
-  if (before.is_free() || after.is_free()) worked_at_[caller.pid] = scheduler_.now();
   if (after.generation() < before.generation()) scheduler_.count("generations that wrapped");
   if (after.is_free() && who.role != Role::kWorker) scheduler_.count("blocks swept or withdrawn");
   Tenancy* loser = tenancy_named(before.owner());
@@ -310,11 +305,6 @@ BlockCount Witness::room(bool contiguous, Time since) const {
     most = std::max(most, free);
   }
   return most;
-}
-
-bool Witness::saw_a_rival_of(Pid pid, Time since) const {
-  return std::ranges::any_of(worked_at_,
-                             [&](const auto& each) { return each.first != pid && each.second >= since; });
 }
 
 bool Witness::any_offered() const {

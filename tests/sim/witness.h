@@ -69,8 +69,6 @@ class Witness {
   uint64_t last_change(Block block) const { return table_[raw(block)].serial; }
   // The largest claim that the blocks could serve which have been free since before then.
   BlockCount room(bool contiguous, Time since = Time::max()) const;
-  // Whether another process has looked for free blocks, or taken or freed one, since then.
-  bool saw_a_rival_of(Pid pid, Time since) const;
   bool any_offered() const;
   uint64_t accesses_rejected() const { return accesses_rejected_; }
 
@@ -131,7 +129,6 @@ class Witness {
   std::map<Head, Tenancy> heads_;
   std::map<std::tuple<DeviceId, Head, Incarnation>, End> ends_;
   std::map<Address, uint64_t> values_;
-  std::map<Pid, Time> worked_at_;
   std::unordered_map<WinKey, Win, absl::Hash<WinKey>> wins_;  // they outlive the memory
   uint64_t changes_ = 0;
   uint64_t accesses_rejected_ = 0;

@@ -32,7 +32,6 @@ struct Refusal {
   Failure reason{};
   Time began{};
   BlockCount own = 0;  // free blocks that the worker's other claims may have kept from this one
-  bool evicts = false;
 };
 
 class World {
