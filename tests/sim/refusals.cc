@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kRecovery = 2s;  // from the end of a fault, until every party has noticed
 constexpr Duration kOldNews = 1s;   // how long ago a worker that evicts may have found no room
-constexpr BlockCount kLargestSmall = 1024;
-constexpr BlockCount kLeftForSmall = 128;  // a larger claim may leave this part of a device
 
 }  // namespace
 
@@ -23,8 +21,7 @@ void Refusals::judge(const Refusal& refusal) {
   }
   if (share_may_bind(user, began) || (request.contiguous && own > 0)) return;
   world_.scheduler.count("refusals that only the devices could explain");
-  const bool yields = request.blocks > kLargestSmall && !request.wait;
-  if (const Server* server = with_room(request.blocks + own, request.contiguous, began, yields)) {
+  if (const Server* server = with_room(request.blocks + own, request.contiguous, began)) {
     world_.scheduler.fail("refusal: {} was refused {} blocks, which d{} had free throughout",
                           user.process.name, request.blocks, raw(server->index));
   }
@@ -55,9 +52,8 @@ bool Refusals::share_may_bind(const User& user, Time since) const {
                                    user.has_evicted() ? std::nullopt : std::optional(user.process.pid));
 }
 
-const Server* Refusals::with_room(BlockCount blocks, bool contiguous, Time since, bool yields) const {
+const Server* Refusals::with_room(BlockCount blocks, bool contiguous, Time since) const {
   for (const Server& server : world_.servers) {
-    if (yields && server.witness.room(false, since) < blocks + server.site.blocks / kLeftForSmall) continue;
     if (cast_.admin.grants(server) && server.witness.room(contiguous, since) >= blocks) return &server;
   }
   return nullptr;

@@ -16,7 +16,7 @@ class Refusals {
   bool can_judge(const User& user, Time since) const;
   bool share_may_bind(const User& user, Time since) const;
   // A device that grants, and on which those blocks have been free since then.
-  const Server* with_room(BlockCount blocks, bool contiguous, Time since, bool yields = false) const;
+  const Server* with_room(BlockCount blocks, bool contiguous, Time since) const;
 
   World& world_;
   const Cast& cast_;
