@@ -14,16 +14,13 @@ constexpr Duration kClosePoll = 200us;
 
 constexpr size_t kPrefetched = 8;
 
-Order order_for(const ClaimRequest& request, Instant now, Duration timeout, Customer customer,
-                const Room& room) {
+Order order_for(const ClaimRequest& request, Instant now, Duration timeout, Customer customer) {
   return {request.blocks,
           request.contiguous && request.blocks > 1,
           request.wait && customer == Customer::kCaller,
           now,
           now + timeout,
-          customer,
-          request.blocks > offers::Finder::kLargestSmall && customer == Customer::kCaller && !request.wait &&
-              room.is_left_to_itself()};
+          customer};
 }
 
 struct ManyReleases {
@@ -139,7 +136,7 @@ std::optional<BlockCount> WorkerCore::lack(BlockCount blocks, bool contiguous) {
 Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done, Customer customer) {
   check_blocks(request.blocks, "claim");
   room_.asked(request.blocks, request.blocks);
-  return claimer_.order(order_for(request, runtime_.now(), timeout, customer, room_), std::move(done));
+  return claimer_.order(order_for(request, runtime_.now(), timeout, customer), std::move(done));
 }
 
 void WorkerCore::check(std::span<const ClaimRequest> requests) {
@@ -157,7 +154,7 @@ Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration t
   return AllOf<Handle>::start(
       runtime_, now + timeout, requests.size(), std::move(done), [&](size_t index, Done<Handle> each) {
         room_.asked(requests[index].blocks, requests[index].blocks);
-        return claimer_.order(order_for(requests[index], now, timeout, customer, room_), std::move(each));
+        return claimer_.order(order_for(requests[index], now, timeout, customer), std::move(each));
       });
 }
 

@@ -139,9 +139,13 @@ bool DeviceChoice::is_unbacked(size_t device) const {
   return failed != Instant::min() && router_.runtime().now() < failed + kUnbackedLasts;
 }
 
-bool DeviceChoice::fits_a_device(const Need& need) const {
-  return std::ranges::any_of(members(router_.answering()),
-                             [&](size_t device) { return search(device).free() >= need.blocks; });
+bool DeviceChoice::is_spread(const Need& need) const {
+  BlockCount sum = 0;
+  for (const size_t device : members(router_.answering())) {
+    if (search(device).free() >= need.blocks) return false;
+    sum += search(device).free();
+  }
+  return sum >= need.blocks;
 }
 
 }  // namespace tenure::worker

@@ -29,8 +29,8 @@ class DeviceChoice {
   BlockCount free_on(size_t device, const Outlook& outlook) const;
   // Whether a write has lately found no backing memory there.
   bool is_unbacked(size_t device) const;
-  // By the free counts alone.
-  bool fits_a_device(const Need& need) const;
+  // Whether the devices have that many blocks free between them, but none has alone.
+  bool is_spread(const Need& need) const;
 
  private:
   // For a reason that a free count does not show.

@@ -187,17 +187,12 @@ Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
                    "the free blocks are kept for another claim; try again shortly");
   }
   if (*from_devices != Failure::kFull) return refused(*from_devices, need.blocks);
-  if (need.yields && choice_.fits_a_device(need)) {
-    return refused(Failure::kFull, need.blocks,
-                   "the last free blocks are left for small claims; wait for room, or claim fewer");
-  }
   if (limit) {
     return refused(Failure::kFull, need.blocks,
                    "the pool is full, and no room has been made for this worker's share yet; wait, or try "
                    "again shortly");
   }
-  const bool spread = !choice_.fits_a_device(need) && router_.free() >= need.blocks;
-  return refused(spread ? Failure::kFragmented : Failure::kFull, need.blocks);
+  return refused(choice_.is_spread(need) ? Failure::kFragmented : Failure::kFull, need.blocks);
 }
 
 // Its usual device, and if `widely` others too: debts are paid in lumps, which may lie anywhere.

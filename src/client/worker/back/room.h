@@ -30,8 +30,6 @@ class Room {
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
   bool is_owed_much() const { return share().value_or(0) > held() + held() / 16; }
-  // No share binds it, and no room is being made for it.
-  bool is_left_to_itself() const { return !figures() || (!share() && !has_placed_claim()); }
   // The cap on its reserve.
   BlockCount most_reserved() const;
   BlockCount to_move(size_t device) const;  // for the sake of a placed claim

@@ -52,11 +52,6 @@ bool Search::settle(Gather& claim, Instant now) {
       return claim.failure.has_value();
     }
   }
-  // A large claim that took the last of a device would have hundreds of small ones refused.
-  if (need.yields && claim.out.empty() && free() < need.blocks + session_.layout().blocks / kTight) {
-    if (looked_at_ < need.since) return false;
-    if (saw_rival(need)) return (claim.failure = Failure::kFull).has_value();
-  }
 
   Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
   shelf.largest = std::max(shelf.largest, need.blocks);

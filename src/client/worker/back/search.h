@@ -14,8 +14,7 @@ namespace tenure::worker {
 struct Need {
   BlockCount blocks = 0;
   bool contiguous = false;
-  bool yields = false;  // it is large, and leaves some room for others' small claims
-  Instant since;        // what was seen before this is no ground for refusing it
+  Instant since;  // what was seen before this is no ground for refusing it
   // The search keeps these.
   bool missed = false;    // on this device
   bool outraced = false;  // it has left the last blocks to rivals, here or on another device

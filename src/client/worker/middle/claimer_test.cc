@@ -361,27 +361,6 @@ TEST_F(FullDevice, AClaimThatHasWonSomeOfTheLastBlocksFinishes) {
   EXPECT_TRUE(outcome.granted()) << outcome.refusal();
 }
 
-TEST_F(FullDevice, ALargeClaimLeavesRoomForSmallOnesWhileARivalWorksUnlessItWaits) {
-  release_range(0, 2100);
-  device::Client rival = rig.worker(2);
-  const auto beside_the_rival = [&](ClaimRequest request) -> Outcome& {
-    Outcome& outcome = other.begin(request);
-    while (!outcome.result) {
-      pool.pass(kRoundTrip / 4);
-      rival.now = device::kStart + pool.now().time_since_epoch();
-      if (rig.claim(rival, 0) == Status::kOk) rig.release(rival, 0);
-    }
-    return outcome;
-  };
-  EXPECT_EQ(beside_the_rival({2050}).refusal(), "full");
-  for (const ClaimRequest request : {ClaimRequest{1950}, {.blocks = 2050, .wait = true}}) {
-    Outcome& outcome = beside_the_rival(request);
-    ASSERT_TRUE(outcome.granted()) << request.blocks;
-    pool.run(other.release(outcome.won().entries));
-  }
-  EXPECT_TRUE(other.claim(2100).granted());
-}
-
 TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
   release_range(0, 1000);

@@ -21,7 +21,6 @@ struct Order {
   Instant began;
   Instant deadline;
   Customer customer = Customer::kCaller;
-  bool yields = false;                // it is large, and no room is meant for it
   std::optional<size_t> renews_on{};  // the only device that it tries
 };
 
@@ -42,11 +41,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
 
   bool answered() const { return !done; }
   Need need() const {
-    return {.blocks = order.blocks,
-            .contiguous = order.contiguous,
-            .yields = order.yields,
-            .since = since,
-            .outraced = outraced};
+    return {.blocks = order.blocks, .contiguous = order.contiguous, .since = since, .outraced = outraced};
   }
   // Forgets what the devices have said.
   void start_over(Instant now) {
