@@ -51,6 +51,7 @@ Cancel Claimer::order(const Order& order, Done<Handle> done) {
   if (closed_) return fail(done, worker_closed());
   const auto open = make_recycled<OpenOrder>(static_cast<Book&>(*this), order, std::move(done));
   open->place = open_.insert(open_.end(), open);
+  open->serial = ++orders_;
   if (order.renews_on) open->tried = ~DeviceSet().set(*order.renews_on);
   if (order.deadline != Instant::max()) open->set(runtime_, order.deadline);
   serve(open);

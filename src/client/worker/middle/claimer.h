@@ -88,6 +88,7 @@ class Claimer final : private OpenOrder::Book {
   WorkerTally& tally_;
   Jobs& jobs_;
   OpenOrder::List open_;
+  uint64_t orders_ = 0;
   Waiting waiting_{runtime_, [this](const std::shared_ptr<OpenOrder>& open) {
                      open->start_over(runtime_.now());
                      serve(open);

@@ -55,6 +55,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   const Order order;
   Done<Handle> done;
   List::iterator place;         // among the unanswered
+  uint64_t serial = 0;          // rises with each order
   Instant since = order.began;  // of this round of the devices
   DeviceSet tried;
   DeviceSet under_way;

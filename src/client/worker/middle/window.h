@@ -4,7 +4,7 @@
 // have gone. An order that waits here costs the network nothing, and leaves nothing behind if it times out.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "client/worker/middle/order.h"
 
@@ -23,7 +23,7 @@ class Window {
       return true;
     }
     while (has_line() && line_.begin()->second->answered()) line_.erase(line_.begin());
-    line_.emplace(open->order.began, open);
+    line_.emplace(std::pair(open->order.began, open->serial), open);
     return false;
   }
 
@@ -41,7 +41,7 @@ class Window {
     if (!has_line() || !has_room()) return nullptr;
     const OpenOrder& oldest = *line_.begin()->second;
     const bool in_time = oldest.answered() || now - oldest.order.began < oldest.order.deadline - now;
-    return line_.extract(in_time ? line_.begin() : std::prev(line_.end())).value().second;
+    return line_.extract(in_time ? line_.begin() : std::prev(line_.end())).mapped();
   }
 
  private:
@@ -54,7 +54,7 @@ class Window {
   uint32_t under_way_ = 0;
   double size_ = kLeast;
   Instant calm_until_;
-  std::set<std::pair<Instant, std::shared_ptr<OpenOrder>>> line_;
+  std::map<std::pair<Instant, uint64_t>, std::shared_ptr<OpenOrder>> line_;
 };
 
 }  // namespace tenure::worker
