@@ -44,7 +44,7 @@ lost when the only device was wiped just after the change. A host was then fence
 | Check | Commit | Result |
 |---|---|---|
 | The long history | `db69eb2`; `026f530`; `42b78b3` | 30 of 34 clusters passed; all 34; 29 |
-| The long fault tests, but for `largest` and the upgrade | `42b78b3` | 50 of 52 passed. Two were refused [a large claim](racing-for-the-last-blocks.md#a-large-claim-leaves-room-for-small-ones), and pass since that was mended |
+| The long fault tests, but for `largest` and the upgrade | `42b78b3` | 50 of 52 passed. Two were refused [a large claim](racing-for-the-last-blocks.md#a-large-claim-leaves-room-for-small-ones), and pass since that rule was taken out |
 | 200,000 seeds | `8823a27`; `026f530`; `42b78b3` | 20 failed; 3; 1 |
 | The history on 9 machines | `8823a27`; `42b78b3` | Two reads timed out in a stall of 0.2 s, for no cause that was found; every rule held |
 | `soak-full.toml`, at 30,000 inserts/s on 8 cores | `026f530` | 423 fences and 297 million records, with no violation or leak |
