@@ -68,7 +68,7 @@ That rule of 0.2.0 had gone too, with its test. Nothing promised it, but a measu
 Under shares the room was counted as the large claims' own, so it lay idle while small ones were refused.
 
 **The rule was taken out again,** and `a631ded` has it. It refused two existing tests their claims: one of 128 GiB that left 8 GiB, and, under AddressSanitizer, one in a pool where no other claim was being made.
-A cap of 2,048 blocks on what is left mended the first. The second shows that `quiet` can name a rival that is not there. That costs little among a device's last blocks after a lost race, but here it broke promise 9.
+A cap of 2,048 blocks on what is left mended the first. The second suggests that `quiet` can name a rival that is not there. That costs little among a device's last blocks after a lost race, but here it broke promise 9.
 
 ## Flat out with reserves
 
