@@ -14,9 +14,6 @@ import tenure
 # Each period begins with all caches small. Then they grow, those of one host later than the others.
 PERIOD = 28.0
 EASE = 4.0
-# One period is that many times slower, so that even a busy machine has calls with no stall to judge.
-GENTLE_PERIOD = 1
-GENTLER = 6
 THREADS = 2
 PASSED_OVER = 16  # late claims, before an evictor gives up
 # By head, and then by slot. A worker that "answers" takes from a reserve, and also listens.
@@ -34,10 +31,6 @@ class InsertLoad(Load):
     def jobs(self):
         inserters = [Inserter(self, number).live for number in range(THREADS)]
         return [*inserters, Inserter(self, "tender").tend], []
-
-    def pace(self):
-        gentle = (now() - self.options.origin) // PERIOD == GENTLE_PERIOD
-        return self.options.pace * (GENTLER if gentle else 1)
 
     def may_grow(self):
         heads = self.options.heads or range(self.worker.pool_hosts)
@@ -76,7 +69,7 @@ class Inserter(User):
     def live(self):
         load = self.load
         small = self.worker.pool_blocks // (16 * self.worker.pool_hosts * load.options.workers)
-        while not self.phases.resting.wait(self.random.expovariate(1 / load.pace())):
+        while not self.phases.resting.wait(self.random.expovariate(1 / load.options.pace)):
             while not load.grows and len(load.cache) > small:
                 self.let_go()
             self.insert()

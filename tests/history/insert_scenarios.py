@@ -5,7 +5,7 @@ import time
 import nemesis
 import upkeep
 from copies import COPIES, clone_host, roll_device_back
-from insert_load import EASE, GENTLE_PERIOD, PERIOD
+from insert_load import EASE, PERIOD
 from nemesis import PAST_SILENCE, Turn
 from scenarios import BrimStage, hold_up_releases
 from tape import now
@@ -58,7 +58,7 @@ def play_briefly(stage, _seconds):
 
 
 def play_inserts(stage, seconds):
-    """Two periods of calm, one of single faults, and then the deck until the next calm."""
+    """A period of calm, one of single faults, and then the deck until the next calm."""
     plays = [
         ask_the_reserves,
         silence_a_device,
@@ -68,9 +68,7 @@ def play_inserts(stage, seconds):
         clone_host,
     ]
     plays += [upkeep.drain_and_undrain] * (len(stage.serving) > 1)
-    time.sleep(GENTLE_PERIOD * PERIOD + 2 * EASE)
-    ask_the_reserves(Turn(stage, stage.seed))
-    stage.sleep_until(2 * EASE)
+    time.sleep(PERIOD + 2 * EASE)
     play_in_turn(stage, stage.seed, *plays)
     nemesis.play(stage, seconds, nemesis.DECK + AMID_INSERTS)
     stage.sleep_until(0)

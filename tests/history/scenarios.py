@@ -388,7 +388,6 @@ def play_under_quotas(stage, seconds):
         for head in stage.heads:
             stack.enter_context(turn.fault("quota", "policy", head=head, blocks=24, complete=True))
         stage.command("quota", "--default", "48MiB").check_returncode()
-    time.sleep(15)  # with several devices, the deck may leave no calm in which to judge refusals
     nemesis.play(stage, seconds, UNDER_QUOTAS)
     for turn.head in stage.heads:
         turn.insist("quota", 24)

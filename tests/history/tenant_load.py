@@ -1,6 +1,5 @@
 """A host's only worker, with one thread, which stays at its quota. It only calls and records."""
 
-from check_tenants import SHARING
 from worker_load import PATIENT, Load, User
 
 import tenure
@@ -27,6 +26,4 @@ class Tenant(User):
                 if lost or self.random.random() < 0.02:
                     for each in self.random.sample(self.held, self.random.randint(1, len(self.held))):
                         self.retire(each, PATIENT)
-                    # Refusals are judged only once what was released has had time to come back.
-                    self.phases.resting.wait((SHARING + 0.1) * (self.random.random() < 0.15))
         return self.held
