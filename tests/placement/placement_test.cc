@@ -44,6 +44,14 @@ TEST_P(Scaled, WithNoManagerTheyAreRefusedAfterBoundedWork) {
   EXPECT_LT(full.kinds[0].refusals.percentile(0.999) / kRoundTrip, 30);
 }
 
+TEST_P(Scaled, ListenersThatEvictWhenRefusedAreSeldomRefusedWithRoomThoughFewHostsShareIt) {
+  bench::Workload workload = load("evict.toml");
+  workload.phases[0].seconds = 0.5;
+  for (const PhaseFigures& phase : play(workload, {})) {
+    EXPECT_LT(phase.kinds[0].refused_with_room, phase.kinds[0].grants.size() / 100) << phase.name;
+  }
+}
+
 TEST_P(Scaled, ListenersThatEvictWhenRefusedAreNotRefusedWithRoom) {
   bench::Workload workload = load("evict.toml");
   workload.hosts *= GetParam();  // so that the joiner stays a sixteenth of the load
