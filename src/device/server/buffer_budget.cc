@@ -62,7 +62,8 @@ void BufferBudget::grant(const Loan* asker) {
     loan->waiting_ = false;
     if (loan != asker) loan->granted_();
   }
-  exhausted_ = !candidates.empty();
+  const bool was_exhausted = exhausted_.exchange(!candidates.empty());
+  if ((exhausted_ && !was_exhausted) || (asker->waiting_ && asker->balance_.waiters == 1)) recall_();
 }
 
 }  // namespace tenure::server

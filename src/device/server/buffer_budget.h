@@ -46,10 +46,16 @@ class BufferBudget {
     std::atomic<bool> waiting_ = false;
   };
 
-  explicit BufferBudget(const Limits& limits)
-      : most_each_(limits.buffer_bytes_each), most_(limits.buffer_bytes), stuck_for_(limits.stuck_for) {}
+  // `recall` is called from any thread when loans begin to be wanted(), and must not call the budget.
+  BufferBudget(const Limits& limits, std::function<void()> recall)
+      : most_each_(limits.buffer_bytes_each),
+        most_(limits.buffer_bytes),
+        review_interval_(limits.review_interval),
+        stuck_for_(limits.stuck_for),
+        recall_(std::move(recall)) {}
 
   size_t lent() const;
+  Duration review_interval() const { return review_interval_; }
 
  private:
   // Changed only under the budget's lock.
@@ -64,7 +70,9 @@ class BufferBudget {
 
   const size_t most_each_;
   const size_t most_;
+  const Duration review_interval_;
   const Duration stuck_for_;
+  const std::function<void()> recall_;
   std::atomic<bool> exhausted_ = false;  // a loan waits that its own account has room for
   mutable Mutex mutex_;
   std::map<Account, Balance> balances_ ABSL_GUARDED_BY(mutex_);

@@ -1,5 +1,6 @@
 #include "device/server/connection.h"
 
+#include "core/protocol/service.h"
 #include "device/server/server.h"
 
 namespace tenure::server {
@@ -22,17 +23,22 @@ constexpr size_t kBacklogHolds = 256;
 // Replies that fall due this close together leave at the later time, if that saves a write to a socket.
 constexpr Duration kSocketGrain = 16us;
 
-// A request or reply of up to this size needs no loan. The largest batch of CASes is one.
+// A worker's request or reply of up to this size needs no loan. The largest batch of CASes is one.
 constexpr size_t kSmallBytes = 100 << 10;
 static_assert(sizeof(RequestHeader) + kMaxBatch * sizeof(Cas) <= kSmallBytes);
+// Nor does a daemon's of up to this size, such as a poll of every head, a step of a sweep, or a service call.
+constexpr size_t kSmallForDaemons = 260 << 10;
+static_assert(sizeof(ControlHeader) + kMaxHeads * sizeof(HeadRecord) <= kSmallForDaemons &&
+              sizeof(ServiceRequest) + kServicePieceBytes <= kSmallForDaemons);
 // What a loan includes for the backlog and for encrypted records.
 constexpr size_t kLoanSlack = 512 << 10;
 // A connection that moves less than this from one review to the next is stuck.
 constexpr uint64_t kLeastProgress = 64 << 10;
 
 // The size of a request or of its reply, whichever is larger, as far as that can be told yet.
-size_t largest_part(const net::Frame<RequestHeader>& frame) {
-  if (frame.header.op != Op::kLoad || frame.header.size > kSmallBytes) return frame.header.size;
+size_t largest_part(Purpose purpose, const net::Frame<RequestHeader>& frame) {
+  const bool is_load = frame.header.op == Op::kLoad && purpose != Purpose::kService;
+  if (!is_load || frame.header.size > kSmallBytes) return frame.header.size;
   uint64_t reply = 0;
   for (size_t i = 0; i < frame.payload.size() / sizeof(Range); ++i) {
     reply += std::min<uint64_t>(read_as<Range>(frame.payload, i).length, kMaxAccessBytes);
@@ -52,8 +58,8 @@ bool Connection::backed_up() const {
 // REQUIRES: it is not backed up, so that the buffers hold nothing large unless this request is funded.
 bool Connection::fund(const net::Frame<RequestHeader>& frame) {
   if (funding_ == Funding::kNotAsked) {
-    const size_t bytes = largest_part(frame);
-    if (bytes <= kSmallBytes) return true;
+    const size_t bytes = largest_part(identity().purpose, frame);
+    if (bytes <= (identity().role == Role::kWorker ? kSmallBytes : kSmallForDaemons)) return true;
     if (bytes > loan_covers_ || loan_.wanted()) borrow(bytes);
     funding_ = Funding::kAsked;
   }
@@ -68,10 +74,18 @@ void Connection::borrow(size_t frame_bytes) {
   loan_.replace(frame_bytes == 0 ? 0 : 2 * frame_bytes + kLoanSlack);
 }
 
+bool Connection::uses_memory() const {
+  return funding_ != Funding::kNotAsked || pipe_->output().size() > kSmallBytes;
+}
+
+void Connection::return_idle_loan() {
+  if (loan_.held() && !uses_memory()) borrow(0);
+}
+
 bool Connection::review_memory(bool has_work) {
   const uint64_t moved = pipe_->progress() - std::exchange(progress_reviewed_, pipe_->progress());
-  const bool in_use = funding_ != Funding::kNotAsked || pipe_->output().size() > kSmallBytes;
-  if (!in_use && (moved == 0 || loan_.wanted())) borrow(0);
+  const bool in_use = uses_memory();
+  if (!in_use && moved == 0) borrow(0);
   const Instant now = Instant::clock::now();
   if (!in_use || !loan_.held() || has_work || moved >= kLeastProgress) stuck_since_ = now;
   if (!loan_.forfeit(now - stuck_since_)) return true;
@@ -144,6 +158,7 @@ void Connection::transmit() {
     holds_.erase(holds_.begin(), hold);
   }
   if (released_ > 0 || pipe_->stuck()) released_ -= pipe_->send(std::min(released_, slice_bytes()));
+  if (loan_.wanted()) return_idle_loan();
 }
 
 void Connection::ring(DeviceTime now) {

@@ -26,8 +26,8 @@ struct Tally {
 };
 
 // However its peer behaves, it holds one request, one reply and a bounded backlog of each. A large request
-// or reply needs a loan from the budget. Small ones never do, so beats, fences and claims never wait for
-// memory.
+// or reply needs a loan from the budget. Small ones never do, so beats, polls, fences, sweeps and claims
+// never wait for memory. It keeps a loan for its next request only while nobody else waits.
 class Connection : private device::ReplyBuffer {
  public:
   // `loan_granted` is called from any thread, and should lead to a look at has_new_loan().
@@ -53,6 +53,7 @@ class Connection : private device::ReplyBuffer {
   // while others wait for that memory, it breaks the connection and returns false.
   // A connection that `has_work` for the lane is not stuck: it waits for its turn.
   bool review_memory(bool has_work);
+  void return_idle_loan();
   bool has_new_loan() const { return funding_ == Funding::kAsked && !loan_.waiting(); }
 
   bool wants_input() const { return !refused_ && !request_waits_ && !blocked(); }
@@ -78,6 +79,7 @@ class Connection : private device::ReplyBuffer {
 
   bool fund(const net::Frame<RequestHeader>& frame);
   void borrow(size_t frame_bytes);
+  bool uses_memory() const;
   std::span<std::byte> prepare(size_t size) override { return pipe_->output().prepare(size); }
   void commit(size_t size) override { pipe_->output().commit(size); }
   void say(Status status, DeviceTime now);

@@ -25,8 +25,6 @@ constexpr Duration kSocketInterval = 20us;
 constexpr Duration kRound = 10us;
 constexpr Duration kRoundPerClient = 3us;
 
-constexpr Duration kTidyInterval = 500ms;
-
 }  // namespace
 
 Lane::Lane(device::Lane index, Purpose purpose, BufferBudget& buffers, const net::Cuts* cuts)
@@ -64,12 +62,19 @@ void Lane::loan_granted() {
   poller_.wake();
 }
 
+void Lane::recall_loans() {
+  const MutexLock lock(mutex_);
+  mail_.loans_recalled = true;
+  has_mail_ = true;
+  poller_.wake();
+}
+
 Lane::Turn Lane::serve() {
   const Instant began = net::steady_now();
   poll(began);
   if (began >= next_tidy_) {
     tidy();
-    next_tidy_ = net::steady_now() + kTidyInterval;
+    next_tidy_ = net::steady_now() + buffers_.review_interval();
   }
   if (!news_ && began < next_work_) return {.next_work = next_work_};
   purpose_ == Purpose::kWatch ? serve_beats_first() : serve_round(net::steady_now());
@@ -139,8 +144,9 @@ void Lane::open_mail() {
   }
 
   if (mail.managers_rung || mail.agents_rung.any()) ring_clients(mail);
-  if (!mail.loans_granted) return;
+  if (!mail.loans_granted && !mail.loans_recalled) return;
   for (Client& client : clients_) {
+    if (mail.loans_recalled) client.connection.return_idle_loan();
     if (client.connection.has_new_loan()) activate(client);
   }
 }

@@ -53,6 +53,7 @@ class Lane {
   // These are safe from any thread.
   void adopt(Arrival arrival);
   void ring(std::optional<Head> head);
+  void recall_loans();
   Purpose purpose() const { return purpose_; }
   size_t connections() const { return connections_; }
   const Tally& tally() const { return tally_; }
@@ -84,6 +85,7 @@ class Lane {
     std::bitset<kMaxHeads> agents_rung;
     bool managers_rung = false;
     bool loans_granted = false;
+    bool loans_recalled = false;
   };
 
   void loan_granted();

@@ -22,7 +22,8 @@ struct Limits {
   size_t connections = 80 << 10;  // enough for 1,024 hosts of 32 workers; fewer if descriptors are short
   size_t buffer_bytes_each = 64 << 20;
   size_t buffer_bytes = 512 << 20;
-  Duration stuck_for = 1s;  // in a large request or reply, while others wait for its memory
+  Duration review_interval = 500ms;  // after which quiet connections give their buffers back
+  Duration stuck_for = 1s;           // in a large request or reply, while others wait for its memory
 };
 
 }  // namespace tenure::server

@@ -54,7 +54,7 @@ Server::Parts::Parts(ServerOptions given)
     : options(std::move(given)),
       cuts(options.cuts.empty() ? nullptr : std::make_unique<net::Cuts>(options.cuts)),
       roster(options.limits.connections_each, most_connections(options.limits)),
-      buffers(options.limits) {
+      buffers(options.limits, [this] { std::ranges::for_each(lanes, &Lane::recall_loans); }) {
   const auto add = [&](Purpose purpose, unsigned count) {
     while (count-- > 0) lanes.emplace_back(kAcceptorLane + (1 + lanes.size()), purpose, buffers, cuts.get());
   };

@@ -526,6 +526,32 @@ TEST_P(LimitsTest, TransfersThatDoNotFitTogetherTakeTurns) {
   }
 }
 
+TEST_P(LimitsTest, PollsSweepsAndServiceCallsNeedNoLoan) {
+  for (const Role role : {Role::kManager, Role::kAgent}) {
+    for (const auto& [purpose, bytes] : {std::pair(Purpose::kWatch, 129 << 10),
+                                         {Purpose::kBulk, 256 << 10},
+                                         {Purpose::kService, kMaxAccessBytes / 2}}) {
+      options_.limits.buffer_bytes = 0;
+      start();
+      Channel client = channel(Identity{.role = role, .purpose = purpose});
+      EXPECT_TRUE(call(client, {.reply_bytes = static_cast<uint64_t>(bytes)}).ok());
+    }
+  }
+}
+
+TEST_P(LimitsTest, AnIdleConnectionsLoanGoesToOneThatWaits) {
+  options_.limits.review_interval = 1h;
+  start();
+  for (const unsigned heads : {1, 6}) {  // the host's limit, and then the device's
+    std::list<Channel> clients;
+    for (unsigned i = 0; i < 6; ++i) {
+      Channel& client = clients.emplace_back(loop_, server_->endpoint(),
+                                             credential(worker(i % heads, Purpose::kBulk)), kPatience);
+      ASSERT_TRUE(call(client, {.reply_bytes = kFrame}).ok());
+    }
+  }
+}
+
 TEST_P(LimitsTest, AHostWithTooManyConnectionsLosesTheOldestOfItsCommonestKind) {
   RawClient only_of_its_kind = raw_client(worker(1));
   std::list<RawClient> many;
