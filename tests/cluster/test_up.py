@@ -180,7 +180,7 @@ def test_down_finds_a_moved_cluster_with_no_supervisor_and_not_by_a_copy(configu
 
 def test_down_leaves_the_memory_of_a_device_that_it_did_not_start(configure):
     cluster = configure().start()
-    assert "stop it first" in cluster.tenure("down", check=False).stderr
+    assert "still serves" in cluster.tenure("down", check=False).stderr
     assert cluster.devices[0].memory.exists()
 
 
@@ -189,14 +189,14 @@ def test_down_leaves_such_a_devices_memory_when_it_cannot_read_the_configuration
     cluster.devices[0].start()
     wait_until(lambda: "serves on" in cluster.devices[0].said())
     (cluster.dir / "cluster.toml").write_text("?")
-    assert "stop it first" in cluster.tenure("down", check=False).stderr
+    assert "still serves" in cluster.tenure("down", check=False).stderr
     assert cluster.devices[0].memory.exists()
 
 
 def test_down_leaves_the_run_folder_and_socket_of_an_agent_that_it_did_not_start(configure):
     cluster = configure().start()
     cluster.devices[0].stop()
-    assert "stop it first" in cluster.tenure("down", check=False).stderr
+    assert "still serves" in cluster.tenure("down", check=False).stderr
     assert cluster.agents[0].memory.exists()
     assert (cluster.runtime / "host-0.sock").exists()
 
