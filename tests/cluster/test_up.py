@@ -217,7 +217,7 @@ def test_stopping_gives_back_the_memory_of_a_device_that_was_added_meanwhile(con
     try:
         cluster.up().tenure("device", "add", "--size", "1GiB")
         supervisor = supervisor_of(cluster)
-        os.kill(supervisor, signal.SIGTERM)
+        os.kill(supervisor, signal.SIGINT)
         wait_until(lambda: not is_running(supervisor))
         assert not list(runtime.glob("*.memory"))
     finally:
