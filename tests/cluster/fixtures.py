@@ -6,8 +6,9 @@ import itertools
 import pytest
 
 from harness import Cluster
+from racks import Rack
 
-__all__ = ["cluster", "configure", "daemons", "transport"]
+__all__ = ["cluster", "configure", "daemons", "start_rack", "transport"]
 
 
 @pytest.fixture(params=["tcp", "shm"])
@@ -40,3 +41,23 @@ def cluster(configure, transport):
 def daemons(configure, transport):
     """The same, started daemon by daemon: .devices, .managers and .agents can be killed and paused."""
     return configure(transport=transport).start()
+
+
+@pytest.fixture
+def start_rack(configure, tmp_path):
+    """Gives a running Rack. No host is fenced for silence, so a slow restart does no harm."""
+    with contextlib.ExitStack() as stack:
+
+        def start(hosts=1, devices=1, managers=1):
+            reserved = configure(devices=devices).config["device"]
+            rack = Rack(
+                tmp_path / "rack", [each["address"].split(":")[1] for each in reserved], hosts, managers
+            )
+            stack.callback(rack.close)
+            for name in rack.names:
+                rack.start(name)
+            rack.wait_live(*range(hosts))
+            rack.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+            return rack
+
+        yield start

@@ -16,10 +16,11 @@ namespace tenure::cluster {
 namespace {
 
 constexpr std::string_view kFormat = "tenure-pids-1";
+constexpr std::string_view kPidsFile = "pids";
 constexpr std::string_view kSparePrefix = ".pids-";
 
 // On tmpfs, so that a boot clears it, and under a name that `down` can tell with cluster.toml gone.
-Path pids_file(const Path& dir) { return default_runtime_folder(canonical_folder(dir)) / "pids"; }
+Path pids_file(const Path& dir) { return default_runtime_folder(canonical_folder(dir)) / kPidsFile; }
 
 // A logout can empty /dev/shm under a running cluster, so the cluster's folder has the list as well. Its name
 // ties it to this boot and this very folder: a copy of the folder must not stop the original's daemons.
@@ -27,6 +28,34 @@ Path spare_file(const Path& dir) {
   struct stat folder {};
   stat(dir.c_str(), &folder);
   return dir / fmt::format("{}{}-{}-{}", kSparePrefix, boot_id().substr(0, 8), folder.st_dev, folder.st_ino);
+}
+
+// Not synced, because a slow disk must not hold up a restart, and the list means nothing after a boot.
+bool write_spare(const Path& dir, std::string_view text) {
+  try {
+    const Path draft = dir / fmt::format("{}new", kSparePrefix);
+    write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), text, draft);
+    rename(draft, spare_file(dir));
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+Pids parse_pids(std::istream& file, const Path& name) {
+  if (std::string format; file >> format && format != kFormat) {
+    throw std::runtime_error(
+        fmt::format("{} is not in the format {}: stop the cluster with the version that started it",
+                    name.string(), kFormat));
+  }
+  Pids pids;
+  unsigned kind = 0;
+  unsigned index = 0;
+  Process process;
+  while (file >> kind >> index >> process.pid >> process.started) {
+    pids.processes[{static_cast<Kind>(kind), index}] = process;
+  }
+  return pids;
 }
 
 }  // namespace
@@ -56,33 +85,26 @@ std::optional<pid_t> Pids::find(DaemonId daemon) const {
 Pids read_pids(const Path& dir) {
   std::ifstream file(pids_file(dir));
   if (!file) file.open(spare_file(dir));
-  if (std::string format; file >> format && format != kFormat) {
-    throw std::runtime_error(
-        fmt::format("{} is not in the format {}: stop the cluster with the version that started it",
-                    pids_file(dir).string(), kFormat));
-  }
-  Pids pids;
-  unsigned kind = 0;
-  unsigned index = 0;
-  Process process;
-  while (file >> kind >> index >> process.pid >> process.started) {
-    pids.processes[{static_cast<Kind>(kind), index}] = process;
-  }
-  return pids;
+  return parse_pids(file, pids_file(dir));
 }
 
+Pids read_pids_in(const Path& runtime) {
+  std::ifstream file(runtime / kPidsFile);
+  return parse_pids(file, runtime / kPidsFile);
+}
+
+// Either list will do, so the cluster runs on with a full disk or with a full tmpfs.
 void publish_pids(const Path& dir, const Pids& pids) {
   std::string text = fmt::format("{}\n", kFormat);
   for (const auto& [daemon, process] : pids.processes) {
     text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
   }
-  replace_file(pids_file(dir), text);
+  const bool has_spare = write_spare(dir, text);
   try {
-    // Not synced, because a slow disk must not hold up a restart, and the list means nothing after a boot.
-    const Path draft = dir / fmt::format("{}new", kSparePrefix);
-    write_all(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC), text, draft);
-    rename(draft, spare_file(dir));
-  } catch (const std::system_error&) {  // the cluster must run on with a full disk
+    replace_file(pids_file(dir), text);
+  } catch (const std::system_error&) {
+    if (!has_spare) throw;
+    remove(pids_file(dir));  // readers would prefer it, and it is out of date
   }
 }
 

@@ -8,6 +8,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "core/base/text.h"
@@ -29,6 +30,7 @@ constexpr std::string_view kPortsFormat = "tenure-ports-1";
 constexpr std::string_view kRuntimeNote = ".runtime";
 constexpr std::string_view kHomeNote = "home";
 constexpr std::string_view kNoteFormat = "tenure-path-1 ";
+constexpr Duration kPickerPatience = 5s;
 constexpr unsigned kFirstPort = 10'240;  // browsers refuse some lower ones
 constexpr unsigned kPorts = 65'536 - kFirstPort;
 
@@ -42,9 +44,9 @@ bool can_listen(unsigned port) {
 void refuse_if_locked(const Path& file) {
   if (!exists(file) || lock_within(2s, open_file(file, O_RDONLY), LOCK_SH, file)) return;
   const bool by_agent = file.filename() == kAgentLockFile;
-  throw std::runtime_error(
-      fmt::format("a `tenure {}` that was started by itself still serves {}: stop it first",
-                  by_agent ? "agent" : "pool", (by_agent ? file.parent_path() : file).string()));
+  throw std::runtime_error(fmt::format("a `tenure {}` that was started by itself still serves {}",
+                                       by_agent ? "agent" : "pool",
+                                       (by_agent ? file.parent_path() : file).string()));
 }
 
 void refuse_if_running(const Config& config) {
@@ -87,6 +89,24 @@ bool is_anothers(const Path& runtime, const Path& dir) {
          read_note(home / kRuntimeNote) == runtime;
 }
 
+std::vector<Path> runtime_folders() {
+  std::vector<Path> folders;
+  for (const Path& entry : fs::directory_iterator(kTmpfs)) {
+    std::error_code unreadable;
+    if (entry.filename().string().starts_with(kPrefix) && is_regular_file(entry / kPortsFile, unreadable)) {
+      folders.push_back(entry);
+    }
+  }
+  return folders;
+}
+
+bool reserves_a_device(const Path& runtime, const Config& config) {
+  const std::set<unsigned> ports = read_ports(runtime / kPortsFile);
+  return std::ranges::any_of(in_pool(config.devices), [&](unsigned index) {
+    return ports.contains(parse_address(config.devices[index].listen).port);
+  });
+}
+
 }  // namespace
 
 Path default_runtime_folder(const Path& dir) {
@@ -101,6 +121,41 @@ Path default_runtime_folder(const Path& dir) {
 void tie_runtime_folder(const Path& dir, const Path& runtime) {
   write_note(runtime / kHomeNote, dir);
   write_note(dir / kRuntimeNote, runtime);
+}
+
+bool is_in_use(const Path& runtime) {
+  std::error_code missing;
+  for (const Path& entry : fs::directory_iterator(runtime, missing)) {
+    if (entry.extension() == ".memory") return true;
+  }
+  return std::ranges::any_of(read_pids_in(runtime).processes,
+                             [](const auto& entry) { return entry.second.alive(); });
+}
+
+void refuse_to_displace(const Config& config) {
+  const Path own = default_runtime_folder(config.dir);
+  for (const Path& runtime : runtime_folders()) {
+    const bool same_ports = reserves_a_device(runtime, config);
+    if (runtime != own && same_ports && is_in_use(runtime)) {
+      throw std::runtime_error(fmt::format(
+          "the cluster in {0} has the same ports, as if this folder were a copy of it: stop it with `tenure "
+          "down --dir {0}`, or make a new cluster in an empty folder",
+          read_note(runtime / kHomeNote).string()));
+    }
+    if (runtime == own && !same_ports && read_note(config.dir / kRuntimeNote) != own && is_in_use(own)) {
+      throw std::runtime_error(fmt::format(
+          "another cluster that was in {} still has its memory or its daemons: run `tenure up` where its "
+          "folder is now, or end its claims with `tenure down`",
+          config.dir.string()));
+    }
+  }
+  const Pids pids = read_pids(config.dir);
+  for (const unsigned index : in_pool(config.devices)) {
+    if (!pids.device(index)) refuse_if_locked(config.devices[index].memory);
+  }
+  for (const HostConfig& host : config.hosts) {
+    if (!pids.agent(host.head)) refuse_if_locked(host.run / kAgentLockFile);
+  }
 }
 
 std::set<unsigned> read_ports(const Path& file) {
@@ -127,6 +182,10 @@ void make_runtime_folder(const Config& config) {
     throw std::runtime_error(fmt::format("{} belongs to another user: remove it, or set `runtime` in {}",
                                          config.runtime.string(), kConfigFile));
   }
+  try {
+    if (config.runtime == default_runtime_folder(config.dir)) tie_runtime_folder(config.dir, config.runtime);
+  } catch (const std::system_error&) {  // a daemon must start in a folder that is full or read-only
+  }
 }
 
 void remove_memory(const DeviceConfig& device) {
@@ -134,6 +193,18 @@ void remove_memory(const DeviceConfig& device) {
   std::string magic(kMemoryMagic.size(), '\0');
   std::ifstream(device.memory).read(magic.data(), std::ssize(magic));
   if (magic == kMemoryMagic || is_empty(device.memory)) remove(device.memory);
+}
+
+bool release_retired_memory(const Config& config, unsigned index) {
+  const DeviceConfig& device = config.devices.at(index);
+  const bool inherited = std::ranges::any_of(in_pool(config.devices), [&](unsigned other) {
+    return config.devices[other].memory == device.memory &&
+           parse_address(config.devices[other].address).host == parse_address(device.address).host;
+  });
+  if (inherited || !exists(device.memory)) return false;
+  refuse_if_locked(device.memory);
+  remove_memory(device);
+  return !exists(device.memory);
 }
 
 void release_memory(const Config& config) {
@@ -158,15 +229,9 @@ void release_memory(const Config& config) {
 }
 
 PortPicker::PortPicker() : lock_(open_file(kTmpfs, O_RDONLY)) {
-  checked(flock(lock_.get(), LOCK_EX), "cannot lock /dev/shm");
-  for (const fs::directory_entry& entry : fs::directory_iterator(kTmpfs)) {
-    const Path file = entry.path() / kPortsFile;
-    std::error_code unreadable;
-    if (!entry.path().filename().string().starts_with(kPrefix) || !is_regular_file(file, unreadable)) {
-      continue;
-    }
-    taken_.merge(read_ports(file));
-  }
+  // Any user can hold this lock for ever. Without it, two pickers seldom draw the same port.
+  lock_within(kPickerPatience, lock_, LOCK_EX, kTmpfs);
+  for (const Path& runtime : runtime_folders()) taken_.merge(read_ports(runtime / kPortsFile));
 }
 
 std::string PortPicker::pick() {

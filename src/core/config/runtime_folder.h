@@ -15,10 +15,21 @@ Path default_runtime_folder(const Path& dir);
 // REQUIRES: that exists, and `dir` is canonical.
 void tie_runtime_folder(const Path& dir, const Path& runtime);
 
+// Whether a cluster that keeps its files there has a process or a memory, and so may have claims.
+bool is_in_use(const Path& runtime);
+
+// For `up`. Throws if the daemons that it would start could take the place of others than its own: those of
+// the cluster that the folder was copied from, of one that was moved away from it, or any started by hand.
+void refuse_to_displace(const Config& config);
+
+// Frees the memory of a device that has been removed from the pool. Returns whether there was any.
+// Throws if that device still runs.
+bool release_retired_memory(const Config& config, unsigned index);
+
 // The ports that a cluster has reserved in this file.
 std::set<unsigned> read_ports(const Path& file);
 
-// Hands out loopback ports. While one exists, no other can be made on this machine.
+// Hands out loopback ports. While one exists, others on this machine wait for it.
 class PortPicker {
  public:
   PortPicker();

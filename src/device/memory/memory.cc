@@ -87,16 +87,37 @@ bool can_resume(const Fd& file, const DeviceOptions& options, const FilePlan& pl
          !seal(file, plan.file_bytes(found.format.version));
 }
 
-}  // namespace
+// The file will hold every host's data, and someone else may have made it, as `touch` does for a mount.
+void keep_private(const Fd& file, const std::filesystem::path& path, bool is_new) {
+  struct stat status {};
+  checked(fstat(file.get(), &status), "cannot examine memory");
+  const bool anothers = is_new && status.st_uid != geteuid() && status.st_uid != 0;
+  if (!anothers && (fchmod(file.get(), S_IRUSR | S_IWUSR) == 0 || (status.st_mode & S_IRWXO) == 0)) return;
+  throw std::runtime_error(fmt::format(
+      "another user could read the pool's data in {}; give it with chown to the user that runs the device",
+      path.string()));
+}
 
-KeptClock kept_clock(const std::filesystem::path& memory) {
+std::optional<Superblock> kept_superblock(const std::filesystem::path& memory) {
   const Fd file(open(memory.c_str(), O_RDONLY | O_CLOEXEC));
   Superblock found;
   if (!file || pread(file.get(), &found, sizeof found, 0) != sizeof found || !is_known(found.format) ||
       found.birth != birth_of(file)) {
-    return {};
+    return std::nullopt;
   }
-  return {found.clock_origin, found.floor};
+  return found;
+}
+
+}  // namespace
+
+KeptClock kept_clock(const std::filesystem::path& memory) {
+  const std::optional<Superblock> found = kept_superblock(memory);
+  return found ? KeptClock{found->clock_origin, found->floor} : KeptClock{};
+}
+
+DeviceId kept_id(const std::filesystem::path& memory) {
+  const std::optional<Superblock> found = kept_superblock(memory);
+  return found ? found->info.id : DeviceId{};
 }
 
 Layout checked_layout(const DeviceOptions& options) {
@@ -138,6 +159,7 @@ Memory::Memory(const DeviceOptions& options)
       lock_(lock_file(options.memory)),
       file_(open_file(fmt::format("/proc/self/fd/{}", lock_.get()), O_RDWR)),
       is_new_(!can_resume(file_, options, plan_)) {
+  keep_private(file_, path_, is_new_);
   if (is_new_) {
     checked(ftruncate(file_.get(), 0), "cannot wipe memory");
     extend();

@@ -236,4 +236,7 @@ class Memory {
   std::mutex backing_;
 };
 
+// The id of the memory in that file, or 0 if there is none.
+DeviceId kept_id(const std::filesystem::path& memory);
+
 }  // namespace tenure::device

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "device/memory/memory.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
@@ -21,9 +22,22 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
   return "";
 }
 
-}  // namespace
+std::string which_device_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
+  for (const unsigned index : in_pool(config.devices)) {
+    const cluster::DeviceConfig& device = config.devices[index];
+    const control::Heads& heads = status.devices[index].heads;
+    if (!heads.ok()) return fmt::format("device {} does not answer", index);
+    if (heads.id == device::kept_id(device.memory)) continue;
+    throw std::runtime_error(fmt::format(
+        "device {} of this pool already runs at {}, and `tenure up` did not start it from this folder", index,
+        device.address));
+  }
+  return "";
+}
 
-Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
+using Missing = std::string (*)(const cluster::Config&, const control::PoolStatus&);
+
+Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config config, Duration patience) {
   control::PoolView view(runtime, config, config.managers_key());
   const Instant deadline = runtime.now() + patience;
   for (;;) {
@@ -34,7 +48,7 @@ Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patienc
                       "was deleted, with `removed = true`",
                       status.policy.pool.split.value(), config.devices.size()));
     }
-    const std::string missing = what_is_missing(config, status);
+    const std::string missing = find_missing(config, status);
     if (missing.empty()) co_return;
     if (runtime.now() >= deadline) {
       throw std::runtime_error(fmt::format("after {} s, {}; see the daemons' output in {}", patience / 1s,
@@ -42,6 +56,16 @@ Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patienc
     }
     co_await sleep(runtime, 20ms);
   }
+}
+
+}  // namespace
+
+Task<> until_own_devices_answer(Runtime& runtime, cluster::Config config, Duration patience) {
+  return until_none_is(which_device_is_missing, runtime, std::move(config), patience);
+}
+
+Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
+  return until_none_is(what_is_missing, runtime, std::move(config), patience);
 }
 
 }  // namespace tenure::cli

@@ -6,6 +6,10 @@
 
 namespace tenure::cli {
 
+// Ends once every device answers. Throws if one that answers does not serve the memory that `config` names on
+// this machine, or after `patience`.
+Task<> until_own_devices_answer(Runtime& runtime, cluster::Config config, Duration patience);
+
 // Ends once each of `config.hosts` is live on every device, or is banned. After `patience`, throws, and says
 // what is missing.
 Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience);

@@ -22,16 +22,47 @@ cluster::Config what_is_known(const cluster::Path& dir) {
   }
 }
 
-int down(const Common& common) {
+int free_retired(const Common& common, unsigned index) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  if (index >= config.devices.size() || !config.devices[index].removed) {
+    throw std::invalid_argument(
+        fmt::format("{} does not say that device {} has been removed: run `tenure device remove`, and copy "
+                    "the new file here",
+                    (config.dir / cluster::kConfigFile).string(), index));
+  }
+  const bool freed = cluster::release_retired_memory(config, index);
+  report(common, {{"dir", config.dir}, {"index", index}, {"freed", freed}},
+         fmt::format("Device {} {}.", index, freed ? "has given its memory back" : "has no memory here"));
+  return 0;
+}
+
+int down(const Common& common, const std::optional<unsigned>& retired) {
+  if (retired) return free_retired(common, *retired);
   const cluster::Config config = what_is_known(cluster::canonical_folder(common.dir));
   const bool running = supervisor::stop_all(config.dir) > 0;
-  cluster::release_memory(config);
+  try {
+    // These hold no claim, so they need not wait for what still runs beside them.
+    for (unsigned index = 0; index < config.devices.size(); ++index) {
+      if (config.devices[index].removed) cluster::release_retired_memory(config, index);
+    }
+    cluster::release_memory(config);
+  } catch (const std::system_error&) {
+    throw;
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "{}. Once that has stopped, `down` ends every claim on this folder's devices and hosts. To free only "
+        "the memory of a removed device, use --device",
+        error.what()));
+  }
   report(common, {{"dir", config.dir}, {"was_running", running}},
          fmt::format("The cluster in {} {}.", config.dir.string(), running ? "is down" : "was not running"));
   return 0;
 }
 
-const Command kDown("down", "Stop the cluster that `tenure up` started, and give its memory back", down);
+const Command kDown("down", "Stop the cluster that `tenure up` started, and give its memory back", down,
+                    [](CLI::App& app, auto& retired) {
+                      add_count(app, "--device", retired, "Only free the memory of this removed device");
+                    });
 
 }  // namespace
 }  // namespace tenure::cli

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/config/config_file.h"
+#include "core/config/runtime_folder.h"
 #include "core/net/loop.h"
 #include "tools/cli/attached.h"
 #include "tools/cli/command.h"
@@ -18,6 +19,7 @@ namespace {
 
 using cluster::Config;
 using cluster::Path;
+using Phase = supervisor::Supervisor::Phase;
 
 constexpr Duration kTendEvery = 20ms;
 
@@ -78,10 +80,18 @@ Config open_cluster(const Path& dir, const UpFlags& flags) {
   if (exists(dir / cluster::kConfigFile)) {
     Config config = cluster::load_config(dir);
     check_agreement(flags, config);
+    if (!flags.configure_only) cluster::refuse_to_displace(config);
     return config;
   }
-  // Whatever an earlier cluster of this name left is not this one's.
-  supervisor::stop_all(dir);
+  const bool runs = std::ranges::any_of(cluster::read_pids(dir).processes,
+                                        [](const auto& entry) { return entry.second.alive(); });
+  if (runs || cluster::is_in_use(cluster::default_runtime_folder(dir))) {
+    throw std::runtime_error(fmt::format(
+        "a cluster that was in {0} still has its memory or its daemons: restore its {1}, run `tenure up` "
+        "where its folder is now, or end its claims with `tenure down --dir {0}`",
+        dir.string(), cluster::kConfigFile));
+  }
+  // What else an earlier cluster of this name left is of no worth, and not this one's.
   cluster::release_memory({.dir = dir});
   return cluster::create_local(dir, flags.spec());
 }
@@ -103,38 +113,48 @@ void announce(const Common& common, const Config& config, std::string_view state
                      page.empty() ? "" : "Live page: " + page + "\n", next));
 }
 
-// Runs the cluster until a signal ends it, and returns what it had grown to. Calls `ready` once every host is
-// attached.
-Config supervise(const Config& config, const std::function<void()>& ready) {
-  const BlockedSignals stops{SIGTERM, SIGINT, SIGHUP};
+// Runs the cluster until a signal ends it, and returns that signal. Calls `ready` once every host is
+// attached. `config` becomes what the cluster has grown to. A hang-up ends this process alone, unless it is
+// ignored.
+int supervise(Config& config, const std::function<void()>& ready) {
+  const BlockedSignals stops{SIGTERM, SIGINT};
   supervisor::Supervisor daemons(config);
-  {
+  std::optional<int> stop;
+  const auto tend_during = [&](auto until) {
     net::Loop loop;
-    Task<> attached = until_attached(loop, config, 60s + config.hosts.size() * 200ms);
-    while (attached.running()) {
-      if (stops.wait(0s)) return daemons.config();
+    Task<> waiting = until(loop, config, 60s + config.hosts.size() * 200ms);
+    while (!stop && waiting.running()) {
       daemons.tend(loop.now());
       loop.turn(loop.now() + kTendEvery);
+      stop = stops.wait(0s);
     }
-    attached.result();
-  }
-  daemons.started();
-  ready();
-  while (!stops.wait(kTendEvery)) daemons.tend(Instant::clock::now());
-  return daemons.config();
+    if (!stop) waiting.result();
+  };
+  tend_during(until_own_devices_answer);
+  daemons.enter(Phase::kStartingAll);
+  tend_during(until_attached);
+  daemons.enter(Phase::kRunning);
+  if (!stop) ready();
+  for (; !stop; stop = stops.wait(kTendEvery)) daemons.tend(Instant::clock::now());
+  config = daemons.config();
+  return *stop;
 }
 
-void run_cluster(const Config& config, const std::function<void()>& ready) {
-  const bool had_memory = std::any_of(config.devices.begin(), config.devices.end(),
-                                      [](const auto& device) { return exists(device.memory); });
-  Config last;
+// Only Ctrl-C, or `down` in its place, ends claims. SIGTERM may come from a logout or a service manager.
+void run_cluster(Config config, const std::function<void()>& ready) {
+  bool may_hold_claims =
+      std::ranges::any_of(config.devices, [](const auto& device) { return exists(device.memory); });
   try {
-    last = supervise(config, ready);
+    const int stop = supervise(config, [&] {
+      ready();
+      may_hold_claims = true;
+    });
+    if (stop != SIGINT) return;
   } catch (const std::exception&) {
-    if (!had_memory) cluster::release_memory(config);  // otherwise it may hold claims
+    if (!may_hold_claims) cluster::release_memory(config);
     throw;
   }
-  cluster::release_memory(last);
+  cluster::release_memory(config);
 }
 
 // Forks. The child tells the parent over a pipe why it failed, or with a newline alone that it is ready.

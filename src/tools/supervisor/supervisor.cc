@@ -61,13 +61,13 @@ void signal_and_wait(std::vector<cluster::Process>& processes, int number, Durat
   });
 }
 
-size_t stop_kind(const Path& dir, Kind kind, Duration patience) {
+size_t stop_kind(const Path& dir, Kind kind, int asking, Duration patience) {
   std::vector<cluster::Process> running;
   for (const auto& [daemon, process] : cluster::read_pids(dir).processes) {
     if (daemon.kind == kind && process.pid != getpid() && process.alive()) running.push_back(process);
   }
   const size_t count = running.size();
-  signal_and_wait(running, SIGTERM, patience);
+  signal_and_wait(running, asking, patience);
   signal_and_wait(running, SIGKILL, patience);
   if (!running.empty()) throw std::runtime_error(fmt::format("cannot stop process {}", running[0].pid));
   return count;
@@ -85,10 +85,10 @@ Path output_file(const Path& dir, DaemonId daemon) {
 }
 
 size_t stop_all(const Path& dir) {
-  size_t stopped = stop_kind(dir, Kind::kSupervisor, kSupervisorPatience);
+  size_t stopped = stop_kind(dir, Kind::kSupervisor, SIGINT, kSupervisorPatience);
   // Managers first, so that they fence nobody; devices last, so that agents can take their leave.
   for (const Kind kind : {Kind::kManager, Kind::kAgent, Kind::kDevice}) {
-    stopped += stop_kind(dir, kind, kDaemonPatience);
+    stopped += stop_kind(dir, kind, SIGTERM, kDaemonPatience);
   }
   return stopped;
 }
@@ -97,6 +97,10 @@ Supervisor::Supervisor(cluster::Config config)
     : config_(std::move(config)),
       folder_(open_file(config_.dir, O_PATH)),
       default_runtime_(cluster::default_runtime_folder(config_.dir)) {
+  // A takeover that cannot write its files must fail before it stops anything.
+  cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
+  cluster::tie_runtime_folder(config_.dir, default_runtime_);
+  cluster::publish_pids(config_.dir, cluster::read_pids(config_.dir));
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
   }
@@ -155,7 +159,7 @@ void Supervisor::restore_runtime_folder(Instant now) {
   next_look_ = now + kLookInterval;
   try {
     if (cluster::are_pids_published(config_.dir) || !exists(config_.dir)) return;
-    spdlog::warn("{} was removed; making it again", default_runtime_.string());
+    if (!exists(default_runtime_)) spdlog::warn("{} was removed; making it again", default_runtime_.string());
     cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
     cluster::tie_runtime_folder(config_.dir, default_runtime_);
     adopt_config();
@@ -170,7 +174,8 @@ void Supervisor::tend(Instant now) {
   for (auto& [daemon, entry] : supervised_) {
     if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
       ended(daemon, entry, *status, now);
-    if (!entry.child && now >= entry.start) launch(daemon, entry, now);
+    const bool may_start = daemon.kind == Kind::kDevice || phase_ != Phase::kStartingDevices;
+    if (!entry.child && may_start && now >= entry.start) launch(daemon, entry, now);
   }
 }
 
@@ -186,7 +191,7 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
     pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
     cluster::publish_pids(config_.dir, pids_);
   } catch (const std::system_error& error) {
-    if (!started_) throw;
+    if (phase_ != Phase::kRunning) throw;
     spdlog::error("{}: {}", name_of(daemon), error.what());
     if (!entry.child) postpone(entry, now);
   }
@@ -194,7 +199,7 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
 
 void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant now) {
   entry.child.reset();
-  if (!started_ && status != 0 && status < kSignalled) {
+  if (phase_ != Phase::kRunning && status != 0 && status < kSignalled) {
     const Path output = output_file(config_.dir, daemon);
     throw std::runtime_error(
         fmt::format("{} could not start; {} ends:\n{}", name_of(daemon), output.string(), last_line(output)));

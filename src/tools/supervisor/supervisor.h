@@ -15,9 +15,12 @@ class Supervisor {
   // Stops the daemons.
   ~Supervisor();
 
-  // Does what is due. Call it often. Until started(), throws if a daemon gives up, with the daemon's reason.
+  // Only devices are started at first: whoever answers in their place must not meet our agents and managers.
+  enum class Phase : uint8_t { kStartingDevices, kStartingAll, kRunning };
+  void enter(Phase phase) { phase_ = phase; }
+
+  // Does what is due. Call it often. Until kRunning, throws if a daemon gives up, with the daemon's reason.
   void tend(Instant now);
-  void started() { started_ = true; }
 
   const cluster::Config& config() const { return config_; }
 
@@ -42,7 +45,7 @@ class Supervisor {
   std::map<cluster::DaemonId, Supervised> supervised_;
   cluster::Pids pids_;
   Instant next_look_;
-  bool started_ = false;
+  Phase phase_ = Phase::kStartingDevices;
 };
 
 // "device 0", "manager 1", "agent 7".

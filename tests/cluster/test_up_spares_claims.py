@@ -1,0 +1,179 @@
+"""Only `down` and Ctrl-C end a cluster's claims."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from harness import TENURE, is_running, native_env, run, wait_until
+from test_up import copy_without_log, pids, supervisor_of
+
+
+def kept_claim(worker):
+    claim = worker.claim(blocks=1, timeout=30)
+    claim.write(0, b"kept", timeout=30)
+    return claim
+
+
+def is_kept(claim):
+    return claim.read(0, 4, timeout=30) == b"kept"
+
+
+def end_supervisor(cluster, number=signal.SIGKILL):
+    supervisor = supervisor_of(cluster)
+    os.kill(supervisor, number)
+    wait_until(lambda: not is_running(supervisor))
+
+
+@pytest.mark.parametrize("device_runs", [True, False])
+def test_up_in_a_copy_leaves_the_original_alone(configure, tmp_path, device_runs):
+    cluster = configure().start()
+    claim = kept_claim(cluster.connect(0))
+    copy_without_log(cluster.dir, tmp_path / "copy")
+    if not device_runs:
+        cluster.devices[0].stop()
+    done = run(TENURE, "up", "--detach", "--dir", tmp_path / "copy", check=False)
+    run(TENURE, "down", "--dir", tmp_path / "copy")
+    assert (done.returncode, str(cluster.dir) in done.stderr) == (1, True)
+    if not device_runs:
+        cluster.devices[0].start()
+    assert is_kept(claim)
+
+
+@pytest.mark.parametrize("own_port", [True, False])
+def test_up_in_the_admin_folder_of_a_running_pool_starts_no_agent(start_rack, configure, own_port):
+    rack = start_rack()
+    if own_port:  # as when the device is on another machine
+        file, free = rack.admin / "cluster.toml", configure().config["device"][0]["address"]
+        file.write_text(file.read_text().replace("[[device]]\n", f'[[device]]\nlisten = "{free}"\n'))
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        assert rack.tenure("up", "--detach", check=False).returncode == 1
+        assert not list(rack.admin.glob("logs/agent*"))
+        assert is_kept(claim)
+
+
+@pytest.mark.parametrize("nohup", [True, False])
+def test_a_hang_up_costs_no_claim(configure, nohup):
+    cluster = configure()
+    argv = ["env", f"--{'ignore' if nohup else 'default'}-signal=HUP", TENURE, "up", "--dir", cluster.dir]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, env=native_env()) as up:
+        try:
+            assert up.stdout.readline().startswith(b"Up")
+            claim = kept_claim(cluster.connect(0))
+            up.send_signal(signal.SIGHUP)
+            if nohup:
+                cluster.tenure("host", "add", "later")
+                assert cluster.host(2)["state"] == "live"
+            else:
+                assert up.wait(timeout=30) == -signal.SIGHUP
+            assert is_kept(claim)
+        finally:
+            up.kill()
+
+
+def test_sigterm_stops_the_daemons_and_keeps_the_memory(configure):
+    cluster = configure().up()
+    claim, processes = kept_claim(cluster.connect(0)), pids(cluster)
+    end_supervisor(cluster, signal.SIGTERM)
+    assert not any(map(is_running, processes))
+    cluster.up()
+    assert is_kept(claim)
+
+
+def test_an_up_that_finds_no_configuration_refuses_before_it_stops_anything(configure):
+    cluster = configure().up()
+    claim = kept_claim(cluster.connect(0))
+    end_supervisor(cluster)
+    aside = (cluster.dir / "cluster.toml").rename(cluster.dir / "aside")
+    assert "restore its cluster.toml" in cluster.tenure("up", "--detach", check=False).stderr
+    aside.rename(cluster.dir / "cluster.toml")
+    assert is_kept(claim)
+
+
+@pytest.mark.parametrize("configured", [True, False])
+def test_another_cluster_at_the_path_of_a_moved_one_leaves_it_alone(configure, tmp_path, configured):
+    cluster = configure().up()
+    claim = kept_claim(cluster.connect(0))
+    end_supervisor(cluster)
+    first, cluster.dir = cluster.dir, cluster.dir.rename(tmp_path / "moved")
+    if configured:
+        shutil.copytree(configure().dir, first, ignore=shutil.ignore_patterns(".*"))
+    assert run(TENURE, "up", "--detach", "--dir", first, check=False).returncode == 1
+    cluster.up()
+    assert is_kept(claim)
+
+
+def test_a_machines_folder_keeps_its_memory_when_it_is_moved_and_linked_back(start_rack):
+    rack = start_rack()
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        rack.daemons["d0"].stop()
+        (rack.top / "d0").symlink_to((rack.top / "d0").rename(rack.top / "larger-disk"))
+        rack.start("d0")
+        assert is_kept(claim)
+
+
+@pytest.mark.parametrize("neighbour_runs", [True, False])
+def test_a_retired_device_gives_its_memory_back_alone(configure, neighbour_runs):
+    cluster = configure(devices=2).start()
+    stays, retired = cluster.devices
+    cluster.tenure("device", "drain", 1)
+    claim = kept_claim(cluster.connect(0))
+    assert "does not say" in cluster.tenure("down", "--device", 1, check=False).stderr
+    cluster.tenure("device", "remove", 1)
+    retired.stop()
+    if neighbour_runs:
+        assert "ends every claim" in cluster.tenure("down", check=False).stderr
+    else:
+        stays.stop()
+        assert cluster.json("down", "--device", 1)["freed"]
+        stays.start()
+    assert not retired.memory.exists()
+    assert is_kept(claim)
+
+
+def test_a_memory_file_that_was_open_to_all_is_closed(configure):
+    cluster = configure()
+    memory = cluster.devices[0].memory
+    memory.touch()
+    memory.chmod(0o644)
+    cluster.start()
+    assert memory.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_an_empty_memory_file_of_another_user_is_refused(configure):
+    cluster = configure()
+    cluster.devices[0].memory.touch()
+    shutil.chown(cluster.devices[0].memory, "nobody")
+    assert "another user could read" in cluster.tenure("up", "--detach", check=False).stderr
+
+
+ON_A_FULL_TMPFS = """
+import os, sys
+from harness import Cluster, run
+from test_up_spares_claims import end_supervisor, is_kept, kept_claim
+run("mount", "-t", "tmpfs", "-o", "size=128m", "none", "/dev/shm")
+cluster = Cluster(sys.argv[1], size="1GiB")
+try:
+    claim = kept_claim(cluster.up().connect(0))
+    end_supervisor(cluster)
+    run("dd", "if=/dev/zero", "of=/dev/shm/another-program", "bs=4096", check=False)
+    cluster.up()
+    assert is_kept(claim)
+finally:
+    cluster.close()
+"""
+
+
+@pytest.mark.release_only
+def test_up_takes_over_on_a_full_tmpfs(tmp_path):
+    apart = ["unshare", "--user", "--map-root-user", "--mount"]
+    if run(*apart, "true", check=False).returncode != 0:
+        pytest.skip("it needs a user namespace")
+    run(*apart, sys.executable, "-c", ON_A_FULL_TMPFS, tmp_path / "pool", cwd=Path(__file__).parent)
