@@ -39,6 +39,9 @@ bool Search::settle(Gather& claim, Instant now) {
   Need& need = claim.need;
   if (session_.lost() || !claim.wanted()) claim.failure = Failure::kFenced;
   if (claim.failure) return true;
+  // Also for a claim that is turned away: its look stocks the shelf, whose runs are counted in this size.
+  Shelf& shelf = shelves_[kind_of(need)];
+  shelf.largest = std::max(shelf.largest, need.blocks);
   // To finish costs no more than to give back, and blocks that came back would start the next race.
   const bool finishes = !claim.out.empty() && looked_at_ < need.since + kRecall;
   if (free() < session_.layout().blocks / last_part(need) && !finishes) {
@@ -53,8 +56,7 @@ bool Search::settle(Gather& claim, Instant now) {
     }
   }
 
-  Shelf& shelf = shelves_[last_kind_ = kind_of(need)];
-  shelf.largest = std::max(shelf.largest, need.blocks);
+  last_kind_ = kind_of(need);
   if (!shelf.found.take(need.blocks, now, claim.out)) return (claim.failure = refusal(need)).has_value();
   change_ -= static_cast<int64_t>(need.blocks);
   shelf.taken += need.blocks;
