@@ -30,16 +30,27 @@ void Outbox::hold(std::span<const TableEntry> entries) {
   }
   if (held_.size() == 0) {
     session_.claims().before_next_request([this] {
-      if (held_.size() > 0 && session_.runtime().now() > renewed_at_ + kMemory) send();
+      if (!session_.lost() && let_held_ride()) fill_window();
     });
   }
   held_.push(entries);
 }
 
-BlockCount Outbox::send(BlockCount most) {
-  const BlockCount blocks = std::min(most, held_.size());
+void Outbox::let_leave(BlockCount blocks) {
   leaving_.push(held_.pop(blocks));
   search_.releasing(blocks);
+}
+
+// A request is about to leave. True if the held blocks are to go with it.
+bool Outbox::let_held_ride() {
+  if (held_.size() == 0 || session_.runtime().now() <= renewed_at_ + kMemory) return false;
+  let_leave(held_.size());
+  return true;
+}
+
+BlockCount Outbox::send(BlockCount most) {
+  const BlockCount blocks = std::min(most, held_.size());
+  let_leave(blocks);
   session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
   return blocks;
 }
@@ -65,14 +76,19 @@ void Outbox::stop_renewing() { frees_until_ = session_.runtime().now() + kMemory
 
 void Outbox::fill_window() {
   if (session_.claims().seems_down()) window_ = kSmallestWindow;
+  if (std::min(leaving_.size(), window_) <= in_flight_) return;
+  // The channel must not call back from inside this request, or a later batch would go ahead of this one.
+  session_.claims().before_next_request(nullptr);
+  let_held_ride();
   const BlockCount end = std::min(leaving_.size(), window_);
-  if (end <= in_flight_) return;
+  const uint64_t first = resolved_ + in_flight_;
   const std::span<const TableEntry> batch = leaving_.all().first(end).subspan(std::exchange(in_flight_, end));
-  session_.send_cases(
-      batch, Owner(),
-      [this, blocks = static_cast<uint32_t>(batch.size()), restarts = restarts_](const ReplyView& reply) {
-        if (restarts == restarts_) settle(blocks, reply);
-      });
+  session_.send_cases(batch, Owner(),
+                      [this, first, blocks = static_cast<uint32_t>(batch.size()),
+                       restarts = restarts_](const ReplyView& reply) {
+                        // It speaks only for its own batch. Unless that is the oldest, it counts as lost.
+                        if (restarts == restarts_) settle(blocks, first == resolved_ ? reply : ReplyView());
+                      });
 }
 
 // A miss can only mean that an earlier sending of the same CAS won.

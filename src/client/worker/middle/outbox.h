@@ -50,6 +50,8 @@ class Outbox {
 
   static constexpr BlockCount kLargestWindow = 2 * kMaxClaimBlocks;
 
+  void let_leave(BlockCount blocks);
+  bool let_held_ride();
   void fill_window();
   void settle(uint32_t blocks, const ReplyView& reply);
   void resolve(BlockCount blocks, Status status);
