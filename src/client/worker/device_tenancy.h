@@ -1,10 +1,14 @@
 // All that a worker has on one device, for one tenancy.
 #pragma once
 
+#include <map>
+
 #include "client/worker/device_set.h"
 #include "client/worker/middle/vouching.h"
 
 namespace tenure::worker {
+
+class RawStore;
 
 struct DeviceTenancy {
   DeviceTenancy(Runtime& runtime, const Ticket& ticket, size_t index = 0)
@@ -15,6 +19,7 @@ struct DeviceTenancy {
   Search search{session};
   Outbox outbox{session, search};
   Vouching vouching{session, outbox};
+  std::multimap<Block, RawStore*> raw_stores;  // that may still land in blocks that are mine
 };
 
 inline Error why_lost(const DeviceSession& session) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "client/worker/middle/all_of.h"
+#include "client/worker/middle/raw_store.h"
 
 namespace tenure::worker {
 namespace {
@@ -81,8 +82,16 @@ void WorkerCore::react() {
 bool WorkerCore::collect() {
   const Stock::News news = stock_.collect(dropped_);
   for (const size_t device : members(news.drops > 0 ? router_.live() : DeviceSet())) {
-    if (!dropped_.blocks[device].empty()) router_.tenancy(device)->outbox.hold(dropped_.blocks[device]);
-    dropped_.blocks[device].clear();
+    const std::shared_ptr<DeviceTenancy>& tenancy = router_.tenancy(device);
+    std::vector<TableEntry>& entries = dropped_.blocks[device];
+    if (RawStore::reaches(*tenancy, entries)) {
+      const Handle together = ledger_.add(tenancy, Entries(entries.begin(), entries.end()));
+      ledger_.remove(*together);
+      hold_when_drained(together);
+    } else if (!entries.empty()) {
+      tenancy->outbox.hold(entries);
+    }
+    entries.clear();
   }
   tally_.releases += news.drops;
   if (news.let_go > 0) room_.let_go(news.let_go);
@@ -165,7 +174,7 @@ void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done
 void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
   if (!ledger_.remove(*handle)) return done(false);
   room_.let_go(handle->entries.size());
-  if (handle->accesses > 0 || handle->extras) {
+  if (!handle->may_leave_at_once()) {
     free_when_drained(handle, handle->held(), deadline, std::move(done));
     return;
   }
@@ -189,7 +198,7 @@ void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeo
   absl::InlinedVector<Together, 2> batches;
   for (Holding* holding : holdings) {
     if (holding == nullptr) continue;
-    if (holding->let_go || holding->accesses > 0 || holding->extras) {
+    if (holding->let_go || !holding->may_leave_at_once()) {
       release_by(holding, deadline, awaiting(1));
       continue;
     }
@@ -210,7 +219,7 @@ void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeo
 void WorkerCore::free_later(const Handle& handle) {
   if (!ledger_.remove(*handle)) return;
   ++tally_.releases;
-  if (handle->accesses > 0 || handle->extras) {
+  if (!handle->may_leave_at_once()) {
     hold_when_drained(handle);
   } else {
     handle->tenancy->outbox.hold(handle->entries);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/worker/middle/raw_store.h"
+
 namespace tenure::worker {
 
 // Room for some thousands of holdings, taken from the kernel and given back to it whole.
@@ -20,6 +22,15 @@ struct HoldingSlab {
   size_t in_use = 0;
   HoldingLedger* ledger;  // null once the ledger is gone; the slab then goes with its last holding
 };
+
+Holding::Drained Holding::drained() {
+  RawStore::join_accesses(*this);
+  return {*this};
+}
+
+bool Holding::may_leave_at_once() const {
+  return accesses == 0 && !extras && !RawStore::reaches(*tenancy, entries);
+}
 
 void HoldingLedger::recycle(Holding& holding) {
   HoldingSlab* const slab = holding.slab;

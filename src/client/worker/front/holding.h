@@ -78,7 +78,8 @@ struct Holding {
     }
   }
 
-  // Awaitable: until no access that has begun can still reach the device. Later ones do not hold it up.
+  // Awaitable: until no access that has begun can still reach the device, be it through this holding or a raw
+  // store to its blocks. Later ones do not hold it up.
   struct Drained {
     Holding& holding;
     bool await_ready() const { return holding.accesses == 0; }
@@ -88,7 +89,9 @@ struct Holding {
     }
     void await_resume() const {}
   };
-  Drained drained() { return {*this}; }
+  Drained drained();
+  // Whether its entries may go to the outbox as they are, with nothing to wait for.
+  bool may_leave_at_once() const;
 };
 
 // A counted reference to a Holding. Like all of the middle, it is for one thread at a time.

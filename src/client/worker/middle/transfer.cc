@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/worker/middle/raw_store.h"
+
 namespace tenure::worker {
 namespace {
 
@@ -36,6 +38,10 @@ class Transfer final : public Cancellable,
     silence_ = deadline.silence;
     set(session().runtime(), deadline.at);
     if (handle_) turns_before_ = handle_->begin_access();
+    for (const RawRun& run : writes() ? std::span(runs_) : std::span<const RawRun>()) {
+      const bool mine = raw_store_.enter(run.range);
+      repeatable_ &= mine || run.range.expect != Word();
+    }
     advance(writes() && size_ > kMostSentByCaller);
     return weak_from_this();
   }
@@ -94,7 +100,7 @@ class Transfer final : public Cancellable,
     }
     if (in_line() || unanswered_ > 0 || std::exchange(ended_, true)) return;
     refusal_ ? answer(*refusal_) : answer(std::monostate());
-    if (handle_) handle_->end_access(turns_before_);
+    handle_ ? handle_->end_access(turns_before_) : raw_store_.end();
   }
 
   void take_turn() override {
@@ -135,14 +141,10 @@ class Transfer final : public Cancellable,
 
   void settle(uint64_t sent_before, const ReplyView& reply) {
     const bool broken = session().should_retry(reply.status, reply.cause);
-    in_doubt_ = broken && writes() && handle_;
+    in_doubt_ = broken && writes() && (handle_ || raw_store_.keeps_blocks());
     if (broken) {
       sent_ = std::min(sent_, sent_before);
-      // Nothing stops a raw store's block from being released and claimed again, so resending the store could
-      // overwrite a later holder's data.
-      if (writes() && !handle_) {
-        answer(unavailable("the connection broke; the store may or may not have landed"));
-      }
+      if (!repeatable_) answer(unavailable("the connection broke; the store may or may not have landed"));
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
@@ -160,6 +162,10 @@ class Transfer final : public Cancellable,
   const uint64_t size_;
   const Buffer buffer_;
   Done<> done_;
+  RawStore raw_store_{*tenancy_};
+  // Not so for a raw store to another worker's block. Nothing stops that from being released and claimed
+  // again, so a second sending could overwrite a later holder's data.
+  bool repeatable_ = true;
   std::shared_ptr<Transfer> kept_in_line_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it

@@ -1,0 +1,22 @@
+# A raw store that timed out landed in the block's next claim
+
+**Found by** a model that tested the device, and by another that checked histories.
+
+**How it showed.** A worker stored to its own block by address, the call timed out, and `release()` returned `True`. A sibling claimed the block, wrote
+and read back its write, and later read the first worker's bytes. A stall of 0.2 s was enough.
+
+**Cause.** Stores and CASes travel on two connections. A release, a renewal or a give waited only for the accesses that went through the claim's handle. A raw store
+carries no word either, so the device let it into any block of the host.
+
+**Fix.** A store by address or by permit now enters itself under each of the worker's own blocks that it touches (`raw_store.h`), until it is answered or a newer
+link has answered something. Whatever waits for a claim to drain counts those stores among the claim's accesses. A reserve's drops come with no holding, so they get one
+while such a store is under way.
+
+Sending the block's word with the store was the other way. The worker has no map from blocks to words, and keeping one would slow every claim and take. Loading the
+words first would double the cost of a raw store, and would split one that the device now judges whole.
+
+**Cost.** One entry in a map for each own block that such a store touches. A claim leaves only after its raw stores, as it does after its writes.
+
+**What remains.** A worker cannot hold up a sibling's release. A raw store to a sibling's block can still land late, which is what permits are for.
+
+**Test.** `LateStore.*`, with one case for each way in which a block leaves.

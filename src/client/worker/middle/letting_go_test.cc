@@ -1,0 +1,148 @@
+// What must be over before a block leaves its claim, and before a release is answered.
+#include <gtest/gtest.h>
+
+#include "client/worker/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+class LettingGo : public testing::Test {
+ protected:
+  static constexpr BlockCount kBlocks = 16 * kSegmentBlocks;
+
+  void SetUp() override { core.update(grant_on_new_devices(pool, 1, kBlocks)); }
+
+  Handle claim(BlockCount blocks) {
+    Handle handle;
+    core.claim({blocks}, 10s, [&handle](Result<Handle> result) { handle = std::move(result.value()); });
+    while (!handle) pool.pass(1ms);
+    return handle;
+  }
+  BlockCount owned() { return kBlocks - pool.rigs[0].header().free; }
+
+  control::TestPool pool;
+  WorkerCore core{pool};
+};
+
+// Together they need two requests, and the link breaks between those.
+TEST_F(LettingGo, AReleaseBehindADropIsAnsweredOnlyWhenItsOwnBlocksAreFree) {
+  Handle dropped = claim(kMaxBatch);
+  const Handle released = claim(1000);
+  pool.pass(1s);
+  pool.spacing = 1ms;
+  core.drop(std::move(dropped));
+  bool answered = false;
+  core.release(released, 10s, [&](Result<bool> freed) {
+    answered = freed.value();
+    EXPECT_LE(owned(), kMaxBatch);
+    EXPECT_NE(owned(), 1000);
+    pool.down[0] = true;
+  });
+  while (!answered) pool.pass(100us);
+  pool.pass(10ms);
+  pool.down[0] = false;
+  pool.pass(5s);
+  EXPECT_EQ(owned(), 0);
+}
+
+// A store that is still on its way over a slow link when its call times out.
+class LateStore : public LettingGo {
+ protected:
+  void SetUp() override {
+    LettingGo::SetUp();
+    held = claim(2);
+    address = raw(held->entries[1].block) * kBlockBytes;
+    pool.per_byte = 1us;
+  }
+
+  void store_and_time_out() {
+    std::optional<Result<>> outcome;
+    core.access_raw(address, Source(data), 10ms,
+                    [&outcome](Result<> result) { outcome = std::move(result); });
+    pool.pass(20ms);
+    ASSERT_TRUE(outcome && !outcome->ok());
+  }
+  // The blocks stay as they are for as long as the store may land, and leave after that.
+  void expect_them_to_leave_after_the_store() {
+    const auto blocks_word = [this] { return pool.rigs[0].word(address / kBlockBytes).bits(); };
+    const uint64_t word = blocks_word();
+    pool.pass(150ms);
+    EXPECT_EQ(blocks_word(), word);
+    pool.pass(1s);
+    EXPECT_NE(blocks_word(), word);
+  }
+
+  const Bytes data = Bytes(256 << 10, std::byte{7});
+  Handle held;
+  uint64_t address = 0;
+};
+
+TEST_F(LateStore, HoldsUpARelease) {
+  store_and_time_out();
+  core.release(held, 10s, [](Result<bool> freed) { EXPECT_TRUE(freed.value()); });
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpAReleaseOfMany) {
+  store_and_time_out();
+  core.release_many(std::array{held.get()}, 10s, [](Result<uint64_t> freed) { EXPECT_EQ(freed.value(), 1); });
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpAReleaseOfItsBlockAlone) {
+  store_and_time_out();
+  core.release_part(held, std::array{address / kBlockBytes}, 10s,
+                    [](Result<BlockCount> freed) { EXPECT_EQ(freed.value(), 1); });
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpTheReleaseOfAJoinedClaim) {
+  store_and_time_out();
+  core.drop(std::move(core.join(std::array{held.get()}).value()));
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpAGive) {
+  store_and_time_out();
+  core.extents().give(held, 0, "tag", 60s, 10s, [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpADrop) {
+  store_and_time_out();
+  core.drop(std::move(held));
+  expect_them_to_leave_after_the_store();
+}
+
+// A reserve takes such a claim's blocks back without its holding.
+TEST_F(LateStore, HoldsUpADropIntoAReserve) {
+  const Task<> agent = keep_beating(pool, 0);
+  pool.pass(1ms);
+  core.refill().open(8, true, 1s, [](const Result<>&) {});
+  pool.pass(100ms);
+  held = core.take(1);
+  ASSERT_TRUE(held);
+  address = raw(held->entries[0].block) * kBlockBytes;
+  store_and_time_out();
+  core.drop(std::move(held));
+  expect_them_to_leave_after_the_store();
+}
+
+TEST_F(LateStore, HoldsUpNoOtherClaim) {
+  const Handle other = claim(1);
+  store_and_time_out();
+  core.release(other, 10ms, [](const Result<bool>& freed) { EXPECT_TRUE(freed.ok()); });
+  pool.pass(20ms);
+}
+
+TEST_F(LateStore, IsSentAgainOverANewLinkWhileItsCallLasts) {
+  std::optional<Result<>> outcome;
+  core.access_raw(address, Source(data), 10s, [&outcome](Result<> result) { outcome = std::move(result); });
+  pool.pass(20ms);
+  pool.reset_links();
+  pool.pass(1s);
+  EXPECT_TRUE(outcome && outcome->ok());
+}
+
+}  // namespace
+}  // namespace tenure::worker
