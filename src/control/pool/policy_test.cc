@@ -34,8 +34,24 @@ RC_GTEST_PROP(Policy, MergesInAnyOrderAnyNumberOfTimes, ()) {
   RC_ASSERT(merged(merged(a, b), c) == merged(merged(c, a), merged(b, a)));
 }
 
+// With values that commands can give.
+Policy any_ordered_policy() {
+  const auto within = [](Setting& setting, uint32_t least, uint32_t most) {
+    setting = {setting.counter(), setting.author(), least + setting.value() % (most - least + 1)};
+  };
+  Policy policy = any_policy();
+  within(policy.pool.silence_ms, kShortestSilence / 1ms, kLongestSilence / 1ms);
+  within(policy.pool.split, 0, kMaxDevices);
+  for (auto& [head, settings] : policy.heads) {
+    within(settings.quota, 0, kMaxPoolBlocks + 1);
+    const auto cause = *rc::gen::element(FenceCause::kOperator, FenceCause::kReclaim, FenceCause::kKeyRevoked);
+    settings.fence = {settings.fence.counter(), raw(cause), settings.fence.value()};
+  }
+  return policy;
+}
+
 RC_GTEST_PROP(Policy, SurvivesItsFile, ()) {
-  const Policy policy = any_policy();
+  const Policy policy = any_ordered_policy();
   RC_ASSERT(parse_policy(format_policy(policy)) == policy);
 }
 
