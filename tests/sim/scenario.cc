@@ -208,6 +208,8 @@ class Scenario : Stage {
       cast.admin.fence(host.head);
     }
     await_fence(host.head, orderly ? kShutdown : kSilence);
+    // A host that is banned counts as fenced at once, and must not lose its workers in the next act.
+    scheduler.run_until(world.now() + agent::kGrace, [&] { return !host.on(); });
     await_reclaim(kSettling);
     census(4);
   }
