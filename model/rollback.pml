@@ -1,7 +1,7 @@
 /* A device whose memory and disk are put back to an older state: one block, its holder and a rival. Run it with check.py.
  *
- * The holder's agent gets a mark with each beat, and shows its latest whenever it connects. The model leaves out the window
- * that docs/failures.md states: here the agent has had a mark since the copy was made, and is back within the device's wait.
+ * The holder's agent gets a mark with each beat, and shows its latest whenever it connects. Here it has had a mark since
+ * the copy was made, and is back within the device's wait. witness.pml has the other cases.
  * What must hold: the block is not granted twice, and a device that was not rolled back never loses its memory.
  */
 #ifndef MARKS

@@ -1,7 +1,6 @@
 """Machines that are copied, put back to an older state, or given settings that disagree."""
 
 import contextlib
-import os
 import re
 import shutil
 import time
@@ -11,6 +10,7 @@ import pytest
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
 from harness import TENURE, copy_live, run, wait_until
+from snapshots import Snapshot
 
 
 @contextlib.contextmanager
@@ -38,16 +38,6 @@ def edit_config(cluster, change):
     file = cluster.dir / "cluster.toml"
     file.with_suffix(".new").write_text(change(file.read_text()))
     file.with_suffix(".new").replace(file)
-
-
-def written_parts(path):
-    parts, end = [], 0
-    with path.open("rb") as file, contextlib.suppress(OSError):
-        while True:
-            start = os.lseek(file.fileno(), end, os.SEEK_DATA)
-            end = os.lseek(file.fileno(), start, os.SEEK_HOLE)
-            parts.append((start, os.pread(file.fileno(), end - start, start)))
-    return parts
 
 
 def test_a_host_that_is_copied_with_its_memory_is_fenced_and_one_copy_carries_on(configure, tmp_path):
@@ -88,24 +78,19 @@ def test_a_cloned_disk_does_not_split_its_head_when_a_device_reboots(configure, 
 
 
 @pytest.mark.parametrize("disk", ["older", "empty"])
-def test_a_device_that_is_put_back_with_its_disk_becomes_a_new_one(configure, disk, tmp_path):
+def test_a_device_that_is_put_back_with_its_disk_becomes_a_new_one(configure, disk):
     cluster = configure(size="16MiB").start()
     device = cluster.devices[0]
     holder, rival = cluster.connect(0), cluster.connect(1)
     rival.claim(1).release()
     with dead(device):
-        older = written_parts(device.memory)
-        shutil.copytree(device.disk, tmp_path / "disk")
+        older = Snapshot(device)
     claim = holder.claim(8)
     wait_until(lambda: all(host["silent_s"] < 0.3 for host in cluster.status()["hosts"]))
-    with dead(device), device.memory.open("r+b") as memory:
-        for start, data in [
-            (start, bytes(len(data))) for start, data in written_parts(device.memory)
-        ] + older:
-            os.pwrite(memory.fileno(), data, start)
-        device.wipe_disk()
-        if disk == "older":
-            shutil.copytree(tmp_path / "disk", device.disk)
+    with dead(device):
+        older.put_back()
+        if disk == "empty":
+            device.wipe_disk()
     with pytest.raises(tenure.Fenced) as fenced:
         claim.read(0, 1)
     assert fenced.value.cause == "device-lost"

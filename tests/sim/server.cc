@@ -103,7 +103,7 @@ device::Admission Server::admit(const Credential& credential, const device::Hail
   }
   if (++undrained_ > kMostUndrained) drain();
   device::Admission admission = device_->admit(kLane, credential.identity, clock(), hail);
-  if (admission.cause == FenceCause::kCopied) witness.found_twin(credential.identity);
+  if (admission.status == Status::kFenced) witness.found_twin(credential.identity);
   judge_marks(credential.identity, hail, admission);
   return admission;
 }
@@ -134,7 +134,7 @@ Time Server::execute(const Caller& caller, const device::Session& session, Op op
   const DeviceTime done = device_->execute(kLane, session, op, request, frame, clock());
   const auto header = read_as<ReplyHeader>(payload);
   payload.erase(payload.begin(), payload.begin() + sizeof header);
-  reply = {header.status, header.cause, header.now};
+  reply = {header.status, header.cause, header.now, {}, header.counted != 0};
 
   const ReplyView whole{header.status, header.cause, header.now, payload};
   scheduler_.mix(request);

@@ -13,7 +13,18 @@ constexpr Duration kBulkPatience = 3s;
 DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
     : TableSession(runtime, ticket),
       bulk_(runtime, ticket.endpoint, credential().for_purpose(Purpose::kBulk), kBulkPatience),
-      mine_(ticket.blocks / 8 + 1) {}
+      mine_(ticket.blocks / 8 + 1) {
+  claims().pair_with(bulk_);
+  for (Channel* channel : {&claims(), &bulk_}) channel->on_break([this] { bear_witness(); });
+}
+
+// The device may have been put back to before this worker's last change, which nobody else can tell it. An
+// idle worker would leave what it had released owned, and what it had written stale for its siblings.
+void DeviceSession::bear_witness() {
+  const uint64_t changes = claims().changes_sent() + bulk_.changes_sent();
+  if (std::exchange(changes_witnessed_, changes) == changes) return;
+  witness_timer_ = runtime().after(0s, [this] { witnessing_ = reachable().in_background(); });
+}
 
 void DeviceSession::send_cases(std::span<const TableEntry> entries, Owner next, Channel::Handler handler) {
   if (cas_counts_.sent == 0) mine_.populate();  // or later claims would meet the faults one by one

@@ -86,6 +86,7 @@ class DeviceSession : public offers::TableSession {
 
  private:
   void probe();
+  void bear_witness();
 
   Channel bulk_;
   Mapping mine_;  // a bit for each block
@@ -95,6 +96,9 @@ class DeviceSession : public offers::TableSession {
   Instant late_since_ = Instant::min();
   Runtime::Callback lateness_changed_;
   CasCounts cas_counts_;
+  uint64_t changes_witnessed_ = 0;
+  Runtime::Timer witness_timer_;
+  Task<bool> witnessing_;
 };
 
 }  // namespace tenure::worker

@@ -113,6 +113,11 @@ std::string ChangeOutcome::shortfall() const {
   if (!saved) {
     text += "No manager has saved it, so it would not outlive the devices' memory; start a manager. ";
   }
+  if (in_doubt) {
+    text +=
+        "A device has restarted, and neither an agent nor every manager has shown that its policy is the "
+        "latest, so the change could be undone; start every manager, and run the command again. ";
+  }
   if (!text.empty()) text.pop_back();
   return text;
 }
@@ -215,6 +220,8 @@ Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeou
 
 Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
   Policy policy;
+  bool saved = false;
+  bool has_reread = !needs_disk;
   for (;;) {
     const Copies copies = co_await replicas_.settle(policy);
     if (!policy.pool.fits(copies.size())) {
@@ -233,7 +240,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
       const Policy before = policy;
       edit(policy, copies);
       if (policy != before) {
-        outcome.saved = false;
+        outcome.saved = saved = false;
         outcome.unshared = !limited.empty();
         continue;
       }
@@ -242,8 +249,15 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
         const bool ended = co_await share_out(replicas_, policy, copies, limited);
         outcome.unshared = !ended || !outcome.unreached.empty();
       }
-      if (!outcome.saved) outcome.saved = !needs_disk && outcome.unreached.empty();
-      if (!outcome.saved) outcome.saved = co_await ask_for_disk(copies);
+      outcome.in_doubt = needs_disk && std::ranges::any_of(copies, [](const Replica& copy) {
+                           return copy.serves() && copy.in_doubt();
+                         });
+      if (!saved) saved = !needs_disk && outcome.unreached.empty();
+      if (!saved) saved = co_await ask_for_disk(copies);
+      // The manager that saved it may have had a change that the devices have lost. This is done only once,
+      // or two commands for one setting would overwrite each other until they timed out.
+      if (saved && !std::exchange(has_reread, true)) continue;
+      outcome.saved = saved;
       if (outcome.complete()) co_return true;
     }
     co_await sleep(runtime_, kRetry);

@@ -21,8 +21,10 @@ struct ChangeOutcome {
   bool recorded = false;  // some device has it, so managers finish it when the others return
   bool saved = false;     // a manager's disk has it too, or it needs none
   bool unshared = false;  // a quota that the devices' shares may not follow yet
+  bool in_doubt =
+      false;  // the devices may be older copies, and a change that they have lost would outrank it
 
-  bool complete() const { return unreached.empty() && saved && !unshared; }
+  bool complete() const { return unreached.empty() && saved && !unshared && !in_doubt; }
   std::string shortfall() const;  // for a user: why it is not complete, and what happens next
 };
 

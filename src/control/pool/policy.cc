@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 namespace tenure::control {
@@ -89,6 +90,42 @@ uint64_t number_in(const Json& object, const char* name, uint64_t most) {
 }
 
 template <typename Settings, size_t kCount>
+bool has(const Fields<Settings, kCount>& fields, std::string_view name) {
+  return std::ranges::count(fields, name, [](const auto& field) { return std::string_view(field.first); }) !=
+         0;
+}
+
+// A misspelt setting would be dropped without a word.
+void refuse_other_keys(const Json& object, const std::function<bool(std::string_view)>& is_known) {
+  for (const auto& entry : object.items()) {
+    if (!is_known(entry.key())) throw std::runtime_error(fmt::format("\"{}\" is no setting", entry.key()));
+  }
+}
+
+// Settings can only rise, so once a device had one of these, no deleting of the file would take it back.
+void refuse_what_no_command_sets(const Policy& policy) {
+  const auto require = [](bool holds, std::string_view rule) {
+    if (!holds) throw std::runtime_error(std::string(rule));
+  };
+  const auto require_quota = [&](Setting quota) {
+    require((quota.value() & ~HeadPolicy::kDrained) <= kMaxPoolBlocks + 1, "a quota is larger than 128 TiB");
+  };
+  const Duration silence = policy.pool.silence_ms.value() * 1ms;
+  require(silence == 0s || silence == policy.pool.silence(),
+          "\"silence_ms\" is not from 1 second to 24 hours");
+  require(policy.pool.split.value() <= kMaxDevices, "\"split\" is more than a pool can have devices");
+  require_quota(policy.default_quota);
+  for (const auto& [head, settings] : policy.heads) {
+    require_quota(settings.quota);
+    require(settings.fence == Setting() || cause_of(settings.fence),
+            "a \"fence\" has no cause as its author");
+  }
+  for (const DevicePolicy& device : policy.devices) {
+    require(device.duty.value() <= raw(Duty::kRemoved), "a \"duty\" is not 0, 1 or 2");
+  }
+}
+
+template <typename Settings, size_t kCount>
 Settings take(const Json& object, const Fields<Settings, kCount>& fields) {
   Settings settings;
   for (const auto& [name, field] : fields) {
@@ -101,6 +138,13 @@ Settings take(const Json& object, const Fields<Settings, kCount>& fields) {
 }
 
 }  // namespace
+
+std::optional<FenceCause> cause_of(Setting fence) {
+  const FenceCause cause{fence.author()};
+  const bool is_ordered =
+      cause == FenceCause::kOperator || cause == FenceCause::kReclaim || cause == FenceCause::kKeyRevoked;
+  return is_ordered ? std::optional(cause) : std::nullopt;
+}
 
 std::optional<BlockCount> Policy::limit(Head head) const {
   const auto own = heads.find(head);
@@ -198,17 +242,22 @@ Policy parse_policy(std::string_view text) {
       throw std::runtime_error(
           fmt::format("it is of version {}, and this program reads version {}", version, kFileVersion));
     }
+    refuse_other_keys(file.at("pool"),
+                      [](auto key) { return has(kPoolFields, key) || has(kDefaultFields, key); });
     Policy policy = take(file.at("pool"), kDefaultFields);
     policy.pool = take(file.at("pool"), kPoolFields);
     for (const Json& entry : file.at("heads")) {
       const auto head = static_cast<Head>(number_in(entry, "head", kMaxHeads - 1));
+      refuse_other_keys(entry, [](auto key) { return key == "head" || has(kHeadFields, key); });
       combine(policy.heads[head], take(entry, kHeadFields), kHeadFields, larger);
     }
     for (const Json& entry : file.value("devices", Json::array())) {
+      refuse_other_keys(entry, [](auto key) { return key == "index" || has(kDeviceFields, key); });
       policy.devices[number_in(entry, "index", kMaxDevices - 1)] = take(entry, kDeviceFields);
     }
     if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
     if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);
+    refuse_what_no_command_sets(policy);
     return policy;
   } catch (const Json::exception& error) {
     throw std::runtime_error(error.what());

@@ -2,6 +2,7 @@
 // Every device and every manager's disk holds a copy. docs/formats/policy.md has the rules in full.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <span>
@@ -33,13 +34,19 @@ struct HeadPolicy {
   bool operator==(const HeadPolicy&) const = default;
 };
 
+// Of an order to fence. Nothing, if no command gives that one.
+std::optional<FenceCause> cause_of(Setting fence);
+
 struct PoolPolicy {
   Setting silence_ms;       // 0: kDefaultSilence
   Setting suspended_until;  // nobody is fenced for silence before this second, unless a device has its own
   Setting counter_floor;    // a change's counter must be higher than this one's
   Setting split;            // among how many devices quotas are split
 
-  Duration silence() const { return silence_ms.value() != 0 ? silence_ms.value() * 1ms : kDefaultSilence; }
+  Duration silence() const {
+    if (silence_ms.value() == 0) return kDefaultSilence;
+    return std::clamp<Duration>(silence_ms.value() * 1ms, kShortestSilence, kLongestSilence);
+  }
   // Whether a party that knows of so many devices knows of all.
   bool fits(size_t devices) const { return devices >= split.value(); }
   bool operator==(const PoolPolicy&) const = default;
@@ -93,14 +100,16 @@ struct ManagersBoard {
   PoolPolicy policy;
   DeviceTime asked;  // a command wants the policy, as it stood then, on a manager's disk
   DeviceTime saved;  // the latest `asked` that a manager has served
-  std::array<uint64_t, kMaxManagers> merged;  // not 0: this new device has what that manager's disk had
+  std::array<uint64_t, kMaxManagers> merged;  // Replica::start(): it has what that manager's disk had then
   DeviceTime tended;  // when a manager last had nothing to sweep, or was gaining on it: agents need not look
   Setting default_quota;
   uint64_t sharing;  // unused, but managers of 0.2.0 write it
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
-  uint64_t turns;  // how many requests have brought settings while the device admitted nobody
+  uint64_t turns;      // how many requests have brought settings while the device admitted nobody
+  uint64_t confirmed;  // Replica::start(): it is known to have had every complete change since
+  uint64_t born;       // the counter floor at its admission: an order up to that is older than its hosts
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.

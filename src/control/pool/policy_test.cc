@@ -1,5 +1,6 @@
 #include "control/pool/policy.h"
 
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -44,7 +45,8 @@ Policy any_ordered_policy() {
   within(policy.pool.split, 0, kMaxDevices);
   for (auto& [head, settings] : policy.heads) {
     within(settings.quota, 0, kMaxPoolBlocks + 1);
-    const auto cause = *rc::gen::element(FenceCause::kOperator, FenceCause::kReclaim, FenceCause::kKeyRevoked);
+    const auto cause =
+        *rc::gen::element(FenceCause::kOperator, FenceCause::kReclaim, FenceCause::kKeyRevoked);
     settings.fence = {settings.fence.counter(), raw(cause), settings.fence.value()};
   }
   return policy;
@@ -109,6 +111,23 @@ TEST(Policy, ReadsAndWritesTheSample) {
   EXPECT_EQ(FenceCause{policy.heads.at(Head{7}).fence.author()}, FenceCause::kKeyRevoked);
   EXPECT_EQ(format_policy(policy), sample);
   EXPECT_EQ(parse_policy("\xEF\xBB\xBF" + sample + "\r\n"), policy);
+}
+
+TEST(Policy, RefusesWhatNoCommandWouldSet) {
+  const auto file = [](std::string_view name, int author, uint32_t value, bool of_a_head) {
+    const std::string setting =
+        fmt::format(R"("{}": {{"counter": 1, "author": {}, "value": {}}})", name, author, value);
+    return fmt::format(R"({{"version": 1, "pool": {{{}}}, "heads": [{{"head": 0{}}}]}})",
+                       of_a_head ? "" : setting, of_a_head ? ", " + setting : "");
+  };
+  EXPECT_EQ(parse_policy(file("silence_ms", 8, 10'000, false)).pool.silence(), 10s);
+  EXPECT_TRUE(parse_policy(file("banned", 8, 1, true)).bans(Head{0}));
+  for (const std::string& text :
+       {file("silence_ms", 8, 10, false), file("silence_ms", 8, UINT32_MAX, false),
+        file("split", 0, 17, false), file("silence", 8, 10'000, false), file("fence", 0, 0, true),
+        file("baned", 8, 1, true), file("quota", 8, 1 << 30, true)}) {
+    EXPECT_THROW(parse_policy(text), std::runtime_error) << text;
+  }
 }
 
 TEST(Policy, RefusesWhatItWouldMisread) {

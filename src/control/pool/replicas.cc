@@ -1,11 +1,12 @@
 #include "control/pool/replicas.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tenure::control {
 namespace {
 
-constexpr unsigned kMostRounds = 16;
+constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
 
@@ -25,7 +26,9 @@ std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const 
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    const auto incarnation = static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
+    // A disk that returns can bring an order from before this memory had hosts.
+    const bool is_old = wanted.fence.counter() <= ManagersBoard::of(copy.heads.header).born;
+    const auto incarnation = is_old ? 0 : static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), wanted.fence.author(), incarnation});
   }
@@ -41,7 +44,8 @@ std::vector<Fence> fences_due(const Replica& copy) {
     const bool ordered =
         record.fence != Setting() && record.fence.value() == static_cast<uint32_t>(raw(tenancy.number()));
     if (!ordered && record.banned.value() == 0) continue;
-    const FenceCause cause = ordered ? FenceCause{record.fence.author()} : FenceCause::kBan;
+    const FenceCause cause =
+        ordered ? cause_of(record.fence).value_or(FenceCause::kOperator) : FenceCause::kBan;
     fences.push_back({.incarnation = tenancy.number(), .head = static_cast<Head>(head), .cause = cause});
   }
   return fences;
@@ -112,7 +116,7 @@ class Settlement {
 
   Task<> read(size_t device, bool& answered, Signal& ended) {
     Replica copy = co_await read_replica(ports_[device].reader, ports_[device].layout);
-    known_[device] = copy.heads.id == copies_[device].heads.id;
+    known_[device] = copy.heads.id == copies_[device].heads.id && copy.start() == copies_[device].start();
     answered |= copy.ok();
     copies_[device] = std::move(copy);
     ended.notify();
@@ -131,15 +135,21 @@ class Settlement {
     const bool has_begun = std::ranges::any_of(copies_, &Replica::serves);
     // A founding under which nothing was decided, as one that lost the race to be the first, outranks none.
     if (has_begun && policy_.highest_counter() == 0) policy_.founded = 0;
+    if (const std::optional<uint64_t> founded = only_founding()) {
+      policy_.founded = std::min(policy_.founded, *founded - (policy_.founded != *founded ? 1 : 0));
+    }
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
     Setting& floor = policy_.pool.counter_floor;
     const bool has_past = has_begun || policy_.highest_counter() != 0;
-    if (has_past && blank != 0 && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
+    if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
+    // Only as a device is admitted, or parties that see different new devices would leap in turn without end.
+    const bool admits = std::ranges::any_of(
+        copies_, [this](const Replica& copy) { return copy.ok() && !copy.admitting() && is_complete(copy); });
+    if (has_past && admits && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
       floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
     }
-    if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
     for (const Replica& copy : copies_) {
       if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
@@ -151,16 +161,32 @@ class Settlement {
   bool has_survivor() const {
     for (size_t device = 0; device < copies_.size(); ++device) {
       const Replica& copy = copies_[device];
-      const bool in_doubt = copy.heads.now < copy.heads.header.in_doubt_until;
-      if (copy.serves() && !policy_.drains(device) && !in_doubt) return true;
+      if (copy.serves() && !policy_.drains(device) && !copy.in_doubt()) return true;
     }
     return false;
+  }
+
+  // The founding of all the devices that serve, if every device answers and one survives. A complete change
+  // reached every device, so any other founding's are older, whatever the clocks said.
+  std::optional<uint64_t> only_founding() const {
+    std::set<uint64_t> foundings;
+    for (const Replica& copy : copies_) {
+      if (!copy.ok() && copy.heads.status != Status::kRemoved) return std::nullopt;
+      if (copy.serves()) foundings.insert(ManagersBoard::of(copy.heads.header).founded);
+    }
+    if (!has_survivor() || foundings.size() != 1 || foundings.contains(0)) return std::nullopt;
+    return *foundings.begin();
+  }
+
+  // Whether this party's policy has every change that was complete before that device started.
+  bool is_complete(const Replica& copy) const {
+    return policy_.pool.fits(sites_.size()) && (has_survivor() || has_every_disk(copy));
   }
 
   bool has_every_disk(const Replica& copy) const {
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
     const auto merged = std::span(board.merged).first(managers_);
-    return party_ != kOperator && std::ranges::count(merged, 0) == 0;
+    return party_ != kOperator && std::ranges::count(merged, copy.start()) == std::ssize(merged);
   }
 
   // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
@@ -241,16 +267,25 @@ class Settlement {
     return writes;
   }
 
-  // REQUIRES: the device has all of the policy, and the others were read after it was found to be new.
-  std::vector<Cas> step_to_admit(size_t device) const {
-    if (copies_[device].admitting() || !policy_.pool.fits(sites_.size())) return {};
-    if (has_survivor()) return admission(device);
-    if (party_ == kOperator) return {};
-    if (ManagersBoard::of(copies_[device].heads.header).merged.at(raw(party_)) == 0) {
-      const size_t merged = offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t);
-      return {{ManagersBoard::at(ports_[device].layout, merged), 0, 1}};
+  // Towards admitting a new device, or ending the doubt about one that has started again.
+  // REQUIRES: the device has all of the policy, and the others were read after that start was seen.
+  std::vector<Cas> step_to_trust(size_t device) const {
+    const Replica& copy = copies_[device];
+    if ((copy.admitting() && !copy.in_doubt()) || !policy_.pool.fits(sites_.size())) return {};
+    const ManagersBoard board = ManagersBoard::of(copy.heads.header);
+    const auto setting = [&](size_t offset, uint64_t wanted) {
+      const auto held = read_as<uint64_t>(bytes_of(board).subspan(offset));
+      const Cas cas{ManagersBoard::at(ports_[device].layout, offset), held, wanted};
+      return held == wanted ? std::vector<Cas>() : std::vector{cas};
+    };
+    if (!is_complete(copy)) {
+      if (party_ == kOperator) return {};
+      return setting(offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t), copy.start());
     }
-    return has_every_disk(copies_[device]) ? admission(device) : std::vector<Cas>();
+    if (copy.admitting()) return setting(offsetof(ManagersBoard, confirmed), copy.start());
+    const std::vector<Cas> birth =
+        setting(offsetof(ManagersBoard, born), policy_.pool.counter_floor.counter());
+    return birth.empty() ? admission(device) : birth;
   }
 
   // Ordered fences are tied to incarnations one round after the settings are written, so that a revoked key
@@ -263,7 +298,7 @@ class Settlement {
       writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
     }
     if (writes.empty() && known_[device]) {
-      writes = step_to_admit(device);
+      writes = step_to_trust(device);
       if (writes.empty()) co_return;
     }
     unsettled_ = true;

@@ -17,6 +17,15 @@ struct Replica {
   bool ok() const { return heads.ok(); }
   bool admitting() const { return heads.header.admitting != 0; }
   bool serves() const { return ok() && admitting(); }
+  // Tells this start of its server from the others, while no agent has vouched for it. Never 0.
+  uint64_t start() const {
+    return std::max<uint64_t>(1, heads.header.in_doubt_until.time_since_epoch().count());
+  }
+  // Whether it may be an older copy, and so lack changes that were complete.
+  bool in_doubt() const {
+    return heads.header.in_doubt_until != DeviceTime() &&
+           ManagersBoard::of(heads.header).confirmed != start();
+  }
   Policy policy() const;
 };
 

@@ -127,8 +127,23 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored) {
   ASSERT_EQ(rig.manager.send_store(doubt, bytes_of(device::kStart + 1s)).status(), Status::kOk);
   Party manager(pool, kManager, {});
   EXPECT_FALSE(pool.run(manager.settle()).at(1).serves());
-  pool.pass(1s);
+  pool.pass(1h);
+  EXPECT_FALSE(pool.run(manager.settle()).at(1).serves());
+  ASSERT_EQ(rig.manager.send_store(doubt, bytes_of(DeviceTime())).status(), Status::kOk);  // as a mark does
   EXPECT_TRUE(pool.run(manager.settle()).at(1).serves());
+}
+
+TEST_F(NewMemory, CostsNoCountersWhileItWaitsForAManager) {
+  pool.add(512);
+  pool.wipe(0);
+  pool.wipe(1);
+  Party sees_both(pool, kManager, banning(1, 1, true), 3);
+  Party sees_one(pool, kManager + 1, banning(1, 1, true), 3);
+  for (int turn = 0; turn < 10; ++turn) {
+    pool.down[1] = turn % 2 == 1;
+    pool.run((pool.down[1] ? sees_one : sees_both).settle());
+  }
+  EXPECT_EQ(sees_both.policy.highest_counter(), 1);
 }
 
 TEST_F(NewMemory, ThatIsAdmittedDuringAReadIsReadWithItsPolicy) {

@@ -66,7 +66,7 @@ class TestPool : public Runtime {
         : pool_(pool), device_(device), observer_(observer) {
       pool_.links_.push_back(this);
       later([this, identity](device::Rig& rig) {
-        const device::Admission admission = rig.admit(identity);
+        const device::Admission admission = rig.admit(identity, pool_.device_time());
         if (admission.status != Status::kOk) return observer_.on_close(admission.status, admission.cause);
         session_ = admission.session;
         observer_.on_open(rig.device->info());
@@ -81,8 +81,7 @@ class TestPool : public Runtime {
       payload.insert(payload.end(), second.begin(), second.end());
       sent_at_ = std::max(sent_at_, pool_.now()) + pool_.per_byte * std::ssize(payload);
       later([this, op, payload](device::Rig& rig) {
-        const device::Client client{
-            &*rig.device, session_, {}, device::kStart + pool_.now().time_since_epoch()};
+        const device::Client client{&*rig.device, session_, {}, pool_.device_time()};
         const device::Reply reply = client.send(op, payload);
         rig.drain();
         rig.sink.records.clear();
@@ -118,6 +117,7 @@ class TestPool : public Runtime {
     std::deque<Timer> timers_;
   };
 
+  DeviceTime device_time() const { return device::kStart + now_.time_since_epoch(); }
   Task<> idle(Duration time) { co_await sleep(*this, time); }
 
   std::vector<TestLink*> links_;

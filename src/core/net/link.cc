@@ -105,7 +105,8 @@ void PipeLink::serve() {
   while ((frame = first_frame<ReplyHeader>(input.view())).whole()) {
     input.consume(frame.size());
     count_reply();
-    observer_.on_reply({frame.header.status, frame.header.cause, frame.header.now, frame.payload});
+    const ReplyHeader& header = frame.header;
+    observer_.on_reply({header.status, header.cause, header.now, frame.payload, header.counted != 0});
     if (!pipe->socket()) return;
   }
   if (frame.malformed || pipe->ended()) {

@@ -23,14 +23,29 @@ struct LastLink {
   bool operator==(const LastLink&) const = default;
 };
 
+// A count of answers, which wraps.
+inline constexpr unsigned kAnswerBits = 31;
+constexpr bool is_behind(uint32_t answers, uint32_t others) {
+  return ((answers - others) >> (kAnswerBits - 1) & 1) != 0;
+}
+
 // All zeros from a client of version 0.2, which has none to send.
 struct Greeting {
   BlockSpan range;  // as the client has it
   ProgressMark mark;
   LastLink last;
-  // Not 0: no other channel speaks for this tenancy and purpose, so a link that `last` does not account for
-  // was a twin's.
-  uint64_t exclusive = 0;
+  // No other channel speaks for this tenancy and purpose, so a link that `last` does not account for was a
+  // twin's.
+  uint64_t exclusive : 1 = 0;
+  // The `counted` answers that a worker has had on each of its channels, over all their links. A device that
+  // has given fewer has lost its past. Version 0.3 does not count them.
+  uint64_t counts_answers : 1 = 0;
+  uint64_t claims_answers : kAnswerBits = 0;
+  uint64_t bulk_answers : kAnswerBits = 0;
+
+  uint32_t answers(Purpose purpose) const {
+    return purpose == Purpose::kBulk ? bulk_answers : claims_answers;
+  }
 };
 
 struct Welcome {

@@ -25,7 +25,7 @@ class Tenancy {
   constexpr bool in_use() const { return is_live() || standing() == Standing::kFencing; }
   // The newest number whose fence is complete, or 0.
   constexpr Number fenced_through() const { return Number{raw(number()) - (in_use() ? 1 : 0)}; }
-  constexpr bool operator==(const Tenancy&) const = default;
+  constexpr auto operator<=>(const Tenancy&) const = default;  // it only ever rises
 
  private:
   uint64_t bits_ = 0;
@@ -81,9 +81,10 @@ struct ControlHeader {
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
   std::array<uint64_t, 120> managers;  // managers store and CAS; the device gives these no meaning
   DeviceTime looked;  // hint, anyone live: when an agent last took its turn to look for blocks to sweep
-  DeviceTime
-      in_doubt_until;  // device: it has just started, and no agent has shown that it is not an old copy
-  uint64_t unused;     // managers of version 0.2 store
+  // Device. Not 0: since it started, no agent has shown that it is not an old copy. Until then it waits for
+  // one.
+  DeviceTime in_doubt_until;
+  uint64_t unused;  // managers of version 0.2 store
 };
 
 // Device: the memory behind its data blocks, in bytes. A store fails with kNoMemory when it would take `used`

@@ -72,7 +72,7 @@ struct ReplyHeader {
   uint32_t size;
   Status status;
   FenceCause cause;  // with kFenced
-  uint16_t zero;
+  uint16_t counted;  // 1: the device's memory has this among the worker's answers; see Greeting
   DeviceTime now;
 };
 

@@ -135,6 +135,7 @@ void Channel::send_open_cases() {
 void Channel::transmit(Op op, ByteView first, ByteView second) {
   if (on_silence_) overdue_.expect();
   ++requests_sent_;
+  changes_sent_ += static_cast<uint64_t>(op != Op::kLoad);
   if (state_ == State::kOpen && !paced_ && unsent_.empty()) {
     link_->send(op, first, second);
     time_packet();
@@ -212,6 +213,21 @@ void Channel::allow_for(Duration wait) {
   stretched_until_ = runtime_.now() + stretched_ + kStretchLasts;
 }
 
+void Channel::pair_with(Channel& bulk) {
+  claims_ = bulk.claims_ = this;
+  bulk_ = bulk.bulk_ = &bulk;
+}
+
+Greeting Channel::greeting() const {
+  Greeting greeting = greeting_;
+  if (claims_ == nullptr) return greeting;
+  greeting.mark = std::ranges::max(claims_->greeting_.mark, bulk_->greeting_.mark, {}, &ProgressMark::at);
+  greeting.counts_answers = 1;
+  greeting.claims_answers = claims_->counted_answers_;
+  greeting.bulk_answers = bulk_->counted_answers_;
+  return greeting;
+}
+
 void Channel::on_welcome(const Welcome& welcome) {
   greeting_.last = {welcome.token};
   keep(welcome.mark);
@@ -239,6 +255,7 @@ void Channel::on_reply(const ReplyView& reply) {
     return on_close(Status::kBroken, FenceCause::kNone);
   }
   ++replies_;
+  counted_answers_ += static_cast<uint32_t>(reply.counted);
   if (timed_ && timed_->first == replies_ + abandoned_) {
     const bool slow = runtime_.now() - timed_->second > kSlowTrip;
     paced_ = std::exchange(last_was_slow_, slow) && slow;

@@ -95,6 +95,9 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   // Says that no other channel speaks for this tenancy and purpose, as is so for a worker's claims and data.
   // The device then fences the tenancy if another does. Call it before the first request.
   void make_exclusive() { greeting_.exclusive = 1; }
+  // Makes this a worker's claims channel, and `bulk` its other. Each then shows the past of both, since a
+  // read relies on a claim, and a give on a write. Call it before the first request.
+  void pair_with(Channel& bulk);
   // Says that a reply over the same path has just taken that long.
   void allow_for(Duration wait);
   // Later links show this mark.
@@ -112,6 +115,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   const DeviceInfo& device() const { return device_; }  // of the latest link that opened
   uint64_t links_opened() const { return links_opened_; }
   uint64_t requests_sent() const { return requests_sent_; }
+  uint64_t changes_sent() const { return changes_sent_; }   // the requests that were not loads
   DeviceTime device_time() const { return device_time_; }   // in the latest reply
   Instant data_moved_at() const { return data_moved_at_; }  // when send_data was last answered
   // Whether requests are waiting after two links failed, or have seen no progress for `limit`. One broken
@@ -124,7 +128,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   Instant heard_at() const { return overdue_.heard_at(); }  // of the reply that is being handled, likewise
 
  private:
-  Greeting greeting() const override { return greeting_; }
+  Greeting greeting() const override;
   void on_welcome(const Welcome& welcome) override;
   void on_open(const DeviceInfo& device) override;
   void on_reply(const ReplyView& reply) override;
@@ -168,6 +172,9 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   const Duration patience_;
   Greeting greeting_;
   uint64_t sent_before_link_ = 0;  // of requests_sent_
+  uint32_t counted_answers_ = 0;
+  const Channel* claims_ = nullptr;  // of a pair
+  const Channel* bulk_ = nullptr;
 
   enum class State : uint8_t { kIdle, kDialling, kOpen } state_ = State::kIdle;
   std::unique_ptr<Link> link_;
@@ -207,6 +214,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   DeviceTime device_time_{};
   uint64_t links_opened_ = 0;
   uint64_t requests_sent_ = 0;
+  uint64_t changes_sent_ = 0;
   uint64_t replies_ = 0;
   uint64_t abandoned_ = 0;  // requests whose link closed before their reply
 };

@@ -23,6 +23,7 @@ struct ReplyView {
   FenceCause cause = FenceCause::kNone;
   DeviceTime now{};
   ByteView payload;
+  bool counted = false;
 };
 
 // One connection to a device. Destroying it closes it, and may be done from inside its observer's calls.

@@ -25,7 +25,9 @@ Slots::Slots(AgentContext& context, const Layout& layout, Channel& commands, Cha
       due_(context.runtime),
       sweep_due_(context.runtime),
       reconciler_(reconcile_for_ever().in_background()),
-      sweeper_(sweep_for_ever().in_background()) {}
+      sweeper_(sweep_for_ever().in_background()) {
+  commands_.on_break([this] { due_.notify(); });
+}
 
 std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {
   const Tenancy<Epoch> tenancy = records_[raw(slot)].tenancy;
@@ -73,7 +75,15 @@ Task<Status> Slots::reconcile() {
   const Reply read =
       co_await commands_.load(layout_.slots.at(Layout::slot_index(head_, Slot{})), sizeof records_);
   if (!read.ok()) co_return read.status;
-  records_ = read_as<decltype(records_)>(read.payload);
+  const auto records = read_as<decltype(records_)>(read.payload);
+  // The memory has been put back to before an epoch that a worker was told of, and would begin it again.
+  if (!std::ranges::equal(records_, records, std::less_equal(), &SlotRecord::tenancy, &SlotRecord::tenancy)) {
+    const Fence own{
+        .incarnation = commands_.identity().incarnation, .head = head_, .cause = FenceCause::kDeviceLost};
+    const Reply fenced = co_await commands_.call(Op::kFence, bytes_of(own));
+    co_return fenced.ok() ? Status::kFenced : fenced.status;
+  }
+  records_ = records;
   context_.grants_due.notify();
   if ((unswept() & ~sweeping_).any()) sweep_due_.notify();
 

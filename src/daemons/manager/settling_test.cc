@@ -116,6 +116,84 @@ TEST_F(Settling, NorDoesTheDiskThatABackupStoodInFor) {
   EXPECT_TRUE(is_banned());
 }
 
+TEST_F(Settling, NorDoesThatDiskRepeatAFence) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
+  KeptDisk backup = disk;
+  ASSERT_TRUE(pool.run(op.fence(kHead)).complete() && pool.run(op.set_silence(2h)).complete());
+  manager.reset();
+  manager = start_cold(backup);
+  pool.rigs[0].attach(raw(kHead));
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_TRUE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+  ASSERT_TRUE(pool.run(op.fence(kHead)).complete());
+  EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+}
+
+TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
+  manager.reset();
+  disk.policy.founded += Duration(24h).count();
+  KeptDisk empty;
+  manager = start_cold(empty);
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_TRUE(is_banned());
+}
+
+// One device and two managers. The second manager's disk has changes that the device has lost.
+class RestoredDevice : public testing::Test {
+ protected:
+  RestoredDevice() {
+    disks[1].policy.heads[kHead].banned = {6, raw(kOperator), 0};
+    rig.open();
+    pool.pass(2s);  // for which it waits for an agent's mark
+  }
+  std::unique_ptr<Manager> start(unsigned index) {
+    const ManagerOptions options{.index = index, .managers = 2, .devices = pool.sites};
+    return std::make_unique<Manager>(pool, options, disks.at(index), disks.at(index).policy);
+  }
+  // As an agent does whose latest mark is no newer than the copy.
+  void vouch() {
+    const Address doubt = rig.layout.header.start + offsetof(ControlHeader, in_doubt_until);
+    ASSERT_EQ(rig.manager.send_store(doubt, bytes_of(DeviceTime())).status(), Status::kOk);
+  }
+  bool is_banned() { return pool.run(op.status()).policy.bans(kHead); }
+
+  control::TestPool pool;
+  device::Rig& rig = pool.add(1024);
+  control::Operator op{pool, pool.sites, {}};
+  std::array<KeptDisk, 2> disks;
+};
+
+TEST_F(RestoredDevice, CompletesNoChangeUntilEveryManagerHasBroughtItsDisk) {
+  const auto first = start(0);
+  const control::ChangeOutcome early = pool.run(op.ban(kHead));
+  EXPECT_FALSE(early.complete());
+  EXPECT_NE(early.shortfall().find("start every manager"), std::string::npos);
+  Task<control::ChangeOutcome> ban = op.ban(kHead);
+  pool.pass(1s);
+  const auto second = start(1);
+  EXPECT_TRUE(pool.run(std::move(ban)).complete());
+  pool.pass(3s);
+  EXPECT_TRUE(is_banned());
+}
+
+TEST_F(RestoredDevice, LosesNoChangeToTheManagerThatSavesIt) {
+  vouch();
+  Task<control::ChangeOutcome> ban = op.ban(kHead);
+  pool.pass(100ms);
+  const auto second = start(1);
+  EXPECT_TRUE(pool.run(std::move(ban)).complete());
+  pool.pass(3s);
+  EXPECT_TRUE(is_banned());
+}
+
 // Each manager's requests reach the device with its own index a moment before the other manager's.
 class CrossedPool : public control::TestPool {
  public:

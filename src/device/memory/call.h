@@ -15,6 +15,7 @@ struct Call {
   // Not kOk: the caller is turned away. Each part then changes nothing, and logs what was asked of it.
   Status standing = Status::kOk;
   bool chained = false;  // see kChainMark
+  bool counted = false;  // see ReplyHeader
 
   log::Record record(Op op, Status result, uint64_t address = 0, uint64_t length = 0) const {
     return {.incarnation = caller.incarnation,

@@ -4,6 +4,7 @@
 
 #include "core/base/system.h"
 #include "device/memory/testing.h"
+#include "device/memory/testing_image.h"
 
 namespace tenure::device {
 namespace {
@@ -155,6 +156,83 @@ TEST_F(Copies, MemoryFromBeforeTheFirstBeatIsInDoubtTooButHoldsUpNoWorker) {
   rig_.open(later());
   EXPECT_GT(rig_.header().in_doubt_until, now_);
   EXPECT_EQ(dial(worker_), Status::kOk);
+}
+
+TEST_F(Copies, TheWaitForAMarkBeginsWithTheFirstConnection) {
+  dial(agent_);
+  agent_.beat(rig_, later());
+  rig_.device.emplace(rig_.options, later());
+  now_ += 5s;
+  EXPECT_EQ(dial(worker_), Status::kBroken);
+}
+
+// A worker that counts its answers, and a copy of the memory that no mark can tell from the latest.
+class LostAnswers : public Copies {
+ protected:
+  LostAnswers() {
+    bulk_.identity = worker_.identity;
+    bulk_.identity.purpose = Purpose::kBulk;
+    redial(worker_);
+    redial(bulk_);
+  }
+  Admission redial(Party& party) {
+    party.greeting.counts_answers = 1;
+    party.greeting.claims_answers = answers_[0];
+    party.greeting.bulk_answers = answers_[1];
+    return party.dial(rig_, later());
+  }
+  void ask(Party& party, bool is_heard = true) {
+    ++party.greeting.last.requests;
+    const uint16_t counted = party.link.load(rig_.layout.header.start, 8).header().counted;
+    if (is_heard) answers_.at(raw(party.identity.purpose)) += counted;
+  }
+  void put_back(const Image& copy) {
+    rig_.device.reset();
+    copy.write_pieces(rig_.options.memory);
+    rig_.open(later());
+  }
+
+  Party bulk_;
+  std::array<uint32_t, 2> answers_{};
+};
+
+TEST_F(LostAnswers, OfEitherChannelEndTheirIncarnationAndNoOther) {
+  rig_.attach(1);
+  const Image copy(rig_.options.memory);
+  ask(worker_);
+  put_back(copy);
+  const Admission admission = redial(bulk_);
+  EXPECT_EQ(std::pair(admission.status, admission.cause),
+            std::pair(Status::kFenced, FenceCause::kDeviceLost));
+  EXPECT_EQ(rig_.record(0).tenancy.standing(), Standing::kFenced);
+  EXPECT_TRUE(rig_.record(1).tenancy.is_live());
+  EXPECT_FALSE(rig_.device->is_rolled_back());
+}
+
+TEST_F(LostAnswers, AreNotMadeUpForByThoseThatNeverArrived) {
+  for (int request = 0; request < 3; ++request) ask(worker_, false);
+  ASSERT_EQ(redial(worker_).status, Status::kOk);
+  const Image copy(rig_.options.memory);
+  ask(worker_);
+  put_back(copy);
+  EXPECT_EQ(redial(worker_).status, Status::kFenced);
+}
+
+TEST_F(LostAnswers, AreNotSeenInARestartOrInACountThatWraps) {
+  const Identity first = worker_.identity;
+  ask(worker_);
+  ask(bulk_, false);
+  rig_.open(later());
+  EXPECT_EQ(redial(bulk_).status, Status::kOk);
+  EXPECT_EQ(redial(worker_).status, Status::kOk);
+  Rig::fence_slot(rig_.connect(agent_.identity), worker_.link);
+  worker_ = {rig_.join(rig_.connect(agent_.identity)).identity()};
+  ASSERT_EQ(worker_.identity.slot, first.slot);
+  answers_ = {(1U << kAnswerBits) - 1, 0};
+  EXPECT_EQ(redial(worker_).status, Status::kOk);
+  ask(worker_);
+  ask(worker_);
+  EXPECT_EQ(redial(worker_).status, Status::kOk);
 }
 
 class Rollback : public Copies {

@@ -52,7 +52,7 @@ struct Device::Parts {
   Status swap(const Call& call, ByteView bytes, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
-  void fence_twins(Lane lane, const Identity& twin, DeviceTime now);
+  void fence_host(Lane lane, const Identity& who, FenceCause cause, DeviceTime now);
   GateVerdict refuse_malformed(const Call& call, Op op);
   bool is_summary(const Range& range) const { return memory.layout().is_summary(range.address); }
   bool is_data(const Range& range) const { return range.address < memory.layout().header.start; }
@@ -105,8 +105,13 @@ GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, Byt
     put(session.link->requests, session.link->requests + 1);
     if (is_beat(session, op)) answer.append(progress.mark_beat(call.now));
   }
-  if (op == Op::kCas) return {swap(call, payload, answer), verdict.cause};
-  return {op == Op::kLoad ? load(call, payload, answer) : store(call, payload), verdict.cause};
+  const Status status = op == Op::kCas    ? swap(call, payload, answer)
+                        : op == Op::kLoad ? load(call, payload, answer)
+                                          : store(call, payload);
+  // After the effects, so that no copy of the memory has the count without them.
+  call.counted = session.answers != nullptr && verdict.status == Status::kOk;
+  if (call.counted) put(*session.answers, *session.answers + 1);
+  return {status, verdict.cause};
 }
 
 Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
@@ -178,11 +183,11 @@ GateVerdict Device::Parts::refuse_malformed(const Call& call, Op op) {
   return {Status::kBadRequest};
 }
 
-// Whatever copied one process has copied its host, so the whole incarnation ends. The log has it as the doing
-// of the host's agent, which may fence its own head.
-void Device::Parts::fence_twins(Lane lane, const Identity& twin, DeviceTime now) {
-  const Session agent{{.key_generation = twin.key_generation, .head = twin.head, .role = Role::kAgent}};
-  const Fence fence{.incarnation = twin.incarnation, .head = twin.head, .cause = FenceCause::kCopied};
+// Whatever copied one process has copied its host, and a worker's siblings may rely on what it was told. So
+// the whole incarnation ends. The log has it as the doing of the host's agent, which may fence its own head.
+void Device::Parts::fence_host(Lane lane, const Identity& who, FenceCause cause, DeviceTime now) {
+  const Session agent{{.key_generation = who.key_generation, .head = who.head, .role = Role::kAgent}};
+  const Fence fence{.incarnation = who.incarnation, .head = who.head, .cause = cause};
   staging.await_room(lane, needs_of(memory.layout(), Op::kFence, bytes_of(fence)).value_or(Needs{}).records);
   Answer none({});
   mailbox.run({lane, Caller::of(agent.identity), now}, agent, Op::kFence, bytes_of(fence), none);
@@ -200,6 +205,7 @@ const DeviceInfo& Device::info() const { return parts_->memory.superblock().info
 
 Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, const Hail& hail) {
   Parts& parts = *parts_;
+  parts.progress.begin_wait(now);
   parts.progress.judge(hail.greeting.mark, identity.role == Role::kAgent && hail.greeting.exclusive != 0);
   const bool uses_blocks = identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
   // A command names the memory only when it means to change it. Its change could lose to one in the lost
@@ -209,7 +215,7 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
   if (uses_blocks && parts.progress.holds_up_workers(now)) return {Status::kBroken};
   if (gives_orders && parts.progress.is_in_doubt(now)) return {Status::kBroken};
   Admission admission = parts.gate.admit(identity, hail);
-  if (admission.cause == FenceCause::kCopied) parts.fence_twins(lane, identity, now);
+  if (admission.status == Status::kFenced) parts.fence_host(lane, identity, admission.cause, now);
   if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);
   return admission;
 }
@@ -240,7 +246,7 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
   }
 
   const auto size = static_cast<uint32_t>(verdict.status == Status::kOk ? answer.size() : 0);
-  const ReplyHeader header{size, verdict.status, verdict.cause, 0, now};
+  const ReplyHeader header{size, verdict.status, verdict.cause, call.counted, now};
   std::memcpy(frame.data(), &header, sizeof header);
   const DeviceTime done = needs ? parts.latency.charge(call, op, payload, size) : now;
   reply.commit(sizeof header + size);

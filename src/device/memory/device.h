@@ -49,8 +49,9 @@ KeptClock kept_clock(const std::filesystem::path& memory);
 // An admitted connection.
 struct Session {
   Identity identity;
-  uint64_t serial = 0;       // tells it from those that it replaced
-  LastLink* link = nullptr;  // where its requests are counted, if it is exclusive
+  uint64_t serial = 0;          // tells it from those that it replaced
+  LastLink* link = nullptr;     // where its requests are counted, if it is exclusive
+  uint32_t* answers = nullptr;  // where its answers are, if its worker counts them too
 };
 
 struct Admission {
@@ -86,7 +87,8 @@ class Device {
 
   // For a party that has proved its key. Returns once the sessions that it replaces are drained.
   // A fenced party is admitted, so that its late requests are rejected one by one, and logged.
-  // A twin's incarnation is fenced here, which needs room in the log as `execute` does.
+  // The incarnation of a twin, or of a worker whose answers the memory has lost, is fenced here. That needs
+  // room in the log as `execute` does.
   // kBroken: the device cannot yet be sure that it has not been rolled back, so ask again soon.
   Admission admit(Lane lane, const Identity& identity, DeviceTime now, const Hail& hail = {});
 

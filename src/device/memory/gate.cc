@@ -23,10 +23,19 @@ HeadTokens::Seat* Gate::seat_of(const Identity& who) const {
   HeadTokens::Seat& seat = worker ? tokens.workers[raw(who.slot)][raw(who.purpose)] : tokens.agent;
   if (seat.incarnation != who.incarnation || seat.epoch != who.epoch) {
     seat.latest = seat.previous = {};
+    if (worker) put(answers_to(who, who.purpose), 0);
     put(seat.incarnation, who.incarnation);
     put(seat.epoch, who.epoch);
   }
   return &seat;
+}
+
+// The counts are unsigned, so they can end only the incarnation of the host that shows them.
+bool Gate::has_lost_answers(const Identity& worker, const Greeting& greeting) const {
+  return std::ranges::any_of(std::array{Purpose::kClaims, Purpose::kBulk}, [&](Purpose purpose) {
+    seat_of(Credential{worker}.for_purpose(purpose).identity);  // which forgets the slot's last worker
+    return is_behind(get(answers_to(worker, purpose)), greeting.answers(purpose));
+  });
 }
 
 Admission Gate::admit(const Identity& identity, const Hail& hail) {
@@ -53,6 +62,12 @@ Admission Gate::admit(const Identity& identity, const Hail& hail) {
   }
   if (seat == nullptr) return {.session = session};
   if (!accounts_for(*seat, shown, identity.role)) return {Status::kFenced, FenceCause::kCopied};
+  if (identity.role == Role::kWorker && hail.greeting.counts_answers != 0) {
+    if (has_lost_answers(identity, hail.greeting)) return {Status::kFenced, FenceCause::kDeviceLost};
+    // Answers that never arrived must not make up for those that a later restore loses.
+    session.answers = &answers_to(identity, identity.purpose);
+    put(*session.answers, hail.greeting.answers(identity.purpose));
+  }
 
   // In this order, what was shown stays good after a kill at any step.
   seat->previous = shown;

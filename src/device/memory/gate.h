@@ -15,7 +15,8 @@ class Gate {
  public:
   Gate(Memory& memory, Lanes& lanes) : memory_(memory), lanes_(lanes) {}
 
-  // kFenced for kCopied: it is a twin, and the caller must fence its incarnation.
+  // kFenced: it is a twin, or has had answers that the memory has lost. The caller must fence its
+  // incarnation.
   Admission admit(const Identity& identity, const Hail& hail);
   DeviceId device_id() const { return get(memory_.superblock().info.id); }
 
@@ -36,6 +37,10 @@ class Gate {
     return serials_[party * kPurposes + raw(who.purpose)];
   }
   HeadTokens::Seat* seat_of(const Identity& who) const;
+  uint32_t& answers_to(const Identity& worker, Purpose purpose) const {
+    return memory_.tokens(worker.head).answers[raw(worker.slot)][raw(purpose)];
+  }
+  bool has_lost_answers(const Identity& worker, const Greeting& greeting) const;
 
   Memory& memory_;
   Lanes& lanes_;

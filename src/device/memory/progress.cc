@@ -15,6 +15,7 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
       key_(key),
       id_(superblock_.info.id),
       started_(now),
+      is_new_(memory.is_new()),
       in_doubt_until_(memory.header().in_doubt_until) {
   Pause& pause = superblock_.pauses[superblock_.starts % superblock_.pauses.size()];
   put(pause.before, {});
@@ -22,7 +23,10 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
   put(pause.before, now);
   put(superblock_.starts, superblock_.starts + 1);
   raise_to(superblock_.marked, now);
-  put(in_doubt_until_, memory.is_new() ? DeviceTime() : now + kLongestDoubt);
+}
+
+void Progress::begin_wait(DeviceTime now) {
+  std::call_once(wait_began_, [&] { put(in_doubt_until_, is_new_ ? DeviceTime() : now + kLongestDoubt); });
 }
 
 // The input is shorter than the Identity which keys are derived from, so no signature is part of a key.

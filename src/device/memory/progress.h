@@ -17,6 +17,8 @@ class Progress {
   // Agents get one with each beat, so theirs are the recent ones.
   ProgressMark mark_beat(DeviceTime now);
 
+  // The first call begins the wait for a mark. However long the start took, no agent could show one before.
+  void begin_wait(DeviceTime now);
   // If the device is behind the mark, its memory loses its identity, and nothing more is served from it.
   void judge(const ProgressMark& shown, bool of_a_beat);
   // Whether the device has only just started, and no agent has yet shown a mark.
@@ -32,7 +34,9 @@ class Progress {
   const DeviceId id_;
   const DeviceTime started_;
   const bool had_marked_beats_ = superblock_.has_marked_beats != 0;
+  const bool is_new_;
   DeviceTime& in_doubt_until_;
+  std::once_flag wait_began_;
 };
 
 }  // namespace tenure::device

@@ -115,15 +115,15 @@ class Rig {
     device.reset();
     options.id_if_new = options.id_if_new + 1;
     device.emplace(options, now);
-    manager = connect({.role = Role::kManager});
+    manager = {&*device, admit({.role = Role::kManager}, now).session};
   }
   void start_admitting() const {
     manager.swap(layout.header.start + offsetof(ControlHeader, admitting), 0, 1);
   }
 
-  Admission admit(Identity identity) {
+  Admission admit(Identity identity, DeviceTime now = kStart) {
     if (identity.device == DeviceId{}) identity.device = device->info().id;
-    return device->admit(Lane{}, identity, kStart);
+    return device->admit(Lane{}, identity, now);
   }
   Client connect(const Identity& identity) {
     const Admission admission = admit(identity);
