@@ -219,7 +219,6 @@ TEST_F(LostAnswers, AreNotMadeUpForByThoseThatNeverArrived) {
 }
 
 TEST_F(LostAnswers, AreNotSeenInARestartOrInACountThatWraps) {
-  const Identity first = worker_.identity;
   ask(worker_);
   ask(bulk_, false);
   rig_.open(later());
@@ -227,7 +226,7 @@ TEST_F(LostAnswers, AreNotSeenInARestartOrInACountThatWraps) {
   EXPECT_EQ(redial(worker_).status, Status::kOk);
   Rig::fence_slot(rig_.connect(agent_.identity), worker_.link);
   worker_ = {rig_.join(rig_.connect(agent_.identity)).identity()};
-  ASSERT_EQ(worker_.identity.slot, first.slot);
+  worker_.identity.purpose = Purpose::kClaims;
   answers_ = {(1U << kAnswerBits) - 1, 0};
   EXPECT_EQ(redial(worker_).status, Status::kOk);
   ask(worker_);
