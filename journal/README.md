@@ -12,7 +12,7 @@ A folder beside a page has the code that lost. `performance/` has the runs behin
 | Connections | [The transport](transport.md), [its two switches](transport-switches.md), [threads on demand](threads-on-demand.md), [saturation](saturation.md), [congestion](congestion.md), [bulk work beside claims](bulk-beside-claims.md), [bounding clients](bounding-clients.md) |
 | The device | [Locking](device-locking.md), [the cost of a CAS](cas-path.md), [renewal](renewal-on-the-device.md), [zeros for each new owner](logical-sanitizing.md), [the data path](data-path.md), [restarting](restart.md) |
 | The log | [Staging](log-staging.md), [encoding](log-encoding.md), [syncing, and the device's clock](log-sync-and-time.md) |
-| Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [waits that must end](waits-that-end.md), [a worker's sign of life](worker-liveness.md), [nothing delays a beat](nothing-delays-a-beat.md), [twins and rollbacks](twins-and-rollbacks.md), [merging the policy](policy-merge.md), [machines that disagree](machines-that-disagree.md) |
+| Recovery | [No leader](no-leader.md), [the sweep](sweep.md), [waits that must end](waits-that-end.md), [a worker's sign of life](worker-liveness.md), [nothing delays a beat](nothing-delays-a-beat.md), [twins and rollbacks](twins-and-rollbacks.md), [every worker is a witness](every-worker-is-a-witness.md), [merging the policy](policy-merge.md), [machines that disagree](machines-that-disagree.md) |
 | Python | [The GIL and the library](python-binding.md), [takes, `evict` and tensors](python-takes.md) |
 | The cache | [One keeper](cache.md), [its index in shared memory](cache-index.md), [outages and damage](cache-outages-and-damage.md), [the plug-ins](prompts-in-the-cache.md) |
 | Operating | [A cluster's folder and ports](cluster-folder.md), [serving metrics](serving-metrics.md), [finding leaks](finding-leaks.md), [a device's service](device-service.md), [rotating keys](rotating-keys.md), [retiring a device](retiring-a-device.md) |

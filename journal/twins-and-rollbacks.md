@@ -53,7 +53,7 @@ Having the command read again after the save was the other way, but two commands
 Managers are served at once, and one with an old disk seeded a wiped device from the older copy, so that a banned host attached (seed 313405). Holding managers back would delay every sweep after a restart.
 The device now shows its doubt in its header, and until that ends it is no survivor. That holds also for a copy from before the first beat (seed 96137), for which workers do not wait.
 
-What remains is in [the window](../docs/failures.md#copied-and-restored-machines). Closing it would take a second device or a manager in every grant.
+Marks leave a window, which seemed to need a second device or a manager in every grant. [Workers' counts](every-worker-is-a-witness.md) close it for holders.
 
 ## Block numbers
 
