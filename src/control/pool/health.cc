@@ -111,7 +111,14 @@ std::vector<Problem> find_problems(const Summary& summary) {
   const PoolStatus& pool = summary.pool;
   const bool a_manager_runs = std::ranges::any_of(summary.managers, &ManagerSummary::is_running);
   for (size_t index = 0; index < summary.devices.size(); ++index) {
-    judge_device({problems, fmt::format("Device {}", index)}, summary.devices[index], a_manager_runs);
+    const Subject subject{problems, fmt::format("Device {}", index)};
+    if (pool.policy.devices.at(index).duty.value() == raw(Duty::kRemoved) &&
+        summary.devices[index].status != Status::kRemoved) {
+      subject.add(
+          "config-differs", "has been removed from the pool, but not in this folder's cluster.toml",
+          fmt::format("Finish the removal with `tenure device remove {}` in the admin folder.", index));
+    }
+    judge_device(subject, summary.devices[index], a_manager_runs);
   }
   for (const DeviceIndex index : pool.policy.unlisted(summary.devices.size())) {
     Subject{problems, fmt::format("Device {}", raw(index))}.add(

@@ -20,6 +20,8 @@ DeviceReport parse_report(const Reply& reply) {
       report.notices.push_back({notice.at("role"), notice.at("index"), duration(notice.at("age_ns")),
                                 notice.at("problem"), notice.value("config", uint64_t{0})});
     }
+    report.roots = json.value("roots", report.roots);
+    report.on_root_key = json.value("on_root_key", report.on_root_key);
     json.at("on_next_key").get_to(report.on_next_key);
     return report;
   } catch (const Json::exception&) {

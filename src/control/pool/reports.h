@@ -21,7 +21,11 @@ struct DeviceReport {
   std::string problem;
   std::optional<DeviceTime> memory_lost_at;
   std::vector<Notice> notices;
-  std::set<std::pair<Role, Head>> on_next_key;  // who has connected with a key from the next root
+  // The fingerprints of the root key that it admits, and of the next if it has one. None before version 0.4.
+  std::vector<uint64_t> roots;
+  // The agents and managers whose latest connection for beats or polls had a key from the one or the other.
+  std::set<std::pair<Role, Head>> on_root_key;
+  std::set<std::pair<Role, Head>> on_next_key;
 
   Duration managers_silence() const;  // since any of them was heard
 };

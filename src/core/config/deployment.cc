@@ -3,12 +3,17 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <sstream>
 
 #include "core/config/address.h"
 #include "core/config/config_file.h"
+#include "core/config/folder_files.h"
 #include "core/config/key_rotation.h"
 #include "core/config/keys.h"
 #include "core/config/runtime_folder.h"
@@ -119,20 +124,79 @@ void write_machine_configs(const Config& config, const std::string& text) {
   }
 }
 
-Path keys_of(const Config& config, std::string_view machine) {
+// Returns the folder of that machine's keys.
+Path make_machine_folder(const Config& config, std::string_view machine) {
   const Path folder = machine_folder(config, machine);
-  return folder.empty() ? config.keys : folder / "keys";
+  if (create_directory(folder)) give_to_folders_owner(folder);
+  Path keys = folder / "keys";
+  if (create_directory(keys)) {
+    permissions(keys, std::filesystem::perms::owner_all);
+    give_to_folders_owner(keys);
+  }
+  return keys;
+}
+
+// The names of the key files that each machine needs.
+std::map<std::string, std::set<Path>> keys_by_machine(const Config& config) {
+  std::map<std::string, std::set<Path>> needs;
+  for (const Path& folder : std::filesystem::directory_iterator(config.dir / kMachines)) {
+    if (!is_directory(folder / "keys")) continue;
+    std::set<Path>& files = needs[folder.filename()];
+    if (exists(folder / "keys" / kManagersFile)) files.insert(kManagersFile);
+  }
+  for (const unsigned index : in_pool(config.devices)) {
+    std::set<Path>& files = needs[machine_of(config.devices[index])];
+    files.insert(kRootFile);
+    if (exists(config.keys / kNextRootFile)) files.insert(kNextRootFile);
+  }
+  for (const HostConfig& host : config.hosts) needs[host.name].insert(head_key_file("", host.head));
+  return needs;
+}
+
+void copy_key(const Path& from, const Path& to) {
+  if (!exists(from) || (exists(to) && read_file(from) == read_file(to))) return;
+  write_key(to, read_key(from, "that key"));
 }
 
 Fd lock_keys(const Path& dir) {
   const Config config = load_config(dir);
   config.root_key();
   Fd keys = open_file(config.keys, O_RDONLY);
+  struct stat folder {};
+  checked(fstat(keys.get(), &folder), "cannot examine " + config.keys.string());
+  if (geteuid() != 0 && geteuid() != folder.st_uid) {
+    throw std::runtime_error(
+        fmt::format("{} belongs to another user, who could not read new keys: run this as that user",
+                    config.keys.string()));
+  }
   checked(flock(keys.get(), LOCK_EX), "cannot lock " + config.keys.string());
   return keys;
 }
 
+// The pool vouches for the managers' key alone. Keys from a wrong root would admit nobody.
+void check_root(const Config& config) {
+  const KeyRotation rotation(config);
+  if (config.managers_key() == managers_key(rotation.root_of_hosts())) return;
+  throw std::runtime_error(fmt::format(
+      "{} and {} in {} do not belong together: copy them again from a device's and a manager's machine",
+      kRootFile, kManagersFile, config.keys.string()));
+}
+
 }  // namespace
+
+void write_machine_keys(const Config& config) {
+  if (!exists(config.dir / kMachines)) return;
+  for (const auto& [machine, needed] : keys_by_machine(config)) {
+    const Path keys = make_machine_folder(config, machine);
+    for (const Path& name : needed) copy_key(config.keys / name, keys / name);
+    for (const Path& file : std::filesystem::directory_iterator(keys)) {
+      const std::string name = file.filename();
+      const bool is_key =
+          name == kRootFile || name == kNextRootFile || (name.starts_with("head-") && name.ends_with(".key"));
+      if (is_key && !needed.contains(name)) remove(file);
+    }
+  }
+}
 
 std::string machine_of(const DeviceConfig& device) { return parse_address(device.address).host; }
 
@@ -162,9 +226,9 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
   Config config = parse_draft(dir, text);
   const Key root = write_new_keys(config);
   create_directory(config.dir / kMachines);
-  for (const DeviceConfig& device : config.devices) write_root_key(keys_of(config, machine_of(device)), root);
-  for (const std::string& machine : spec.managers) write_managers_key(keys_of(config, machine), root);
-  for (const HostConfig& host : config.hosts) write_head_key(keys_of(config, host.name), root, host.head, 0);
+  for (const std::string& machine : spec.managers)
+    write_managers_key(make_machine_folder(config, machine), root);
+  write_machine_keys(config);
   write_machine_configs(config, text);
   write_config(config.dir, text);
   return config;
@@ -174,6 +238,7 @@ Editor::Editor(const Path& dir)
     : lock_(lock_keys(dir)),
       text_(read_file(canonical_folder(dir) / kConfigFile)),
       config_(parse_config(dir, text_)) {
+  check_root(config_);
   if (!text_.ends_with('\n')) text_ += '\n';
 }
 
@@ -186,16 +251,15 @@ Head Editor::choose_head(std::optional<unsigned> head) const {
   return static_cast<Head>(head.value_or(lowest));
 }
 
-HostConfig Editor::add_host(const std::string& name, std::optional<unsigned> head) {
-  Places places(config_);
-  const HostConfig host = places.host(choose_head(head), name);
-  // A head that had a host before has a key waiting, above those that were revoked.
-  const bool reused = exists(head_key_file(config_.keys, host.head));
-  rekey(host, reused ? config_.head_key(host.head).generation : 0, text_ + render(host));
+HostConfig Editor::add_host(const std::string& name, Head head, const std::function<uint32_t()>& generation) {
+  const HostConfig host = Places(config_).host(head, name);
+  const std::string text = text_ + render(host);
+  parse_draft(config_.dir, text);
+  rekey(host, generation(), text);
   return config_.host(host.head);
 }
 
-DeviceIndex Editor::add_device(BlockCount blocks, const std::string& address) {
+std::string Editor::with_device(BlockCount blocks, const std::string& address) const {
   if (address.empty() && !on_one_machine(config_.devices)) {
     throw std::invalid_argument("say with --address where hosts will reach the device");
   }
@@ -204,14 +268,9 @@ DeviceIndex Editor::add_device(BlockCount blocks, const std::string& address) {
   DeviceConfig device = device_at(address.empty() ? places.ports.pick() : address, blocks);
   check_reachable({config_.devices[0], device});
   device.http = places.http(kDeviceHttpPort + index);
-  const std::string text = text_ + render(device);
+  std::string text = text_ + render(device);
   parse_draft(config_.dir, text);
-  const Path keys = keys_of(config_, machine_of(device));
-  write_root_key(keys, config_.root_key());
-  if (const std::optional<Key> next = config_.next_root_key())
-    write_key(keys / kNextRootFile, {.key = *next});
-  commit(text);
-  return static_cast<DeviceIndex>(index);
+  return text;
 }
 
 std::string Editor::renamed(const HostConfig& host, const std::string& name) const {
@@ -249,28 +308,23 @@ std::string Editor::without_device(unsigned index) const {
 }
 
 void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text) {
-  const Config next = parse_draft(config_.dir, text);
-  const Key root = KeyRotation(config_).root_of_hosts();
-  write_head_key(config_.keys, root, host.head, generation);
-  if (const Path old = machine_folder(config_, host.name); !old.empty()) {
-    remove(head_key_file(old / "keys", host.head));
-    // The machine may run other daemons too.
-    if (exists(old / "keys") && is_empty(old / "keys")) {
-      for (const Path& part : {old / "keys", old / kConfigFile}) remove(part);
-      if (is_empty(old)) remove(old);
-    }
-  }
-  for (const HostConfig& heir : next.hosts) {
-    if (heir.head == host.head) write_head_key(keys_of(next, heir.name), root, heir.head, generation);
-  }
+  parse_draft(config_.dir, text);
+  write_head_key(config_.keys, KeyRotation(config_).root_of_hosts(), host.head, generation);
   commit(text);
+  // The machine may run other daemons too.
+  const Path old = machine_folder(config_, host.name);
+  if (old.empty() || !exists(old / "keys") || !is_empty(old / "keys")) return;
+  for (const Path& part : {old / "keys", old / kConfigFile}) remove(part);
+  if (is_empty(old)) remove(old);
 }
 
 void Editor::commit(const std::string& text) {
-  write_machine_configs(config_, text);
-  write_config(config_.dir, text);
+  Config next = parse_draft(config_.dir, text);
+  write_machine_keys(next);
+  write_machine_configs(next, text);
+  write_config(next.dir, text);
   text_ = text;
-  config_ = parse_config(config_.dir, text);
+  config_ = std::move(next);
 }
 
 }  // namespace tenure::cluster

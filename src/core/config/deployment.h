@@ -25,22 +25,27 @@ std::string machine_of(const DeviceConfig& device);
 // Empty if the cluster was made by `tenure up`, and so has the one folder.
 Path machine_folder(const Config& config, std::string_view machine);
 
+// Makes each machine's keys copies of those that cluster.toml says it needs, and deletes its others. That
+// file does not say where managers run, so a machine keeps the managers' key if it has it.
+void write_machine_keys(const Config& config);
+
 // Holds the folder against other editors. A change that would spoil cluster.toml throws, and changes nothing.
 class Editor {
  public:
-  // Throws unless the folder has the root key.
+  // Throws unless the folder has the root key that its other keys come from, and is this user's to change.
   explicit Editor(const Path& dir);
 
   const Config& config() const { return config_; }
 
-  // With no head, each takes the lowest that is free.
+  // With no head, the lowest that is free.
   Head choose_head(std::optional<unsigned> head) const;
-  HostConfig add_host(const std::string& name, std::optional<unsigned> head);
-  DeviceIndex add_device(BlockCount blocks, const std::string& address);
+  // `generation` gives that of its key. It is called once all else is known to be in order.
+  HostConfig add_host(const std::string& name, Head head, const std::function<uint32_t()>& generation);
 
   // cluster.toml as it would be. Throws if that is not a valid one, so call these before anything is revoked.
   std::string renamed(const HostConfig& host, const std::string& name) const;
   std::string without(const HostConfig& host) const;
+  std::string with_device(BlockCount blocks, const std::string& address) const;
   std::string without_device(unsigned index) const;
 
   void commit(const std::string& text);

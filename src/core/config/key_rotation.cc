@@ -6,14 +6,17 @@
 namespace tenure::cluster {
 namespace {
 
-// Only the admin folder has it, to find out whether a device still admits it.
+// Only the admin folder has it, to know whether a device still admits it.
 constexpr std::string_view kOldRootFile = "root.old.key";
 
 }  // namespace
 
 KeyRotation::Stage KeyRotation::stage() const {
   const std::optional<Key> next = config_.next_root_key();
-  if (!next) return exists(config_.keys / kOldRootFile) ? Stage::kRetiring : Stage::kNone;
+  const bool has_old = exists(config_.keys / kOldRootFile);
+  if (!next) return has_old ? Stage::kRetiring : Stage::kNone;
+  // Copying leaves the last rotation's file on a device's machine, from which this folder may be restored.
+  if (!has_old && *next == config_.root_key()) return Stage::kNone;
   return config_.managers_key() == managers_key(*next) ? Stage::kSwitching : Stage::kAdding;
 }
 
@@ -29,54 +32,35 @@ Key KeyRotation::root_of_hosts() const { return stage() == Stage::kAdding ? old_
 void KeyRotation::advance() {
   switch (stage()) {
     case Stage::kNone:
-      return add_next_root();
+      write_key(config_.keys / kNextRootFile, {.key = random_key()});
+      break;
     case Stage::kAdding:
-      return switch_keys();
+      switch_keys();
+      break;
     case Stage::kSwitching:
-      return retire_old_root();
+      retire_old_root();
+      break;
     case Stage::kRetiring:
       remove(config_.keys / kOldRootFile);
   }
+  write_machine_keys(config_);
 }
 
-// The admin folder comes last, because a write there is what ends a stage.
-std::vector<Path> KeyRotation::folders_with(const Path& file) const {
-  std::vector<Path> folders;
-  if (const Path machines = machine_folder(config_, ""); !machines.empty()) {
-    for (const auto& machine : std::filesystem::directory_iterator(machines)) {
-      if (exists(machine.path() / "keys" / file)) folders.push_back(machine.path() / "keys");
-    }
-  }
-  folders.push_back(config_.keys);
-  return folders;
-}
-
-void KeyRotation::add_next_root() const {
-  const Key next = random_key();
-  for (const Path& keys : folders_with(kRootFile)) write_key(keys / kNextRootFile, {.key = next});
-}
-
+// The managers' key comes last, because it is what ends the stage.
 void KeyRotation::switch_keys() const {
   const Key next = new_root();
-  // A head that has no host keeps a key too, for the next host that gets it.
+  // A head that has no host keeps a key too, for the sake of its generation.
   for (Head head{}; raw(head) < kMaxHeads; head = head + 1) {
-    if (!exists(head_key_file(config_.keys, head)) && !config_.name_of(head)) continue;
-    const uint32_t generation = config_.head_key(head).generation;
-    const Path machine = config_.name_of(head) ? machine_folder(config_, config_.host(head).name) : Path();
-    if (!machine.empty()) write_head_key(machine / "keys", next, head, generation);
-    write_head_key(config_.keys, next, head, generation);
+    if (!exists(head_key_file(config_.keys, head))) continue;
+    write_head_key(config_.keys, next, head, config_.head_key(head).generation);
   }
-  const uint32_t name = config_.pool_name();
-  for (const Path& keys : folders_with(kManagersFile)) write_managers_key(keys, next, name);
+  write_managers_key(config_.keys, next, config_.pool_name());
 }
 
 void KeyRotation::retire_old_root() const {
-  const Key next = new_root();
   write_key(config_.keys / kOldRootFile, {.key = old_root()});
-  for (const Path& keys : folders_with(kRootFile)) {
-    write_root_key(keys, next);
-    remove(keys / kNextRootFile);
-  }
+  write_root_key(config_.keys, new_root());
+  remove(config_.keys / kNextRootFile);
 }
 
 }  // namespace tenure::cluster

@@ -31,8 +31,6 @@ class KeyRotation {
   Key root_of_hosts() const;
 
  private:
-  std::vector<Path> folders_with(const Path& file) const;
-  void add_next_root() const;
   void switch_keys() const;
   void retire_old_root() const;
 

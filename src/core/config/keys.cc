@@ -8,6 +8,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/system.h"
+#include "core/config/folder_files.h"
 
 namespace tenure::cluster {
 namespace {
@@ -27,7 +28,8 @@ uint64_t hash_of(std::string_view text) {
 
 void write_key(const Path& file, const HeadKey& key) {
   if (create_directories(file.parent_path())) permissions(file.parent_path(), fs::perms::owner_all);
-  replace_file(file, fmt::format("{} {} {:02x}\n", kFormat, key.generation, fmt::join(key.key, "")));
+  write_in_folder(file, fmt::format("{} {} {:02x}\n", kFormat, key.generation, fmt::join(key.key, "")),
+                  fs::perms::owner_read | fs::perms::owner_write);
 }
 
 HeadKey read_key(const Path& file, std::string_view whose) {
@@ -58,6 +60,8 @@ HeadKey read_key(const Path& file, std::string_view whose) {
   return key;
 }
 
+uint64_t fingerprint(const Key& key) { return hash_of(text_of(bytes_of(key))); }
+
 Path head_key_file(const Path& keys, Head head) { return keys / fmt::format("head-{}.key", raw(head)); }
 
 Key Config::root_key() const {
@@ -78,7 +82,7 @@ uint32_t Config::pool_name() const {
   if (!exists(keys / kManagersFile)) return 0;
   const HeadKey stored = read_key(keys / kManagersFile, "the managers' key");
   if (stored.generation != 0) return stored.generation;
-  return static_cast<uint32_t>(hash_of(text_of(bytes_of(stored.key)))) | 1;
+  return static_cast<uint32_t>(fingerprint(stored.key)) | 1;
 }
 
 uint64_t Config::digest() const {

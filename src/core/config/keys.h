@@ -22,6 +22,9 @@ void write_head_key(const Path& keys, const Key& root, Head head, uint32_t gener
 // Every key of a new cluster; returns the root key. Throws if the folder has, or had, a cluster already.
 Key write_new_keys(const Config& config);
 
+// Tells keys apart, and gives nothing of them away.
+uint64_t fingerprint(const Key& key);
+
 Path head_key_file(const Path& keys, Head head);
 
 }  // namespace tenure::cluster

@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
-#include "core/base/system.h"
 #include "core/config/config_file.h"
+#include "core/config/folder_files.h"
 #include "core/config/toml.h"
 
 namespace tenure::cluster {
@@ -23,9 +23,8 @@ std::string size_line(std::string_view key, uint64_t bytes) {
 
 void write_config(const Path& dir, std::string_view text) {
   using std::filesystem::perms;
-  replace_file(dir / kConfigFile, text);
-  permissions(dir / kConfigFile,
-              perms::owner_read | perms::owner_write | perms::group_read | perms::others_read);
+  write_in_folder(dir / kConfigFile, text,
+                  perms::owner_read | perms::owner_write | perms::group_read | perms::others_read);
 }
 
 std::string render(const DeviceConfig& device) {

@@ -185,7 +185,7 @@ bool Acceptor::conclude(Caller& caller) {
     net::send_some(caller.socket, arrival.verdict, {});
     return true;
   }
-  if (caller.handshake.used_next_root() && options_.on_next_key) options_.on_next_key(who);
+  if (options_.on_admitted) options_.on_admitted(who, caller.handshake.used_next_root());
   std::optional<net::Ring> ring;
   if (caller.wants_ring) {
     arrival.ring_memory = net::Ring::make_memory(ring_capacity(who.purpose));

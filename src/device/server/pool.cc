@@ -7,6 +7,7 @@
 
 #include <condition_variable>
 
+#include "core/config/keys.h"
 #include "device/log/writer.h"
 
 namespace tenure::server {
@@ -19,6 +20,12 @@ constexpr Duration kRetryInterval = 100ms;
 Duration rest_after_saving(size_t records) {
   if (records >= 4096) return 0s;
   return records >= 256 ? 2ms : 10ms;
+}
+
+std::vector<uint64_t> roots_of(const ServerOptions& server) {
+  std::vector roots = {cluster::fingerprint(server.root_key)};
+  if (server.next_root_key) roots.push_back(cluster::fingerprint(*server.next_root_key));
+  return roots;
 }
 
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
@@ -54,7 +61,7 @@ Pool::Pool(const PoolOptions& options)
       memory_file_(open_file(memory_path_, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
-                [this] { return problem(); }},
+                [this] { return problem(); }, roots_of(options.server)},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
       tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
@@ -102,7 +109,7 @@ std::string Pool::problem() const {
 }
 
 ServerOptions Pool::complete(ServerOptions server) {
-  server.on_next_key = [this](const Identity& who) { service_.note_next_key(who); };
+  server.on_admitted = std::bind_front(&Service::note_key, &service_);
   return server;
 }
 

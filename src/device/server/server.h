@@ -24,9 +24,9 @@ struct ServerOptions {
   std::filesystem::path ring_socket;                  // empty: TCP only
   std::function<void()> make_runtime_folder = [] {};  // before that socket is made again
   Key root_key{};
-  // While keys are rotated: a second root, and who is told of each connection that is admitted under it.
+  // While keys are rotated: a second root.
   std::optional<Key> next_root_key;
-  std::function<void(const Identity&)> on_next_key;
+  std::function<void(const Identity&, bool under_next_root)> on_admitted;
   DeviceIndex index{};  // credentials for any other are refused
   bool encrypt_loopback = false;
   LaneCounts lanes = LaneCounts::to_suit();

@@ -86,9 +86,12 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
   return Status::kOk;
 }
 
-void Service::note_next_key(const Identity& who) {
+// Only beats and polls tell which key a daemon has: a command can connect with a host's key too.
+void Service::note_key(const Identity& who, bool under_next_root) {
+  if (who.purpose != Purpose::kWatch || who.role == Role::kWorker) return;
   const MutexLock lock(mutex_);
-  on_next_key_.emplace(who.role, who.head);
+  (under_next_root ? on_root_key_ : on_next_key_).erase({who.role, who.head});
+  (under_next_root ? on_next_key_ : on_root_key_).emplace(who.role, who.head);
 }
 
 std::string Service::report(DeviceTime now) {
@@ -107,6 +110,8 @@ std::string Service::report(DeviceTime now) {
                        {"uptime_ns", (now - started_at_).count()},
                        {"problem", options_.problem()},
                        {"memory_lost_at_ns", lost_at ? Json(lost_at->time_since_epoch().count()) : Json()},
+                       {"roots", options_.roots},
+                       {"on_root_key", on_root_key_},
                        {"on_next_key", on_next_key_},
                        {"notices", std::move(notices)}};
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);

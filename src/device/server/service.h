@@ -19,6 +19,7 @@ class Service {
     DeviceId memory{};
     std::function<void(Head)> ring;
     std::function<std::string()> problem;  // what is wrong with this device; empty if nothing is
+    std::vector<uint64_t> roots;           // the fingerprints of its root key, and of the next if it has one
   };
 
   Service(ServerOptions options, DeviceTime now);
@@ -27,8 +28,8 @@ class Service {
   void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
                DeviceTime now);
 
-  // Safe from any thread. That party has connected with a key from the next root.
-  void note_next_key(const Identity& who);
+  // Safe from any thread. That party has been admitted.
+  void note_key(const Identity& who, bool under_next_root);
 
  private:
   struct Notice {
@@ -50,6 +51,7 @@ class Service {
   std::optional<DeviceTime> lost_at_;
 
   Mutex mutex_;
+  std::set<std::pair<Role, Head>> on_root_key_ ABSL_GUARDED_BY(mutex_);
   std::set<std::pair<Role, Head>> on_next_key_ ABSL_GUARDED_BY(mutex_);
 };
 

@@ -26,6 +26,15 @@ struct DeviceFlags {
   bool force = false;
 };
 
+Duty duty_of(const control::PoolStatus& pool, unsigned index) {
+  return static_cast<Duty>(pool.policy.devices.at(index).duty.value());
+}
+
+void require_complete(const Common& common, const control::ChangeOutcome& outcome) {
+  if (!outcome.complete())
+    throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
+}
+
 // One device of the running pool.
 class DeviceConsole {
  public:
@@ -43,6 +52,14 @@ class DeviceConsole {
     control::ChangeOutcome outcome = set_duty(duty);
     if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
     return outcome;
+  }
+  control::PoolStatus status() { return console_.loop.run(console_.pool.status()); }
+  Duty duty_in(const control::PoolStatus& pool) const { return duty_of(pool, index()); }
+  // Agents never come back to a device that they have seen removed.
+  void refuse_if_removed() {
+    if (duty_in(status()) != Duty::kRemoved) return;
+    throw std::runtime_error(fmt::format(
+        "the pool has removed device {0} for good; finish that with `tenure device remove {0}`", index()));
   }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
@@ -101,6 +118,7 @@ class DeviceConsole {
 
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
+  device.refuse_if_removed();
   const control::ChangeOutcome outcome = device.require(Duty::kDraining);
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
@@ -125,11 +143,13 @@ int drain(const Common& common, const DeviceFlags& flags) {
                                            heads.held(), device.index());
   report(common, {{"index", device.index()}, {"blocks", heads.held()}, {"drained", is_empty}},
          fmt::format("Device {} grants no more claims, and {}", device.index(), state));
+  require_complete(common, outcome);
   return is_empty ? 0 : 1;
 }
 
 int undrain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
+  device.refuse_if_removed();
   if (!device.stop_asking()) {
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(Status::kBroken)));
   }
@@ -150,6 +170,29 @@ void refuse_if_held(const control::Heads& heads, unsigned index) {
       index, heads.held()));
 }
 
+void require_another(const control::PoolStatus& pool, unsigned index) {
+  for (unsigned other = 0; other < pool.devices.size(); ++other) {
+    const control::Heads& heads = pool.devices[other].heads;
+    if (other != index && heads.ok() && heads.header.admitting != 0 && duty_of(pool, other) != Duty::kRemoved)
+      return;
+  }
+  throw std::runtime_error(
+      "no other device that has the policy answers, to record the removal; bring one back");
+}
+
+// The device can grant a claim after any look, so the one that counts comes once it drains.
+control::Heads empty_out(DeviceConsole& device, Duty duty, bool force) {
+  if (duty == Duty::kServing) device.require(Duty::kDraining);
+  control::Heads heads = device.look();
+  if (!force && (!heads.ok() || heads.held() > 0 || heads.grants())) {
+    if (duty == Duty::kServing) device.set_duty(Duty::kServing);
+    refuse_if_held(heads, device.index());
+    throw std::runtime_error(fmt::format("device {} has not begun to drain; try again", device.index()));
+  }
+  if (heads.held() > 0) device.fence_holders(heads);
+  return heads;
+}
+
 void await_supervisor(const cluster::Path& dir, unsigned index) {
   std::this_thread::sleep_for(kConfigDelay);
   poll_until(kStopPatience, kLookAgain, [&] { return !cluster::read_pids(dir).device(index); });
@@ -159,16 +202,14 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   cluster::Editor editor(common.dir);
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
-  control::Heads heads = device.look();
+  const control::PoolStatus pool = device.status();
+  control::Heads heads = pool.devices[device.index()].heads;
   if (!flags.force) refuse_if_held(heads, device.index());
-  if (heads.ok()) {
-    device.require(Duty::kDraining);
-    heads = device.look();
-    if (!flags.force) refuse_if_held(heads, device.index());
-    if (heads.held() > 0) device.fence_holders(heads);
-  }
+  require_another(pool, device.index());
+  if (heads.ok()) heads = empty_out(device, device.duty_in(pool), flags.force);
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
-  device.require(Duty::kRemoved);
+  control::ChangeOutcome outcome = device.require(Duty::kRemoved);
+  std::erase_if(outcome.unreached, [&](const auto& each) { return raw(each.device) == device.index(); });
   editor.commit(text);
 
   const cluster::Config& config = editor.config();
@@ -185,6 +226,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
          {{"index", device.index()},
           {"blocks_lost", heads.ok() ? nlohmann::json(heads.held()) : nlohmann::json()}},
          said);
+  require_complete(common, outcome);
   return 0;
 }
 

@@ -54,9 +54,16 @@ class HostOnPool {
     change(console_.pool.revoke_keys(head_, next));
     return next;
   }
-  void lift_quota() { change(console_.pool.set_quota(head_, std::nullopt)); }
-  void set_drained(bool drained) { change(console_.pool.set_drained(head_, drained)); }
-  void unban() { change(console_.pool.unban(head_)); }
+  // Returns whether it is in force on every device.
+  bool set_drained(bool drained) {
+    const control::ChangeOutcome outcome = change(console_.pool.set_drained(head_, drained));
+    return outcome.unreached.empty() && !outcome.unshared;
+  }
+  // For the next host on this head.
+  void start_afresh() {
+    if (policy().quota.value() != 0) change(console_.pool.set_quota(head_, std::nullopt));
+    if (policy().banned.value() != 0) change(console_.pool.unban(head_));
+  }
 
   // The command's exit code.
   int conclude() const {
@@ -66,10 +73,11 @@ class HostOnPool {
   bool complete() const { return shortfall_.empty(); }
 
  private:
-  void change(Task<control::ChangeOutcome> task) {
-    const control::ChangeOutcome outcome = console_.loop.run(std::move(task));
+  control::ChangeOutcome change(Task<control::ChangeOutcome> task) {
+    control::ChangeOutcome outcome = console_.loop.run(std::move(task));
     if (!outcome.complete()) shortfall_ = explain_shortfall(console_.config.dir, outcome);
     if (!outcome.recorded) conclude();
+    return outcome;
   }
 
   Head head_;
@@ -102,37 +110,53 @@ nlohmann::json describe(const Config& config, const HostConfig& host) {
       {"head", raw(host.head)}, {"name", host.name}, {"folder", cluster::machine_folder(config, host.name)}};
 }
 
-[[noreturn]] void refuse_old_folder(const Config& config, const std::string& sign) {
+// Only the pool can tell that an admin folder is out of date. A cluster on one machine has no other folder.
+bool can_vouch(const Config& config, const control::PoolStatus& status, bool forced) {
+  const bool knows = std::ranges::any_of(status.devices, [](const control::DeviceStatus& device) {
+    return device.heads.ok() && device.heads.header.admitting != 0;
+  });
+  if (knows || forced || cluster::machine_folder(config, "").empty()) return knows;
   throw std::runtime_error(
-      fmt::format("{}, so the files in {} are out of date; bring them up to date from the machines' own",
-                  sign, config.dir.string()));
+      "no device that has the policy answers, so nothing shows that this folder is up to date; bring one "
+      "back, "
+      "or if the pool has never run, use --force");
 }
 
-// A folder from a backup lacks the newest hosts. A head that this folder itself has freed has its next key
-// here.
-void refuse_if_taken(const Config& config, Head head) {
-  if (config.name_of(head)) return;  // the editor says so
-  HostOnPool member(config, head);
+// A folder from a backup lacks the newest hosts. `waiting` is the generation of its key for a head that it
+// has freed, which only a revocation does.
+void refuse_if_taken(const Config& config, Head head, HostOnPool& member, std::optional<uint32_t> waiting) {
   const uint32_t floor = member.policy().key_floor.value();
-  const bool freed =
-      exists(cluster::head_key_file(config.keys, head)) && config.head_key(head).generation >= floor;
+  const bool freed = floor != 0 && waiting >= floor;
   for (const control::DeviceStatus& device : member.status().devices) {
     const Tenancy<Incarnation> tenancy = device.heads.of(head).tenancy;
     if (tenancy.in_use() || (!freed && (tenancy.number() != Incarnation{} || floor != 0))) {
       refuse_old_folder(
-          config, fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+          config.dir,
+          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
     }
   }
 }
 
 int add_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
+  const Config& config = editor.config();
   const Head head = editor.choose_head(flags.head);
-  refuse_if_taken(editor.config(), head);
-  const HostConfig host = editor.add_host(flags.name, raw(head));
-  report(common, describe(editor.config(), host),
-         fmt::format("Added {} as head {}. {}", host.name, raw(host.head), bring_up(editor.config(), host)));
-  return 0;
+  HostOnPool member(config, head);
+  const HostConfig host = editor.add_host(flags.name, head, [&] {
+    std::optional<uint32_t> waiting;
+    if (exists(cluster::head_key_file(config.keys, head))) waiting = config.head_key(head).generation;
+    const bool vouched = can_vouch(config, member.status(), flags.force);
+    refuse_if_taken(config, head, member, waiting);
+    if (!waiting || !vouched) return waiting.value_or(0);
+    // Nothing here shows whether that key was given to a machine, which may be off now.
+    const uint32_t next = member.revoke(*waiting);
+    member.start_afresh();
+    return next;
+  });
+  report(common, describe(config, host),
+         fmt::format("Added {} as head {}. {}", host.name, raw(host.head),
+                     member.complete() ? bring_up(config, host) : ""));
+  return member.conclude();
 }
 
 int replace_host(const Common& common, const MembershipFlags& flags) {
@@ -175,23 +199,34 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   return drained ? 0 : 1;
 }
 
+// The host can be granted a claim after any look, so the one that counts comes once it is drained.
+void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
+  const auto is_empty = [&member] { return member.held() == 0 && member.all_reached(); };
+  bool empty = is_empty();
+  if (empty) {
+    const bool was_drained = member.policy().drained();
+    const bool holds = member.set_drained(true);
+    member.look();
+    empty = holds && is_empty();
+    if (!empty && !was_drained) member.set_drained(false);
+  }
+  if (empty) return;
+  throw std::runtime_error(fmt::format(
+      "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
+      member.held() > 0 ? fmt::format("holds {} blocks", member.held())
+                        : "may hold blocks on a device that does not answer",
+      host.name));
+}
+
 int remove_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 
   HostOnPool member(editor.config(), host.head);
-  if (!flags.force && (member.held() > 0 || !member.all_reached())) {
-    throw std::runtime_error(fmt::format(
-        "{} {}: run `tenure host drain {}` first, or take its blocks from it with --force", host.name,
-        member.held() > 0 ? fmt::format("holds {} blocks", member.held())
-                          : "may hold blocks on a device that does not answer",
-        host.name));
-  }
+  if (!flags.force) refuse_unless_empty(member, host);
   editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
-  // The next host on this head starts afresh.
-  if (member.policy().quota.value() != 0) member.lift_quota();
-  if (member.policy().banned.value() != 0) member.unban();
+  member.start_afresh();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.", host.name, raw(host.head)));
   return member.conclude();
@@ -201,11 +236,15 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   const BlockCount blocks = cluster::whole_blocks(cluster::parse_size(flags.size));
   cluster::Editor editor(common.dir);
   const Config& config = editor.config();
+  const std::string text = editor.with_device(blocks, flags.address);
   Console console(common);
-  if (!console.loop.run(console.pool.status()).policy.pool.fits(config.devices.size())) {
-    refuse_old_folder(config, "the pool has more devices than cluster.toml lists");
+  const control::PoolStatus status = console.loop.run(console.pool.status());
+  can_vouch(config, status, flags.force);
+  const size_t index = config.devices.size();
+  if (!status.policy.pool.fits(index)) {
+    refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
   }
-  const unsigned index = raw(editor.add_device(blocks, flags.address));
+  editor.commit(text);
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);
   const cluster::Path folder = cluster::machine_folder(config, machine);
@@ -227,10 +266,15 @@ void which_host(CLI::App& app, MembershipFlags& flags) {
   app.add_option("HOST", flags.host, "Its name or head")->required();
 }
 
+void even_unanswered(CLI::App& app, MembershipFlags& flags) {
+  app.add_flag("--force", flags.force, "Even if no device answers to show that this folder is up to date");
+}
+
 const Command kAdd("host add", "Give a new host a head and a key", add_host,
                    [](CLI::App& app, MembershipFlags& flags) {
                      app.add_option("NAME", flags.name, "Its name")->required();
                      add_count(app, "--head", flags.head, "Its head (default: the lowest that is free)");
+                     even_unanswered(app, flags);
                    });
 
 const Command kReplace("host replace",
@@ -258,6 +302,7 @@ const Command kAddDevice(
       app.add_option("--size", flags.size, "The new device's size")->required()->type_name("SIZE");
       app.add_option("--address", flags.address, "Where hosts reach it (on one machine: a free port)")
           ->type_name("MACHINE[:PORT]");
+      even_unanswered(app, flags);
     });
 
 }  // namespace

@@ -36,6 +36,12 @@ CLI::Option* add_choice(CLI::App& app, const std::string& name, std::optional<st
       ->type_name(fmt::format("{}", fmt::join(choices, "|")));
 }
 
+void refuse_old_folder(const std::filesystem::path& dir, std::string_view sign) {
+  throw std::runtime_error(
+      fmt::format("{}, so the files in {} are out of date; bring them up to date from the machines' own",
+                  sign, dir.string()));
+}
+
 void report(const Common& common, const nlohmann::json& json, std::string_view text) {
   fmt::print("{}", common.json ? to_line(json) : fmt::format("{}\n", text));
   std::fflush(stdout);

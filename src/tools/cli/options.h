@@ -37,6 +37,9 @@ std::string to_line(const nlohmann::json& value);
 // A value without its quotes, but with JSON's escapes, so that a name cannot drive the terminal. Null is "-".
 std::string printable(const nlohmann::json& value);
 
+// Throws. `sign` is what the pool has that the admin folder lacks.
+[[noreturn]] void refuse_old_folder(const std::filesystem::path& dir, std::string_view sign);
+
 // Prints a result: one or the other, as --json says.
 void report(const Common& common, const nlohmann::json& json, std::string_view text);
 

@@ -1,0 +1,181 @@
+#include "tools/cli/keys_in_use.h"
+
+#include <fmt/core.h>
+
+#include "core/config/deployment.h"
+#include "core/config/keys.h"
+#include "tools/cli/change.h"
+
+namespace tenure::cli {
+namespace {
+
+using cluster::Config;
+using cluster::DaemonId;
+using cluster::KeyRotation;
+using cluster::Kind;
+using Stage = KeyRotation::Stage;
+
+constexpr Duration kLookAgain = 100ms;
+
+struct DeviceKeys {
+  control::Heads heads;
+  control::DeviceReport report;
+
+  bool answered() const { return heads.ok() && !report.version.empty(); }
+  bool admits(uint64_t root) const { return std::ranges::count(report.roots, root) > 0; }
+
+  // None if that daemon has not connected since the device started.
+  std::optional<uint64_t> root_of(DaemonId daemon) const {
+    const std::pair party(daemon.kind == Kind::kAgent ? Role::kAgent : Role::kManager, Head{} + daemon.index);
+    if (report.on_next_key.contains(party)) return report.roots.back();
+    return report.on_root_key.contains(party) ? std::optional(report.roots.front()) : std::nullopt;
+  }
+
+  // A device that has only just started cannot yet tell that a manager is down.
+  bool has_at_work(DaemonId daemon) const {
+    const Head index = Head{} + daemon.index;
+    if (daemon.kind == Kind::kAgent) return heads.of(index).tenancy.is_live();
+    return control::last_heard({&report, 1}, Role::kManager, index).silence < control::kStalledAfter;
+  }
+};
+
+class Inquiry {
+ public:
+  Inquiry(const Config& config, const KeyRotation& rotation)
+      : config_(config),
+        old_root_(cluster::fingerprint(rotation.old_root())),
+        new_root_(cluster::fingerprint(rotation.new_root())),
+        stage_(rotation.stage()) {
+    for (const unsigned index : in_pool(config.devices)) devices_[index] = {};
+    for (unsigned i = 0; i < config.managers.size(); ++i) members_.insert({Kind::kManager, i});
+    for (const cluster::HostConfig& host : config.hosts) members_.insert({Kind::kAgent, raw(host.head)});
+    ask_under(rotation.new_root());
+    if (new_root_ != old_root_ && !unreached().empty()) ask_under(rotation.old_root());
+    check_folder();
+  }
+
+  // False while a device may be restarting, or daemons may still be finding their way back to it.
+  bool is_settled() const {
+    if (!unreached().empty()) return false;
+    return stage_ < Stage::kSwitching || std::ranges::none_of(devices_, [this](const auto& entry) {
+             const DeviceKeys& device = entry.second;
+             return device.report.uptime < control::kStalledAfter &&
+                    std::ranges::any_of(members_, [&](DaemonId member) {
+                      return device.has_at_work(member) && !device.root_of(member);
+                    });
+           });
+  }
+
+  KeysInUse outcome() const {
+    KeysInUse use{.unreached = unreached()};
+    if (!use.unreached.empty()) return use;
+    // In this order, each restart shuts nobody out.
+    use.behind = devices_that([this](const DeviceKeys& device) { return !device.admits(new_root_); });
+    if (use.behind.empty() && stage_ >= Stage::kSwitching) use.behind = users_of_old_keys();
+    if (use.behind.empty() && stage_ == Stage::kRetiring) {
+      use.behind = devices_that([this](const DeviceKeys& device) { return device.admits(old_root_); });
+    }
+    for (const DaemonId member : members_) {
+      const auto at_work = [member](const DeviceKeys& device) { return device.has_at_work(member); };
+      if (devices_that(at_work).empty()) use.away.insert(member);
+    }
+    return use;
+  }
+
+ private:
+  void ask_under(const Key& root) {
+    net::Loop loop;
+    control::PoolView view(loop, config_, managers_key(root));
+    const control::PoolStatus status = loop.run(view.pool.status());
+    const std::vector<control::DeviceReport> reports = loop.run(control::read_reports(view.services));
+    policy_.merge(status.policy);
+    for (auto& [index, device] : devices_) {
+      if (!device.answered()) device = {status.devices[index].heads, reports[index]};
+    }
+  }
+
+  std::vector<unsigned> unreached() const {
+    std::vector<unsigned> indexes;
+    for (const auto& [index, device] : devices_) {
+      if (!device.answered()) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  Daemons devices_that(const std::function<bool(const DeviceKeys&)>& holds) const {
+    Daemons found;
+    for (const auto& [index, device] : devices_) {
+      if (holds(device)) found.insert({Kind::kDevice, index});
+    }
+    return found;
+  }
+
+  Daemons users_of_old_keys() const {
+    Daemons users;
+    for (const DaemonId member : members_) {
+      for (const auto& [index, device] : devices_) {
+        if (device.has_at_work(member) && device.root_of(member) != new_root_) users.insert(member);
+      }
+    }
+    return users;
+  }
+
+  void check_folder() const {
+    if (!policy_.pool.fits(config_.devices.size())) {
+      refuse_old_folder(config_.dir, "the pool has more devices than cluster.toml lists");
+    }
+    for (const cluster::HostConfig& host : config_.hosts) {
+      const uint32_t floor =
+          policy_.heads.contains(host.head) ? policy_.heads.at(host.head).key_floor.value() : 0;
+      if (config_.head_key(host.head).generation >= floor) continue;
+      refuse_old_folder(config_.dir,
+                        fmt::format("the pool has revoked this folder's key of {}", describe(host)));
+    }
+    for (const auto& [index, device] : devices_) check_device(index, device);
+  }
+
+  void check_device(unsigned index, const DeviceKeys& device) const {
+    if (device.heads.status == Status::kBadKey) {
+      throw std::runtime_error(fmt::format("device {}: {}", index, explain(Status::kBadKey)));
+    }
+    if (!device.answered()) return;
+    if (device.report.roots.empty()) {
+      throw std::runtime_error(
+          fmt::format("device {} runs version {}, which does not say what keys it admits; upgrade it first",
+                      index, printable(device.report.version)));
+    }
+    for (const uint64_t root : device.report.roots) {
+      if (root == old_root_ || root == new_root_) continue;
+      refuse_old_folder(config_.dir,
+                        fmt::format("device {} admits a root key that this folder lacks", index));
+    }
+    for (Head head{}; raw(head) < device.heads.records.size(); head = head + 1) {
+      if (!device.heads.of(head).tenancy.is_live() || config_.name_of(head)) continue;
+      refuse_old_folder(
+          config_.dir,
+          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+    }
+  }
+
+  const Config& config_;
+  const uint64_t old_root_;  // fingerprints
+  const uint64_t new_root_;
+  const Stage stage_;
+  Daemons members_;  // managers and agents
+  std::map<unsigned, DeviceKeys> devices_;
+  control::Policy policy_;
+};
+
+}  // namespace
+
+KeysInUse find_keys_in_use(const Config& config, const KeyRotation& rotation) {
+  KeysInUse use;
+  poll_until(control::kStalledAfter + 1s, kLookAgain, [&] {
+    const Inquiry inquiry(config, rotation);
+    use = inquiry.outcome();
+    return inquiry.is_settled();
+  });
+  return use;
+}
+
+}  // namespace tenure::cli
