@@ -79,9 +79,9 @@ def test_a_bad_init_writes_nothing(tmp_path, more, complaint):
 
 def test_additions_reach_every_machines_folder(tmp_path):
     run(TENURE, "init", *RACK, "--dir", tmp_path)
-    assert "tenure-agent@2" in run(TENURE, "host", "add", "gpu-3", "--dir", tmp_path).stdout
+    assert "tenure-agent@2" in run(TENURE, "host", "add", "gpu-3", "--force", "--dir", tmp_path).stdout
     assert "--address" in run(TENURE, "device", "add", "--size=1T", "--dir", tmp_path, check=False).stderr
-    run(TENURE, "device", "add", "--size=1T", "--address=pool-c", "--dir", tmp_path)
+    run(TENURE, "device", "add", "--size=1T", "--address=pool-c", "--force", "--dir", tmp_path)
     keys = keys_by_machine(tmp_path)
     assert (keys["gpu-3"], keys["pool-c"]) == (["head-2.key"], ["root.key"])
     assert len({file.read_text() for file in tmp_path.glob("**/cluster.toml")}) == 1
