@@ -182,6 +182,13 @@ void Host::grant(agent::Use use, const Grant& grant) {
   });
 }
 
+void Host::ping(agent::Use use) {
+  if (!lives(use)) return;
+  users_.at(use)->process.post(kSocketDelay, [this, use] {
+    if (daemon_) daemon_->process.post(kSocketDelay, [this, use] { daemon_->agent->hear_from(use); });
+  });
+}
+
 void Host::ring(DeviceIndex device) {
   for (const auto& [use, user] : users_) {
     if (daemon_->connected.contains(use)) {

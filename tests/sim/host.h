@@ -50,6 +50,7 @@ class Host final : private agent::AgentEnvironment {
   bool save(const agent::State& state) override;
   bool lives(agent::Use use) override { return users_.contains(use); }
   void grant(agent::Use use, const Grant& grant) override;
+  void ping(agent::Use use) override;
   void ring(DeviceIndex device) override;
   void report(const std::string& event) override;
 

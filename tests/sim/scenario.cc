@@ -110,7 +110,7 @@ class Scenario : Stage {
       // A real clone that nobody has noticed would hold the original's claims, but this one knows of none.
       if (twin_stays && world.alibis.is_cloned(twin.head)) cast.admin.fence(twin.head);
       scheduler.run_until(world.now() + 1s);  // what it had sent may still arrive
-      if (in_grace(twin.head)) scheduler.run_until(world.now() + agent::kGrace);
+      if (in_grace(twin.head)) scheduler.run_until(world.now() + kGrace);
       world.disturb(world.now() + kSilence);
     }
     if (world.trading) clear_offers();
@@ -209,7 +209,7 @@ class Scenario : Stage {
     }
     await_fence(host.head, orderly ? kShutdown : kSilence);
     // A host that is banned counts as fenced at once, and must not lose its workers in the next act.
-    scheduler.run_until(world.now() + agent::kGrace, [&] { return !host.on(); });
+    scheduler.run_until(world.now() + kGrace, [&] { return !host.on(); });
     await_reclaim(kSettling);
     census(4);
   }

@@ -34,6 +34,7 @@ struct AgentLink::Parts {
   std::unique_ptr<net::Loop::Watch> watch;
   Runtime::Timer retry;
   uint64_t use = 0;
+  std::optional<Head> head;  // once granted; another head's agent must not take this worker over
   Fd lock;  // closed before the socket, since the agent looks at the lock when the socket closes
 };
 
@@ -52,7 +53,9 @@ void AgentLink::Parts::connect() {
 
 // If it cannot be sent, the socket is about to report a hang-up. An agent of version 0.2 needs `stands_in`.
 void AgentLink::Parts::join() {
-  post(socket, "join", {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}});
+  Json fields = {{"use", use}, {"name", name}, {"version", TENURE_VERSION}, {"stands_in", true}};
+  if (head) fields["head"] = *head;
+  post(socket, "join", std::move(fields));
 }
 
 // The agent does not know this worker's last use, if there was one. The old lock must go, or it would make
@@ -85,6 +88,7 @@ void AgentLink::Parts::receive() {
       take_lock(*letter);
     } else if (letter->type == "grant") {
       const Grant grant = decode_grant(fields);
+      head = grant.head;
       stand_in->update(grant);
       events.granted(grant);
     } else if (letter->type == "ring" && events.rung) {

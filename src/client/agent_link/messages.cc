@@ -20,6 +20,16 @@ std::string read_enclosure(const Fd& file) {
   return pread(file.get(), text.data(), text.size(), 0) == facts.st_size ? text : std::string();
 }
 
+// The parser could check this itself, but takes quadratic time if it is given a callback.
+bool is_shallow(const Json& json, int levels) {  // NOLINT(misc-no-recursion): `levels` bounds it
+  if (!json.is_structured()) return true;
+  if (levels == 0) return false;
+  for (const Json& part : json) {  // NOLINT(readability-use-anyofallof)
+    if (!is_shallow(part, levels - 1)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 net::Message seal(std::string_view type, Json fields) {
@@ -37,8 +47,8 @@ bool is_enclosed(const net::Message& message) { return message.text == kEnclosed
 Letter unseal(net::Message message) {
   if (is_enclosed(message)) message.text = read_enclosure(message.passed);
   try {
-    Json fields =
-        Json::parse(message.text, [](int depth, Json::parse_event_t, Json&) { return depth < kMaxDepth; });
+    Json fields = Json::parse(message.text);
+    if (!is_shallow(fields, kMaxDepth)) return {};
     return {fields.at("type"), fields.at("v"), std::move(fields), std::move(message.passed)};
   } catch (const Json::exception&) {
     return {};

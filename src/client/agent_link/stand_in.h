@@ -1,4 +1,5 @@
-// A worker's heartbeat for its host, from when the agent says that it is stopping until another one is back.
+// A worker's heartbeat for its host, from when the agent says that it is stopping until another one is back
+// on that device.
 //
 // So the host keeps its claims for as long as one of its workers lives, and no longer: after a shutdown it is
 // fenced within seconds. A device that was away when the agent stopped hears the workers when it returns.
@@ -6,6 +7,7 @@
 
 #include <map>
 
+#include "core/protocol/grace.h"
 #include "core/protocol/grant.h"
 #include "core/runtime/channel.h"
 
@@ -13,9 +15,7 @@ namespace tenure::agent {
 
 // Four beats fit the shortest silence timeout. More would be most of the work of an idle pool.
 inline constexpr Duration kBeatInterval = 250ms;
-// How long a stopped agent may stay away.
-inline constexpr Duration kGrace = 60s;
-// How much of that is asked of a device at a time, when workers stand in.
+// How much of kGrace is asked of a device at a time, when workers stand in.
 inline constexpr Duration kGraceStep = 5s;
 
 class StandIn {
@@ -30,7 +30,7 @@ class StandIn {
 
   Runtime& runtime_;
   std::map<size_t, Ticket> tickets_;  // by device: the last that had a credential
-  std::vector<Task<>> beats_;
+  std::map<size_t, Task<>> beats_;
 };
 
 }  // namespace tenure::agent

@@ -1,5 +1,7 @@
 #include "control/pool/read.h"
 
+#include "core/protocol/grace.h"
+
 namespace tenure::control {
 
 BlockCount Heads::stale() const {
@@ -12,6 +14,11 @@ BlockCount Heads::held() const {
   BlockCount sum = 0;
   for (const HeadRecord& record : records) sum += record.owned + record.offered;
   return sum;
+}
+
+DeviceTime end_of_grace(const HeadRecord& record) {
+  if (record.offered == 0 || record.grace_until == DeviceTime()) return record.grace_until;
+  return std::max(record.grace_until, record.heard_at + kGrace);
 }
 
 Task<Heads> read_heads(Channel& channel, const Layout& layout, uint64_t expected) {

@@ -55,6 +55,10 @@ struct Heads {
   HeadRecord of(Head head) const { return raw(head) < records.size() ? records[raw(head)] : HeadRecord{}; }
 };
 
+// Until when a host whose agent was stopped is not fenced for silence. Blocks that are on offer to it wait
+// for the agent to come back, even if no worker runs meanwhile.
+DeviceTime end_of_grace(const HeadRecord& record);
+
 // One request if there are no more than `expected` heads, and otherwise two.
 Task<Heads> read_heads(Channel& channel, const Layout& layout, uint64_t expected = 0);
 

@@ -15,6 +15,7 @@ struct Site {
   bool removed = false;
 
   Endpoint tcp() const { return {endpoint.address, "", endpoint.range}; }  // as daemons and commands do
+  bool operator==(const Site&) const = default;
 };
 
 // By DeviceIndex.

@@ -21,9 +21,10 @@ auto workers_by_head(const PoolStatus& pool) {
 
 void add_record(HostSummary& host, const HeadRecord& record, DeviceTime now) {
   if (record.tenancy.is_live()) {
-    host.in_grace |= record.grace_until > now;
+    host.in_grace |= end_of_grace(record) > now;
     const bool has_beaten = record.heard_at != DeviceTime();
-    if (record.grace_until <= now && has_beaten) host.silence = std::max(host.silence, now - record.heard_at);
+    if (end_of_grace(record) <= now && has_beaten)
+      host.silence = std::max(host.silence, now - record.heard_at);
   }
   if (record.stale != 0) host.sweep_wait = std::max(host.sweep_wait, now - record.fenced_at);
   host.wants_more |= wants_more(record, now);

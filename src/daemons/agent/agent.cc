@@ -7,14 +7,17 @@ namespace {
 
 constexpr Duration kWorkerPoll = 100ms;
 constexpr Duration kStopPoll = 5ms;
-constexpr Duration kRejoining = 250ms;  // workers that lost their agent connect again every 20 ms
+constexpr Duration kRollCall = 1s;  // a worker that is silent for this long is taken to be paused
 constexpr Duration kQuickStop = 1s;
+constexpr Duration kTokenGrace = 1ms;
 
 }  // namespace
 
 Agent::Agent(Runtime& runtime, AgentOptions options, AgentEnvironment& environment, State saved)
     : context_(new AgentContext{runtime, std::move(options), environment, std::move(saved)}) {
-  extend(std::exchange(context_->options.devices, {}), context_->options.hosts);
+  const std::vector<control::Site> listed = std::exchange(context_->options.devices, {});
+  extend(with_seated(listed), context_->options.hosts);
+  listed_ = listed.size();
   watch_task_ = watch_workers().in_background();
   grant_task_ = send_grants().in_background();
 }
@@ -32,7 +35,38 @@ std::vector<Status> Agent::standings() const {
   return standings;
 }
 
+std::vector<Foothold> Agent::footholds() const {
+  std::vector<Foothold> footholds;
+  for (const auto& device : devices_) {
+    if (device->keeper() != nullptr)
+      footholds.push_back({device->site(), {device->keeper()->identity(), context_->options.key}});
+  }
+  return footholds;
+}
+
+std::optional<DeviceIndex> Agent::mislisted() const {
+  for (size_t index = 0; index < devices_.size(); ++index) {
+    if (devices_[index]->is_astray() || (index >= listed_ && !devices_[index]->site().removed))
+      return static_cast<DeviceIndex>(index);
+  }
+  return std::nullopt;
+}
+
+// An older cluster.toml may lack devices on which living workers hold claims.
+std::vector<control::Site> Agent::with_seated(std::vector<control::Site> devices) const {
+  const auto lives = [this](const auto& seat) { return context_->environment.lives(seat.second.use); };
+  size_t needed = devices.size();
+  for (const auto& [index, attachment] : state().attachments) {
+    if (raw(index) != devices.size() || !attachment.site) continue;
+    devices.push_back(*attachment.site);
+    if (!attachment.site->removed && std::ranges::any_of(attachment.seats, lives)) needed = devices.size();
+  }
+  devices.resize(needed);
+  return devices;
+}
+
 void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
+  listed_ = devices.size();
   context_->options.hosts = hosts;
   devices_.resize(std::max(devices_.size(), devices.size()));
   for (size_t index = 0; index < devices.size(); ++index) follow(index, devices[index]);
@@ -65,10 +99,15 @@ Agent::Admission Agent::join(const AgentMember& member) {
   next.members[*slot] = member;
   if (!context_->commit(std::move(next))) return Admission::kUnsaved;
   members_changed();
-  joined_.insert(member.use);
+  running_.insert(member.use);
   sent_.erase(member.use);
   context_->grants_due.notify();
   return Admission::kJoined;
+}
+
+void Agent::hear_from(Use use) {
+  if (std::ranges::count(state().members, use, [](const auto& entry) { return entry.second.use; }) != 0)
+    running_.insert(use);
 }
 
 // A slot that is still being swept will do if there is no other. Its worker waits for the credentials.
@@ -92,7 +131,7 @@ void Agent::check_workers() {
     if (context_->environment.lives(member.use)) return false;
     context_->environment.forget(member.use);
     sent_.erase(member.use);
-    joined_.erase(member.use);
+    running_.erase(member.use);
     return true;
   });
   if (died != 0) members_changed();
@@ -134,20 +173,20 @@ Task<> Agent::stop() {
   Runtime& runtime = context_->runtime;
   const Instant began = runtime.now();
   check_workers();
-  while (!can_all_stand_in() && runtime.now() < began + kRejoining) {
-    co_await sleep(runtime, kStopPoll);
-  }
+  for (const Use use : std::exchange(running_, {})) context_->environment.ping(use);
+  while (!can_all_stand_in() && runtime.now() < began + kRollCall) co_await sleep(runtime, kStopPoll);
   stopping_ = true;
-  while (!state().members.empty()) {
+  for (const Instant called = runtime.now();;) {
     const bool relieved = can_all_stand_in();
-    const auto is_told = [relieved](const auto& device) {
-      if (device->keeper() != nullptr) return device->keeper()->seek_grace(relieved ? kGraceStep : kGrace);
+    const Duration grace = state().members.empty() ? kTokenGrace : relieved ? kGraceStep : kGrace;
+    const auto is_told = [grace](const auto& device) {
+      if (device->keeper() != nullptr) return device->keeper()->seek_grace(grace);
       return device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
     };
     const bool all_told = std::ranges::count_if(devices_, is_told) == std::ssize(devices_);
     context_->grants_due.notify();
     co_await sleep(runtime, kStopPoll);
-    if (all_told || runtime.now() >= began + (relieved ? kQuickStop : kGrace)) break;
+    if (all_told || runtime.now() >= called + (relieved ? kQuickStop : kGrace)) break;
   }
 }
 

@@ -20,7 +20,13 @@ struct AgentOptions {
   std::vector<control::Site> devices;
 };
 
-// The world outside an agent, besides the devices. No call may call back into the agent.
+// A device on which the agent has a live incarnation.
+struct Foothold {
+  control::Site site;
+  Credential credential;
+};
+
+// The world outside an agent, besides the devices. No call may change the agent.
 class AgentEnvironment {
  public:
   virtual ~AgentEnvironment() = default;
@@ -32,6 +38,8 @@ class AgentEnvironment {
   virtual void forget(Use /*use*/) {}
   // It may be dropped if the worker is not connected: join() sends it again.
   virtual void grant(Use use, const Grant& grant) = 0;
+  // If the worker is connected and running, Agent::hear_from() follows.
+  virtual void ping(Use /*use*/) {}
   // Every worker should look at that device's offers and release requests.
   virtual void ring(DeviceIndex /*device*/) {}
   virtual void report(const std::string& /*event*/) {}
@@ -50,24 +58,31 @@ class Agent {
   // Gives a living worker a slot, or after a restart the one that it had. Its Grant follows.
   Admission join(const AgentMember& member);
 
+  void hear_from(Use use);
+
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();
 
-  // Takes on new devices, and follows those that have moved or left.
+  // Takes on new devices, and follows those that have moved or left. It keeps any that `devices` lacks.
   void extend(std::span<const control::Site> devices, uint32_t hosts);
 
   // Before an orderly exit: if workers still run, sees to it that the host is not fenced for silence within
   // kGrace. Either they stand in for the agent, or it asks every device for the whole of that time.
+  // With no workers it asks for a token amount, which tells the managers that it means to be back.
   Task<> stop();
 
   const State& state() const;
   // By device: kOk if it is attached and its beats are answered, and otherwise why not.
   std::vector<Status> standings() const;
+  std::vector<Foothold> footholds() const;
+  // The first device in use that the latest list lacks, or has where it does not answer.
+  std::optional<DeviceIndex> mislisted() const;
 
  private:
   void follow(size_t index, control::Site site);
+  std::vector<control::Site> with_seated(std::vector<control::Site> devices) const;
   void members_changed();
-  bool can_all_stand_in() const { return joined_.size() == state().members.size(); }
+  bool can_all_stand_in() const { return running_.size() == state().members.size(); }
   Task<> watch_workers();
   Task<> send_grants();
   std::optional<Slot> vacant_slot() const;
@@ -75,7 +90,8 @@ class Agent {
   std::unique_ptr<AgentContext> context_;
   std::vector<std::unique_ptr<DeviceAgent>> devices_;
   std::map<Use, Grant> sent_;
-  std::set<Use> joined_;  // with this run of the agent
+  size_t listed_ = 0;      // of the devices
+  std::set<Use> running_;  // heard from since the agent started, or since it began to stop
   bool stopping_ = false;
   Task<> watch_task_;
   Task<> grant_task_;

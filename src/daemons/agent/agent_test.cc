@@ -7,6 +7,7 @@
 
 #include "client/agent_link/messages.h"
 #include "control/pool/policy.h"
+#include "control/pool/read.h"
 #include "control/pool/testing.h"
 #include "daemons/agent/run_folder.h"
 
@@ -22,6 +23,9 @@ struct Host : AgentEnvironment {
   }
   bool lives(Use use) override { return living.contains(use); }
   void grant(Use use, const Grant& grant) override { grants[use] = decode_grant(encode_grant(grant)); }
+  void ping(Use use) override {
+    if (!paused.contains(use)) pings.push_back(pool.after(0s, [this, use] { agent->hear_from(use); }));
+  }
 
   void start() { agent.emplace(pool, AgentOptions{.key = key, .devices = pool.sites}, *this, saved); }
   Agent::Admission join(uint64_t use) {
@@ -40,6 +44,8 @@ struct Host : AgentEnvironment {
   Key key{};
   bool full = false;
   std::set<Use> living;
+  std::set<Use> paused;
+  std::vector<Runtime::Timer> pings;
   std::map<Use, Grant> grants;
   std::optional<Agent> agent;
 };
@@ -47,6 +53,11 @@ struct Host : AgentEnvironment {
 class AgentTest : public testing::Test {
  protected:
   uint64_t incarnation() const { return raw(rig.record(0).tenancy.number()); }
+  bool beats_on(const device::Rig& device) {
+    const uint64_t before = device.record(0).beat;
+    pool.pass(2 * kBeatInterval);
+    return device.record(0).beat != before;
+  }
 
   control::TestPool pool;
   device::Rig& rig = pool.add(1100);
@@ -149,6 +160,97 @@ TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfAWorkerCannotStandIn) {
   pool.run(host.agent->stop());
   EXPECT_GE(rig.record(0).grace_until, device::kStart + 10s + kGrace);
   EXPECT_FALSE(host.grants.at(Use{1}).agent_stops);
+}
+
+TEST_F(AgentTest, AsksForAllItsGraceIfAWorkerHasPausedSinceItJoined) {
+  host.join(1);
+  host.join(2);
+  host.paused.insert(Use{2});
+  pool.run(host.agent->stop());
+  EXPECT_GE(rig.record(0).grace_until, device::kStart + kGrace);
+  EXPECT_FALSE(host.grants.at(Use{1}).agent_stops);
+}
+
+TEST_F(AgentTest, OffersWaitForAStoppedAgentThoughItHasNoWorker) {
+  pool.pass(1s);
+  pool.run(host.agent->stop());
+  EXPECT_LT(control::end_of_grace(rig.record(0)), device::kStart + 2s);
+  ASSERT_EQ(rig.pass(rig.manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);
+  EXPECT_GE(control::end_of_grace(rig.record(0)), device::kStart + kGrace);
+  host.start();
+  pool.pass(20ms);
+  EXPECT_EQ(control::end_of_grace(rig.record(0)), DeviceTime());
+}
+
+TEST_F(AgentTest, OffersWaitForAStoppedAgentNoLongerThanItsGraceWhileWorkersStandIn) {
+  host.join(1);
+  ASSERT_EQ(rig.pass(rig.manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);
+  pool.run(host.agent->stop());
+  host.agent.reset();
+  StandIn stand_in(pool);
+  stand_in.update(host.grants.at(Use{1}));
+  pool.pass(kGrace + 1s);
+  EXPECT_EQ(control::end_of_grace(rig.record(0)), DeviceTime());
+}
+
+TEST_F(AgentTest, WorkersStandInOnADeviceUntilTheNextAgentHasReachedIt) {
+  host.join(1);
+  pool.run(host.agent->stop());
+  host.agent.reset();
+  StandIn stand_in(pool);
+  Grant grant = host.grants.at(Use{1});
+  stand_in.update(grant);
+  grant.agent_stops = false;
+  const auto credential = std::exchange(grant.devices[0].credential, std::nullopt);
+  stand_in.update(grant);
+  EXPECT_TRUE(beats_on(rig));
+  grant.devices[0].credential = credential;
+  stand_in.update(grant);
+  EXPECT_FALSE(beats_on(rig));
+}
+
+TEST_F(AgentTest, ResumesSoonThoughItsFirstHandshakeIsLost) {
+  host.join(1);
+  pool.down[0] = true;
+  host.start();
+  pool.pass(10ms);
+  pool.down[0] = false;
+  EXPECT_TRUE(beats_on(rig));
+}
+
+TEST_F(AgentTest, BeatsWhereADeviceWasUntilItAnswersWhereItIsSaidToBe) {
+  host.join(1);
+  const std::vector<control::Site> right = pool.sites;
+  pool.add(1100);
+  pool.down[1] = true;
+  pool.sites.erase(pool.sites.begin());
+  host.agent->extend(pool.sites, 1);
+  for (int run = 0; run < 2; ++run) {
+    pool.pass(10s);
+    EXPECT_TRUE(beats_on(rig));
+    EXPECT_EQ(host.agent->mislisted(), DeviceIndex{0});
+    host.start();
+  }
+  host.agent->extend(right, 1);
+  pool.pass(1s);
+  EXPECT_EQ(host.agent->mislisted(), std::nullopt);
+  EXPECT_EQ(incarnation(), 1);
+}
+
+TEST_F(AgentTest, KeepsADeviceThatAnOlderListLacksForAsLongAsItsWorkersLive) {
+  const device::Rig& second = pool.add(512);
+  host.agent->extend(pool.sites, 1);
+  host.join(1);
+  const Ticket before = host.ticket(1, 1);
+  pool.sites.pop_back();
+  host.start();
+  host.join(1);
+  EXPECT_TRUE(beats_on(second));
+  EXPECT_EQ(host.ticket(1, 1), before);
+  EXPECT_EQ(host.agent->mislisted(), DeviceIndex{1});
+  host.living.clear();
+  host.start();
+  EXPECT_EQ(host.agent->standings().size(), 1);
 }
 
 TEST_F(AgentTest, ANewKeyFencesNoWorker) {
@@ -327,6 +429,10 @@ TEST(RunFolder, ReadsTheSampleOnlyForItsOwnBootAndHead) {
   EXPECT_EQ(parse_state(sample, Head{4}, boot), State());
   EXPECT_EQ(parse_state(sample, Head{3}, "another"), State());
   EXPECT_EQ(parse_state(sample.substr(0, 100), Head{3}, boot), State());
+
+  Json older = Json::parse(sample);
+  older["devices"][0].erase("site");
+  EXPECT_EQ(Json::parse(format_state(parse_state(older.dump(), Head{3}, boot), Head{3}, boot)), older);
 
   Json newer = Json::parse(sample);
   newer["version"] = 2;

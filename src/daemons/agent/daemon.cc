@@ -14,7 +14,11 @@ namespace {
 
 constexpr mode_t kSocketMode = 0660;
 constexpr Duration kAnswerLimit = 2s;
-constexpr Duration kRestoreInterval = 250ms;
+constexpr size_t kMostTopicBytes = 64;
+// Of peers that have not joined. Past this the oldest is dropped, so that they cannot use up the descriptors.
+constexpr ptrdiff_t kMostStrangers = 128;
+// Rings that come meanwhile are merged, so that a stream of them takes only a part of the loop's time.
+constexpr Duration kRestPerRing = 100us;
 
 // Cuts between characters.
 std::string fit(std::string text, size_t bytes) {
@@ -32,6 +36,23 @@ void refuse(const Fd& socket, const std::string& why, bool lasting) {
   hang_up(socket);
 }
 
+bool is_listened_at(const std::filesystem::path& socket) {
+  try {
+    return static_cast<bool>(net::connect_unix(socket));
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::resource_unavailable_try_again;
+  }
+}
+
+// This agent's predecessor may have let go of the run folder a moment before it closes its socket.
+Fd listen_alone(const std::filesystem::path& socket) {
+  if (!poll_until(1s, 20ms, [&] { return !is_listened_at(socket); })) {
+    throw std::runtime_error(fmt::format(
+        "another agent listens at {}; stop it, or give this host a `socket` of its own", socket.string()));
+  }
+  return net::listen_unix(socket, kSocketMode);
+}
+
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   gethostname(name.data(), HOST_NAME_MAX);
@@ -46,7 +67,7 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       places_{.dir = config.dir, .runtime = config.runtime},
       socket_(config.host(head_).socket),
       folder_(config.host(head_).run, head_),
-      listener_(net::listen_unix(socket_, kSocketMode)),
+      listener_(listen_alone(socket_)),
       services_(
           loop,
           {{.key_generation = options.key_generation, .head = head_, .role = Role::kAgent}, options.key},
@@ -56,7 +77,12 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       notices_(
           services_, control::NoticeSender::When::kInTrouble, [this] { return problem(); },
           config.hosts.size()),
-      restoring_(every(loop, kRestoreInterval, [this] { restore_files(); })) {
+      tending_(every(loop, kBeatInterval,
+                     [this] {
+                       pacemaker_.pulse(agent_.footholds());
+                       restore_files();
+                     })),
+      ringing_(pass_on_rings().in_background()) {
   listen();
 }
 
@@ -76,6 +102,11 @@ std::string Daemon::problem() const {
     if (device == standings.end()) continue;
     return fmt::format("its agent on {} is shut out of device {}, because {}", host_name(),
                        device - standings.begin(), explain(status));
+  }
+  if (const std::optional<DeviceIndex> device = agent_.mislisted()) {
+    return fmt::format(
+        "its cluster.toml on {} lacks device {}, or has a wrong address for it; copy the current file there",
+        host_name(), raw(*device));
   }
   return folder_.problem(agent_.state());
 }
@@ -100,6 +131,7 @@ void Daemon::restore_files() {
 }
 
 bool Daemon::save(const State& state) {
+  pacemaker_.pulse(agent_.footholds());  // it may have attached since the last pulse
   try {
     folder_.save(state);
     return true;
@@ -113,9 +145,9 @@ bool Daemon::save(const State& state) {
 void Daemon::report(const std::string& event) { spdlog::info("{}", event); }
 
 Daemon::Peer* Daemon::peer_of(Use use) {
-  const auto found = std::find_if(peers_.rbegin(), peers_.rend(),
-                                  [use](const Peer& peer) { return peer.joined && peer.use == use; });
-  return found == peers_.rend() ? nullptr : &*found;
+  const auto found =
+      std::ranges::find_if(peers_, [use](const Peer& peer) { return peer.joined && peer.use == use; });
+  return found == peers_.end() ? nullptr : &*found;
 }
 
 void Daemon::grant(Use use, const Grant& grant) {
@@ -123,10 +155,32 @@ void Daemon::grant(Use use, const Grant& grant) {
   if (peer != nullptr && !post(peer->socket, "grant", encode_grant(grant))) hang_up(peer->socket);
 }
 
+// A worker of any version answers a question, whatever its topic.
+void Daemon::ping(Use use) {
+  const uint64_t id = ++questions_asked_;
+  Peer* peer = peer_of(use);
+  if (peer != nullptr && post(peer->socket, "ask", {{"id", id}, {"topic", "ping"}}))
+    peer->questions.emplace(id, [this, use](const Json& /*answer*/) { agent_.hear_from(use); });
+}
+
 void Daemon::ring(DeviceIndex device) {
-  answerer_.look(device);
-  for (const Peer& peer : peers_) {
-    if (peer.joined) post(peer.socket, "ring", {{"device", device}});
+  rung_.set(raw(device));
+  rings_due_.notify();
+}
+
+Task<> Daemon::pass_on_rings() {
+  for (;;) {
+    co_await rings_due_.wait(1h);
+    const std::bitset<kMaxDevices> rung = std::exchange(rung_, {});
+    int sent = 0;
+    for (DeviceIndex device{}; raw(device) < kMaxDevices; device = device + 1) {
+      if (!rung[raw(device)]) continue;
+      answerer_.look(device);
+      const net::Message ring = seal("ring", {{"device", device}});
+      for (const Peer& peer : peers_)
+        sent += peer.joined && net::send_message(peer.socket, ring.text) ? 1 : 0;
+    }
+    co_await sleep(loop_, sent * kRestPerRing);
   }
 }
 
@@ -138,6 +192,8 @@ void Daemon::accept() {
   try {
     Fd socket = net::accept_from(listener_);
     if (!socket) return;
+    if (std::ranges::count(peers_, false, &Peer::joined) >= kMostStrangers)
+      drop(std::ranges::find(peers_, false, &Peer::joined));
     const auto peer = peers_.insert(peers_.end(), Peer{std::move(socket)});
     peer->watch = loop_.watch(peer->socket.get(), [this, peer] { receive(peer); });
   } catch (const std::system_error& error) {
@@ -151,8 +207,7 @@ void Daemon::receive(std::list<Peer>::iterator peer) {
   std::optional<net::Message> message = net::receive_message(peer->socket);
   if (!message) return;
   if (message->text.empty()) {
-    drop_unused_lock(*peer);
-    peers_.erase(peer);
+    drop(peer);
     agent_.check_workers();
   } else if (is_enclosed(*message)) {
     peer->reading = read_aside(peer, std::move(*message)).in_background();
@@ -161,7 +216,12 @@ void Daemon::receive(std::list<Peer>::iterator peer) {
   }
 }
 
-// A worker's list of blocks can take seconds to read, and the beats share this loop.
+void Daemon::drop(std::list<Peer>::iterator peer) {
+  drop_unused_lock(*peer);
+  peers_.erase(peer);
+}
+
+// A worker's list of blocks can take seconds to read.
 Task<> Daemon::read_aside(std::list<Peer>::iterator peer, net::Message message) {
   peer->watch.reset();
   Task<Letter> reading =
@@ -189,6 +249,12 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   Json& fields = letter.fields;
   if (letter.version > kMessageVersion) {
     refuse(peer.socket, "the agent is older than this library; upgrade the agent", true);
+  } else if (letter.type == "join" && fields.value("head", head_) != head_) {
+    refuse(peer.socket,
+           fmt::format(
+               "the agent at {} is now that of head {}; start this worker's own there, or restart the worker",
+               socket_.string(), raw(head_)),
+           true);
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
                 fit(fields.at("version"), sizeof(SlotLabel::version))});
@@ -197,7 +263,9 @@ void Daemon::handle(Peer& peer, Letter& letter) {
       question.mapped()(std::move(fields.at("answer")));
     }
   } else if (letter.type == "query" && !peer.query.running()) {
-    peer.query = answer(peer, fields.at("topic")).in_background();
+    const auto& topic = fields.at("topic").get_ref<const std::string&>();
+    if (topic.size() > kMostTopicBytes) return refuse(peer.socket, "the agent knows no such topic", true);
+    peer.query = answer(peer, topic).in_background();
   }
 }
 
@@ -210,6 +278,10 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
     return;
   }
   if (peer.use != member.use) drop_unused_lock(peer);
+  if (Peer* earlier = peer_of(member.use)) {
+    earlier->joined = false;
+    hang_up(earlier->socket);
+  }
   peer.use = member.use;
   const Agent::Admission admission = agent_.join(member);
   peer.joined = admission == Agent::Admission::kJoined;

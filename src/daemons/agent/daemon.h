@@ -1,12 +1,14 @@
 // `tenure agent`: an Agent with a real run folder, socket, clock and network.
 #pragma once
 
+#include <bitset>
 #include <list>
 
 #include "client/agent_link/messages.h"
 #include "core/net/loop.h"
 #include "daemons/agent/agent.h"
 #include "daemons/agent/answerer.h"
+#include "daemons/agent/pacemaker.h"
 #include "daemons/agent/run_folder.h"
 
 namespace tenure::agent {
@@ -43,13 +45,16 @@ class Daemon : private AgentEnvironment {
   bool lives(Use use) override { return folder_.is_locked(use); }
   void forget(Use use) override { folder_.remove_lock(use); }
   void grant(Use use, const Grant& grant) override;
+  void ping(Use use) override;
   void ring(DeviceIndex device) override;
   void report(const std::string& event) override;
 
+  Task<> pass_on_rings();
   void restore_files();
   void listen();
   void accept();
   void receive(std::list<Peer>::iterator peer);
+  void drop(std::list<Peer>::iterator peer);
   Task<> read_aside(std::list<Peer>::iterator peer, net::Message message);
   void deliver(Peer& peer, Letter letter);
   void handle(Peer& peer, Letter& letter);
@@ -69,13 +74,17 @@ class Daemon : private AgentEnvironment {
   Runtime::Timer listen_again_;
   std::string save_error_;  // the latest
   uint64_t questions_asked_ = 0;
+  std::bitset<kMaxDevices> rung_;  // since the workers were last told
+  Signal rings_due_{loop_};
   control::ServiceLinks services_;
   Agent agent_;
   std::list<Peer> peers_;
   Answerer answerer_;
   control::NoticeSender notices_;
   bool restore_failed_ = false;
-  Task<> restoring_;
+  Pacemaker pacemaker_;
+  Task<> tending_;
+  Task<> ringing_;
 };
 
 // Starts what runs beside the agent, for as long as the result lives. Workers link this component, and must

@@ -27,11 +27,33 @@ bool has_had_turn(const HeadRecord& record, const Attachment& attachment) {
   return record.nonce == attachment.nonce || record.tenancy.number() > attachment.incarnation;
 }
 
+using Answer = std::pair<Reply, Channel*>;
+
+Task<> keep_loading(Channel& hasty, std::span<const Range> ranges, std::function<void(Answer)> answered) {
+  co_await sleep(hasty.runtime(), kBeatPatience);
+  Reply reply;
+  while (reply.status == Status::kBroken) reply = co_await hasty.load(ranges);
+  answered({std::move(reply), &hasty});
+}
+
+// A restarted agent has less than the silence timeout, so it cannot wait out a handshake that was lost. Nor
+// can it give up on one that is only slow. So it dials again beside the first, and takes the first answer.
+Task<Answer> load_either_way(Channel& patient, Channel& hasty, std::span<const Range> ranges) {
+  Future<Answer> first(patient.runtime());
+  patient.send(Op::kLoad, bytes_of_all(ranges), {}, [&patient, set = first.setter()](const ReplyView& reply) {
+    set({{reply.status, reply.cause, reply.now, copy_of(reply.payload)}, &patient});
+  });
+  const Task<> meanwhile = keep_loading(hasty, ranges, first.setter());
+  Answer answer = co_await first;
+  co_return answer;
+}
+
 }  // namespace
 
 DeviceAgent::DeviceAgent(AgentContext& context, DeviceIndex index, control::Site site)
     : context_(context), index_(index), site_(std::move(site)), layout_(site_.blocks) {
-  context_.state.attachments.try_emplace(index_);
+  std::optional<control::Site>& last_site = context_.state.attachments[index_].site;
+  if (!last_site || site_.removed) last_site = site_;
   if (site_.removed) {
     obstacle_ = Status::kRemoved;
   } else {
@@ -77,6 +99,7 @@ Task<> DeviceAgent::run() {
     report(fmt::format("attached as incarnation {}", raw(incarnation)));
     set_obstacle(Status::kOk);
     has_attached_ = true;
+    is_astray_ = false;
     keeper_ = std::make_unique<IncarnationKeeper>(context_, site_, credential(look.device, incarnation),
                                                   look.record, look.record.nonce == earlier_nonce);
     const Reply last = co_await keeper_->beat();
@@ -91,9 +114,15 @@ Task<> DeviceAgent::run() {
 }
 
 Task<DeviceAgent::Look> DeviceAgent::attach() {
-  Channel channel(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
+  Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
+  Task<> meanwhile;
+  if (const Attachment& last = context_.state.attachments.at(index_);
+      last.served && last.site && last.site->tcp() != site_.tcp()) {
+    meanwhile = beat_at(*last.site, last).in_background();
+  }
   for (Duration pause = kFirstRetry;; pause = std::min(2 * pause, kLongestRetry)) {
-    const Look look = co_await try_to_attach(channel);
+    const Look look = co_await try_to_attach(patient, hasty);
     if (look.status == Status::kOk) co_return look;
     if (look.status == Status::kMismatch) {
       pause = kFirstRetry;
@@ -105,14 +134,33 @@ Task<DeviceAgent::Look> DeviceAgent::attach() {
   }
 }
 
+// The new site may be a mistake, which must not cost the claims.
+Task<> DeviceAgent::beat_at(control::Site site, Attachment attachment) {
+  Channel channel(context_.runtime, site.tcp(), credential(attachment.device, attachment.incarnation));
+  const Address record = Layout(site.blocks).heads.at(raw(context_.options.head));
+  for (;;) {
+    co_await sleep(context_.runtime, kBeatInterval);
+    const Reply reply = co_await channel.load(record, sizeof(HeadRecord));
+    is_astray_ = reply.ok() && is_ours(read_as<HeadRecord>(reply.payload), attachment);
+    const uint64_t beat = context_.runtime.random();
+    if (is_astray_) {
+      co_await channel.store(record + offsetof(HeadRecord, beat), bytes_of(beat));
+    } else if (reply.ok() || reply.status == Status::kFenced || reply.status == Status::kWrongDevice) {
+      co_return;
+    }
+  }
+}
+
 // kOk: the head's live incarnation is this agent's. kMismatch: look again. Anything else is an obstacle.
-Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
+Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& hasty) {
   const uint64_t head = raw(context_.options.head);
   const std::array<Range, 3> ranges{
       {{layout_.header.start, sizeof(ControlHeader)},
        {layout_.policy.at(head) + offsetof(PolicyRecord, banned), sizeof(Setting)},
        {layout_.heads.at(head), sizeof(HeadRecord)}}};
-  const Reply reply = co_await channel.load(ranges);
+  const Answer first = co_await load_either_way(patient, hasty, ranges);
+  const Reply& reply = first.first;
+  Channel& channel = *first.second;
   if (!reply.ok()) {
     const bool beats = context_.rivals.contains(index_) && context_.rivals.at(index_);
     if (!beats || context_.runtime.now() - rival_.seen_at > kRivalMemory) context_.rivals.erase(index_);
@@ -130,6 +178,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& channel) {
   Attachment& attachment = next.attachments.at(index_);
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
+  attachment.site = site_;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
   if (!context_.commit(next)) co_return Look{kUnsaved};
   const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();
@@ -190,6 +239,7 @@ std::optional<Attach> DeviceAgent::prepare(const Look& look, uint64_t salt) {
   const Incarnation incarnation = look.record.tenancy.number() + 1;
   if (attachment.device != look.device || attachment.incarnation != incarnation) {
     attachment = {look.device, incarnation, (context_.runtime.random() ^ salt) | 1, attachment.served};
+    attachment.site = site_;
   }
   const Attach request{look.record.tenancy, attachment.nonce};
   return context_.commit(std::move(next)) ? std::optional(request) : std::nullopt;

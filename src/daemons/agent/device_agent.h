@@ -15,6 +15,8 @@ class DeviceAgent {
   Ticket ticket(Slot slot, Use use) const;
   IncarnationKeeper* keeper() const { return keeper_.get(); }  // null while it is not attached
   Status obstacle() const { return obstacle_; }
+  // Whether it beats where the device last was, because the device does not answer at site().
+  bool is_astray() const { return is_astray_; }
 
  private:
   struct Look {
@@ -25,7 +27,8 @@ class DeviceAgent {
 
   Task<> run();
   Task<Look> attach();
-  Task<Look> try_to_attach(Channel& channel);
+  Task<> beat_at(control::Site site, Attachment attachment);
+  Task<Look> try_to_attach(Channel& patient, Channel& hasty);
   Duration watch_rival(const HeadRecord& record);
   std::optional<Attach> prepare(const Look& look, uint64_t salt);
   void set_obstacle(Status obstacle);
@@ -39,6 +42,7 @@ class DeviceAgent {
   Status obstacle_ = Status::kOk;
   FenceCause cause_ = FenceCause::kNone;
   std::unique_ptr<IncarnationKeeper> keeper_;
+  bool is_astray_ = false;
   bool has_attached_ = false;  // in this run of the agent
   struct {
     Tenancy<Incarnation> tenancy;

@@ -6,7 +6,6 @@
 namespace tenure::agent {
 namespace {
 
-constexpr Duration kBeatPatience = 200ms;
 constexpr Duration kPatience = 2s;
 constexpr Duration kGraceLook = 1s;
 constexpr Duration kRemovalLook = 4s;

@@ -6,6 +6,8 @@
 
 namespace tenure::agent {
 
+inline constexpr Duration kBeatPatience = 200ms;
+
 class IncarnationKeeper {
  public:
   // `record`: the head's, showing the incarnation of `credential` as live. `resumed`: an earlier run of

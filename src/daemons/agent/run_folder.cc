@@ -27,6 +27,19 @@ Unit below(const Json& number, uint64_t limit) {
   return number;
 }
 
+control::Site site_of(const Json& site) {
+  const BlockSpan range{site.at("first_block"), site.at("blocks")};
+  return {{site.at("address"), site.at("ring_socket"), range}, range.first, range.blocks, site.at("removed")};
+}
+
+Json format_site(const control::Site& site) {
+  return {{"address", site.endpoint.address},
+          {"ring_socket", site.endpoint.ring_socket},
+          {"first_block", site.first_block},
+          {"blocks", site.blocks},
+          {"removed", site.removed}};
+}
+
 State state_of(const Json& file) {
   State state;
   for (const Json& worker : file.at("workers")) {
@@ -39,6 +52,7 @@ State state_of(const Json& file) {
     for (const Json& seat : device.at("seats")) {
       attachment.seats[below<Slot>(seat.at("slot"), kMaxSlots)] = {seat.at("use"), seat.at("epoch")};
     }
+    if (device.contains("site")) attachment.site = site_of(device.at("site"));
   }
   return state;
 }
@@ -77,6 +91,7 @@ std::string format_state(const State& state, Head head, std::string_view boot) {
                        {"nonce", attachment.nonce},
                        {"served", attachment.served},
                        {"seats", std::move(seats)}});
+    if (attachment.site) devices.back()["site"] = format_site(*attachment.site);
   }
   return dump({{"version", kStateVersion},
                {"boot", boot},

@@ -2,10 +2,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "core/base/units.h"
+#include "control/pool/site.h"
 
 namespace tenure::agent {
 
@@ -33,6 +34,9 @@ struct Attachment {
   uint64_t nonce = 0;
   bool served = false;  // it has had the turn that a boot gives it, and may unseat nobody again
   std::map<Slot, SlotUse> seats;
+  // Where the device last answered, or else where it was first said to be. A cluster.toml may be wrong or
+  // old.
+  std::optional<control::Site> site;
   bool operator==(const Attachment&) const = default;
 };
 

@@ -45,7 +45,7 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     }
     late += watched.lateness > kLateMemory ? 1 : 0;
     live += record.tenancy.is_live() ? 1 : 0;
-    suspects += watched.quiet >= kSuspectPolls && poll.now >= record.grace_until ? 1 : 0;
+    suspects += watched.quiet >= kSuspectPolls && poll.now >= control::end_of_grace(record) ? 1 : 0;
   }
 
   // Hosts do not all come back in the same poll, so the stragglers get a whole timeout.
@@ -63,7 +63,7 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     const bool excused = mass_ || congested_ || watched.lateness > kLateMemory;
     const bool overdue = (!excused && watched.quiet * kPollInterval >= policy.silence()) ||
                          watched.quiet_in_all * kPollInterval >= most;
-    if (overdue && poll.now >= poll.records[head].grace_until) {
+    if (overdue && poll.now >= control::end_of_grace(poll.records[head])) {
       fences.push_back(
           {watched.tenancy.number(), watched.beat, static_cast<Head>(head), FenceCause::kSilence});
     }

@@ -1,0 +1,17 @@
+# An orderly restart of an agent destroyed a hand-over
+
+Found by a model that tested the daemons' control of the pool.
+
+**How it showed.** A give was confirmed to a host with no worker. Its agent got SIGTERM and was back after 6 s. The host had been fenced, and the contents were gone.
+
+**Cause.** An agent asked for grace only while it had workers.
+
+**Fix.** A stopping agent always records some grace, if only 1 ms. The managers take that to mean that it will be back, and while blocks are on offer to the host they wait 60 s
+from its last beat. The first idea was for the agent to look at its offers as it stops. That misses a give that arrives a moment later, and a last worker that gives
+and then leaves, as a cache's keeper does. Always asking for 60 s would keep an empty host in the pool after every shutdown.
+
+**Cost.** A host that shuts down while blocks are on offer to it keeps all its blocks for up to 60 s, or until those offers end.
+
+**Left open.** An agent with no worker waits only 1 s for a device that is away. If it then stays away for 3 s after that device is back, the offers there are lost.
+
+**Tests.** `AgentTest.OffersWaitForAStoppedAgent*`, and `hand_over_waits` in `test_healthy_hosts.py`.

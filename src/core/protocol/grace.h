@@ -1,0 +1,11 @@
+// How long a host is spared the fence for silence when it has a reason to be silent.
+#pragma once
+
+#include "core/base/units.h"
+
+namespace tenure {
+
+// The most that is given at once, as for a stopped agent to come back.
+inline constexpr Duration kGrace = 60s;
+
+}  // namespace tenure

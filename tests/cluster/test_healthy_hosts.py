@@ -1,0 +1,156 @@
+"""A healthy host keeps its claims, whatever its agent is sent and however that is restarted."""
+
+import fcntl
+import json
+import os
+import resource
+import socket
+import time
+from contextlib import ExitStack
+
+import pytest
+
+from faults import SILENCE, paused
+from harness import TENURE, run, wait_until
+from test_agent import dial, query
+from test_copies import complaints, edit_config
+
+GRACE_STEP = 5
+
+
+def join(peer, use=0, **more):
+    peer.send(json.dumps({"v": 1, "type": "join", "use": use, "name": "", "version": "", **more}).encode())
+
+
+def enclose(peer, text):
+    with open(os.memfd_create("message"), "wb", buffering=0) as file:
+        file.write(text)
+        socket.send_fds(peer, [b'{"v":1,"type":"enclosed"}'], [file.fileno()])
+
+
+def test_an_agent_whose_disk_hangs_beats_on_and_is_named(configure):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(1)
+    draft = cluster.agents[0].memory / "state.new"
+    os.mkfifo(draft)  # opening it waits for a reader
+    with dial(cluster) as peer:
+        join(peer)
+        text, (lock,), _, _ = socket.recv_fds(peer, 4096, 1)
+        with open(lock, "wb") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            join(peer, json.loads(text)["use"])
+            try:
+                wait_until(lambda: "its agent is stuck" in complaints(cluster))
+                assert claim.release()
+            finally:
+                cluster.agents[0].kill()
+    assert cluster.host(0)["incarnation"] == 1
+
+
+def test_a_stream_of_rings_reaches_each_worker_as_a_few(configure):
+    cluster = configure().start()
+    cluster.tenure("silence", "--suspend", "10min")
+    giver = cluster.connect(1)
+    with dial(cluster) as peer:
+        join(peer)
+        text, (lock,), _, _ = socket.recv_fds(peer, 4096, 1)
+        with open(lock, "wb") as file:
+            fcntl.lockf(file, fcntl.LOCK_EX)
+            join(peer, json.loads(text)["use"])
+            while b"credential" not in peer.recv(4096):
+                pass
+            with paused(cluster.agents[0]):
+                for _ in range(100):
+                    giver.claim(1).give(0, "kv")
+            query(cluster, "metrics")
+            kinds = []
+            peer.settimeout(0.5)
+            with pytest.raises(TimeoutError):
+                while True:
+                    kinds.append(json.loads(peer.recv(4096))["type"])
+    assert 0 < kinds.count("ring") < 10
+
+
+def test_a_long_list_of_objects_is_refused_at_once(configure):
+    with dial(configure().start()) as peer:
+        enclose(peer, b"[" + b"{}," * 2_000_000 + b"0]")
+        assert peer.recv(4096) == b""
+
+
+def test_a_long_topic_is_passed_to_no_worker(configure):
+    with dial(configure().start()) as peer:
+        enclose(peer, b'{"v":1,"type":"query","topic":"' + b"a" * (1 << 20) + b'"}')
+        assert json.loads(peer.recv(4096))["type"] == "refused"
+
+
+def test_idle_connections_do_not_use_up_an_agents_descriptors(configure):
+    cluster = configure().start()
+    resource.prlimit(cluster.agents[0].pid, resource.RLIMIT_NOFILE, (256, 256))
+    with ExitStack() as idle:
+        for _ in range(300):
+            idle.enter_context(dial(cluster))
+        assert cluster.connect(0).claim(1).release()
+
+
+def test_an_agent_takes_neither_a_live_socket_nor_another_heads_worker(configure):
+    cluster = configure()
+    path = cluster.runtime / "host-0.sock"
+    for head in (0, 1):
+        cluster.set_config("host", head, socket=str(path))
+    first, second = cluster.agents
+    for daemon in cluster.devices[0], cluster.managers[0], first:
+        daemon.start()
+    cluster.wait_attached(0)
+    claim = cluster.connect(0).claim(1)
+    assert "another agent listens" in cluster.tenure("agent", "--head", 1, check=False, timeout=30).stderr
+    first.stop()
+    second.start()
+    cluster.wait_attached(1)
+    time.sleep(0.5)
+    assert query(cluster, "metrics")["workers"] == []
+    second.stop()
+    first.start()
+    wait_until(lambda: not cluster.host(0)["in_grace"])
+    assert claim.release()
+
+
+def test_a_worker_that_is_paused_when_its_agent_stops_keeps_its_claims(configure):
+    cluster = configure().start()
+    worker = cluster.spawn_worker(0)
+    claim = worker.claim(1)
+    with paused(worker):
+        assert cluster.agents[0].stop() == 0
+        time.sleep(GRACE_STEP + 1)
+        cluster.agents[0].start()
+    assert claim.release()
+
+
+@pytest.mark.parametrize("has_worker", [False, True])
+def test_a_hand_over_waits_for_a_stopped_agent(configure, has_worker):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(1)
+    claim.write(0, b"kept")
+    claim.give(1, "weights", lifetime=600)
+    last = cluster.connect(1) if has_worker else None
+    assert cluster.agents[1].stop() == 0
+    if last:
+        last.close()
+    time.sleep(1 + (GRACE_STEP if last else SILENCE))
+    cluster.agents[1].start()
+    assert cluster.connect(1, timeout=30).accept("weights", 10).read(0, 4) == b"kept"
+
+
+def test_wrong_block_numbers_for_a_while_cost_no_claim(configure, tmp_path):
+    cluster = configure(transport="tcp").start()
+    claim = cluster.connect(0).claim(1)
+    right = (cluster.dir / "cluster.toml").read_text()
+    with paused(cluster.managers[0]):  # it shares the file
+        edit_config(cluster, lambda text: text.replace('size = "4 GiB"', 'size = "8 GiB"'))
+        wait_until(lambda: "other block numbers" in cluster.agents[0].said())
+        time.sleep(SILENCE)
+        (tmp_path / "cluster.toml").write_text(right)
+        (tmp_path / "keys").symlink_to(cluster.dir / "keys")
+        hosts = json.loads(run(TENURE, "status", "--json", "--dir", tmp_path).stdout)["hosts"]
+        edit_config(cluster, lambda _: right)
+    assert hosts[0]["silent_s"] < SILENCE
+    assert claim.release(timeout=30)
