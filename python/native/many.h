@@ -73,7 +73,10 @@ class HeldAccesses {
       if (fields.size() != 3) throw py::type_error("each item must be a (claim, offset, buffer)");
       py::object claim = to_claim(fields[0], "an item's claim must be a Claim");
       items_.push_back({std::move(claim), to_unsigned(fields[1], "offset"), Buffers(fields[2], open)});
-      if (items_.size() > kMostClaimsAtOnce) break;  // the library refuses them, and there may be no end
+      // The library counts buffers, of which an item may have none.
+      if (items_.size() > kMostClaimsAtOnce) {
+        throw py::value_error(fmt::format("one call takes at most {} items", kMostClaimsAtOnce));
+      }
     }
   }
 

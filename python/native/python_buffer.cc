@@ -51,6 +51,30 @@ bool has_pointers(std::string_view format) {
   return false;
 }
 
+// A ctypes format leaves out the fields of unions, of packed structures and of bases.
+bool ctype_has_pointers(const py::module_& ctypes, py::handle type) {
+  const auto is = [&](const char* kind) {
+    return PyObject_IsSubclass(type.ptr(), ctypes.attr(kind).ptr()) == 1;
+  };
+  if (is("Array")) return ctype_has_pointers(ctypes, type.attr("_type_"));
+  if (is("_SimpleCData")) return py::str("OzZ").contains(type.attr("_type_"));
+  if (!is("Structure") && !is("Union")) return is("_Pointer") || is("CFuncPtr");
+  for (const py::handle base : type.attr("__mro__")) {
+    for (const py::handle field : py::getattr(base, "_fields_", py::tuple())) {
+      if (ctype_has_pointers(ctypes, field[py::int_(1)])) return true;
+    }
+  }
+  return false;
+}
+
+bool is_ctypes_with_pointers(py::handle object) {
+  if (PyMemoryView_Check(object.ptr())) object = PyMemoryView_GET_BASE(object.ptr());
+  // Its classes have classes of their own, which spares the usual buffers any look-up.
+  if (!object || PyType_CheckExact(py::type::handle_of(object).ptr())) return false;
+  const auto ctypes = py::reinterpret_steal<py::module_>(PyImport_GetModule(py::str("_ctypes").ptr()));
+  return ctypes && ctype_has_pointers(ctypes, py::type::handle_of(object));
+}
+
 py::object export_tensor(py::handle object) {
   try {
     return object.attr("__dlpack__")("max_version"_a = py::make_tuple(1, 1));
@@ -97,7 +121,7 @@ void PythonBuffer::open_buffer(py::handle object) {
   view_.reset(new Py_buffer{});
   bool pointers = false;
   if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_RECORDS_RO) == 0) {
-    pointers = view_->format != nullptr && has_pointers(view_->format);
+    pointers = (view_->format != nullptr && has_pointers(view_->format)) || is_ctypes_with_pointers(object);
   } else {  // some of NumPy's types have no format, such as times and bfloat16
     PyErr_Clear();
     if (PyObject_GetBuffer(object.ptr(), view_.get(), PyBUF_STRIDES) != 0) {
@@ -136,7 +160,12 @@ void PythonBuffer::open_tensor(py::handle object) {
   }
   const uint64_t bits = uint64_t{tensor.bits} * tensor.lanes;
   const uint64_t stored_bits = (flags & kPaddedToBytes) != 0 ? (bits + 7) / 8 * 8 : bits;
-  bytes_ = {tensor.data + tensor.byte_offset, (contiguous_elements(tensor) * stored_bits + 7) / 8};
+  const uint64_t size = (contiguous_elements(tensor) * stored_bits + 7) / 8;
+  if (tensor.data == nullptr && size > 0) {
+    throw py::value_error(
+        "the tensor has a shape but no memory, as one that is freed, fake or all zeros may");
+  }
+  bytes_ = size == 0 ? std::span<std::byte>() : std::span(tensor.data + tensor.byte_offset, size);
   read_only_ = (flags & (kReadOnly | kCopied)) != 0;
 }
 
