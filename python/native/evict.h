@@ -26,8 +26,7 @@ class PythonEvict {
  private:
   Victim next() {
     if (PyErr_Occurred() != nullptr) return std::nullopt;  // a signal's handler has raised
-    victim_ = py::reinterpret_steal<py::object>(
-        unless_exiting([this] { return PyObject_CallNoArgs(callable_.ptr()); }));
+    victim_ = py::reinterpret_steal<py::object>(PyObject_CallNoArgs(callable_.ptr()));
     if (!victim_) throw py::error_already_set();
     if (victim_.is_none()) return std::nullopt;
     victim_ = to_claim(std::move(victim_), "evict must return a Claim or None");

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "boxed.h"
+#include "exit_guard.h"
 
 namespace tenure::python {
 
@@ -52,6 +53,7 @@ struct FastCall {
  private:
   template <auto kMethod, typename T>
   static PyObject* call(PyObject* self, PyObject* const* values, Py_ssize_t count, PyObject* keywords) {
+    const ExitGuard guard;
     try {
       return kMethod(*Boxed<T>::unbox(self), FastCall{values, count, keywords}).release().ptr();
     } catch (const std::exception&) {

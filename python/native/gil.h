@@ -3,24 +3,14 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <utility>
+
+#include "exit_guard.h"
 
 namespace tenure::python {
 
 namespace py = pybind11;
-
-// Calls into Python, which ends a daemon thread that asks for the GIL while the interpreter exits. Unwinding
-// from here would touch Python objects without the GIL, so the thread sleeps until the process is gone.
-template <typename Call>
-auto unless_exiting(Call call) {
-  try {
-    return call();
-  } catch (...) {  // the unwinding of pthread_exit
-    while (true) pause();
-  }
-}
 
 class GilReleased {
  public:
@@ -55,7 +45,8 @@ class GilReleased {
 
  private:
   void take_gil() {
-    unless_exiting([this] { PyEval_RestoreThread(thread_); });
+    const ExitGuard guard;  // an object's destructor gets here from no call
+    PyEval_RestoreThread(thread_);
   }
 
   static inline thread_local GilReleased* innermost_ = nullptr;

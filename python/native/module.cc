@@ -33,6 +33,31 @@ void refuse_pickling(const py::module_& module) {
   }
 }
 
+// All of pybind11's functions begin in one dispatcher, which converts their arguments and their exceptions.
+PyCFunction dispatcher = nullptr;
+
+template <typename To, typename From>
+To function_cast(From function) {
+  return reinterpret_cast<To>(reinterpret_cast<void*>(function));
+}
+
+PyObject* dispatch_guarded(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  const ExitGuard guard;
+  return function_cast<PyCFunctionWithKeywords>(dispatcher)(self, arguments, keywords);
+}
+
+// Has each function of a module or a class begin with an ExitGuard. pybind11's own call guards begin too
+// late, and end too soon.
+void guard_functions(py::handle scope) {
+  for (const auto& [name, value] : py::dict(scope.attr("__dict__"))) {
+    if (PyType_Check(value.ptr())) guard_functions(value);
+    const py::handle function = py::detail::get_function(py::getattr(value, "fget", value));
+    if (!PyCFunction_Check(function.ptr())) continue;
+    PyCFunction& entry = reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml->ml_meth;
+    if (entry == dispatcher) entry = function_cast<PyCFunction>(dispatch_guarded);
+  }
+}
+
 }  // namespace
 
 py::object to_exception(const Error& error) {
@@ -62,6 +87,8 @@ PYBIND11_MODULE(_native, module) {
   bind_cache(module);
   bind_fabric(module);
   refuse_pickling(module);
+  dispatcher = PyCFunction_GetFunction(py::cpp_function([] {}).ptr());
+  guard_functions(module);
 }
 
 }  // namespace tenure::python

@@ -1,5 +1,6 @@
 #include "core/net/cipher.h"
 
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 
 #include <system_error>
@@ -9,6 +10,17 @@ namespace {
 
 using Length = uint32_t;
 using Tag = std::array<std::byte, 16>;
+
+// OpenSSL would shut down at exit before every handler and global that is older than its first use, and
+// those may still call a worker.
+[[maybe_unused]] const int kOutlivesExit = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
+// It is kept for good, since a program that started OpenSSL before it loaded this library still shuts it
+// down, and nothing can be fetched after that.
+const EVP_CIPHER* algorithm() {
+  static const EVP_CIPHER* const kFetched = EVP_CIPHER_fetch(nullptr, "ChaCha20-Poly1305", nullptr);
+  return kFetched;
+}
 
 void require(bool succeeded) {
   if (!succeeded) {
@@ -21,8 +33,8 @@ void require(bool succeeded) {
 
 Cipher::Direction::Direction(const Key& key, bool seals)
     : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  require(context_ && EVP_CipherInit_ex(context_.get(), EVP_chacha20_poly1305(), nullptr, key.data(), nullptr,
-                                        seals ? 1 : 0) == 1);
+  require(context_ && algorithm() != nullptr &&
+          EVP_CipherInit_ex(context_.get(), algorithm(), nullptr, key.data(), nullptr, seals ? 1 : 0) == 1);
 }
 
 bool Cipher::Direction::run(ByteView from, std::byte* to, std::span<std::byte> tag) {
