@@ -92,7 +92,6 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   Decision& decision = decisions_[{head, topic}];
   const bool first = decision.open++ == 0;
   const uint64_t number = ++decision.commands;
-  const Time began = world_.now();
 
   Task<control::ChangeOutcome> change = topic == Topic::kQuota ? op.set_quota(head, limit)
                                         : topic == Topic::kKey ? op.revoke_keys(head, limit.value_or(0))
@@ -106,7 +105,6 @@ Task<> Admin::decide(control::Operator& op, Head head, Topic topic, std::optiona
   world_.scheduler.count("commands completed");
   world_.disturb(world_.now());
   decision = {.limit = limit, .commands = number, .lost = decision.lost};
-  decision.lost |= world_.had_older_copy(began) && (topic == Topic::kQuota || !limit);
   for (const Server* server : world_.in_pool()) {
     decision.setting = std::max(decision.setting, setting_on(*server, head, topic));
     if (server->witness.live(head)) judge_gain(server->index, head, Gain::kIncarnation);
@@ -143,13 +141,7 @@ void Admin::count_copies() {
     const bool on_a_disk = setting_on_disks(head, topic) >= setting;
     const bool on_every_device = std::ranges::all_of(
         world_.in_pool(), [&](const Server* server) { return setting_on(*server, head, topic) >= setting; });
-    // A device with no policy may take an older copy for a survivor.
-    const bool may_be_misled =
-        (topic == Topic::kQuota || !decision.limit) && world_.had_older_copy(Time::max()) &&
-        std::ranges::any_of(world_.in_pool(), [&](const Server* server) {
-          return !server->is_older_copy() && setting_on(*server, head, topic) < setting;
-        });
-    decision.lost |= decision.open > 0 || (!on_a_disk && !on_every_device) || may_be_misled;
+    decision.lost |= decision.open > 0 || (!on_a_disk && !on_every_device);
   }
 }
 

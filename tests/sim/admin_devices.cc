@@ -27,14 +27,12 @@ Task<bool> Admin::set_duty(control::Operator& op, Server& server, Duty duty) {
   Drain& drain = drains_[server.index];
   const bool first = drain.open++ == 0;
   const uint64_t number = ++drain.commands;
-  const Time began = world_.now();
   const control::ChangeOutcome outcome = co_await op.set_duty(server.index, duty);
   if (outcome.complete() && first && number == drain.commands) {
     world_.scheduler.trace("the command on d{} is complete", raw(server.index));
     world_.scheduler.count("drains and undrains completed");
     drain = {.draining = duty != Duty::kServing, .since = world_.disturb(world_.now()), .commands = number};
   }
-  drains_lost_ |= duty == Duty::kServing && world_.had_older_copy(began);
   co_return outcome.recorded;
 }
 

@@ -54,12 +54,6 @@ void World::remove(Server& server) {
   });
 }
 
-bool World::had_older_copy(Time since) const {
-  return older_copy_ended_ >= since || std::ranges::any_of(servers, [](const Server& server) {
-           return server.is_older_copy() && !server.witness.removed;
-         });
-}
-
 std::vector<Server*> World::in_pool() {
   std::vector<Server*> all;
   for (Server& server : servers) {
@@ -102,7 +96,6 @@ void World::roll_back(Server& server, Time end, bool must_find_out) {
     scheduler.after(0s, [=, this, &server] {
       if (!server.is_older_copy()) return;
       scheduler.count(found_out ? "older copies that found out" : "older copies that nobody could tell");
-      older_copy_ended_ = now();
       server.kill();
       if (found_out) server.start();
       on_memory_lost();
@@ -117,7 +110,6 @@ void World::roll_back(Server& server, Time end, bool must_find_out) {
 void World::kill(Server& server, Time end, bool wipe) {
   scheduler.trace("d{} is {}", raw(server.index), wipe ? "wiped" : "killed");
   if (wipe) {
-    if (server.is_older_copy()) older_copy_ended_ = now();
     devices_changed = true;
     server.wipe();
     server.start();  // so that the witness and the oracles have the new memory at once

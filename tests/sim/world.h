@@ -54,8 +54,6 @@ class World {
   Head any_head() { return Head{} + chance.below(heads); }
   Machine new_machine() { return Machine{machines_++}; }
   std::vector<Server*> in_pool();  // the devices that have not been removed
-  // Whether a device has been an older copy at any time since then. It may have misled a command.
-  bool had_older_copy(Time since) const;
   Server& server_of(PoolBlock block);
   BlockCount blocks_of(Head head) const;  // on all devices of the pool
   // Returns its tag.
@@ -94,7 +92,6 @@ class World {
 
  private:
   uint8_t machines_ = 0;
-  Time older_copy_ended_ = Time::min();
 };
 
 }  // namespace tenure::sim
