@@ -5,5 +5,5 @@
 - **Cause.** Only a live incarnation looked for removals, and a banned host has none. And any device that had run for a second counted as a survivor.
 - **Fix.** An agent also reads the removals when it tries to attach. A device that has restarted is no survivor [until its doubt has ended](../every-worker-is-a-witness.md#orders).
 - **Cost.** A new device waits for every manager if all the others are in doubt.
-- **Test.** `test_a_banned_host_gives_up_a_removed_device`; `NewMemory.IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored`, which had demanded the fault and is now stricter.
+- **Test.** `LostPast.ABannedHostStillLearnsOfARemoval`; `NewMemory.IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored`, which had demanded the fault and is now stricter.
 - **What is left.** A removed device that was cut off and never restarted, or that an agent with the old `cluster.toml` vouches for, still counts as a survivor for a manager with the old file, once every other device has lost its memory.

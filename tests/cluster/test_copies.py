@@ -184,3 +184,20 @@ def test_a_host_that_missed_a_removal_gives_the_device_up(configure, tmp_path):
             wait_until(is_lost)
             with pytest.raises(tenure.Refused):
                 worker.claim(100)
+
+
+def test_a_device_that_is_put_back_at_another_address_becomes_a_new_one(configure):
+    cluster = configure(transport="tcp", devices=2)
+    cluster.set_config("device", 0, log_size="4MiB")
+    device = cluster.start().devices[0]
+    with paused(device):
+        older = Snapshot(device)
+    time.sleep(1)  # for later marks
+    first, second = (each["address"] for each in cluster.config["device"])
+    with dead(*cluster.devices):
+        older.put_back()
+        edit_config(
+            cluster, lambda text: text.replace(first, "@").replace(second, first).replace("@", second)
+        )
+        time.sleep(2)  # the agents follow the file
+    wait_until(lambda: "put back to an older state" in device.said(), timeout=15)

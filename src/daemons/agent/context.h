@@ -5,6 +5,7 @@
 #include <bitset>
 #include <map>
 
+#include "control/pool/policy.h"
 #include "daemons/agent/agent.h"
 
 namespace tenure::agent {
@@ -19,6 +20,15 @@ struct AgentContext {
   // The devices on which another agent has this head, and whether it has been seen to beat there.
   std::map<DeviceIndex, bool> rivals{};
   std::bitset<kMaxDevices> removed{};  // as another device's policy says, whatever cluster.toml does
+  // The latest from each device. It outlives the channels, as when the device is restored at another address.
+  std::array<ProgressMark, kMaxDevices> marks{};
+
+  void note_removals(const ControlHeader& header) {
+    const auto board = control::ManagersBoard::of(header);
+    for (size_t device = 0; device < kMaxDevices; ++device) {
+      if (board.removes(device)) removed.set(device);
+    }
+  }
 
   // Of two agents that each have the head on some devices, the one without the first of those gives way.
   bool must_yield(DeviceIndex device) const {

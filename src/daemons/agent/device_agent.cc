@@ -116,6 +116,7 @@ Task<> DeviceAgent::run() {
 Task<DeviceAgent::Look> DeviceAgent::attach() {
   Channel patient(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kPatience);
   Channel hasty(context_.runtime, site_.tcp(), credential(DeviceId{}, Incarnation{}), kBeatPatience);
+  for (Channel* channel : {&patient, &hasty}) channel->keep(context_.marks.at(raw(index_)));
   Task<> meanwhile;
   if (const Attachment& last = context_.state.attachments.at(index_);
       last.served && last.site && last.site->tcp() != site_.tcp()) {
@@ -173,6 +174,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   };
   const auto seen = read_as<Seen>(reply.payload);
   const Look look{Status::kOk, channel.device().id, seen.record};
+  context_.note_removals(seen.header);  // a banned host has no incarnation that would look
 
   State next = context_.state;
   Attachment& attachment = next.attachments.at(index_);

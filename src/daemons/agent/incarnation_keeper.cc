@@ -1,6 +1,5 @@
 #include "daemons/agent/incarnation_keeper.h"
 
-#include "control/pool/policy.h"
 #include "daemons/agent/sweep_up.h"
 
 namespace tenure::agent {
@@ -31,6 +30,7 @@ IncarnationKeeper::IncarnationKeeper(AgentContext& context, const control::Site&
       slots_(context, layout_, commands_, bulk_),
       offers_(bulk_, layout_) {
   beats_.make_exclusive();
+  beats_.keep(context.marks.at(raw(identity().device_index)));
   beats_.on_break([this] { rung_.notify(); });
   beats_.on_ring([this] {
     rung_.notify();
@@ -49,7 +49,9 @@ Task<Reply> IncarnationKeeper::beat() {
     ++beat_;
     Reply reply = co_await beats_.store(beat_range().address, bytes_of(beat_));
     meanwhile = {};
-    if (reply.payload.size() == sizeof(ProgressMark)) beats_.keep(read_as<ProgressMark>(reply.payload));
+    if (reply.payload.size() == sizeof(ProgressMark)) {
+      beats_.keep(context_.marks.at(raw(identity().device_index)) = read_as<ProgressMark>(reply.payload));
+    }
     if (reply.ok() && context_.must_yield(identity().device_index)) yield();
     if (reply.ok() && owes_grace_) {
       reply = co_await store_grace(DeviceTime());
@@ -100,12 +102,7 @@ Future<Reply> IncarnationKeeper::store_grace(DeviceTime until) {
 Task<> IncarnationKeeper::look_for_removals() {
   for (;;) {
     const Reply reply = co_await bulk_.load(layout_.header.start, sizeof(ControlHeader));
-    if (reply.ok()) {
-      const auto board = control::ManagersBoard::of(read_as<ControlHeader>(reply.payload));
-      for (size_t device = 0; device < kMaxDevices; ++device) {
-        if (board.removes(device)) context_.removed.set(device);
-      }
-    }
+    if (reply.ok()) context_.note_removals(read_as<ControlHeader>(reply.payload));
     co_await sleep(context_.runtime, context_.until_tick(kRemovalLook));
   }
 }

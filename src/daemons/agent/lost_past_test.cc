@@ -1,5 +1,7 @@
+// An agent among devices that have missed or lost something.
 #include <gtest/gtest.h>
 
+#include "control/pool/replicas.h"
 #include "control/pool/testing.h"
 #include "daemons/agent/agent.h"
 #include "device/memory/testing_image.h"
@@ -15,7 +17,7 @@ struct LivingWorkers : AgentEnvironment {
 };
 
 // The worker is told that it is fenced, and would never use that credential again.
-TEST(Slots, AnEpochThatTheDeviceHasLostIsNotGrantedAgain) {
+TEST(LostPast, AnEpochThatTheDeviceHasLostIsNotGrantedAgain) {
   control::TestPool pool;
   device::Rig& rig = pool.add(1100);
   LivingWorkers host;
@@ -33,6 +35,21 @@ TEST(Slots, AnEpochThatTheDeviceHasLostIsNotGrantedAgain) {
   pool.pass(1s);
   EXPECT_TRUE(host.credential);
   EXPECT_NE(host.credential, lost);
+}
+
+TEST(LostPast, ABannedHostStillLearnsOfARemoval) {
+  control::TestPool pool;
+  pool.add(1100);
+  pool.add(1100);
+  control::Policy policy{.heads = {{Head{0}, {.banned = {1, raw(kOperator), 1}}}}};
+  policy.devices[1].duty = {1, raw(kOperator), raw(control::Duty::kRemoved)};
+  control::Replicas first_alone(pool, Key(), kOperator);
+  first_alone.extend(std::span(pool.sites).first(1));
+  pool.run(first_alone.settle(policy));
+  LivingWorkers host;
+  const Agent agent(pool, {.devices = pool.sites}, host, {});
+  pool.pass(1s);
+  EXPECT_EQ(agent.standings(), (std::vector{Status::kBanned, Status::kRemoved}));
 }
 
 }  // namespace
