@@ -114,7 +114,9 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
 
 # Building a second release takes minutes. The short tests open its samples in docs/formats.
 @pytest.mark.timeout(1800)
-@pytest.mark.parametrize("release", ["6871616", pytest.param("a4be0d3", marks=pytest.mark.long)])
+@pytest.mark.parametrize(
+    "release", ["ce9eb04", *(pytest.param(old, marks=pytest.mark.long) for old in ("6871616", "a4be0d3"))]
+)
 def test_what_a_release_stored_opens(configure, release):
     """Its cluster.toml, keys, memory, log and policy, with no daemon or worker of its own left running."""
     with programs_of(build(release)):
