@@ -81,11 +81,11 @@ Task<> FairShares::play_round() {
   // Hosts whose records were missed would seem to hold nothing.
   if (read_from_.size() < pool.hosts.size()) co_return;
   co_await on_each(&FairShares::read_slots, pool);
-  const bool unbacked = std::ranges::any_of(pool.hosts, [](const HostUse& host) {
-    return std::ranges::any_of(host.workers,
-                               [](auto& each) { return each.record.has(WorkerRecord::kUnbacked); });
-  });
-  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device, unbacked));
+  WorkerRecord anyone;
+  for (const HostUse& host : pool.hosts) {
+    for (const WorkerUse& worker : host.workers) anyone.flags |= worker.record.flags;
+  }
+  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device, anyone));
   std::vector<BlockCount> quotas;
   for (HostUse& host : pool.hosts) {
     quotas.push_back(host.quota.value_or(0));
@@ -198,7 +198,7 @@ Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
   co_return true;
 }
 
-DeviceUse FairShares::use_of(size_t device, bool unbacked) const {
+DeviceUse FairShares::use_of(size_t device, const WorkerRecord& anyone) const {
   const Seen& seen = seen_[device];
   if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.is_draining()) return {};
   const BlockCount blocks = replicas_.sites()[device].blocks;
@@ -206,11 +206,16 @@ DeviceUse FairShares::use_of(size_t device, bool unbacked) const {
   const auto [used, resident, budget] = seen.backing;
   // Blocks that nobody writes need no memory, and giving them back would free none. And before half of the
   // budget is used, the blocks in use say too little about the rest.
-  if (!unbacked || 2 * used <= budget) return {true, seen.answers, false, blocks, free};
+  if (!anyone.has(WorkerRecord::kUnbacked) || 2 * used <= budget)
+    return {true, seen.answers, false, blocks, free};
   const BlockCount taken = blocks - free;
-  const auto backed = static_cast<BlockCount>(static_cast<double>(budget - std::min(budget, used)) *
-                                              static_cast<double>(taken) / static_cast<double>(used));
-  return {true, seen.answers, backed < free, taken + std::min(free, backed), std::min(free, backed)};
+  // The blocks in reserves are about to be written, and until then make the average use seem less.
+  const uint64_t usable =
+      anyone.has(WorkerRecord::kReserves) ? budget - 2 * budget / kReservesOfPool : std::max(budget, used);
+  const auto backed = static_cast<BlockCount>(static_cast<double>(usable) / static_cast<double>(used) *
+                                              static_cast<double>(taken));
+  const BlockCount capacity = std::min(blocks, backed);
+  return {true, seen.answers, capacity < blocks, capacity, beyond(capacity, taken)};
 }
 
 void FairShares::add_counts(HostUse& host, PoolUse& pool) const {

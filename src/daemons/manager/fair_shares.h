@@ -40,7 +40,7 @@ class FairShares {
   std::optional<size_t> home(Head head) const;
   Task<bool> read_records(size_t device, PoolUse& pool);
   Task<bool> read_slots(size_t device, PoolUse& pool);
-  DeviceUse use_of(size_t device, bool unbacked) const;  // if some worker's write has found no memory
+  DeviceUse use_of(size_t device, const WorkerRecord& anyone) const;  // with all workers' flags
   void add_counts(HostUse& host, PoolUse& pool) const;
   void note_quota_wants(const PoolUse& pool);
 

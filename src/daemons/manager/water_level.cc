@@ -22,8 +22,7 @@ constexpr double kMove = 0.5;
 constexpr double kMoveAtLeast = 1.0 / 16;
 // A claim up to this size finds its room wherever another is released.
 constexpr BlockCount kLargestUnplaced = 16;
-constexpr BlockCount kReservesOfPool = 50;  // divisors, for all reserves together
-constexpr BlockCount kReservesOfQuota = 8;
+constexpr BlockCount kReservesOfQuota = 8;  // as kReservesOfPool
 
 // Within a host, caches yield to all, and workers that give back yield to those that cannot.
 Appetite appetite_of(const WorkerRecord& record) {

@@ -12,6 +12,8 @@ namespace tenure::manager {
 inline constexpr BlockCount kShortDivisor =
     10;  // room is short while less than this part of the pool is free
 
+inline constexpr BlockCount kReservesOfPool = 50;  // the part of it that all reserves together may hold
+
 struct DeviceUse {
   bool counted = false;  // it grants claims, or did until it lately fell silent
   bool answers = false;
