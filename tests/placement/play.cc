@@ -1,6 +1,7 @@
 #include "tests/placement/play.h"
 
 #include "bench/demand.h"
+#include "client/worker/evicting/insert.h"
 #include "client/worker/worker_core.h"
 #include "daemons/manager/manager.h"
 #include "tests/placement/network.h"
@@ -102,7 +103,6 @@ class Player {
     ++run_.figures.operations;
     ++run_.unanswered;
     kinds_[kind].blocks += blocks;
-    const bool evicts = run_.start && shape.replaces() && evict_for(kind, blocks);
     const auto answered = [=, this, &shape, asked = now()](Result<Handle> won) {
       HeldKind& held = kinds_[kind];
       KindFigures& figures = run_.figures.kinds[kind];
@@ -123,17 +123,30 @@ class Player {
           run_.held + blocks + run_.workload.blocks / 100 < run_.workload.blocks ? 1 : 0;
       if (run_.start) after_refusal(kind, blocks, first_asked);
     };
-    core_.claim({blocks, shape.contiguous}, 10s, answered,
-                evicts ? worker::Customer::kEvictor : worker::Customer::kCaller);
+    const ClaimRequest request{blocks, shape.contiguous};
+    run_.start&& shape.replaces() ? void(insert(kind, request, answered))
+                                  : void(core_.claim(request, 10s, answered));
   }
 
-  // As the library does for `evict`. False if the victims ran out.
-  bool evict_for(size_t kind, BlockCount blocks) {
-    while (core_.lack(blocks, run_.workload.kinds[kind].contiguous) > 0U && !kinds_[kind].claims.empty()) {
-      core_.stock().drop({.holding = next_victim(kind).detach(), .evicted = true});
-      core_.attend();
+  // As the library does for `evict`.
+  Job insert(size_t kind, ClaimRequest request, worker::Done<Handle> done) {
+    const Instant deadline = now() + 10s;
+    const auto insert = std::make_shared<worker::Insert>(std::span(&request, 1));
+    for (;;) {
+      while (insert->lack(core_, deadline - now()) > 0) {
+        Handle victim = kinds_[kind].claims.empty() ? Handle() : next_victim(kind);
+        insert->victims().count(victim.get());
+        if (victim) core_.stock().drop({.holding = victim.detach(), .evicted = true});
+        core_.attend();
+      }
+      Future<worker::Insert::Answers> step(run_.network);
+      insert->step(
+          core_, std::max<Duration>(deadline - now(), 0s),
+          [set = step.setter()](Result<worker::Insert::Answers> all) { set(std::move(all.value())); });
+      worker::Insert::Answers answers = co_await step;
+      if (insert->done()) co_return done(std::move(answers[0].second));
+      run_.contested = true;
     }
-    return !kinds_[kind].claims.empty();
   }
 
   Job after_refusal(size_t kind, BlockCount blocks, Instant first_asked) {
@@ -142,7 +155,6 @@ class Player {
     co_await sleep(run_.network, next == bench::WhenRefused::kEvict ? 0s : 10us);
     if (retries) claim(kind, blocks, now(), true);
     if (kinds_[kind].claims.empty()) co_return;
-    if (next == bench::WhenRefused::kReplace) claim(kind, blocks, first_asked);
     if (next != bench::WhenRefused::kEvict) co_return;
     Future<bool> released(run_.network);
     release(kind, [done = released.setter()] { done(true); });

@@ -1,7 +1,7 @@
 // A worker process: the real library, under a program that makes calls at random and judges every answer.
 #pragma once
 
-#include "client/worker/worker_core.h"
+#include "client/worker/evicting/insert.h"
 #include "world.h"
 
 namespace tenure::sim {
@@ -126,7 +126,9 @@ class User {
   void claim_at_random();
   void claim(const Wish& wish);
   bool take(const Wish& wish);
-  void order(const Wish& wish, Time began, unsigned round);
+  void order(const Wish& wish);
+  void insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert);
+  void judge_order(const Wish& wish, Asking& asked, Time began, Result<worker::Handle>& result);
   void claim_many(size_t count);
   void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result);
   ClaimRef granted(const ClaimRequest& request, worker::Handle handle, Time since);
@@ -134,8 +136,7 @@ class User {
   std::shared_ptr<Asking> begin_asking(const ClaimRequest& request);
   // The most free blocks that its own claims and refills may have had their eye on.
   BlockCount own_blocks_since(Time since) const;
-  bool make_room(const ClaimRequest& request);
-  bool evict(BlockCount blocks, BlockCount for_claim);
+  void evict(BlockCount blocks, const ClaimRequest& request, worker::Victims& victims);
   void drop(const ClaimRef& claim, bool evicted);
   void wake_middle();
   void change_reserve();

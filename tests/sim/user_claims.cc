@@ -6,8 +6,6 @@
 namespace tenure::sim {
 namespace {
 
-constexpr unsigned kMostRounds = 4;
-constexpr unsigned kMostLateVictims = 4;
 constexpr Duration kSlowestWake = 300us;
 constexpr Duration kLongestTrust = 1s;
 
@@ -36,12 +34,15 @@ void User::claim(const Wish& wish) {
                          wish.request.contiguous ? " in a run" : "", wish.request.wait ? ", waiting" : "",
                          wish.evicts ? ", evicting" : "");
   note_asked(wish.request);
-  if (!wish.takes || !take(wish)) order(wish, world_.now(), 0);
+  if (wish.takes && take(wish)) return;
+  wish.evicts ? insert(wish, world_.now(), std::make_shared<worker::Insert>(std::span(&wish.request, 1)))
+              : order(wish);
 }
 
 bool User::take(const Wish& wish) {
-  const worker::Stock::Taken taken = core_.stock().take(wish.request.blocks, process.uptime());
-  if (wish.evicts) evict(taken.lack, wish.request.blocks);
+  const worker::Stock::Taken taken = core_.stock().take(wish.request.blocks, process.uptime(), wish.evicts);
+  worker::Victims victims(worker::Victims::kLateForStock);
+  if (wish.evicts) evict(taken.lack, wish.request, victims);
   if (taken.wake) wake_middle();
   if (taken.holding == nullptr) return false;
   world_.scheduler.count("claims taken from a reserve");
@@ -58,28 +59,43 @@ bool User::take(const Wish& wish) {
   return true;
 }
 
-// One round. While victims may still help, a refusal leads to another.
-void User::order(const Wish& wish, Time began, unsigned round) {
-  const ClaimRequest& request = wish.request;
+void User::order(const Wish& wish) {
+  const auto judge = [=, this, began = world_.now(), asked = begin_asking(wish.request)](
+                         Result<worker::Handle>& result) { judge_order(wish, *asked, began, result); };
+  perhaps_cancel(
+      core().claim(wish.request, wish.timeout, answer<worker::Handle>("claim", wish.timeout, judge)));
+}
+
+// One step.
+void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert) {
+  has_evicted_ = true;
   const Duration left = std::max<Duration>(began + wish.timeout - world_.now(), 0s);
-  const bool evicts = wish.evicts && round < kMostRounds && make_room(request) && left > 0s;
-  const auto judge = [=, this, asked = begin_asking(request)](Result<worker::Handle>& result) {
-    const bool refused = !result.ok() && is_refusal(result.error());
-    judge_answer(request, *asked, began, result);
-    if (refused && evicts) {
-      ++calls_open_;
-      return process.post(0s, [=, this] {
-        --calls_open_;
-        order(wish, began, round + 1);
-      });
+  while (const BlockCount lack = insert->lack(core(), left)) evict(lack, wish.request, insert->victims());
+  const auto judge = [=, this, asked = begin_asking(wish.request)](Result<worker::Insert::Answers>& answers) {
+    if (!answers.ok() || insert->done()) {
+      Result<worker::Handle> result =
+          answers.ok() ? std::move(answers.value().at(0).second) : answers.error();
+      return judge_order(wish, *asked, began, result);
     }
-    if (wish.surely && !result.ok()) {
-      world_.scheduler.fail("promise 9: {} was told: {}", process.name, result.error().what());
-    }
-    if (wish.then) wish.then(result.ok());
+    asked->ended = world_.now();
+    if (wish.request.wait) world_.pressure.end_wait(process.pid);
+    has_been_refused_ |= wish.request.blocks == 1;
+    world_.pressure.press(process.pid);
+    ++calls_open_;
+    process.post(0s, [=, this] {
+      --calls_open_;
+      this->insert(wish, began, insert);
+    });
   };
-  perhaps_cancel(core().claim(request, left, answer<worker::Handle>("claim", left, judge),
-                              evicts ? worker::Customer::kEvictor : worker::Customer::kCaller));
+  perhaps_cancel(insert->step(core(), left, answer<worker::Insert::Answers>("insert", left, judge)));
+}
+
+void User::judge_order(const Wish& wish, Asking& asked, Time began, Result<worker::Handle>& result) {
+  judge_answer(wish.request, asked, began, result);
+  if (wish.surely && !result.ok()) {
+    world_.scheduler.fail("promise 9: {} was told: {}", process.name, result.error().what());
+  }
+  if (wish.then) wish.then(result.ok());
 }
 
 void User::claim_many(size_t count) {
@@ -150,38 +166,20 @@ BlockCount User::own_blocks_since(Time since) const {
   return blocks;
 }
 
-// False if no further victim would help.
-bool User::make_room(const ClaimRequest& request) {
+// Oldest first, and mostly those that are not late.
+void User::evict(BlockCount blocks, const ClaimRequest& request, worker::Victims& victims) {
   has_evicted_ = true;
-  std::optional<BlockCount> lack = core().lack(request.blocks, request.contiguous);
-  for (unsigned turn = 0; lack.value_or(0) > 0 && turn < kMostRounds; ++turn) {
-    if (!evict(*lack, request.blocks)) return false;
-    lack = core().lack(request.blocks, request.contiguous);
-  }
-  if (!lack) evict(core().lack(0, false).value_or(0), request.blocks);  // it still pays what it owes
-  return lack.has_value();
-}
-
-// Oldest first, and mostly those that are not late. False if it runs out.
-bool User::evict(BlockCount blocks, BlockCount for_claim) {
-  if (blocks == 0) return true;
-  has_evicted_ = true;
-  world_.on_eviction(*this, for_claim + own_blocks_since(world_.now() - kLongestTrust));
+  if (blocks == 0) return;
+  world_.on_eviction(*this, request.blocks + own_blocks_since(world_.now() - kLongestTrust));
   world_.pressure.press(process.pid);
   const auto is_late = [](const ClaimRef& claim) { return claim->handle->tenancy->session.late(); };
-  unsigned late = 0;
-  for (BlockCount given = 0; given < blocks;) {
-    if (held_.empty() || late == kMostLateVictims) return false;
+  for (BlockCount given = 0; given < blocks && victims.may_go_on();) {
+    if (held_.empty()) return void(victims.count(nullptr));
     const auto prompt = std::ranges::find_if_not(held_, is_late);
     const ClaimRef victim = prompt == held_.end() || chance_.one_in(8) ? held_.front() : *prompt;
-    if (is_late(victim)) {
-      ++late;
-    } else if (!victim->handle->tenancy->session.lost()) {
-      given += victim->wins.size();
-    }
+    given += victims.count(victim->handle.get());
     drop(victim, true);
   }
-  return true;
 }
 
 void User::drop(const ClaimRef& claim, bool evicted) {

@@ -1,13 +1,12 @@
 // A Worker's calls that claim.
-#include <numeric>
-
 #include "client/library/eviction.h"
+#include "client/worker/evicting/insert.h"
 
 namespace tenure {
 namespace {
 
 using library::Engine;
-using worker::Customer;
+using worker::Insert;
 using worker::WorkerCore;
 using Claims = std::vector<Result<Claim>>;
 
@@ -17,99 +16,92 @@ auto claiming(ClaimRequest request) {
   };
 }
 
-// Claims that are tried in rounds. Before each, victims make room for those that have been refused so far.
-class Rounds {
+auto claiming(std::span<const ClaimRequest> requests) {
+  return [all = std::vector(requests.begin(), requests.end())](WorkerCore& core, Timeout left,
+                                                               worker::Done<worker::Outcomes> done) {
+    return core.claim_many(all, left, std::move(done));
+  };
+}
+
+// Takes an Insert through its steps, and ends the victims that it asks for in between.
+class Inserting : public std::enable_shared_from_this<Inserting> {
  public:
-  Rounds(std::shared_ptr<Engine> engine, std::span<const ClaimRequest> requests, Evict evict, Timeout timeout)
+  Inserting(std::shared_ptr<Engine> engine, std::span<const ClaimRequest> requests, Evict evict,
+            Timeout timeout)
       : engine_(std::move(engine)),
         evict_(std::move(evict)),
         deadline_(Instant::clock::now() + checked_timeout(timeout)),
-        open_(requests.begin(), requests.end()) {
-    WorkerCore::check(requests);  // before any victim ends
+        insert_(std::make_shared<Insert>(requests)) {
+    for (size_t index = 0; index < requests.size(); ++index) results_.value().emplace_back(Claim());
   }
 
-  Claims run() && {
-    while (!settle(engine_->block<worker::Outcomes>(prepare(), begin()))) continue;
+  Claims run() {
+    const auto step = [insert = insert_](WorkerCore& core, Timeout left, worker::Done<Insert::Answers> done) {
+      return insert->step(core, left, std::move(done));
+    };
+    while (!settle(engine_->block<Insert::Answers>(make_room(), step))) continue;
     return std::move(results_.value());
   }
 
-  static void start(const std::shared_ptr<Rounds>& self, Callback<Claims> done, Executor executor) {
-    const Timeout left = self->prepare();
-    self->engine_->start<worker::Outcomes>(
-        left, self->begin(),
-        [self, done = std::move(done), executor = std::move(executor)](Result<worker::Outcomes> outcomes) {
-          if (self->settle(std::move(outcomes))) return done(std::move(self->results_));
-          const auto again = [self, done, executor] { start(self, done, executor); };
-          executor ? executor(again) : again();
-        });
+  void start(Callback<Claims> done, Executor executor) {
+    const auto step = [this](WorkerCore& core, Timeout left, worker::Done<Insert::Answers> answer) {
+      if (stopped_) return worker::fail(answer, worker::interrupted());
+      return step_ = insert_->step(core, left, std::move(answer));
+    };
+    auto finish = [self = shared_from_this(), done = std::move(done),
+                   executor = std::move(executor)](Result<Insert::Answers> answers) {
+      if (self->settle(std::move(answers))) return done(std::move(self->results_));
+      if (executor) return executor([=] { self->start(done, executor); });
+      // This is a callback, so no caller is there to catch what `evict` throws.
+      try {
+        self->start(done, nullptr);
+      } catch (const std::exception& error) {
+        done(unavailable(std::string("evict threw: ") + error.what()));
+      } catch (...) {
+        done(unavailable("evict threw"));
+      }
+    };
+    engine_->start<Insert::Answers>(make_room(), step, std::move(finish));
   }
-  static std::function<void()> stopping(const std::weak_ptr<Rounds>& weak) {
-    return [weak] {
-      const std::shared_ptr<Rounds> self = weak.lock();
+  std::function<void()> stopping() {
+    return [weak = weak_from_this()] {
+      const std::shared_ptr<Inserting> self = weak.lock();
       if (!self || self->engine_->inert()) return;
       self->stopped_ = true;
-      self->engine_->cancel(self->engine_->with_core([&](WorkerCore& /*core*/) { return self->round_; }));
+      self->engine_->cancel(self->engine_->with_core([&](WorkerCore& /*core*/) { return self->step_; }));
     };
   }
 
  private:
-  // Another thread's claim may take the room, and the devices may have less than the worker thought.
-  static constexpr unsigned kMostRounds = 16;
-
   // Returns the time that is left.
-  Timeout prepare() {
-    const bool evicts = evict_ && ++rounds_ < kMostRounds && !stopped_ && eviction_.make_room(open_);
-    const Timeout left = std::max<Timeout>(deadline_ - Instant::clock::now(), 0s);
-    customer_ = evicts && left > 0s ? Customer::kEvictor : Customer::kCaller;
-    return left;
+  Timeout make_room() {
+    library::Eviction eviction(*engine_, evict_, insert_->victims(), deadline_);
+    for (;;) {
+      const Timeout left = std::max<Timeout>(deadline_ - Instant::clock::now(), 0s);
+      const auto ask = [&](WorkerCore& core) { return insert_->lack(core, left); };
+      const BlockCount lack = stopped_ ? 0 : engine_->with_core(ask);
+      if (lack == 0) return left;
+      eviction.end_victims(lack);
+    }
   }
 
-  struct Begin {
-    worker::Cancel operator()(WorkerCore& core, Timeout left, worker::Done<worker::Outcomes> done) const {
-      rounds.round_ = core.claim_many(rounds.open_, left, std::move(done), rounds.customer_);
-      if (const auto round = rounds.round_.lock(); round && rounds.stopped_) round->cancel();
-      return rounds.round_;
-    }
-    Rounds& rounds;
-  };
-  Begin begin() { return {*this}; }
-
   // True once every claim has its last answer.
-  bool settle(Result<worker::Outcomes> outcomes) {
-    Result<Claims> round = engine_->to_claims(std::move(outcomes));
-    if (!round.ok() || places_.empty()) {
-      results_ = std::move(round);
-      if (!results_.ok() || customer_ == Customer::kCaller) return true;
-      places_.resize(open_.size());
-      std::iota(places_.begin(), places_.end(), 0);
-    } else {
-      for (size_t index = 0; index < places_.size(); ++index)
-        results_.value()[places_[index]] = std::move(round.value()[index]);
+  bool settle(Result<Insert::Answers> answers) {
+    if (!answers.ok()) {
+      for (const size_t place : insert_->unanswered()) results_.value()[place] = answers.error();
+      return true;
     }
-    size_t kept = 0;
-    for (size_t index = 0; index < open_.size() && customer_ == Customer::kEvictor; ++index) {
-      const Result<Claim>& result = results_.value()[places_[index]];
-      if (result.ok() || result.error().failure() >= Failure::kFenced) continue;
-      // No victim is known to make a run, so such a claim has one last try.
-      if (open_[index].contiguous && result.error().failure() == Failure::kFragmented) rounds_ = kMostRounds;
-      open_[kept] = open_[index];
-      places_[kept++] = places_[index];
-    }
-    open_.resize(kept);
-    places_.resize(kept);
-    return kept == 0;
+    for (auto& [place, outcome] : answers.value())
+      results_.value()[place] = engine_->to_claim(std::move(outcome));
+    return insert_->done();
   }
 
   const std::shared_ptr<Engine> engine_;
   const Evict evict_;
-  library::Eviction eviction_{*engine_, evict_};
   const Instant deadline_;
-  std::vector<ClaimRequest> open_;
-  std::vector<size_t> places_;  // of those, among the results
+  const std::shared_ptr<Insert> insert_;
   Result<Claims> results_ = Claims();
-  Customer customer_ = Customer::kCaller;
-  unsigned rounds_ = 0;
-  worker::Cancel round_;  // under the engine's lock
+  worker::Cancel step_;  // under the engine's lock
   std::atomic<bool> stopped_ = false;
 };
 
@@ -124,7 +116,8 @@ Claim Worker::claim(ClaimRequest request, const Evict& evict, Timeout timeout) {
 }
 
 Claims Worker::claim_many(std::span<const ClaimRequest> requests, const Evict& evict, Timeout timeout) {
-  return Rounds(engine_, requests, evict ? Evict(std::cref(evict)) : nullptr, timeout).run();
+  if (evict) return Inserting(engine_, requests, std::cref(evict), timeout).run();
+  return std::move(engine_->to_claims(engine_->block<worker::Outcomes>(timeout, claiming(requests))).value());
 }
 
 void Worker::claim_async(ClaimRequest request, Callback<Claim> done, Timeout timeout,
@@ -145,9 +138,16 @@ void Worker::claim_async(ClaimRequest request, Evict evict, Callback<Claim> done
 
 void Worker::claim_many_async(std::span<const ClaimRequest> requests, Evict evict, Callback<Claims> done,
                               Timeout timeout, std::function<void()>* stop, Executor executor) {
-  const auto rounds = std::make_shared<Rounds>(engine_, requests, std::move(evict), timeout);
-  if (stop != nullptr) *stop = Rounds::stopping(rounds);
-  Rounds::start(rounds, std::move(done), std::move(executor));
+  if (evict) {
+    const auto inserting = std::make_shared<Inserting>(engine_, requests, std::move(evict), timeout);
+    if (stop != nullptr) *stop = inserting->stopping();
+    return inserting->start(std::move(done), std::move(executor));
+  }
+  const worker::Cancel cancel = engine_->start<worker::Outcomes>(
+      timeout, claiming(requests), [engine = engine_, done = std::move(done)](Result<worker::Outcomes> all) {
+        done(engine->to_claims(std::move(all)));
+      });
+  if (stop != nullptr) *stop = engine_->stopping(cancel);
 }
 
 }  // namespace tenure

@@ -92,9 +92,9 @@ class Engine : public std::enable_shared_from_this<Engine> {
   }
 
   // These three do not take the lock.
-  worker::Stock::Taken take(BlockCount blocks) {
+  worker::Stock::Taken take(BlockCount blocks, bool evicts) {
     check_process();
-    return stock_.take(blocks, shared_loop_.loop.uptime());
+    return stock_.take(blocks, shared_loop_.loop.uptime(), evicts);
   }
   void drop(worker::Stock::Drop drop) {
     if (inert()) return;

@@ -56,7 +56,7 @@ std::optional<Claim> Reserve::take_in_hand(uint64_t blocks, const Evict& evict, 
   const std::shared_ptr<library::Engine>& engine = worker().engine_;
   worker::check_blocks(blocks, "claim");
   if (!opening_->open.load(std::memory_order_relaxed)) return std::nullopt;
-  const worker::Stock::Taken taken = engine->take(blocks);
+  const worker::Stock::Taken taken = engine->take(blocks, evict != nullptr);
   std::optional<Claim> claim;
   if (taken.holding != nullptr) claim = engine->to_claim(taken.holding);
   // The victims come first, so that the refill which this take begins can renew them.
@@ -64,7 +64,8 @@ std::optional<Claim> Reserve::take_in_hand(uint64_t blocks, const Evict& evict, 
     if (taken.wake) engine->wake();
   };
   if (taken.lack > 0 && evict && (claim || only_try)) {
-    library::Eviction(*engine, evict, library::Eviction::kLateForStock).end_victims(taken.lack);
+    worker::Victims victims(worker::Victims::kLateForStock);
+    library::Eviction(*engine, evict, victims).end_victims(taken.lack);
   }
   return claim;
 }

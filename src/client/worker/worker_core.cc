@@ -95,7 +95,7 @@ bool WorkerCore::collect() {
   }
   tally_.releases += news.drops;
   if (news.let_go > 0) room_.let_go(news.let_go);
-  if (news.evicted) room_.set_gives_back();
+  if (news.evicts) room_.set_gives_back();
 
   std::vector<Stock::Drop>& others = dropped_.others;
   for (size_t index = 0; index < others.size(); ++index) {
@@ -132,7 +132,8 @@ void WorkerCore::tick() {
   std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
-  router_.send_releases();
+  const bool gathers = !gathering_.expired() && runtime_.now() < gathering_until_;
+  gathers ? tick_within(hold()) : router_.send_releases();
   ledger_.trim();
   if (refill_.active()) tick_within(Vouching::kInterval);
 }
@@ -142,10 +143,18 @@ std::optional<BlockCount> WorkerCore::lack(BlockCount blocks, bool contiguous) {
   return closed_ ? std::nullopt : claimer_.lack(blocks, contiguous && blocks > 1);
 }
 
-Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done, Customer customer) {
+std::shared_ptr<void> WorkerCore::gather(Duration most) {
+  for (const size_t device : members(router_.live())) router_.tenancy(device)->outbox.expect_renewal();
+  std::shared_ptr<void> token = gathering_.lock();
+  gathering_until_ = std::max(token ? gathering_until_ : Instant::min(), runtime_.now() + most);
+  if (!token) gathering_ = token = std::make_shared<std::monostate>();
+  return token;
+}
+
+Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {
   check_blocks(request.blocks, "claim");
   room_.asked(request.blocks, request.blocks);
-  return claimer_.order(order_for(request, runtime_.now(), timeout, customer), std::move(done));
+  return claimer_.order(order_for(request, runtime_.now(), timeout, Customer::kCaller), std::move(done));
 }
 
 void WorkerCore::check(std::span<const ClaimRequest> requests) {
@@ -157,14 +166,16 @@ void WorkerCore::check(std::span<const ClaimRequest> requests) {
 }
 
 Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
-                              Customer customer) {
+                              Customer customer, std::span<const size_t> victims_on) {
   check(requests);
   const Instant now = runtime_.now();
-  return AllOf<Handle>::start(
-      runtime_, now + timeout, requests.size(), std::move(done), [&](size_t index, Done<Handle> each) {
-        room_.asked(requests[index].blocks, requests[index].blocks);
-        return claimer_.order(order_for(requests[index], now, timeout, customer), std::move(each));
-      });
+  return AllOf<Handle>::start(runtime_, now + timeout, requests.size(), std::move(done),
+                              [&](size_t index, Done<Handle> each) {
+                                room_.asked(requests[index].blocks, requests[index].blocks);
+                                Order order = order_for(requests[index], now, timeout, customer);
+                                if (!victims_on.empty()) order.victims_on = victims_on[index];
+                                return claimer_.order(order, std::move(each));
+                              });
 }
 
 void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done) {
@@ -227,8 +238,12 @@ void WorkerCore::free_later(const Handle& handle) {
 }
 
 Job WorkerCore::hold_when_drained(Handle handle) {
+  Outbox& outbox = handle->tenancy->outbox;
+  const int64_t blocks = std::ssize(handle->held());
+  outbox.count_coming(blocks);
   co_await handle->drained();
-  handle->tenancy->outbox.hold(handle->held());
+  outbox.count_coming(-blocks);
+  outbox.hold(handle->held());
   closed_ ? router_.send_releases() : tick_within(hold());
 }
 

@@ -33,11 +33,11 @@ class WorkerCore : public Accesses {
 
   // These throw std::invalid_argument, and then drop `done`.
   static void check(std::span<const ClaimRequest> requests);
-  Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done,
-               Customer customer = Customer::kCaller);
+  Cancel claim(ClaimRequest request, Duration timeout, Done<Handle> done);
   // Each is granted or refused on its own, and the answer comes when all have been.
+  // `victims_on` is empty, or names a device for each.
   Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
-                    Customer customer = Customer::kCaller);
+                    Customer customer = Customer::kCaller, std::span<const size_t> victims_on = {});
   // Lets these go, and puts the blocks that they hold behind one new handle.
   Result<Handle> join(std::span<Holding* const> holdings);
 
@@ -57,7 +57,7 @@ class WorkerCore : public Accesses {
   bool collect();  // the same, and also counts the takes that had no need to tell
   // When held releases are next due to leave.
   Instant next_tick() const { return next_tick_; }
-  // How many blocks of victims a claim needs first. None if no number would do.
+  // How many blocks of victims a claim needs first, by the last counts. Insert has the whole rule.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   // A take and a drop by the thread that runs the middle.
   Handle take(BlockCount blocks) {
@@ -69,7 +69,11 @@ class WorkerCore : public Accesses {
     stock_.drop({handle.detach()});
     attend();
   }
-  BlockCount reach() { return claimer_.reach(); }
+  // While the token lives, for that time at most, held blocks wait for a claim instead of leaving. Any thread
+  // may destroy it.
+  std::shared_ptr<void> gather(Duration most);
+  Claimer& claimer() { return claimer_; }
+  Room& room() { return room_; }
   Refill& refill() { return refill_; }
 
   ExtentCalls& extents() { return extents_; }
@@ -113,7 +117,9 @@ class WorkerCore : public Accesses {
   std::optional<Runtime::Timer> reaction_;
   Runtime::Timer ticker_;
   Instant next_tick_ = Instant::max();
-  Duration tick_delay_{};   // that it was set with
+  Duration tick_delay_{};  // that it was set with
+  std::weak_ptr<void> gathering_;
+  Instant gathering_until_;
   Stock::Dropped dropped_;  // only its room is kept
 
   Router router_{runtime_, when(devices_changed_)};

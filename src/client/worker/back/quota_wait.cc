@@ -7,8 +7,6 @@ namespace {
 
 constexpr Duration kQuotaLook = 20ms;
 constexpr Duration kQuotaPatience = 800ms;  // so that a refusal still comes within a second
-constexpr BlockCount kSmallDivisor = 16;    // of the quota
-constexpr Duration kManagerMissed = 2s;     // managers date the board twice a second
 
 Future<Reply> read_quota(DeviceSession& session) {
   return session.claims().load(HeadReading::ranges(session));
@@ -37,7 +35,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
     held += here;
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
     grants |= here + blocks <= reading.policy.share.limit();
-    movable |= reply.now - reading.board().tended < kManagerMissed;
+    movable |= reading.is_tended(reply.now);
   }
   quota_ = policy.limit(Head{}).value_or(0);
   exceeded_ = held > policy.limit(Head{}).value_or(held);
@@ -64,7 +62,7 @@ Task<bool> QuotaWait::await(BlockCount blocks) {
   if (router_.serving().count() == 1) co_return false;
   Runtime& runtime = router_.runtime();
   const Instant end = runtime.now() + kQuotaPatience;
-  const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < quota_ / kSmallDivisor;
+  const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < always_waits_from(quota_);
   for (bool again = !routine || runtime.now() >= asked_at_ + kQuotaPatience; again;) {
     asked_at_ = runtime.now();
     const Prospect prospect = co_await look(blocks);

@@ -14,6 +14,7 @@ class QuotaWait {
   // Waits under a second. True: some device would now grant the claim. A worker that is refused all the time,
   // as one that evicts is, does not wait for the sake of a small claim.
   Task<bool> await(BlockCount blocks);
+  static BlockCount always_waits_from(BlockCount quota) { return quota / 16; }
 
   // False if a device shows that the host's quota is still no more than that.
   Task<bool> may_be_above(BlockCount quota);

@@ -72,6 +72,15 @@ DeviceSet Room::barred(BlockCount blocks) const {
   return bars ? DeviceSet().set(raw(figures_->place)) : DeviceSet();
 }
 
+BlockCount Room::free_for(size_t device, BlockCount blocks) const {
+  const bool leaves = gives_way(blocks) && raw(figures_->place) == device;
+  return beyond(search(device).free(), leaves ? figures_->leave : 0);
+}
+
+DeviceSet Room::granting() const {
+  return router_.prompt() & (share() ? DeviceSet(figures_->counted) : ~survey_.draining());
+}
+
 int64_t Room::bounded_allowance(BlockCount blocks) const {
   const std::optional<BlockCount> limit = share();
   int64_t left = limit ? static_cast<int64_t>(*limit) - static_cast<int64_t>(held()) : kNoLimit;

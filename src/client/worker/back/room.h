@@ -5,6 +5,7 @@
 #include "client/worker/back/demand.h"
 #include "client/worker/back/device_choice.h"
 #include "client/worker/back/quota_wait.h"
+#include "client/worker/back/survey.h"
 
 namespace tenure::worker {
 
@@ -29,6 +30,7 @@ class Room {
 
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
+  bool has_share() const { return share().has_value(); }
   bool is_owed_much() const { return share().value_or(0) > held() + held() / 16; }
   // The cap on its reserve.
   BlockCount most_reserved() const;
@@ -40,6 +42,12 @@ class Room {
   // What has not been asked for yet. `idle` blocks go back with no help from the program.
   Dues take_dues(BlockCount idle);
 
+  Survey& survey() { return survey_; }
+  const Survey& survey() const { return survey_; }
+  // The prompt devices that are not known to drain.
+  DeviceSet granting() const;
+  // What a claim of that size may use of the device's free blocks.
+  BlockCount free_for(size_t device, BlockCount blocks) const;
   // The next device to try: not one in `tried`, nor one that seems down.
   std::optional<size_t> choose(const Need& need, DeviceSet tried, bool growing);
   // For a claim that its share would refuse: a device on which room lies idle.
@@ -98,6 +106,7 @@ class Room {
   Router& router_;
   Runtime& runtime_ = router_.runtime();
   const Runtime::Callback changed_;
+  Survey survey_{router_};
   DeviceChoice choice_{router_};
   Demand demand_{router_, [this] { look_soon(); }};
   QuotaWait quota_{router_, [this](BlockCount blocks) { demand_.stand(blocks, WorkerRecord::kForQuota, 0); }};

@@ -124,6 +124,10 @@ BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
 
 bool Search::is_at_last_blocks() const { return free() < session_.layout().blocks / kLastPart; }
 
+bool Search::is_raced_for() const {
+  return free() < session_.layout().blocks / kTight && session_.runtime().now() < raced_at_ + kRecall;
+}
+
 // Where it cannot mark, a worker still loads a few small candidates. It trusts them only briefly, so they go
 // by its pace, however large one claim was.
 void Search::plan_ahead(Shelf& shelf, Instant now) {

@@ -60,6 +60,7 @@ class Search final : private Runtime::Alarm {
   // The device's free blocks, by the last look and the worker's own claims and releases since it was sent.
   BlockCount free() const { return std::max<int64_t>(static_cast<int64_t>(room_.free) + change_, 0); }
   bool is_at_last_blocks() const;
+  bool is_raced_for() const;  // the device is tight, and the worker has lately lost a race there
   Instant looked_at() const { return looked_at_; }
   std::optional<Duration> look_took() const { return look_took_; }
   void probe();

@@ -4,7 +4,7 @@ namespace tenure::worker {
 
 Stock::~Stock() { HoldingLedger::return_blanks(blanks_); }
 
-Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
+Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   const SpinLock::Hold hold(ledger_.lock);
   if (blocks > terms_.largest_take) return {};
   Shelf* fullest = nullptr;
@@ -25,6 +25,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime) {
     slack_ -= static_cast<int64_t>(blocks);
     above_mark_ -= static_cast<int64_t>(blocks);
   }
+  news_.evicts |= evicts;
   news_.asked += blocks;
   news_.largest = std::max(news_.largest, blocks);
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
@@ -55,7 +56,7 @@ Stock::Duty Stock::drop(Drop drop) {
   for (const TableEntry& entry : holding.entries) shelf->dropped.push_back(entry);
   blanks_.push_back(&holding);
   ++news_.drops;
-  drop.evicted ? void(news_.evicted = true) : void(news_.let_go += holding.entries.size());
+  drop.evicted ? void(news_.evicts = true) : void(news_.let_go += holding.entries.size());
   return {announce(first), first ? holding.library : nullptr};
 }
 

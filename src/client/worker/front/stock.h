@@ -35,8 +35,8 @@ class Stock {
     BlockCount largest = 0;
     uint64_t drops = 0;     // whose blocks are in `Dropped::blocks`
     BlockCount let_go = 0;  // of those blocks, the ones that were not evicted
-    bool evicted = false;
-    bool low = false;  // a take missed, or left no more than the low mark
+    bool evicts = false;    // a victim has ended, or a take had an `evict`
+    bool low = false;       // a take missed, or left no more than the low mark
   };
   struct Dropped {
     // By device, of its present tenancy. Their holdings stay with the stock, and so in their callers' caches.
@@ -59,7 +59,8 @@ class Stock {
   Stock& operator=(const Stock&) = delete;
   ~Stock();
 
-  Taken take(BlockCount blocks, Instant uptime);
+  // A caller that `evicts` would end victims if it were asked to.
+  Taken take(BlockCount blocks, Instant uptime, bool evicts = false);
   struct Duty {
     bool wake = false;
     std::shared_ptr<void> library;  // the holding's, which the caller keeps until it has woken the middle

@@ -5,8 +5,6 @@
 namespace tenure::worker {
 namespace {
 
-// Late is not full: for this long, a device's silence is no ground for a refusal.
-constexpr Duration kPatience = 500ms;
 // A small claim that still misses after this long chooses again, or a slow device would keep its queue.
 constexpr Duration kLongestRace = 100ms;
 constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
@@ -62,7 +60,6 @@ Cancel Claimer::order(const Order& order, Done<Handle> done) {
 Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
   const Order& order = open->order;
   open->paused = false;
-  bool emptied_reserve = false;
   while (!open->answered() && !open->paused && (open->under_way & router_.prompt()).none()) {
     if (const std::optional<Source> source = choose(*open)) {
       if (!router_.is_prompt(source->device)) look_again();
@@ -80,8 +77,8 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
     note_ceiling(*open);
     open->paused = true;
     if (own_blocks_would_do(*open)) {
-      open->tried_own = emptied_reserve = true;
-      ++needing_reserve_;
+      open->tried_own = true;
+      need_reserve(*open, true);
       while (reserve_.coming() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
       reserve_.give_way();
     } else if (room_.blames_quota(order.blocks, open->refusal) && order.customer != Customer::kStock &&
@@ -97,7 +94,10 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
     open->paused = false;
     open->start_over(runtime_.now());
   }
-  if (emptied_reserve) --needing_reserve_;
+}
+
+void Claimer::need_reserve(OpenOrder& open, bool needs) {
+  if (std::exchange(open.needs_reserve, needs) != needs) needs ? ++needing_reserve_ : --needing_reserve_;
 }
 
 void Claimer::give_turns() {
@@ -120,6 +120,9 @@ std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
     const auto lender =
         order.customer == Customer::kCaller ? room_.borrow(open.need(), open.tried) : std::nullopt;
     return lender ? std::optional(Source{*lender}) : std::nullopt;
+  }
+  if (order.victims_on && (router_.prompt() & ~open.tried)[*order.victims_on]) {
+    return Source{*order.victims_on, renewable(*order.victims_on, order.blocks, order.contiguous), true};
   }
   const bool uses_own = own > 0 && (may_grow + own >= blocks || open.tried_own);
   const Source source = uses_own ? most_renewable(order, router_.usable() & ~open.tried) : Source();
@@ -179,6 +182,9 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
 
   if (wanted()) {
     if (need.blocks > 0) room_.granted(open.need());
+    if (order.contiguous && !with_own_run(order.blocks + 1)[source.device]) {
+      own_runs_[source.device] = {raw(won.front().block), static_cast<uint32_t>(order.blocks)};
+    }
     end(open, ledger_.add(tenancy, std::move(won)));
     if (open.waited_out) waiting_.pass_on();
     co_return;
@@ -212,8 +218,13 @@ bool Claimer::waits_for_a_device(const OpenOrder& open) {
   // Victims on a prompt device are quicker than a wait for a late one.
   const bool evicts = open.order.customer != Customer::kCaller;
   bool waits = !no_room || answering.none() || (evicts && router_.prompt().none());
-  for (const size_t device : members(evicts ? DeviceSet() : router_.live() & ~router_.prompt())) {
+  for (const size_t device : members(router_.live() & ~router_.prompt())) {
     const DeviceTenancy& late = *router_.tenancy(device);
+    if (evicts) {
+      waits |= open.order.victims_on == device && open.order.blocks > kLargestImpatient &&
+               open.under_way[device] && late.session.late_for() < kPatience;
+      continue;
+    }
     const bool has_own = open.under_way[device] || (over_share && !late.outbox.held().empty());
     const bool may_grant = has_own || (!over_share && !open.tried[device] && !answering[device]);
     waits |= may_grant && (answering[device] || late.session.late_for() < kPatience);
@@ -237,7 +248,7 @@ void Claimer::devices_changed() {
 }
 
 bool Claimer::own_blocks_would_do(const OpenOrder& open) {
-  if (open.order.customer != Customer::kCaller || open.tried_own) return false;
+  if (open.order.customer != Customer::kCaller || open.tried_own || open.answered()) return false;
   const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.coming());
   int64_t others = allowance(open.order.blocks);
   if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
@@ -262,6 +273,7 @@ void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
   open->waited_out = error;
   open->quota_moves_left = 1;
   open->tried_own = false;
+  need_reserve(*open, false);
   waiting_.add(open);
 }
 
@@ -270,6 +282,8 @@ void Claimer::end(OpenOrder& open, Result<Handle> outcome) {
   const std::shared_ptr<OpenOrder> kept = std::move(*open.place);
   open_.erase(open.place);
   open.unset();
+  need_reserve(open, false);
+  grants_ += outcome.ok() ? 1 : 0;
   const Customer customer = open.order.customer;
   if (outcome.ok() && customer != Customer::kStock) {
     tally_.granted(outcome.value()->tenancy->session.claims().heard_at() - open.order.began);
@@ -344,6 +358,18 @@ std::optional<BlockCount> Claimer::lack(BlockCount blocks, bool contiguous) {
 
 BlockCount Claimer::renewable(size_t device, BlockCount blocks, bool contiguous) const {
   return room_.should_free(device) ? 0 : router_.tenancy(device)->outbox.renewable(blocks, contiguous);
+}
+
+DeviceSet Claimer::with_own_run(BlockCount blocks) const {
+  DeviceSet devices;
+  for (const size_t device : members(router_.live())) {
+    const auto [first, length] = own_runs_[device];
+    const DeviceSession& session = router_.tenancy(device)->session;
+    BlockCount held = 0;
+    while (length >= blocks && held < blocks && session.is_mine(Block{first} + held)) ++held;
+    devices[device] = held == blocks;
+  }
+  return devices;
 }
 
 int64_t Claimer::held_back() const {

@@ -30,6 +30,11 @@ class IdleBlocks {
 
 class Claimer final : private OpenOrder::Book {
  public:
+  // Late is not full: for this long, a device's silence is no ground for a refusal.
+  static constexpr Duration kPatience = 500ms;
+  // A larger insert waits for a late device that has its victims. A smaller one ends others.
+  static constexpr BlockCount kLargestImpatient = 16;
+
   // Its work counts among `jobs`, which must be destroyed before it is.
   Claimer(Router& router, Room& room, IdleBlocks& reserve, HoldingLedger& ledger, WorkerTally& tally,
           Jobs& jobs)
@@ -40,12 +45,14 @@ class Claimer final : private OpenOrder::Book {
 
   // By how many blocks the worker may grow, as far as it knows. Negative while it owes.
   int64_t growth(BlockCount blocks);
-  // The largest claim that could be served if the worker let go of everything.
-  BlockCount reach();
-  // How many blocks of victims a claim needs before it can be served. None if no number would do.
+  int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }  // by its share
+  // How many blocks of victims a claim needs first, by the last counts. None if by those no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
   int64_t held_back() const;  // in the outboxes
+  // The devices on which the worker is known to hold a run of that length.
+  DeviceSet with_own_run(BlockCount blocks) const;
+  uint64_t grants() const { return grants_; }
   // Whether an order is waiting for the reserve's room, so that no refill may take it again.
   bool needs_reserve() const { return needing_reserve_ > 0; }
 
@@ -72,11 +79,13 @@ class Claimer final : private OpenOrder::Book {
   bool waits_for_a_device(const OpenOrder& open);
   void look_again();
   bool own_blocks_would_do(const OpenOrder& open);
+  void need_reserve(OpenOrder& open, bool needs);
   void refuse(const std::shared_ptr<OpenOrder>& open);
   void end(OpenOrder& open, Result<Handle> outcome) override;
   void time_out(OpenOrder& open) override;
 
-  int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }
+  // The largest claim that could be served if the worker let go of everything.
+  BlockCount reach();
   void note_ceiling(const OpenOrder& open);
   void note_lost_race(const DeviceTenancy& tenancy, const Need& need);
 
@@ -89,6 +98,8 @@ class Claimer final : private OpenOrder::Book {
   Jobs& jobs_;
   OpenOrder::List open_;
   uint64_t orders_ = 0;
+  uint64_t grants_ = 0;
+  std::array<Stretch, kMaxDevices> own_runs_{};  // the longest that was granted, unless it has ended since
   Waiting waiting_{runtime_, [this](const std::shared_ptr<OpenOrder>& open) {
                      open->start_over(runtime_.now());
                      serve(open);

@@ -21,7 +21,8 @@ struct Order {
   Instant began;
   Instant deadline;
   Customer customer = Customer::kCaller;
-  std::optional<size_t> renews_on{};  // the only device that it tries
+  std::optional<size_t> renews_on{};   // the only device that it tries
+  std::optional<size_t> victims_on{};  // the device that it tries first, with all that the outboxes hold
 };
 
 // An order that has begun, and how far it has got. It may come to have attempts under way on several devices.
@@ -35,7 +36,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   };
 
   OpenOrder(Book& keeper, const Order& asked, Done<Handle> answer)
-      : book(keeper), order(asked), done(std::move(answer)) {}
+      : book(keeper), order(asked), done(std::move(answer)), tried_own(asked.victims_on.has_value()) {}
   void cancel() override { book.end(*this, interrupted()); }
   void ring() override { book.time_out(*this); }
 
@@ -64,7 +65,8 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   bool outraced = false;            // in this round
   unsigned quota_moves_left = 3;    // another of the host's workers may take what was moved
   bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
-  bool tried_own = false;           // the reserve and the outbox have given way to it
+  bool tried_own;                   // the reserve and the outbox have given way to it
+  bool needs_reserve = false;       // no refill may take that room again
 };
 
 }  // namespace tenure::worker

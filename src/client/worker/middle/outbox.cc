@@ -67,7 +67,7 @@ BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
 }
 
 Entries Outbox::take(BlockCount blocks) {
-  if (blocks > 0) renewed_at_ = session_.runtime().now();
+  if (blocks > 0) expect_renewal();
   const std::span<const TableEntry> oldest = held_.pop(blocks);
   return {oldest.begin(), oldest.end()};
 }

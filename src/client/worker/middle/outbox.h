@@ -30,10 +30,15 @@ class Outbox {
   // How many of that claim's blocks `take` can give.
   BlockCount renewable(BlockCount blocks, bool contiguous = false) const;
   Entries take(BlockCount blocks);
+  // For a second, held blocks do not leave with other requests.
+  void expect_renewal() { renewed_at_ = session_.runtime().now(); }
   // For a second, held blocks are only freed.
   void stop_renewing();
 
   std::span<const TableEntry> held() const { return held_.all(); }
+  // Blocks that will be held once the accesses to them have ended.
+  BlockCount coming() const { return coming_; }
+  void count_coming(int64_t blocks) { coming_ += blocks; }
   BlockCount leaving() const { return leaving_.size(); }
   // Two equal readings show that the device ran every release ahead of the requests that were sent between
   // them. There is none while releases wait for the window.
@@ -60,6 +65,7 @@ class Outbox {
   Search& search_;
   EntryQueue held_;
   EntryQueue leaving_;
+  BlockCount coming_ = 0;
   BlockCount in_flight_ = 0;  // the oldest of those that are leaving
   BlockCount window_ = kLargestWindow;
   uint64_t resolved_ = 0;  // blocks, ever

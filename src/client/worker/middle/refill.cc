@@ -152,6 +152,8 @@ void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
     under_way -= order.blocks;
     batch_is_late_ &= claiming_ > 0;
     if (batch.ok()) keep(*batch.value(), order, asked);
+    if (!batch.ok())
+      room_.survey().refresh(runtime_.now() - Vouching::kInterval, changed_);  // a device may drain
     // Victims that stayed would be ordered again at once, and the worker would do nothing else.
     if (!batch.ok() && order.renews_on && router_.is_live(*order.renews_on)) {
       router_.tenancy(*order.renews_on)->outbox.send();
@@ -181,7 +183,8 @@ void Refill::keep(Holding& batch, const Order& order, BlockCount asked_before) {
   usual_wait_ += (runtime_.now() - order.began - usual_wait_) / 8;
 }
 
-// With no prompt device no victim would help, so none is asked for.
+// Victims would not help unless the worker has blocks on a device that grants them anew, so none is asked
+// for.
 void Refill::set_terms(int64_t growth) {
   const DeviceSet usable = router_.usable();
   const BlockCount level = level_.blocks();
@@ -195,9 +198,10 @@ void Refill::set_terms(int64_t growth) {
   for (const size_t device : members(usable)) {
     const DeviceTenancy& tenancy = *router_.tenancy(device);
     if (!tenancy.vouching.unwelcome()) terms.serves_until[device] = tenancy.vouching.until();
-    credit += std::ssize(tenancy.outbox.held());
+    credit += static_cast<int64_t>(tenancy.outbox.held().size() + tenancy.outbox.coming());
   }
-  if (router_.prompt().any() && !open_.empty()) {
+  const auto has_blocks = [this](size_t device) { return router_.held(device) > 0; };
+  if (std::ranges::any_of(members(room_.granting()), has_blocks) && !open_.empty()) {
     const bool resting = runtime_.now() < resting_until_;
     terms.credit = std::min<int64_t>(credit - (resting ? 0 : static_cast<int64_t>(level)), terms.credit);
   }

@@ -1,0 +1,49 @@
+// What the devices last showed of all that may keep room from this worker: free blocks, drains and its host's
+// quota. Each device is asked only when somebody needs newer facts than there are.
+#pragma once
+
+#include "client/worker/head_reading.h"
+#include "client/worker/router.h"
+
+namespace tenure::worker {
+
+class Survey {
+ public:
+  explicit Survey(const Router& router) : router_(router) {}
+
+  // Asks the devices that have shown nothing since then. `heard` runs with each answer to that.
+  void refresh(
+      Instant since, const Runtime::Callback& heard = [] {});
+  bool knows(DeviceSet devices, Instant since) const;
+  DeviceSet draining() const;
+
+  // These go by the last readings and the worker's own claims and releases since, and are negative while the
+  // host holds too much. The first REQUIRES that the device has been read.
+  int64_t part_left(size_t device) const;
+  struct Quota {
+    BlockCount blocks = 0;
+    int64_t left = 0;
+    bool movable = false;  // a manager could move its parts
+  };
+  // None if there is no quota, or if a device has not been read since then.
+  std::optional<Quota> quota(Instant since) const;
+
+ private:
+  struct Facts {
+    std::weak_ptr<DeviceTenancy> tenancy;
+    Instant sent = Instant::min();
+    BlockCount own = 0;  // of what the host held
+    bool tended = false;
+    HeadReading reading{};
+  };
+
+  Task<> read(size_t device, Runtime::Callback heard);
+  bool has_read(size_t device, Instant since) const;
+  int64_t host_holds(size_t device) const;
+
+  const Router& router_;
+  std::map<size_t, Facts> facts_;
+  std::array<Task<>, kMaxDevices> reads_;
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,288 @@
+#include "client/worker/evicting/insert.h"
+
+#include <numeric>
+
+namespace tenure::worker {
+namespace {
+
+// A claim is small if its worker holds this many times as much. One device then has enough for it.
+constexpr BlockCount kSmallDivisor = kMaxDevices;
+constexpr Duration kGlanceLasts = 1s;
+constexpr Duration kShortestPoll = 50us;
+constexpr Duration kLongestPoll = 5ms;
+constexpr Duration kAskAgain = 25ms;  // in a wait: only a request shows that a device is late
+constexpr Duration kTimeForAMove = 1s;
+// Rounds that the facts allowed, and that were refused because others were quicker. Each may cost victims.
+constexpr unsigned kMostSetbacks = 6;
+constexpr unsigned kWaryAfter = 2;  // it then counts on free blocks only if its own would not do
+
+// 0 if none is a run.
+BlockCount shortest_run(std::span<const ClaimRequest> requests) {
+  BlockCount shortest = 0;
+  for (const ClaimRequest& request : requests) {
+    if (is_run(request) && (shortest == 0 || request.blocks < shortest)) shortest = request.blocks;
+  }
+  return shortest;
+}
+
+BlockCount blocks_of(std::span<const ClaimRequest> requests) {
+  return std::transform_reduce(requests.begin(), requests.end(), BlockCount{}, std::plus(),
+                               [](const ClaimRequest& request) { return request.blocks; });
+}
+
+void add_to(Means& sum, const Means& means) {
+  sum.held += means.held;
+  sum.victims += means.victims;
+}
+
+}  // namespace
+
+struct Insert::Round {
+  bool last;
+  Instant began;
+  std::vector<std::optional<size_t>> devices;  // by open claim, if the facts chose them. None: it sat out
+  bool had_victims;
+  BlockCount held;  // by the worker, as it began
+  uint64_t grants;
+};
+
+Insert::Insert(std::span<const ClaimRequest> requests)
+    : open_(requests.begin(), requests.end()), places_(requests.size()) {
+  WorkerCore::check(requests);
+  std::iota(places_.begin(), places_.end(), 0);
+}
+
+BlockCount Insert::lack(WorkerCore& core, Duration left) {
+  core_ = &core;
+  return decide(left) == Next::kEvict ? plan_.lack : 0;
+}
+
+Insert::Next Insert::decide(Duration left) {
+  plan_ = {};
+  core_->room().set_gives_back();
+  if (done() || left <= 0s || core_->closed() || setbacks_ == kMostSetbacks) return Next::kClaimLast;
+  if (router().prompt().none()) return Next::kClaim;  // the orders wait for a device
+  if (const DeviceSet late = victims_.held_up_by(); late.any() && (late & ~router().prompt()).none()) {
+    victims_.forgive();
+  }
+  std::optional<Next> next = since_ ? std::nullopt : decide_at_a_glance();
+  if (!next) {
+    since_ = since_.value_or(router().runtime().now());
+    next = decide_by_facts(left);
+  }
+  if (next == Next::kEvict || next == Next::kWait) gathering_ = core_->gather(left);
+  return *next;
+}
+
+// With no request, so that a full cache's insert takes one round trip.
+std::optional<Insert::Next> Insert::decide_at_a_glance() {
+  const BlockCount blocks = blocks_of(open_);
+  Claimer& claimer = core_->claimer();
+  if (claimer.growth(blocks) >= static_cast<int64_t>(blocks)) return Next::kClaim;
+  const Room& room = core_->room();
+  const Instant lately = router().runtime().now() - kGlanceLasts;
+  const bool informed = room.has_share() || room.survey().knows(router().prompt(), lately);
+  if (!informed || !is_small(blocks)) return std::nullopt;
+  for (const size_t device : members(router().prompt())) {
+    if (router().tenancy(device)->outbox.coming() > 0) return std::nullopt;
+  }
+  const bool runs = std::ranges::any_of(open_, is_run);
+  if (runs && (open_.size() > 1 || (claimer.with_own_run(blocks) & room.granting()).none()))
+    return std::nullopt;
+  const std::optional<BlockCount> lack = core_->lack(blocks, runs);
+  if (lack == 0U) return Next::kClaim;
+  if (!lack || !victims_.may_go_on()) return std::nullopt;
+  plan_.lack = *lack;
+  return Next::kEvict;
+}
+
+bool Insert::is_small(BlockCount blocks) const {
+  BlockCount held = 0;
+  for (const size_t device : members(core_->room().granting())) held += router().held(device);
+  return blocks * kSmallDivisor <= held;
+}
+
+Insert::Next Insert::decide_by_facts(Duration left) {
+  if (!core_->room().survey().knows(router().prompt(), since_.value()) || unmapped().any())
+    return Next::kWait;
+  plan_ = reckon(prospects(left, true), open_);
+  if (plan_.lack > 0 && victims_.may_go_on()) {
+    const bool waits = plan_.lack > Claimer::kLargestImpatient && has_just_become_late(victims_.gave_on());
+    return waits ? Next::kWait : Next::kEvict;
+  }
+  const auto is_coming = [this](size_t device) { return router().tenancy(device)->outbox.coming() > 0; };
+  if (std::ranges::any_of(members(router().prompt()), is_coming)) {
+    Plan at_once = reckon(prospects(left, false), open_);
+    if (at_once.lack > plan_.lack) return Next::kWait;
+    plan_ = std::move(at_once);
+  }
+  const bool hopeful = std::ranges::any_of(plan_.devices, &std::optional<size_t>::has_value);
+  if (hopeful && plan_.lack == 0) return Next::kClaim;
+  // A late device may have the room, or the victims that have ended.
+  const bool may_evict_again = victims_.may_go_on() || victims_.held_up_by().any();
+  return may_evict_again && has_just_become_late(router().live()) ? Next::kWait : Next::kClaimLast;
+}
+
+bool Insert::has_just_become_late(DeviceSet devices) const {
+  return std::ranges::any_of(members(devices & router().live()), [this](size_t device) {
+    const DeviceSession& session = router().tenancy(device)->session;
+    return session.late() && session.late_for() < Claimer::kPatience;
+  });
+}
+
+// The devices whose tables must be read first. A small run tries a victim or two before that.
+DeviceSet Insert::unmapped() const {
+  const BlockCount shortest = shortest_run(open_);
+  if (shortest == 0) return {};
+  DeviceSet devices = router().prompt() & ~core_->room().survey().draining();
+  const bool tries_first = setbacks_ == 0 && open_.size() == 1 && is_small(shortest);
+  if (tries_first && (core_->claimer().with_own_run(shortest) & devices).any()) return {};
+  for (const size_t device : members(devices)) {
+    const BlockCount most = router().held(device) + router().tenancy(device)->search.free();
+    devices[device] = !maps_.contains(device) && most >= shortest;
+  }
+  return devices;
+}
+
+Prospects Insert::prospects(Duration left, bool with_coming) const {
+  const Room& room = core_->room();
+  const Survey& survey = room.survey();
+  const BlockCount largest = std::ranges::max(open_, {}, &ClaimRequest::blocks).blocks;
+  Prospects all{.share = {.left = core_->claimer().allowance(largest)}};
+  Means everywhere;
+  for (const size_t device : members(router().prompt())) {
+    const DeviceTenancy& tenancy = *router().tenancy(device);
+    const auto granted = granted_.find(device);
+    const BlockCount kept = granted == granted_.end() ? 0 : granted->second.size();
+    const BlockCount coming = with_coming ? tenancy.outbox.coming() : 0;
+    const Means means{static_cast<int64_t>(beyond(router().held(device), kept)),
+                      static_cast<int64_t>(tenancy.outbox.held().size() + coming), survey.part_left(device)};
+    add_to(everywhere, means);
+    if (survey.draining()[device]) continue;
+    add_to(all.share, means);
+    all.devices.push_back({device, means, static_cast<int64_t>(room.free_for(device, largest)),
+                           setbacks_ >= kWaryAfter || tenancy.search.is_raced_for(),
+                           !room.should_free(device)});
+    if (std::ranges::any_of(open_, is_run)) add_runs(all.devices.back(), coming > 0);
+  }
+  if (const std::optional<Survey::Quota> quota = survey.quota(since_.value())) {
+    everywhere.left = quota->left;
+    all.quota = everywhere;
+    all.movable = quota->movable && router().prompt() == router().serving();
+    if (left >= kTimeForAMove)
+      all.worth_a_move = static_cast<int64_t>(QuotaWait::always_waits_from(quota->blocks));
+  }
+  return all;
+}
+
+// `hoping`: victims are on their way, and may complete any run.
+void Insert::add_runs(Prospect& prospect, bool hoping) const {
+  if (const auto map = maps_.find(prospect.device); map != maps_.end()) {
+    prospect.possible_runs = map->second.possible();
+    prospect.ready_runs =
+        hoping ? prospect.possible_runs : map->second.ready(*router().tenancy(prospect.device));
+    prospect.raced_for = false;
+  } else if (maps_.empty() && core_->claimer().with_own_run(open_[0].blocks)[prospect.device]) {
+    prospect.ready_runs = prospect.possible_runs = {static_cast<int64_t>(open_[0].blocks)};
+    prospect.raced_for = true;  // the free blocks may lie anywhere
+  }
+}
+
+// It decides anew, since another call may have used the victims.
+Cancel Insert::step(WorkerCore& core, Duration left, Done<Answers> done) {
+  core_ = &core;
+  const Next next = decide(left);
+  if (next == Next::kClaim || next == Next::kClaimLast)
+    return claim(next == Next::kClaimLast, left, std::move(done));
+  const auto call = std::make_shared<OpenCall<Answers>>(std::move(done));
+  wait(shared_from_this(), call, router().runtime().now() + left);
+  return call;
+}
+
+// Once the call is answered the insert is its caller's again, and must not be touched.
+Job Insert::wait(std::shared_ptr<Insert> /*self*/, std::shared_ptr<OpenCall<Answers>> call,
+                 Instant deadline) {
+  Runtime& runtime = router().runtime();
+  const Instant began = runtime.now();
+  std::map<size_t, Task<std::optional<RunMap>>> mapping;
+  for (Instant now = began; decide(deadline - now) == Next::kWait; now = runtime.now()) {
+    Survey& survey = core_->room().survey();
+    survey.refresh(std::max(since_.value(), now - kAskAgain));
+    for (const size_t device : members(survey.knows(router().prompt(), *since_) ? unmapped() : DeviceSet())) {
+      if (mapping.contains(device)) continue;
+      mapping.emplace(device, RunMap::read(router().tenancy(device), shortest_run(open_), granted_[device]));
+    }
+    const Duration pause = std::clamp<Duration>((now - began) / 4, kShortestPoll, kLongestPoll);
+    co_await sleep(runtime, std::min(pause, deadline - now));
+    if (call->answered()) co_return;
+    for (auto& [device, task] : mapping) {
+      if (task.running()) continue;
+      if (std::optional<RunMap> read = task.result()) maps_.emplace(device, std::move(*read));
+    }
+    std::erase_if(mapping, [](const auto& each) { return !each.second.running(); });
+  }
+  call->answer(Answers());
+}
+
+Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
+  Round round{last,
+              router().runtime().now(),
+              last ? Plan().devices : plan_.devices,
+              core_->claimer().held_back() > 0,
+              router().held(),
+              core_->claimer().grants()};
+  std::vector<ClaimRequest> requests;
+  std::vector<size_t> devices;
+  for (size_t index = 0; index < round.devices.size(); ++index) {
+    if (!round.devices[index]) continue;
+    requests.push_back(open_[index]);
+    devices.push_back(round.devices[index].value());
+  }
+  if (round.devices.empty()) requests = open_;
+  gathering_.reset();
+  auto answer = [self = shared_from_this(), round = std::move(round),
+                 done = std::move(done)](Result<Outcomes> outcomes) mutable {
+    done(self->settle(round, std::move(outcomes.value())));
+  };
+  return core_->claim_many(requests, left, std::move(answer), last ? Customer::kCaller : Customer::kEvictor,
+                           devices);
+}
+
+Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
+  Answers answers;
+  auto outcome = outcomes.begin();
+  size_t kept = 0;
+  bool refused = false;
+  for (size_t index = 0; index < open_.size(); ++index) {
+    if (round.devices.empty() || round.devices[index]) {
+      Result<Handle>& result = *outcome++;
+      if (round.last || result.ok() || result.error().failure() >= Failure::kFenced) {
+        answers.emplace_back(places_[index], std::move(result));
+        continue;
+      }
+      refused = true;
+    }
+    open_[kept] = open_[index];
+    places_[kept++] = places_[index];
+  }
+  open_.resize(kept);
+  places_.resize(kept);
+  if (done()) return answers;
+
+  for (auto& [place, result] : answers) {
+    if (!result.ok()) continue;
+    const Holding& holding = *result.value();
+    for (const TableEntry& entry : holding.entries) granted_[holding.tenancy->device].push_back(entry.block);
+  }
+  since_ = round.began;
+  maps_.clear();
+  if (refused && !round.devices.empty()) {
+    // Victims that went to another of the worker's claims have spared that one its own.
+    const bool shared =
+        round.had_victims && core_->claimer().grants() > round.grants && router().held() >= round.held;
+    setbacks_ += shared ? 0 : 1;
+  }
+  return answers;
+}
+
+}  // namespace tenure::worker

@@ -1,0 +1,77 @@
+// One call's claims that make room by evicting. `evict` must run outside the worker's lock, so the caller
+// drives it:
+//
+//   while (!insert->done()) {
+//     while (blocks = insert->lack(core, time left)) end that many blocks of victims, counted by victims();
+//     insert->step(core, time left, ...), and await its answers;
+//   }
+//
+// What always holds:
+//  1. No victim ends for a claim unless the facts show that it could have room. A claim that is small beside
+//     what the worker holds goes by the last second's facts, and any other by facts from since the call
+//     began.
+//  2. The lack is reckoned on one device, and victims that are still being read or written count.
+//  3. A claim that could have room goes on until it is granted, `evict` has no more, or the time is up.
+#pragma once
+
+#include "client/worker/evicting/reckoning.h"
+#include "client/worker/evicting/run_map.h"
+#include "client/worker/evicting/victims.h"
+#include "client/worker/worker_core.h"
+
+namespace tenure::worker {
+
+// It may be made and destroyed outside the lock.
+class Insert : public std::enable_shared_from_this<Insert> {
+ public:
+  // Last answers, each with its claim's place among the requests.
+  using Answers = std::vector<std::pair<size_t, Result<Handle>>>;
+
+  // Throws std::invalid_argument.
+  explicit Insert(std::span<const ClaimRequest> requests);
+
+  // These need no lock, between steps.
+  bool done() const { return open_.empty(); }
+  std::span<const size_t> unanswered() const { return places_; }
+  Victims& victims() { return victims_; }
+
+  // How many blocks of victims should end before the next step.
+  BlockCount lack(WorkerCore& core, Duration left);
+  // Claims, or waits for what the next decision needs. After an error, the call is over.
+  Cancel step(WorkerCore& core, Duration left, Done<Answers> done);
+
+  Jobs& jobs() { return core_->jobs(); }
+
+ private:
+  enum class Next : uint8_t { kEvict, kWait, kClaim, kClaimLast };
+
+  Next decide(Duration left);
+  std::optional<Next> decide_at_a_glance();
+  Next decide_by_facts(Duration left);
+  bool has_just_become_late(DeviceSet devices) const;
+  bool is_small(BlockCount blocks) const;
+  DeviceSet unmapped() const;
+  Prospects prospects(Duration left, bool with_coming) const;
+  void add_runs(Prospect& prospect, bool hoping) const;
+
+  Job wait(std::shared_ptr<Insert> self, std::shared_ptr<OpenCall<Answers>> call, Instant deadline);
+  Cancel claim(bool last, Duration left, Done<Answers> done);
+  struct Round;
+  Answers settle(const Round& round, Outcomes outcomes);
+
+  const Router& router() const { return core_->router(); }
+
+  WorkerCore* core_ = nullptr;
+  std::vector<ClaimRequest> open_;
+  std::vector<size_t> places_;                    // of those, among the requests
+  std::map<size_t, std::vector<Block>> granted_;  // by device. No victim can have them
+  Victims victims_{Victims::kLateForClaim};
+  std::shared_ptr<void> gathering_;
+
+  std::optional<Instant> since_;  // it goes by no facts from before. None: a glance has been enough so far
+  std::map<size_t, RunMap> maps_;
+  Plan plan_;
+  unsigned setbacks_ = 0;
+};
+
+}  // namespace tenure::worker

@@ -1,0 +1,269 @@
+#include "client/worker/evicting/insert.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "client/worker/testing.h"
+
+namespace tenure::worker {
+namespace {
+
+// One worker's cache beside another host's blocks. No manager runs.
+class Cache {
+ public:
+  static constexpr BlockCount kBlocks = 512;  // of each device
+
+  explicit Cache(size_t devices) {
+    core.update(grant_on_new_devices(pool, devices, kBlocks));
+    for (device::Rig& rig : pool.rigs) rivals_.push_back(rig.worker(1));
+  }
+
+  void rival_takes(size_t device, uint32_t block) {
+    if (pool.rigs[device].word(block).is_free()) pool.rigs[device].claim(rivals_[device], block);
+    pool.rigs[device].drain();
+  }
+  void rival_frees(size_t device, uint32_t block) {
+    pool.rigs[device].release(rivals_[device], block);
+    pool.rigs[device].drain();
+  }
+  void drain(size_t device) {
+    const device::Rig& rig = pool.rigs[device];
+    const Address admitting = rig.layout.header.start + offsetof(ControlHeader, admitting);
+    ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kServing, ControlHeader::kDraining), Status::kOk);
+  }
+  // The same part on each device.
+  void set_quota(BlockCount each) {
+    part = each;
+    for (const device::Rig& rig : pool.rigs) {
+      rig.set_policy(0, offsetof(PolicyRecord, quota), each * pool.rigs.size() + 1);
+      const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
+      ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(each).bits()), Status::kOk);
+    }
+  }
+  bool add(ClaimRequest request) {
+    std::optional<Result<Handle>> answer;
+    core.claim(request, 10s, [&](Result<Handle> claim) { answer = std::move(claim); });
+    while (!answer) pool.pass(100us);
+    if (answer->ok()) held.push_back(answer->value());
+    return answer->ok();
+  }
+  void fill(ClaimRequest request) {
+    while (add(request)) continue;
+  }
+
+  // As the library does, with an `evict` that gives the oldest.
+  Outcomes insert(std::span<const ClaimRequest> requests, Duration timeout = 10s) {
+    victims = 0;
+    const Instant deadline = pool.now() + timeout;
+    const auto insert = std::make_shared<Insert>(requests);
+    Outcomes outcomes(requests.size(), Handle());
+    while (!insert->done()) {
+      while (const BlockCount lack = insert->lack(core, deadline - pool.now())) {
+        for (BlockCount given = 0; given < lack && insert->victims().may_go_on();) given += evict(*insert);
+      }
+      bool answered = false;
+      insert->step(core, std::max<Duration>(deadline - pool.now(), 0s), [&](Result<Insert::Answers> answers) {
+        for (auto& [place, outcome] : answers.value()) outcomes[place] = std::move(outcome);
+        answered = true;
+      });
+      while (!answered) pool.pass(100us);
+    }
+    return outcomes;
+  }
+  bool insert(ClaimRequest request, Duration timeout = 10s) {
+    Outcomes outcomes = insert({&request, 1}, timeout);
+    if (outcomes[0].ok()) held.push_back(outcomes[0].value());
+    return outcomes[0].ok();
+  }
+
+  // By the tables: the largest claim that would fit if the worker kept nothing but those.
+  BlockCount room_beside(const std::deque<Handle>& kept, bool contiguous) {
+    BlockCount most = 0;
+    for (size_t device = 0; device < pool.rigs.size(); ++device) {
+      if (pool.rigs[device].header().is_draining()) continue;
+      std::vector<bool> usable;
+      for (const Word word : pool.rigs[device].words(0, kBlocks))
+        usable.push_back(word.is_free() || word.owner().head() == Head{});
+      BlockCount left = part;
+      for (const Handle& claim : kept) {
+        if (claim->tenancy->device != device) continue;
+        claim->for_each_held([&](const TableEntry& entry) {
+          usable[raw(entry.block)] = false;
+          left = beyond(left, 1);
+        });
+      }
+      BlockCount blocks = 0;
+      for (const bool is : usable) {
+        blocks = is ? blocks + 1 : contiguous ? 0 : blocks;
+        most = std::max(most, std::min(blocks, left));
+      }
+    }
+    return most;
+  }
+
+  control::TestPool pool;
+  std::deque<Handle> held;
+  BlockCount part = kBlocks;
+  unsigned victims = 0;  // of the last insert
+  std::function<void()> before_victim = [] {};
+  WorkerCore core{pool};
+
+ private:
+  BlockCount evict(Insert& insert) {
+    if (held.empty()) return insert.victims().count(nullptr);
+    before_victim();
+    ++victims;
+    const BlockCount blocks = insert.victims().count(held.front().get());
+    core.stock().drop({held.front().detach(), false, true});
+    held.pop_front();
+    core.attend();
+    return blocks;
+  }
+
+  std::vector<device::Client> rivals_;
+};
+
+class AnyCache : public testing::TestWithParam<unsigned> {
+ protected:
+  BlockCount up_to(BlockCount most) { return 1 + dice() % most; }
+  bool one_in(unsigned odds) { return dice() % odds == 0; }
+
+  void SetUp() override {
+    const size_t devices = cache.pool.rigs.size();
+    if (one_in(3)) cache.set_quota(up_to(Cache::kBlocks));
+    std::vector<std::pair<size_t, uint32_t>> passing;
+    for (size_t device = 0; device < devices; ++device) {
+      const BlockCount spacing = one_in(3) ? Cache::kBlocks : up_to(one_in(2) ? 4 : 100);
+      for (uint32_t block = 0; block < Cache::kBlocks; block += up_to(spacing)) {
+        cache.rival_takes(device, block);
+        if (one_in(4)) passing.emplace_back(device, block);
+      }
+    }
+    const BlockCount largest = up_to(24);
+    const bool runs = one_in(2);
+    while (cache.add({up_to(largest), runs}) || cache.add({1})) continue;
+    if (one_in(2)) std::ranges::shuffle(cache.held, dice);
+    // The worker does not hear of these.
+    for (const auto& [device, block] : one_in(2) ? passing : decltype(passing)())
+      cache.rival_frees(device, block);
+    if (one_in(3)) cache.drain(dice() % devices);
+  }
+
+  // Some are emptied, and some are still being read when they are asked for.
+  void trouble_the_oldest() {
+    for (size_t index = 0; index < std::min<size_t>(cache.held.size(), 40); ++index) {
+      const Handle& claim = cache.held[index];
+      if (one_in(8)) {
+        std::vector<PoolBlock> blocks;
+        for (const TableEntry& entry : claim->entries)
+          blocks.push_back(claim->tenancy->session.pool_block(entry.block));
+        cache.core.release_part(claim, blocks, 1s, [](const Result<BlockCount>&) {});
+      } else if (one_in(4)) {
+        reads.push_back(cache.pool.after(
+            1ms * up_to(50), [claim, turns = claim->begin_access()] { claim->end_access(turns); }));
+      }
+    }
+    cache.pool.pass(500us);
+  }
+
+  std::mt19937 dice{GetParam()};
+  Cache cache{up_to(4)};
+  std::vector<Runtime::Timer> reads;
+};
+
+TEST_P(AnyCache, AnInsertIsGrantedIfItCouldHaveRoomAndOtherwiseEndsNoClaim) {
+  for (int count = 0; count < 8; ++count) {
+    // After a rest the worker guesses nothing, so it must not end one victim too many.
+    const bool rested = count == 0 || one_in(2);
+    cache.pool.pass(rested ? 1100ms : 60ms);
+    if (one_in(3)) trouble_the_oldest();
+    std::vector<ClaimRequest> requests(one_in(3) ? up_to(4) : 1);
+    for (ClaimRequest& request : requests)
+      request = {up_to(one_in(2) ? 16 : one_in(2) ? 200 : 600), one_in(3)};
+    const bool scattered = std::ranges::none_of(requests, is_run);
+    BlockCount room_at_last_victim = 0;
+    cache.before_victim = [&] { room_at_last_victim = cache.room_beside(cache.held, false); };
+
+    Outcomes outcomes = cache.insert(requests);
+    std::deque<Handle> granted;
+    BlockCount blocks = 0;
+    for (Result<Handle>& outcome : outcomes) {
+      if (!outcome.ok()) continue;
+      granted.push_back(outcome.value());
+      blocks += outcome.value()->entries.size();
+    }
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (outcomes[index].ok()) continue;
+      EXPECT_LT(outcomes[index].error().failure(), Failure::kFenced) << count;
+      EXPECT_LT(cache.room_beside(granted, requests[index].contiguous), requests[index].blocks) << count;
+    }
+    EXPECT_TRUE(blocks > 0 || cache.victims == 0) << count;
+    EXPECT_TRUE(!rested || !scattered || cache.victims == 0 || room_at_last_victim < blocks) << count;
+    cache.held.insert(cache.held.end(), granted.begin(), granted.end());
+  }
+  cache.pool.pass(60ms);
+}
+
+TEST(Insert, KeepsItsVictimsFromARivalWhileEvictIsSlow) {
+  Cache cache(1);
+  cache.fill({4});
+  cache.before_victim = [&] {
+    cache.pool.pass(20ms);
+    for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(0, block);
+  };
+  EXPECT_TRUE(cache.insert({64}));
+  EXPECT_EQ(cache.victims, 16);
+}
+
+TEST(Insert, ReplacesARunWithARunThoughStrayBlocksAreFree) {
+  Cache cache(1);
+  for (uint32_t block = 0; block < 16; ++block) cache.rival_takes(0, block);
+  cache.fill({4, true});
+  for (uint32_t block = 0; block < 16; block += 4) cache.rival_frees(0, block + 1);
+  for (int count = 0; count < 200; ++count, cache.pool.pass(10ms)) {
+    ASSERT_TRUE(cache.insert({4, true}));
+    ASSERT_EQ(cache.victims, 1);
+  }
+}
+
+TEST(Insert, EndsNoClaimWhenItHasNoTime) {
+  Cache cache(1);
+  cache.fill({4});
+  EXPECT_FALSE(cache.insert({4}, 0s));
+  EXPECT_EQ(cache.victims, 0);
+}
+
+class StalledDevice : public testing::TestWithParam<Duration> {};
+
+TEST_P(StalledDevice, IsWaitedForUpToHalfASecondAndCostsThreeVictimsAtMost) {
+  Cache cache(2);
+  cache.fill({1});
+  std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
+  cache.pool.lag[0] = GetParam();
+  const Runtime::Timer ends = cache.pool.after(1ms, [&] { cache.pool.lag[0] = {}; });
+  const bool is_short = GetParam() < Claimer::kPatience;
+  EXPECT_EQ(cache.insert({16}), is_short);
+  EXPECT_LE(cache.victims, is_short ? 16 + 3 : 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stalls, StalledDevice, testing::Values(200ms, 2s));
+
+TEST(Take, IsAskedForNoVictimWhileTheCacheLiesOnADrainingDevice) {
+  Cache cache(2);
+  for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
+  cache.fill({4});
+  cache.drain(0);
+  cache.pool.pass(1s);
+  cache.core.refill().open(16, true, 1s, [](const Result<>&) {});
+  for (int count = 0; count < 50; ++count) {
+    cache.pool.pass(20ms);
+    EXPECT_EQ(cache.core.stock().take(4, cache.pool.uptime(), true).lack, 0) << count;
+    cache.core.attend();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyCache, testing::Range(0U, 200U));
+
+}  // namespace
+}  // namespace tenure::worker

@@ -1,0 +1,55 @@
+// Counts what one call's `evict` gives. It takes no lock, so it is for the caller's thread.
+#pragma once
+
+#include "client/worker/front/holding.h"
+
+namespace tenure::worker {
+
+class Victims {
+ public:
+  // Victims on a late device give no usable block, so an outage must not cost a cache many. An insert may be
+  // a take from the stock and then a claim, and ends at most four in all.
+  static constexpr unsigned kLateForStock = 1;
+  static constexpr unsigned kLateForClaim = 3;
+
+  explicit Victims(unsigned most_late) : most_late_(most_late) {}
+
+  // Call it before the victim is dropped. Returns the most blocks that it can give. Null: `evict` had none.
+  BlockCount count(const Holding* victim) {
+    if (victim == nullptr) {
+      ran_out_ = true;
+    } else if (victim->let_go || victim->tenancy->session.lost()) {
+      ran_out_ = ++dead_ == kMostDead;
+    } else if (victim->tenancy->session.late()) {
+      late_on_.set(victim->tenancy->device);
+      ++late_;
+    } else {
+      gave_on_.set(victim->tenancy->device);
+      return victim->entries.size();
+    }
+    return 0;
+  }
+
+  DeviceSet gave_on() const { return gave_on_; }
+  bool may_go_on() const { return !ran_out_ && late_ < most_late_; }
+  // The late devices for whose sake no more may end.
+  DeviceSet held_up_by() const { return ran_out_ || may_go_on() ? DeviceSet() : late_on_; }
+  // Those answer again, so their victims were not lost after all.
+  void forgive() {
+    late_ = 0;
+    late_on_ = {};
+  }
+
+ private:
+  // Fenced and released ones cost nothing. This only stops an `evict` that never gives any other.
+  static constexpr unsigned kMostDead = 1 << 22;
+
+  unsigned most_late_;
+  unsigned late_ = 0;
+  DeviceSet late_on_;
+  DeviceSet gave_on_;
+  unsigned dead_ = 0;
+  bool ran_out_ = false;
+};
+
+}  // namespace tenure::worker
