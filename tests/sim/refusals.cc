@@ -10,7 +10,9 @@ constexpr Duration kOldNews = 1s;   // how long ago a worker that evicts may hav
 
 Refusals::Refusals(World& world, const Cast& cast) : world_(world), cast_(cast) {
   world.on_refusal = [this](const Refusal& refusal) { judge(refusal); };
-  world.on_eviction = [this](const User& user, BlockCount needed) { judge_eviction(user, needed); };
+  world.on_eviction = [this](const User& user, const ClaimRequest& request, BlockCount own) {
+    judge_eviction(user, request, own);
+  };
 }
 
 void Refusals::judge(const Refusal& refusal) {
@@ -27,11 +29,11 @@ void Refusals::judge(const Refusal& refusal) {
   }
 }
 
-void Refusals::judge_eviction(const User& user, BlockCount needed) {
+void Refusals::judge_eviction(const User& user, const ClaimRequest& request, BlockCount own) {
   const Time since = world_.now() - kOldNews;
   if (!can_judge(user, since) || share_may_bind(user, since)) return;
   world_.scheduler.count("evictions that only the devices could explain");
-  if (const Server* server = with_room(needed, false, since)) {
+  if (const Server* server = with_room(request.blocks + own, request.contiguous, since)) {
     world_.scheduler.fail("refusal: {} had to evict while d{} had room", user.process.name,
                           raw(server->index));
   }

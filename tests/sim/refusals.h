@@ -12,7 +12,7 @@ class Refusals {
 
  private:
   void judge(const Refusal& refusal);
-  void judge_eviction(const User& user, BlockCount needed);
+  void judge_eviction(const User& user, const ClaimRequest& request, BlockCount own);
   bool can_judge(const User& user, Time since) const;
   bool share_may_bind(const User& user, Time since) const;
   // A device that grants, and on which those blocks have been free since then.

@@ -170,7 +170,7 @@ BlockCount User::own_blocks_since(Time since) const {
 void User::evict(BlockCount blocks, const ClaimRequest& request, worker::Victims& victims) {
   has_evicted_ = true;
   if (blocks == 0) return;
-  world_.on_eviction(*this, request.blocks + own_blocks_since(world_.now() - kLongestTrust));
+  world_.on_eviction(*this, request, own_blocks_since(world_.now() - kLongestTrust));
   world_.pressure.press(process.pid);
   const auto is_late = [](const ClaimRef& claim) { return claim->handle->tenancy->session.late(); };
   for (BlockCount given = 0; given < blocks && victims.may_go_on();) {

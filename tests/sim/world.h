@@ -88,7 +88,7 @@ class World {
   Runtime::Callback on_memory_lost;
   std::function<void(const Server&)> on_take;
   std::function<void(const Refusal&)> on_refusal;
-  std::function<void(const User&, BlockCount needed)> on_eviction;
+  std::function<void(const User&, const ClaimRequest&, BlockCount own)> on_eviction;
 
  private:
   uint8_t machines_ = 0;
