@@ -12,4 +12,4 @@ freed lock.
 
 **Cost.** A program that links the library, and wants OpenSSL cleaned up at exit, must call `OPENSSL_cleanup` itself.
 
-**Test.** `test_a_c_program_may_open_an_encrypted_link_in_its_exit_handler`.
+**Test.** `test_a_c_programs_exit_handler_may_open_an_encrypted_link_and_fail_a_call`.

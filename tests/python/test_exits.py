@@ -49,7 +49,7 @@ def test_python_exits_cleanly_while_a_daemon_thread_runs_its_code_inside_a_call(
         assert (process.communicate(timeout=60), process.returncode) == (("", ""), 0)
 
 
-def test_a_c_program_may_open_an_encrypted_link_in_its_exit_handler(configure):
+def test_a_c_programs_exit_handler_may_open_an_encrypted_link_and_fail_a_call(configure):
     cluster = configure(transport="tcp")
     toml = cluster.dir / "cluster.toml"
     toml.write_text("encrypt_loopback = true\n" + toml.read_text())

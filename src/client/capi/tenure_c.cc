@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "tenure/tenure.h"
 
@@ -18,7 +19,8 @@ using tenure::Timeout;
 static_assert(TENURE_BLOCK_SIZE == tenure::kBlockSize);
 static_assert(Timeout(TENURE_DEFAULT_TIMEOUT) == tenure::kDefaultTimeout);
 
-thread_local std::string last_error;
+// It has no destructor, since a call may fail in the clean-up of its thread or its program.
+constinit thread_local std::array<char, 1024> last_error{};
 
 tenure_status status_of(Failure failure) {
   switch (failure) {
@@ -39,7 +41,7 @@ tenure_status status_of(Failure failure) {
 }
 
 tenure_status fail(tenure_status status, const std::exception& error) {
-  last_error = error.what();
+  *fmt::format_to_n(last_error.data(), last_error.size() - 1, "{}", error.what()).out = '\0';
   return status;
 }
 
@@ -109,7 +111,7 @@ void connect(tenure::ConnectOptions options, const char* name, int64_t timeout, 
 
 }  // namespace
 
-const char* tenure_last_error() { return last_error.c_str(); }
+const char* tenure_last_error() { return last_error.data(); }
 
 tenure_status tenure_connect(const char* socket, const char* name, int64_t timeout, tenure_worker** worker) {
   return guarded([&] { connect({.socket = socket == nullptr ? "" : socket}, name, timeout, worker); });
