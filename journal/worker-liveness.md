@@ -16,7 +16,8 @@ the worker has forked, when it is in another PID namespace, and when the agent h
 
 POSIX locks are usually avoided because they belong to the process and not to the descriptor. Here that is the point. Their other trap,
 that closing any descriptor of the file drops the lock, is why each stay in a slot has a file of its own, which the worker gets as a
-descriptor and never by name. A container therefore needs only the socket.
+descriptor and never by name. A container therefore needs only the socket. That was not enough, and workers now take
+[an OFD lock that their children close](bugs/reading-its-run-folder-ends-a-worker.md).
 
 **Order matters in the handshake.** Were the slot given before the lock is taken, an unlocked file could mean "dead" or "not yet". So the
 agent hands out a file, the worker locks it and asks again, and only then gets a slot. A rejoin after the agent's restart is that same second

@@ -1,9 +1,9 @@
 #include "client/agent_link/agent_link.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "client/agent_link/life_lock.h"
 #include "client/agent_link/messages.h"
 #include "client/agent_link/stand_in.h"
 #include "core/net/socket.h"
@@ -35,7 +35,7 @@ struct AgentLink::Parts {
   Runtime::Timer retry;
   uint64_t use = 0;
   std::optional<Head> head;  // once granted; another head's agent must not take this worker over
-  Fd lock;  // closed before the socket, since the agent looks at the lock when the socket closes
+  LifeLock lock;  // closed before the socket, since the agent looks at the lock when the socket closes
 };
 
 void AgentLink::Parts::connect() {
@@ -65,19 +65,17 @@ void AgentLink::Parts::take_lock(Letter& letter) {
   if (!letter.passed)
     return hang_up("this process has too many open files to take one from the agent", false);
   use = letter.fields.at("use");
-  lock = std::move(letter.passed);
-  struct flock whole {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
-  };
-  if (fcntl(lock.get(), F_SETLK, &whole) < 0) {
+  if (!lock.take(std::move(letter.passed), letter.fields.value("unshared", false))) {
     return hang_up("cannot lock the file from the agent: " + std::generic_category().message(errno), false);
   }
   join();
 }
 
 void AgentLink::Parts::receive() {
+  std::unique_lock no_forks = LifeLock::hold_off_forks();
   std::optional<Letter> letter = collect(socket);
   if (!letter) return;
+  if (letter->type != "lock") no_forks.unlock();
   const Json& fields = letter->fields;
   try {
     if (letter->type.empty()) {

@@ -259,11 +259,12 @@ Config load_config(const Path& dir) {
 }
 
 Path find_agent_socket(const Path& socket, const Path& directory, std::optional<unsigned> head) {
-  if (!socket.empty()) return socket;
+  // A worker dials it again after each restart of the agent, and may have changed its folder by then.
+  if (!socket.empty()) return std::filesystem::absolute(socket);
   if (directory.empty()) {
     if (head) throw std::invalid_argument("a head needs the cluster's folder as well");
     const char* named = secure_getenv("TENURE_SOCKET");
-    return named != nullptr && *named != '\0' ? named : kDefaultSocket;
+    return std::filesystem::absolute(named != nullptr && *named != '\0' ? named : kDefaultSocket);
   }
   const Config config = load_config(directory);
   if (head) return config.host(std::to_string(*head)).socket;

@@ -274,14 +274,12 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
   if (!folder_.is_locked(member.use)) {
     drop_unused_lock(peer);
     peer.use = Use{loop_.random() | 1};
-    if (!post(peer.socket, "lock", {{"use", peer.use}}, folder_.make_lock(peer.use))) hang_up(peer.socket);
+    const Fd file = folder_.make_lock(peer.use);
+    if (!post(peer.socket, "lock", {{"use", peer.use}, {"unshared", true}}, file)) hang_up(peer.socket);
     return;
   }
   if (peer.use != member.use) drop_unused_lock(peer);
-  if (Peer* earlier = peer_of(member.use)) {
-    earlier->joined = false;
-    hang_up(earlier->socket);
-  }
+  dismiss(member.use);
   peer.use = member.use;
   const Agent::Admission admission = agent_.join(member);
   peer.joined = admission == Agent::Admission::kJoined;
@@ -293,6 +291,19 @@ void Daemon::join(Peer& peer, const AgentMember& member) {
   } else if (admission == Agent::Admission::kUnsaved) {
     refuse(peer.socket, "the agent " + save_error_, false);
   }
+}
+
+void Daemon::dismiss(Use use) {
+  if (Peer* peer = peer_of(use)) {
+    peer->joined = false;
+    hang_up(peer->socket);
+  }
+}
+
+// A worker that has only lost its lock would otherwise wait for ever for its next grant.
+void Daemon::forget(Use use) {
+  dismiss(use);
+  folder_.remove_lock(use);
 }
 
 void Daemon::drop_unused_lock(const Peer& peer) {

@@ -43,7 +43,7 @@ class Daemon : private AgentEnvironment {
 
   bool save(const State& state) override;
   bool lives(Use use) override { return folder_.is_locked(use); }
-  void forget(Use use) override { folder_.remove_lock(use); }
+  void forget(Use use) override;
   void grant(Use use, const Grant& grant) override;
   void ping(Use use) override;
   void ring(DeviceIndex device) override;
@@ -59,6 +59,7 @@ class Daemon : private AgentEnvironment {
   void deliver(Peer& peer, Letter letter);
   void handle(Peer& peer, Letter& letter);
   void join(Peer& peer, const AgentMember& member);
+  void dismiss(Use use);
   void drop_unused_lock(const Peer& peer);
   Task<std::string> list_holdings();
   Task<> answer(Peer& peer, std::string topic);
@@ -77,8 +78,8 @@ class Daemon : private AgentEnvironment {
   std::bitset<kMaxDevices> rung_;  // since the workers were last told
   Signal rings_due_{loop_};
   control::ServiceLinks services_;
+  std::list<Peer> peers_;  // before the agent, which forgets dead workers as it starts
   Agent agent_;
-  std::list<Peer> peers_;
   Answerer answerer_;
   control::NoticeSender notices_;
   bool restore_failed_ = false;

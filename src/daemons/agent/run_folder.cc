@@ -207,12 +207,13 @@ std::filesystem::path RunFolder::lock_path(Use use) const {
   return folder_ / fmt::format("{}{:016x}", kLockPrefix, raw(use));
 }
 
-const Fd& RunFolder::make_lock(Use use) {
+Fd RunFolder::make_lock(Use use) {
   Fd file = open_file(lock_path(use), O_RDWR | O_CREAT | O_EXCL);
-  return locks_[use].file = std::move(file);
+  locks_[use].file = std::move(file);
+  return open_file(lock_path(use), O_RDWR);
 }
 
-// F_OFD_GETLK sees a POSIX lock whoever holds it, in whatever PID namespace.
+// F_OFD_GETLK sees a lock of either kind whoever holds it, in whatever PID namespace.
 bool RunFolder::is_locked(Use use) const {
   const auto file = locks_.find(use);
   if (file == locks_.end()) return false;

@@ -29,7 +29,7 @@ class RunFolder {
   std::string problem(const State& state) const;
 
   // The file that the worker must lock to show that it lives.
-  const Fd& make_lock(Use use);
+  Fd make_lock(Use use);  // opened anew, so that a lock on it goes with the worker
   bool is_locked(Use use) const;
   void remove_lock(Use use);
 
