@@ -194,6 +194,10 @@ class Excuses:
     def gaps(self, head):
         """The latest moment at which each gap in that host's beats may have ended."""
         faults = self.select("agent host", head=head) + self.select("link", role="agent", head=head)
+        # After a pause the agent beats at once. After anything else it may first have to connect.
+        too_short = GAP - BEAT_INTERVAL - BEAT
+        faults = [each for each in faults if each.kind != "pause" or each.end - each.start > too_short]
+        faults = [each for each in faults if each not in self.boots(head)]
         restarts = [fault for fault in self.select("device") if fault.kind != "pause"]
         ends = [end for start, end in self.stalls() if end - start > GAP - BEAT_INTERVAL]
         for fault in faults + restarts:
@@ -203,11 +207,17 @@ class Excuses:
             ends += [fault.end + RETRY + BEAT] * count
         return sorted(ends)
 
+    def boots(self, head):
+        """Each begins an incarnation, whose gaps are counted afresh."""
+        return self.select("host", "reboot power-loss", head=head)
+
     def comes_late(self, head):
         """When a manager may remember more than one gap in that host's beats."""
         unpolled = self.managers_out(False) | self.device_out() | self.stalls()
         pairs, left, last = [], 0.0, self.history.statuses[0].start
         for end in self.gaps(head):
+            if any(last < boot.start and boot.end < end for boot in self.boots(head)):
+                left = 0.0
             polled = max(0.0, end - last - unpolled.measure(last, end))
             left, last = min(max(0.0, left - polled) + REMEMBERED, MOST_REMEMBERED * REMEMBERED), end
             if left > REMEMBERED:

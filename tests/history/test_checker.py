@@ -358,6 +358,28 @@ def one_gap_buys_no_time(s, bad):
     s.status(state="fenced", last_fence="silence")
 
 
+def fenced_late_after(s, *faults):
+    for kind, target, lasts in faults:
+        s.fault(kind, target, lasts, head=0)
+        s.wait(0.5)
+    s.fault("pause", "agent", 9, meanwhile=True, head=0)
+    for seconds in (0, 5.2):
+        s.wait(seconds)
+        s.status()
+    s.status(state="fenced", last_fence="silence")
+
+
+@story("silent-hosts-fenced")
+def short_pauses_make_no_gaps(s, bad):
+    fenced_late_after(s, *[("pause", "agent", 0.1 if bad else 1)] * 3)
+
+
+@story("silent-hosts-fenced")
+def a_reboot_ends_the_count_of_gaps(s, bad):
+    gap = ("pause", "agent", 1)
+    fenced_late_after(s, gap, ("reboot", "host", 1) if bad else gap, gap)
+
+
 @story("silent-hosts-fenced")
 def late_beats_buy_ten_seconds_at_most(s, bad):
     s.fault("slow", "link", 6, head=0, role="agent")
