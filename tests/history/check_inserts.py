@@ -10,7 +10,7 @@ from check_fencing import first_sign_of_loss
 from check_policy import is_within
 from excuses import spans
 from history import ACCESSES, proves_holding
-from promises import promise, verdict
+from promises import promise, unless_excused, verdict
 from spans import Spans
 
 MOST_LATE = 4  # claims of a late device that one take may end
@@ -183,14 +183,16 @@ def evictions_are_needed(case):
         disturbed = case.derive(all_unrest)[call.head].touches(call.earliest - 1, call.latest)
         if covers(case.derive(roomy), call.earliest, call.latest) and not disturbed:
             by_process[call.process].append(call)
+    cases = []
     for process, calls in by_process.items():
         smooth = [
             call for call in calls if not case.excuses.stalls(process).touches(call.start - 0.5, call.end)
         ]
         if len(smooth) >= ENOUGH:
-            yield judge(smooth)
-        elif len(calls) >= ENOUGH and not judge(calls):
-            yield None  # it held with no need of the excuse
+            cases.append((judge(smooth), False))
+        elif len(calls) >= ENOUGH:
+            cases.append((judge(calls), True))
+    return unless_excused(cases)
 
 
 @promise

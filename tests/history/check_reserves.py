@@ -6,7 +6,7 @@ from collections import defaultdict
 from check_contents import readings
 from check_fencing import wrongful_losses
 from check_policy import is_within
-from promises import promise, verdict
+from promises import promise, unless_excused, verdict
 
 IDLE = 5.0  # a reserve empties when nothing has been taken for so long
 YIELDS = 2.0  # and within this, when its blocks are wanted
@@ -128,10 +128,12 @@ def debts(case):
 @promise
 def reserves_yield(case):
     """A reserve empties within 2 s when it is asked to, or when its worker is above its share."""
+    cases = []
     for process, first, last in debts(case):
         start, end = first.earliest, first.latest + YIELDS + LOOK
         looks = looks_between(case, process, start, end)
         if looks and looks[-1].start > end - LOOK and not is_hindered(case, process, start - 1, end):
             emptied = not all(look.value for look in looks)
-            if emptied or not is_stalled(case, process, start - 1, end):
-                yield verdict(emptied, "it kept blocks", first, last, looks[-1])
+            stalled = is_stalled(case, process, start - 1, end)
+            cases.append((verdict(emptied, "it kept blocks", first, last, looks[-1]), stalled))
+    return unless_excused(cases)

@@ -6,7 +6,7 @@ from collections import defaultdict
 from excuses import spans
 from grounds import STALE, found_no_room, most_kept, weights
 from history import NEVER, host_in
-from promises import promise, verdict
+from promises import promise, unless_excused, verdict
 from spans import Spans
 
 WITHIN = 3.0  # a host that asks fast enough has nine tenths of its share by then
@@ -176,35 +176,31 @@ def dues(case):
     return found
 
 
-def unless_excused(verdicts, stalled):
-    """Stalls void a window in which something was wrong, but not one that needed no excuse."""
-    return [] if stalled and any(verdicts) else verdicts
-
-
 @promise
 def hosts_hold_their_due(case):
     """12. Under steady demand, in any 2 s each host at some moment holds its due."""
+    cases = []
     for statuses, due, stalled in case.derive(dues):
-        verdicts = []
         for head in due:
             held = max(host_in(status, head)["blocks"] for status in statuses)
             what = f"head {head} held at most {held} of a due of {due[head]:.0f}"
-            verdicts.append(verdict(held >= due[head], what, statuses[0], statuses[-1]))
-        yield from unless_excused(verdicts, stalled)
+            cases.append((verdict(held >= due[head], what, statuses[0], statuses[-1]), stalled))
+    return unless_excused(cases)
 
 
 @promise
 def dues_are_not_asked_for(case):
     """12. Under steady demand, no host is asked to go below its due."""
     listeners = {note.head for note in case.history.calls("demand") if note.habit == "answers"}
+    cases = []
     for statuses, due, stalled in case.derive(dues):
-        verdicts = [None] * len(listeners)
+        cases += [(None, stalled)] * len(listeners)
         for note in shortages(case):
             if statuses[0].latest + STALE < note.start < statuses[-1].earliest:
                 left = max(host_in(status, note.head)["blocks"] for status in statuses) - note.amount
                 what = f"that leaves {left} of a due of {due[note.head]:.0f}"
-                verdicts.append(verdict(left >= due[note.head], what, note))
-        yield from unless_excused(verdicts, stalled)
+                cases.append((verdict(left >= due[note.head], what, note), stalled))
+    return unless_excused(cases)
 
 
 def shortages(case):

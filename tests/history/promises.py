@@ -30,6 +30,13 @@ def verdict(held, what, *evidence):
     return None if held else Violation(what, evidence)
 
 
+def unless_excused(cases):
+    """Takes each verdict with whether a stall excuses it. Those count as tests only if none needed that."""
+    cases = list(cases)
+    needed = any(found for found, stalled in cases if stalled)
+    return [found for found, stalled in cases if not (stalled and needed)]
+
+
 class Case:
     """A history, and what several checks derive from it."""
 

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 from history import BadInput, load
-from promises import all_promises, judge, report
+from promises import all_promises, judge, report, unless_excused
 from story import Story
 
 STORIES = []
@@ -2209,3 +2209,8 @@ def test_the_sample_tape_opens(pytestconfig):
     history = load([pytestconfig.rootpath / "docs" / "formats"])
     assert [status.value["total"] for status in history.statuses] == [64]
     assert history.processes[0].stalls == [(1799109350.11, 1799109350.3)]
+
+
+def test_stalled_cases_count_only_if_none_of_them_failed():
+    assert unless_excused([(None, False), (None, True)]) == [None, None]
+    assert unless_excused([("broken", False), (None, True), ("excused", True)]) == ["broken"]
