@@ -207,6 +207,17 @@ def counts_in(call, metric):
     return counts
 
 
+def most_free_while_draining(case, device, call):
+    """A draining device grants nothing, so its next status has all that was free at the call."""
+    status = next(case.history.statuses_from(call.latest), None)
+    seen = status.value["devices"][device : device + 1] if status else []
+    changes = case.history.select("policy", "drain undrain", device=device)
+    steady = status and not spans(changes).touches(call.earliest - 3, status.latest)
+    if steady and seen and seen[0].get("state") == "draining":
+        return seen[0]["free"]
+    return len(case.history.blocks_on(device))
+
+
 @promise
 def metrics_add_up(case):
     """A manager's counts of blocks add up to the devices that answer."""
@@ -221,13 +232,13 @@ def metrics_add_up(case):
             right |= pool.total() in sums and (stalled or hindered.touches(call.earliest, call.latest))
             for device in history.devices:  # a draining one's free blocks are left out
                 if excuses.maybe_drained(device).touches(call.earliest - 3, call.latest):
-                    size = len(history.blocks_on(device))
+                    most = most_free_while_draining(case, device, call)
                     whole = (
                         sums
                         if hindered.touches(call.earliest, call.latest)
                         else history.totals_at(call, len(history.devices))
                     )
-                    right |= any(0 <= each - pool.total() <= size for each in whole)
+                    right |= any(0 <= each - pool.total() <= most for each in whole)
             yield verdict(right, f"they are {dict(pool)}", call)
 
 

@@ -2127,6 +2127,15 @@ def leaves_out_more_than_the_draining_device(s, bad):
     scrape(s, 6 - bad, 2, 2)
 
 
+@story("metrics-add-up")
+def leaves_out_what_is_held_on_the_draining_device(s, bad):
+    drain_device(s)
+    s.wait(4)
+    scrape(s, 11 - bad, 2, 2)
+    device = {"id": "x", "total": 8, "free": 3}
+    s.status(pool={"devices": [device, device | {"state": "draining"}], "total": 13, "free": 13})
+
+
 @story("health-raises-no-false-alarm")
 def alarm_for_a_full_pool(s, bad):
     s.wait(6)
