@@ -216,9 +216,15 @@ def refused_give_keeps(case):
             yield None  # `holder-keeps` and `writes-stay` judge what becomes of it
         elif give.error in ("Refused", "Unavailable") and not give.cancelled:
             cut_short = excuses.host_disturbed(give.head) | excuses.host_disturbed(give.to) | excuses.stalls()
+            # Its own pause can use up the time of its last step. `open-gives-resolve` judges the outcome.
+            own = excuses.stalls(give.process).measure(give.earliest, give.latest)
+            is_open = "timed out during" in (give.message or "")
+            paused = is_open and own >= min(0.1, give.timeout / 2) - TICK
             # Its last step has half of a short timeout, and a device may be that slow with no stall measured.
-            hasty = "timed out during" in (give.message or "") and give.timeout / 2 < TICK + STALL
-            if give.error == "Refused" or not (hasty or cut_short.touches(give.earliest, give.latest)):
+            hasty = is_open and give.timeout / 2 < TICK + STALL
+            if give.error == "Refused" or not (
+                hasty or paused or cut_short.touches(give.earliest, give.latest)
+            ):
                 yield verdict(False, "it does not say that the claim stays", give)
 
 

@@ -1830,6 +1830,15 @@ def left_open_with_time_to_spare(s, bad):
     s.a.release(give_in_haste(s, 0.1 if bad else 0.01))
 
 
+@story("refused-give-keeps")
+def left_open_by_the_givers_own_pause(s, bad):
+    s.a.give(s.a.claim(2), 1, error="Unavailable", message="the claim stays with the giver")
+    claim = s.a.claim(1)
+    s.a.stall(s.now + 0.1, s.now + (0.11 if bad else 1.5))
+    s.a.give(claim, 1, takes=1.6, timeout=1, error="Unavailable", message="timed out during a hand-over")
+    s.a.release(claim)
+
+
 @story("open-gives-resolve")
 def neither_kept_nor_offered(s, bad):
     s.a.release(give_in_haste(s), not bad)
