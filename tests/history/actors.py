@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -22,10 +23,11 @@ class Actor:
         self.head = head
         self.tape = Path(out) / f"{name}.tape"
         options = {"out": out, "name": name, "role": role, "head": head} | options
-        argv = [sys.executable, HERE / "roles.py", json.dumps(options, default=str)]
+        argv = [shutil.which("setsid"), sys.executable, HERE / "roles.py", json.dumps(options, default=str)]
         # The child inherits the mask, so a signal that comes while it starts waits for it.
         mask = signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGUSR1, signal.SIGTERM})
-        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, process_group=0)
+        # Popen then uses posix_spawn. A child that ThreadSanitizer forks can hang before it runs anything.
+        self.process = subprocess.Popen(argv, stdin=subprocess.PIPE, close_fds=False)
         signal.pthread_sigmask(signal.SIG_SETMASK, mask)
 
     def has_noted(self, op):

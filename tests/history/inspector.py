@@ -19,7 +19,7 @@ def run_json(tenure, folder, *words):
     """What the command printed, and its exit code. It raises if there is no answer."""
     argv = [tenure, *map(str, words), "--json", "--dir", folder]
     env = {key: value for key, value in os.environ.items() if key != "LD_PRELOAD"}
-    done = subprocess.run(argv, capture_output=True, text=True, check=False, env=env)
+    done = subprocess.run(argv, capture_output=True, text=True, check=False, env=env, close_fds=False)
     if not done.stdout:
         raise OSError(done.stderr)
     return json.loads(done.stdout) | {"exit": done.returncode}

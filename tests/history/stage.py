@@ -17,7 +17,7 @@ from actors import HERE, PACE, Actor, save_log
 from tape import Lines, Tape
 
 from harness import TENURE, native_env, run, wait_until
-from remote import start_pausable
+from remote import UNFORKED, start_pausable
 
 WORKERS = 2
 CACHE_HEAD = 0
@@ -60,7 +60,9 @@ class Stage:
             self.serve_metrics()
         self.write_direct_folder()
         argv = [sys.executable, HERE / "link_proxy.py", self.out, *routes]
-        self.proxy = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env())
+        self.proxy = subprocess.Popen(
+            argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=native_env(), **UNFORKED
+        )
         assert self.proxy.stdout.readline()
         self.pool_blocks = self.cluster.start().status()["total"]
         self.start_keeper()
