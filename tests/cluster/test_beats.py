@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import socket
 import subprocess
 from pathlib import Path
@@ -67,3 +68,23 @@ def test_an_agent_reads_a_large_answer_on_another_thread_than_the_one_that_beats
         assert json.loads(peer.recv(1 << 16))["type"] == "answers"
     loop, whole = (cpu_ticks(stat) - earlier for stat, earlier in zip(stats, before, strict=True))
     assert loop < whole / 2
+
+
+def test_an_agent_serves_others_while_it_reads_a_large_answer(configure):
+    cluster = configure().start()
+    query = b'{"v":1,"type":"query","topic":"metrics"}'
+
+    def serves_meanwhile():
+        """Never true of an agent that waits for the reading, but false by chance if this test is held up."""
+        answer = os.memfd_create("answer")
+        os.write(answer, b'{"v":1,"type":"answer","id":1,"answer":"' + b"12345678 1 " * 4_000_000 + b'"}')
+        with dial(cluster) as talker, dial(cluster) as other:
+            socket.send_fds(talker, [b'{"v":1,"type":"enclosed"}'], [answer])
+            os.close(answer)
+            talker.send(b'{"v":2,"type":"query"}')  # refused at once, when its turn comes
+            for _ in range(8):
+                other.send(query)
+                assert json.loads(other.recv(1 << 16))["type"] == "answers"
+            return not select.select([talker], [], [], 0)[0]
+
+    assert any(serves_meanwhile() for _ in range(10))
