@@ -5,9 +5,7 @@
 
 #include "control/extents/extent_operator.h"
 #include "control/extents/pick.h"
-#include "control/offers/chain.h"
 #include "control/offers/publishing.h"
-#include "core/protocol/batches.h"
 #include "core/runtime/errors.h"
 
 namespace tenure::extents {
@@ -42,17 +40,6 @@ void check(const AddOrder& order) {
 bool lies_on(const control::Site& site, const BlockRange& range) {
   const BlockCount offset = range.first - site.first_block;
   return range.count > 0 && offset < site.blocks && range.count <= site.blocks - offset;
-}
-
-// Frees the entries that have a word of `owner`.
-Task<> free_all(offers::TableSession& session, const offers::Entries& entries, Owner owner) {
-  std::vector<Cas> freeing;
-  for (const offers::TableEntry& entry : entries) {
-    if (entry.word.owner() == owner) freeing.push_back(passing(session, entry, Owner()));
-  }
-  for (const auto& batch : batches_of(std::span(freeing))) {
-    co_await session.ask(Op::kCas, copy_of(bytes_of_all(batch.items)));
-  }
 }
 
 }  // namespace
@@ -134,8 +121,7 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
       offers::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
                                 order.lifetime};
       if (strict) proposal.confirm = [this, head, &order] { return is_only_add(head, order.id); };
-      const offers::Freeing free_beaten = [&](Owner offeree) { return free_all(session, entries, offeree); };
-      outcome = co_await offers::publish(session, entries, proposal, free_beaten);
+      outcome = co_await offers::publish(session, entries, proposal);
     }
     // So that the ring has left before the session's channel closes.
     co_await session.reachable();

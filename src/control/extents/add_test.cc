@@ -48,7 +48,7 @@ TEST_P(UnansweredAdd, FindsItsExtentAfterThatWasPutBack) {
   accept();
   offers::Entries entries{{block, rig.word(raw(block))}};
   const offers::Proposal again{.id = offer.terms.id, .tag = offer.terms.tag};
-  ASSERT_EQ(pool.run(offers::publish(session, entries, again, {})), offers::Published::kReady);
+  ASSERT_EQ(pool.run(offers::publish(session, entries, again)), offers::Published::kReady);
   pool.run(offers::end_record(session, offer));
   EXPECT_EQ(outcome().ranges.at(0).first, raw(block));
   EXPECT_EQ(rig.record(0).offered, 1);

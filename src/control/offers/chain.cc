@@ -5,18 +5,25 @@
 namespace tenure::offers {
 
 Task<Stop> run_chain(TableSession& session, Chain chain) {
-  for (const auto& batch : batches_of(std::span(chain))) {
-    if (session.lost()) co_return Stop{batch.first, Status::kBroken};
-    const Reply reply =
-        co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(batch.items));
+  // The requests are of like size, so a record's CAS never travels alone. A party that dies between two
+  // therefore owns a word of the offer, whose sweep shows an OfferCleaner that it has died. Nor do they part
+  // the two CASes of a block that is put back.
+  size_t requests = (chain.size() + most_in_a_request - 1) / most_in_a_request;
+  for (size_t first = 0; first < chain.size(); --requests) {
+    if (session.lost()) co_return Stop{first, Status::kBroken};
+    const size_t left = chain.size() - first;
+    const size_t part = left / requests;
+    const auto some = std::span(chain).subspan(first, std::min(part + part % 2, left));
+    const Reply reply = co_await session.claims().call(Op::kCas, bytes_of(kChainMark), bytes_of_all(some));
     if (!reply.ok()) {
       session.should_retry(reply.status, reply.cause);
-      co_return Stop{batch.first, Status::kBroken};
+      co_return Stop{first, Status::kBroken};
     }
     if (!reply.payload.empty()) {
       const auto miss = read_as<Miss>(reply.payload);
-      co_return Stop{batch.first + miss.index, miss.status};
+      co_return Stop{first + miss.index, miss.status};
     }
+    first += some.size();
   }
   co_return Stop{chain.size()};
 }

@@ -11,11 +11,6 @@ namespace {
 // A busy inbox always has a record that ends while it is read.
 constexpr unsigned kMostReads = 4;
 
-// The serial that the record had at `writing`, which names this use of it.
-uint64_t use_of(OfferState state) {
-  return state.serial() - (raw(state.stage()) - raw(OfferStage::kWriting));
-}
-
 }  // namespace
 
 Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms) {
@@ -41,7 +36,7 @@ Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, He
   for (size_t index = 0; index < inbox.offers.size(); ++index) {
     Offer& offer = inbox.offers[index];
     const auto stored = read_as<Terms>(bodies.payload, index);
-    if (stored.serial == use_of(offer.state) && stored.count <= kMaxClaimBlocks) offer.terms = stored;
+    if (stored.belong_to(offer.state)) offer.terms = stored;
   }
   co_return inbox;
 }
@@ -139,6 +134,29 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool ex
   }
   co_await cas_all(channel, std::move(freeing));
   co_return true;
+}
+
+Task<> free_unlisted(Channel& channel, const Layout& layout, Head head, std::map<Block, Word> orphans) {
+  if (orphans.empty()) co_return;
+  const std::optional<Inbox> inbox = co_await read_inbox(channel, layout, head);
+  if (!inbox) co_return;
+  for (const Offer& offer : inbox->offers) {
+    if (!offer.is_open()) continue;
+    // Its state moved on between the two reads, so what it lists is unknown.
+    if (offer.terms.count == 0 && offer.state.stage() != OfferStage::kWriting) co_return;
+    const std::optional<std::vector<Item>> items = co_await read_items(channel, layout, offer);
+    if (!items) co_return;
+    for (const Item& item : *items) {
+      const auto orphan = orphans.find(item.block);
+      if (orphan != orphans.end() && orphan->second == offer.word_of(item)) orphans.erase(orphan);
+    }
+  }
+  std::vector<Cas> freeing;
+  freeing.reserve(orphans.size());
+  for (const auto& [block, word] : orphans) {
+    freeing.push_back({layout.table.at(raw(block)), word.bits(), word.freed().bits()});
+  }
+  co_await cas_all(channel, std::move(freeing));
 }
 
 Task<> cas_all(Channel& channel, std::vector<Cas> batch) {

@@ -5,67 +5,19 @@
 // that the body belonged to it.
 #pragma once
 
-#include <string>
+#include <map>
 
 #include "core/protocol/layout.h"
+#include "core/protocol/offer_body.h"
 #include "core/runtime/channel.h"
 
 namespace tenure::offers {
-
-// Text of up to N bytes in a record.
-template <size_t N>
-struct Text {
-  uint8_t length = 0;
-  std::array<char, N> bytes{};
-
-  std::string_view view() const { return {bytes.data(), std::min<size_t>(length, N)}; }
-  // Throws std::invalid_argument, which calls it `what`.
-  static Text of(std::string_view text, std::string_view what) {
-    if (text.empty() || text.size() > N) {
-      throw std::invalid_argument(std::string(what) + " has 1 to " + std::to_string(N) + " bytes, not " +
-                                  std::to_string(text.size()));
-    }
-    Text made{static_cast<uint8_t>(text.size())};
-    text.copy(made.bytes.data(), N);
-    return made;
-  }
-};
-using Tag = Text<127>;
-using Id = Text<63>;
 
 inline constexpr Duration kDefaultLifetime = 60s;
 inline constexpr Duration kLongestLifetime = 24h;  // of an offer or a release request
 // A record that has been `writing` or `taken` for this long is withdrawn, unless it has terms and a live slot
 // is still at work on it.
 inline constexpr Duration kStepLimit = 3s;
-
-// The start of a body. `count` Items follow.
-struct Terms {
-  uint64_t serial = 0;  // of the `writing` state under which it was stored
-  DeviceTime deadline{};
-  Owner offeree;
-  uint32_t count = 0;
-  Id id;  // empty for a hand-over
-  Tag tag;
-
-  bool is_extent() const { return id.length > 0; }
-};
-
-// A block and the generation of its offered word.
-struct Item {
-  Block block;
-  uint32_t generation;
-};
-
-// A place in a given claim whose block was released on its own. The receiver's claim has the same gap, so
-// that offsets mean what they meant to the giver. The Items are followed by a uint64_t count of these, and
-// then by the gaps in order.
-struct Gap {
-  uint32_t position;
-  Block block;
-};
-static_assert(sizeof(Terms) == 216 && sizeof(Gap) == sizeof(Item) &&
-              sizeof(Terms) + (kMaxClaimBlocks + 1) * sizeof(Item) <= kOfferBodyBytes);
 
 struct Offer {
   uint64_t index = 0;  // Layout::offer_index
@@ -107,6 +59,10 @@ Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layou
 // Ends the offer, unless its state has moved on, and frees the blocks that nobody took.
 // By a manager, or the receiver's live head. The device logs and counts an offer that has `expired`.
 Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool expired = false);
+
+// Frees those of the head's offered words that no open record lists. An offer's record is written before its
+// words, so nobody will come for them. REQUIRES: the words were read before this call.
+Task<> free_unlisted(Channel& channel, const Layout& layout, Head head, std::map<Block, Word> orphans);
 
 // Sends any number of CASes, and does not ask which won.
 Task<> cas_all(Channel& channel, std::vector<Cas> batch);

@@ -33,10 +33,9 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
     const Reply heads = co_await channel_.load(layout_.heads.at(raw(first)), count * sizeof(HeadRecord));
     std::vector<Task<>> tending;
     for (uint64_t index = 0; heads.ok() && index < count; ++index) {
-      const bool full_check =
-          (round + index) % kRoundsPerFullCheck == 0 || with_unfinished_.erase(first + index) > 0;
-      if (full_check || read_as<HeadRecord>(heads.payload, index).offered > 0)
-        tending.push_back(tend(first + index));
+      const bool full_check = (round + index) % kRoundsPerFullCheck == 0;
+      if (watched_.erase(first + index) > 0 || full_check || read_as<HeadRecord>(heads.payload, index).offered > 0)
+        tending.push_back(tend(first + index, full_check));
       if (tending.size() < kHeadsAtOnce && index + 1 < count) continue;
       for (Task<>& task : tending) co_await task;
       tending.clear();
@@ -44,21 +43,26 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
   }
 }
 
-Task<> OfferCleaner::tend(Head head) {
+Task<> OfferCleaner::tend(Head head, bool thoroughly) {
   const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
   if (!inbox) co_return;
   BlockCount listed = 0;
   std::vector<Task<>> ending;
+  bool any_stuck = false;
   for (const Offer& offer : inbox->offers) {
+    const auto sighting = unfinished_.find(offer.index);
+    any_stuck |= sighting != unfinished_.end() && sighting->second.state == offer.state &&
+                 sighting->second.stuck >= kStepLimit;
     if (offer.is_open()) listed += offer.terms.count;
     ending.push_back(end_if_spent(*inbox, offer));
   }
   for (Task<>& task : ending) co_await task;
   // The count and the records are read at different moments, so the table is scanned only if they disagree
-  // twice.
-  if (inbox->head.offered <= listed) {
+  // twice. A record that is stuck may list words that are not offered, and so hide as many orphans.
+  const bool may_hide = thoroughly && any_stuck && inbox->head.offered > 0;
+  if (inbox->head.offered <= listed && !may_hide) {
     may_have_orphans_.erase(head);
-  } else if (!may_have_orphans_.insert(head).second) {
+  } else if (may_hide || !may_have_orphans_.insert(head).second) {
     may_have_orphans_.erase(head);
     co_await free_orphans(head, inbox->head.tenancy.number());
   }
@@ -78,10 +82,10 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
     if (sighting.state != offer.state) sighting = {offer.state, inbox.now};
     // A stall of the device counts as one round, since it held up the offer's parties as well.
     sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
-    with_unfinished_.insert(static_cast<Head>(offer.index / kOffersPerHead));
+    watched_.insert(static_cast<Head>(offer.index / kOffersPerHead));
     if (sighting.stuck < kStepLimit) co_return false;
     if (!inbox.is_for_live_head(offer) || inbox.now >= offer.terms.deadline) co_return true;
-    const bool at_work = co_await may_be_live_slot(Owner::from_bits(offer.state.party()));
+    const bool at_work = co_await may_be_at_work(offer);
     co_return !at_work;
   }
   if (!inbox.is_for_live_head(offer)) co_return true;
@@ -92,6 +96,29 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
   if (offer.is_open()) co_return true;
   const std::optional<BlockCount> held = co_await count_held(channel_, layout_, offer);
   co_return held == 0U;
+}
+
+// A record names a slot, which another worker may have by now. But a slot is swept before it is used again, so
+// the words show it: an offerer owns the last word until it has offered them all, and an acceptor owns the first
+// from when it has taken any.
+Task<bool> OfferCleaner::may_be_at_work(const Offer& offer) {
+  const Owner party = Owner::from_bits(offer.state.party());
+  const bool live = co_await may_be_live_slot(party);
+  if (!live) co_return false;
+  const uint32_t place = offer.state.stage() == OfferStage::kWriting ? offer.terms.count - 1 : 0;
+  const Reply listed =
+      co_await channel_.load(layout_.offer_bodies.at(offer.index) + sizeof(Terms) + place * sizeof(Item), sizeof(Item));
+  if (!listed.ok()) co_return true;
+  const auto item = read_as<Item>(listed.payload);
+  if (raw(item.block) >= layout_.blocks) co_return false;
+  const Reply read = co_await channel_.load(layout_.table.at(raw(item.block)), sizeof(Word));
+  if (!read.ok()) co_return true;
+  const Word word = read_as<Word>(read.payload);
+  const Word offered = offer.word_of(item);
+  // A block that is put back is renewed before it is offered.
+  const bool is_its_own = word == offered.passed_to(party) || word.passed_to(offered.owner()) == offered ||
+                          word.passed_to(party).passed_to(offered.owner()) == offered;
+  co_return word == offered || (word.owner() == party && is_its_own);
 }
 
 Task<bool> OfferCleaner::may_be_live_slot(Owner party) {
@@ -107,8 +134,6 @@ Task<bool> OfferCleaner::may_be_live_slot(Owner party) {
       read_as<Tenancy<Epoch>>(reply.payload, 1).is_live();
 }
 
-// The table is read before the records. An offer's record is always written before its words, so an offered
-// word that no record lists afterwards is an orphan.
 Task<> OfferCleaner::free_orphans(Head head, Incarnation incarnation) {
   std::map<Block, Word> orphans;
   const control::StretchVisitor collect = [&](const control::TableStretch& words) {
@@ -119,25 +144,7 @@ Task<> OfferCleaner::free_orphans(Head head, Incarnation incarnation) {
   };
   const Status scanned = co_await control::scan_table(channel_, layout_, collect);
   if (scanned != Status::kOk) co_return;
-  const std::optional<Inbox> inbox = co_await read_inbox(channel_, layout_, head);
-  if (!inbox) co_return;
-  for (const Offer& offer : inbox->offers) {
-    if (!offer.is_open()) continue;
-    // Its state moved on between the two reads, so what it lists is unknown.
-    if (offer.terms.count == 0 && offer.state.stage() != OfferStage::kWriting) co_return;
-    const std::optional<std::vector<Item>> items = co_await read_items(channel_, layout_, offer);
-    if (!items) co_return;
-    for (const Item& item : *items) {
-      const auto orphan = orphans.find(item.block);
-      if (orphan != orphans.end() && orphan->second == offer.word_of(item)) orphans.erase(orphan);
-    }
-  }
-  std::vector<Cas> freeing;
-  freeing.reserve(orphans.size());
-  for (const auto& [block, word] : orphans) {
-    freeing.push_back({layout_.table.at(raw(block)), word.bits(), word.freed().bits()});
-  }
-  co_await cas_all(channel_, std::move(freeing));
+  co_await free_unlisted(channel_, layout_, head, std::move(orphans));
 }
 
 }  // namespace tenure::offers

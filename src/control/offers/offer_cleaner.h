@@ -17,9 +17,10 @@ class OfferCleaner {
   Task<> run(std::optional<Head> only);
 
  private:
-  Task<> tend(Head head);
+  Task<> tend(Head head, bool thoroughly);
   Task<> end_if_spent(const Inbox& inbox, const Offer& offer);
   Task<bool> is_spent(const Inbox& inbox, const Offer& offer);
+  Task<bool> may_be_at_work(const Offer& offer);
   Task<bool> may_be_live_slot(Owner party);
   Task<> free_orphans(Head head, Incarnation incarnation);
 
@@ -32,7 +33,7 @@ class OfferCleaner {
   Channel& channel_;
   const Layout layout_;
   std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
-  std::set<Head> with_unfinished_;
+  std::set<Head> watched_;  // in the next round too, though nothing may be on offer to them
   std::set<Head> may_have_orphans_;
   Duration until_next_{};
 };

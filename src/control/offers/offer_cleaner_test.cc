@@ -18,7 +18,7 @@ TEST(OfferCleaner, WithdrawsManyOverdueOffersInAFewRoundTrips) {
   for (uint32_t block = 0; block < kOffers; ++block) {
     Entries entries{{Block{block}, Word()}};
     const Proposal proposal{.to = Head{} + block % kHeads, .lifetime = 1ms};
-    ASSERT_EQ(pool.run(publish(manager, entries, proposal, {})), Published::kReady);
+    ASSERT_EQ(pool.run(publish(manager, entries, proposal)), Published::kReady);
   }
   pool.round_trip = 50ms;
   OfferCleaner cleaner(manager.claims(), rig.layout);

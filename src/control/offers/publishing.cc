@@ -7,8 +7,6 @@
 namespace tenure::offers {
 namespace {
 
-constexpr Duration kQuotaRetry = 100ms;
-
 // Whether this call has moved the record to that stage.
 Task<bool> advance(TableSession& session, Offer& offer, OfferStage stage, OfferState::Party party) {
   const Cas step = moving(session, offer, stage, party);
@@ -16,20 +14,34 @@ Task<bool> advance(TableSession& session, Offer& offer, OfferStage stage, OfferS
   co_return reply && reply->ok() && (won(*reply) || read_as<Miss>(reply->payload).seen == step.desired);
 }
 
-// The device weighs only one request against the quota, so an offer that needs several is weighed here first.
-Task<bool> exceeds_quota(TableSession& session, Head head, HeadRecord record, BlockCount blocks) {
-  if (blocks <= kMaxBatch || (session.identity().role == Role::kWorker && session.identity().head == head)) {
-    co_return false;
+// Two calls of one slot would send the same CASes to a record, and each could mistake the other's win for its
+// own. So a call has its record in hand from before its first CAS until it has done with it.
+class InHand {
+ public:
+  explicit InHand(TableSession& session) : all_(session.offers_in_hand()) {}
+  InHand(const InHand&) = delete;
+  ~InHand() { all_.erase(index_); }
+
+  // Lets go of its record, and takes another unless other calls have them all.
+  std::optional<Offer> pick(std::vector<Offer> unused, uint64_t random) {
+    all_.erase(std::exchange(index_, kNone));
+    std::erase_if(unused, [this](const Offer& offer) { return all_.contains(offer.index); });
+    if (unused.empty()) return std::nullopt;
+    // It picks among the first few, so that few bodies ever need backing memory.
+    const Offer& picked = unused[random % std::min<size_t>(unused.size(), 8)];
+    all_.insert(index_ = picked.index);
+    return picked;
   }
-  const Range range{session.layout().policy.at(raw(head)), sizeof(PolicyRecord)};
-  const std::optional<Reply> policy = co_await session.read(std::span(&range, 1));
-  co_return policy&& record.owned + record.offered + blocks >
-      read_as<PolicyRecord>(policy->payload).share.limit();
-}
+
+ private:
+  static constexpr uint64_t kNone = UINT64_MAX;
+  std::set<uint64_t>& all_;
+  uint64_t index_ = kNone;
+};
 
 // Wins a record in the receiver's inbox, and stores the offer in it. It is kReady once both are done.
 Task<Published> write_record(TableSession& session, std::vector<Item> items, const Proposal& proposal,
-                             OfferState::Party party, Offer& offer) {
+                             OfferState::Party party, InHand& in_hand, Offer& offer) {
   for (;;) {
     const std::optional<Inbox> inbox =
         co_await read_inbox(session.claims(), session.layout(), proposal.to, false);
@@ -41,21 +53,17 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
     if (inbox->unused.empty()) co_return Published::kInboxFull;
-    const bool too_large = co_await exceeds_quota(session, proposal.to, inbox->head, items.size());
-    if (too_large) co_return Published::kQuota;
+    const std::optional<Offer> picked = in_hand.pick(inbox->unused, session.runtime().random());
+    if (!picked) continue;
 
-    // It picks among the first few unused records, so that few bodies ever need backing memory.
-    offer = inbox->unused[session.runtime().random() % std::min<size_t>(inbox->unused.size(), 8)];
-    offer.terms = {offer.state.serial() + 1,
+    offer = *picked;
+    offer.terms = {offer.state.moved_to(OfferStage::kWriting, party).serial(),
                    proposal.deadline.value_or(inbox->now + proposal.lifetime),
                    Owner::offeree(proposal.to, inbox->head.tenancy.number()),
                    static_cast<uint32_t>(items.size()),
                    proposal.id,
                    proposal.tag};
-    // Two calls of one slot would send the same CAS, and each could mistake the other's win for its own.
-    if (!session.offers_in_hand().insert(offer.index).second) continue;
     const bool won = co_await advance(session, offer, OfferStage::kWriting, party);
-    session.offers_in_hand().erase(offer.index);
     if (!won) continue;
 
     Bytes body = copy_of(bytes_of(offer.terms));
@@ -73,11 +81,18 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
   }
 }
 
-// Offers the words and marks the record ready. `entries` are left with their words as last known.
-Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offer, bool blanks) {
-  const bool giver = session.identity().role == Role::kWorker;
+// Whether a record that was `writing` has become ready, and is still in that use.
+bool went_on(OfferState writing, OfferState now) {
+  return now != writing && now.stage() != OfferStage::kUnused && use_of(now) == use_of(writing);
+}
+
+// Why the device refused a chain's word.
+Published refusal(Status status) { return status == Status::kQuota ? Published::kQuota : Published::kNoReceiver; }
+
+// Offers a giver's words and marks the record ready. `entries` are left with their words as last known.
+Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer, bool blanks) {
   const Owner to = offer.terms.offeree;
-  // A step for each CAS. A block's two are adjacent, which leaves a stray store the least time between them.
+  // A step for each CAS. A block's two are adjacent, so the device lets no stray store come between them.
   Entries before;
   for (const TableEntry& entry : entries) {
     before.push_back(entry);
@@ -99,36 +114,55 @@ Task<Published> commit_offer(TableSession& session, Entries& entries, Offer offe
     for (size_t won = std::min(stop.index, before.size() - done); won > 0; --won) step_done();
     if (stop.status == Status::kOk) co_return Published::kReady;
     if (stop.status == Status::kMismatch) co_return Published::kBeaten;
-    if (stop.status != Status::kBroken && done == 0)
-      co_return stop.status == Status::kQuota ? Published::kQuota : Published::kNoReceiver;
-    // An offered word cannot go back to the giver, so the giver waits until there is room for the rest.
-    const bool awaits_room = giver && stop.status == Status::kQuota;
-    if (stop.status != Status::kBroken && !awaits_room) co_return Published::kBeaten;
-    if (awaits_room) co_await sleep(session.runtime(), kQuotaRetry);
+    // The device pledges room for all of the words with the first. Only the end of the receiver or of the
+    // record can refuse a later one.
+    if (stop.status != Status::kBroken) co_return done == 0 ? refusal(stop.status) : Published::kBeaten;
 
     const std::optional<Snapshot> now = co_await look_again(session, offer.index, before);
     if (!now) co_return Published::kLost;
-    // Only a giver can change its own word, but a rival may have taken a manager's.
-    const auto has_passed = [&](size_t index) {
-      const Word seen = now->entries[index].word;
-      return giver ? seen != before[index].word : seen == before[index].word.passed_to(to);
-    };
-    while (done < before.size() && has_passed(done)) step_done();
+    // Only a giver can change its own word.
+    while (done < before.size() && now->entries[done].word != before[done].word) step_done();
     if (now->state == offer.state) continue;
 
-    // A record that is in use again, or long over, was ready only if all of a giver's words have passed.
-    const uint64_t steps = now->state.serial() - offer.state.serial();
-    const bool stands = raw(now->state.stage()) == raw(OfferStage::kWriting) + steps;
-    if (stands || (giver && steps > 1 && done == before.size())) {
+    // A record that is in use again, or long over, was ready only if all of the words have passed.
+    const bool was_ready = steps_since(offer.state.serial(), now->state) > 1 && done == before.size();
+    if (went_on(offer.state, now->state) || was_ready) {
       while (done < before.size()) step_done();
       co_return Published::kReady;
     }
-    if (giver) co_return done == 0 ? Published::kCalledOff : Published::kBeaten;
-    // A manager's word that has moved on shows nothing, but one that has not shows that the chain stopped.
-    const bool stopped = steps == 1 || !std::ranges::equal(before, now->entries, std::not_equal_to(),
-                                                           &TableEntry::word, &TableEntry::word);
-    co_return stopped ? Published::kBeaten : Published::kUnknown;
+    co_return done == 0 ? Published::kCalledOff : Published::kBeaten;
   }
+}
+
+// The same for a manager's free words. Two managers that offer a block to one head write the same word, and an
+// unanswered chain may yet arrive, so no word shows whose work it is. A manager therefore sends its chain once.
+// If that does not succeed it ends the record, and the record alone says which came first.
+Task<Published> commit_add(TableSession& session, Entries entries, Offer offer) {
+  const Owner to = offer.terms.offeree;
+  Chain chain;
+  for (const TableEntry& entry : entries) chain.push_back(passing(session, entry, to));
+  chain.push_back(offer.moved_to(session.layout(), OfferStage::kReady, offer.state.party()));
+  const Stop stop = co_await run_chain(session, std::move(chain));
+  if (stop.status == Status::kOk) co_return Published::kReady;
+
+  Offer ending = offer;
+  const bool never_ready = co_await advance(session, ending, OfferStage::kUnused, 0);
+  const std::optional<Snapshot> now = co_await look_again(session, offer.index, entries);
+  if (!now) co_return Published::kLost;
+  if (stop.status == Status::kBroken && !never_ready) {
+    if (went_on(offer.state, now->state)) co_return Published::kReady;
+    // A word that has moved on shows nothing, but one that has not shows that the chain stopped.
+    const bool all_moved = std::ranges::equal(entries, now->entries, std::not_equal_to(), &TableEntry::word,
+                                              &TableEntry::word);
+    if (all_moved) co_return Published::kUnknown;
+  }
+  std::map<Block, Word> passed;
+  for (const TableEntry& entry : now->entries) {
+    if (entry.word.owner() == to) passed.emplace(entry.block, entry.word);
+  }
+  co_await free_unlisted(session.claims(), session.layout(), to.head(), std::move(passed));
+  const bool refused = stop.status != Status::kBroken && stop.status != Status::kMismatch;
+  co_return refused ? refusal(stop.status) : Published::kBeaten;
 }
 
 }  // namespace
@@ -159,7 +193,7 @@ Task<> end_record(TableSession& session, Offer offer) {
   co_await advance(session, offer, OfferStage::kUnused, 0);
 }
 
-Task<Published> publish(TableSession& session, Entries& entries, Proposal proposal, Freeing free_beaten) {
+Task<Published> publish(TableSession& session, Entries& entries, Proposal proposal) {
   const bool giver = session.identity().role == Role::kWorker;
   const auto party =
       giver ? session.owner().bits() : static_cast<OfferState::Party>(session.runtime().random() << 2);
@@ -167,24 +201,22 @@ Task<Published> publish(TableSession& session, Entries& entries, Proposal propos
   for (const auto& [block, word] : entries) {
     items.push_back({block, (proposal.blanks ? word.freed() : word).freed().generation()});
   }
+  InHand in_hand(session);
   Offer offer;
-  Published outcome = co_await write_record(session, std::move(items), proposal, party, offer);
+  Published outcome = co_await write_record(session, std::move(items), proposal, party, in_hand, offer);
   if (outcome != Published::kReady) co_return outcome;
 
   bool confirmed = true;
   if (proposal.confirm) confirmed = co_await proposal.confirm();
   outcome = Published::kCalledOff;
-  if (confirmed) outcome = co_await commit_offer(session, entries, offer, proposal.blanks);
+  if (confirmed && giver) outcome = co_await commit_give(session, entries, offer, proposal.blanks);
+  if (confirmed && !giver) outcome = co_await commit_add(session, entries, offer);
   if (outcome == Published::kReady) {
     session.claims().send(Op::kRing, bytes_of(proposal.to), {}, [](const ReplyView&) {});
     co_return outcome;
   }
-
-  if (outcome == Published::kUnknown) co_return outcome;
-
-  co_await end_record(session, offer);
   // A giver may not free offered words. Once their record is gone, an OfferCleaner frees them.
-  if (outcome == Published::kBeaten) co_await free_beaten(giver ? session.owner() : offer.terms.offeree);
+  if (giver || !confirmed) co_await end_record(session, offer);
   co_return session.lost() ? Published::kLost : outcome;
 }
 
@@ -192,8 +224,9 @@ Task<Published> list_as_accepted(TableSession& session, Entries entries, Proposa
   std::vector<Item> items;
   for (const TableEntry& entry : entries) items.push_back({entry.block, entry.word.previous_generation()});
   const OfferState::Party me = session.owner().bits();
+  InHand in_hand(session);
   Offer offer;
-  const Published outcome = co_await write_record(session, std::move(items), proposal, me, offer);
+  const Published outcome = co_await write_record(session, std::move(items), proposal, me, in_hand, offer);
   if (outcome != Published::kReady) co_return outcome;
 
   Chain chain;

@@ -41,12 +41,9 @@ inline bool leaves_blocks(Published outcome) {
 }
 std::string_view explain(Published outcome);
 
-// Frees those of a beaten offer's entries that have a word of that owner.
-using Freeing = std::function<Task<>(Owner)>;
-
-// Offers a giver's own blocks, or free ones that a manager has picked. `entries` are left with their words as
-// last known.
-Task<Published> publish(TableSession& session, Entries& entries, Proposal proposal, Freeing free_beaten);
+// Offers a giver's own blocks, or free ones that a manager has picked. A giver's `entries` are left with
+// their words as last known, and after kBeaten it must free those that it still owns.
+Task<Published> publish(TableSession& session, Entries& entries, Proposal proposal);
 
 // Writes an `accepted` record for blocks that this slot was given, so that operators can count them.
 Task<Published> list_as_accepted(TableSession& session, Entries entries, Proposal proposal);

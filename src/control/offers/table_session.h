@@ -55,7 +55,7 @@ class TableSession {
   const Layout layout_;
   const PoolBlock first_block_;
   Channel claims_;
-  std::set<uint64_t> offers_in_hand_;  // records with a CAS of this slot unresolved
+  std::set<uint64_t> offers_in_hand_;  // the records that this slot's calls are writing
   std::atomic<bool> lost_ = false;
   FenceCause cause_ = FenceCause::kNone;
   Status obstacle_ = Status::kBroken;

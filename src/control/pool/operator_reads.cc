@@ -54,7 +54,8 @@ void add_up(PoolStatus& pool, const Heads& heads, BlockCount blocks) {
   BlockCount offered = 0;
   for (const HeadRecord& record : heads.records) offered += record.offered;
   const BlockCount free = std::min(heads.header.free, blocks);
-  offered = std::min(offered, blocks - free);
+  // A host's count has the whole of an offer that is partly made, whose other blocks are still owned or free.
+  offered = std::min(offered, beyond(blocks - free, heads.stale() + heads.held() - offered));
   pool.total += heads.grants() ? blocks : blocks - free;
   pool.shared += heads.grants() ? blocks : 0;
   pool.free += heads.grants() ? free : 0;

@@ -85,7 +85,17 @@ void Census::complete(const Call& call, const OwnerChange& transfer, uint32_t wo
   }
 }
 
+// The lock keeps a record that ends, and a fence of its head, from both taking the words off the count.
+void Census::cancel_pledge(uint64_t record) {
+  if (pledged(record) == 0) return;
+  const Head head = Head{} + record / kOffersPerHead;
+  const std::lock_guard lock(quota_locks_[raw(head)]);
+  add(memory_.head(head).offered, -int64_t{pledged(record)});
+  set_pledged(record, 0);
+}
+
 BlockCount Census::retire(Head head, DeviceTime now) {
+  for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) cancel_pledge(Layout::offer_index(head, entry));
   HeadRecord& record = memory_.head(head);
   const BlockCount lost = get(record.owned) + get(record.offered);
   if (add(record.stale, static_cast<int64_t>(lost)) == 0) put(record.cleared_at, now);

@@ -27,6 +27,13 @@ class Census {
   }
   void complete(const Call& call, const OwnerChange& transfer, uint32_t words);
 
+  // The words that are counted as offered for a record's offer, and have not passed. See pledges.h.
+  // REQUIRES, to change them: the record's lock.
+  uint32_t pledged(uint64_t record) const { return get(pledged_[record]); }
+  // For words that have been reserved, or are now handed on as reserved.
+  void set_pledged(uint64_t record, uint32_t words) { put(pledged_[record], words); }
+  void cancel_pledge(uint64_t record);
+
   // Counts the words of a head's drained incarnation as stale, and returns how many they are.
   BlockCount retire(Head head, DeviceTime now);
 
@@ -43,6 +50,7 @@ class Census {
   Memory& memory_;
   std::array<LaneCount, kMaxLanes> lanes_;
   SparseArray<HeadLock> quota_locks_{kMaxHeads};
+  SparseArray<uint32_t> pledged_{size_t{kMaxHeads} * kOffersPerHead};  // by offer_index
 };
 
 }  // namespace tenure::device

@@ -163,9 +163,10 @@ void ControlArea::swap(const Call& call, const Cas& cas, uint32_t index, Answer&
   put(memory_.at<uint64_t>(cas.address), cas.desired, std::memory_order_seq_cst);  // a drain may follow
 
   const Layout& layout = memory_.layout();
-  if (layout.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kUnused) {
-    bodies_.blank(layout.offer_bodies.at(layout.offers.index_of(cas.address)));
-  }
+  if (!layout.offers.contains(cas.address)) return;
+  const uint64_t record = layout.offers.index_of(cas.address);
+  census_.cancel_pledge(record);
+  if (OfferState(cas.desired).stage() == OfferStage::kUnused) bodies_.blank(layout.offer_bodies.at(record));
 }
 
 }  // namespace tenure::device

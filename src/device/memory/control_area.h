@@ -10,12 +10,15 @@ namespace tenure::device {
 
 class ControlArea {
  public:
-  ControlArea(Memory& memory, Staging& staging, const Census& census, Data& bodies)
+  ControlArea(Memory& memory, Staging& staging, Census& census, Data& bodies)
       : memory_(memory), staging_(staging), census_(census), bodies_(bodies) {}
 
   Status load(const Call& call, const Range& range, std::span<std::byte> out);
   Status store(const Call& call, const Range& range, ByteView bytes);
   void swap(const Call& call, const Cas& cas, uint32_t index, Answer& misses);
+
+  // A load for the device itself, below the offers' bodies.
+  void copy_out(Address address, std::span<std::byte> out) const;
 
   // Held by whoever writes the word at `address` for a caller.
   SpinLock& lock_of(Address address) const;
@@ -24,7 +27,6 @@ class ControlArea {
   struct alignas(kLineBytes) LineLock : SpinLock {};
   static constexpr size_t kLineLocks = 1021;  // a prime, so that no array's stride maps to a few of them
 
-  void copy_out(Address address, std::span<std::byte> out) const;
   void copy_in(Address address, ByteView bytes);
   void load_bodies(Address address, std::span<std::byte> out) const;
   Status store_body(const Call& call, const Range& range, ByteView bytes);
@@ -34,7 +36,7 @@ class ControlArea {
 
   Memory& memory_;
   Staging& staging_;
-  const Census& census_;
+  Census& census_;
   Data& bodies_;
   SparseArray<LineLock> line_locks_{kLineLocks};
   // Apart from the others, because an access to an offer's body holds one for long.

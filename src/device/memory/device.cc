@@ -37,8 +37,9 @@ struct Device::Parts {
               .unmaps = options.unmaps},
              options.chunk_from),
         bodies(memory, Data::bodies_of(memory)),
-        table(memory, staging, census, summaries, data, latency),
         control(memory, staging, census, bodies),
+        pledges(memory, census, control, bodies),
+        table(memory, staging, census, pledges, summaries, data, latency),
         gate(memory, lanes),
         progress(memory, options.mark_key, now),
         mailbox(memory, lanes, staging, census, control, gate, std::move(options.ring),
@@ -65,8 +66,9 @@ struct Device::Parts {
   Summaries summaries;
   Data data;
   Data bodies;
-  Table table;
   ControlArea control;
+  Pledges pledges;
+  Table table;
   Gate gate;
   Progress progress;
   Mailbox mailbox;
@@ -83,6 +85,7 @@ void Device::Parts::recover(DeviceTime now) {
     return true;
   });
   census.recount(now);
+  pledges.recover();
   summaries.rebuild();
   mailbox.finish_fences(now);
 }

@@ -111,11 +111,12 @@ class Table::Access {
   SegmentState& high_;
 };
 
-Table::Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data,
+Table::Table(Memory& memory, Staging& staging, Census& census, Pledges& pledges, Summaries& summaries, Data& data,
              const Latency& latency)
     : memory_(memory),
       staging_(staging),
       census_(census),
+      pledges_(pledges),
       summaries_(summaries),
       data_(data),
       latency_(latency),
@@ -138,7 +139,24 @@ Status Table::store(const Call& call, const Range& range, ByteView bytes) {
   return Status::kOk;
 }
 
+// A chain renews a block and then offers it, so that it is blank. Accesses wait until it has done both.
 uint32_t Table::swap(const Call& call, Batch& batch, uint32_t first, Answer& misses) {
+  const Address address = batch[first].address;
+  if (!call.chained || first + 1 == batch.size || batch[first + 1].address != address)
+    return swap_stretch(call, batch, first, misses);
+  SegmentState& segment = state_of(Block{} + memory_.layout().table.index_of(address));
+  const auto count_as_waiting = [&segment](int change) {
+    const std::lock_guard locked(segment.lock);
+    segment.waiting_swaps += change;
+  };
+  count_as_waiting(1);
+  uint32_t next = swap_stretch(call, batch, first, misses);
+  if (next == first + 1 && misses.size() == 0) next = swap_stretch(call, batch, next, misses);
+  count_as_waiting(-1);
+  return next;
+}
+
+uint32_t Table::swap_stretch(const Call& call, Batch& batch, uint32_t first, Answer& misses) {
   const Region<Word> table = memory_.layout().table;
   const OwnerChange asked{Word(batch[first].expect).owner(), Word(batch[first].desired).owner()};
   const auto is_alike = [&](const Cas& cas) {
@@ -185,8 +203,14 @@ void Table::swap_run(const Call& call, const Batch& batch, Stretch& stretch, Ans
 
   // Under a quota, counting words that may yet miss could get another slot refused.
   if (run.status == Status::kOk && stretch.reserved == 0) {
-    const bool all = call.chained || (stretch.verdict && !census_.has_quota(transfer));
-    stretch.reserved = census_.reserve(transfer, all ? stretch.end - stretch.next : run.words, call.chained);
+    const uint32_t rest = stretch.end - stretch.next;
+    if (call.chained) {
+      stretch.reserved =
+          pledges_.reserve(call.caller, transfer, batch[stretch.next], rest, stretch.end == batch.size);
+    } else {
+      const bool all = stretch.verdict && !census_.has_quota(transfer);
+      stretch.reserved = census_.reserve(transfer, all ? rest : run.words);
+    }
     if (stretch.reserved == 0) run.status = Status::kQuota;
   }
   if (run.status == Status::kOk) {

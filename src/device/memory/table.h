@@ -9,6 +9,7 @@
 #include "device/memory/census.h"
 #include "device/memory/data.h"
 #include "device/memory/latency.h"
+#include "device/memory/pledges.h"
 #include "device/memory/summaries.h"
 
 namespace tenure::device {
@@ -24,7 +25,7 @@ class Table {
     uint32_t fetched = 0;  // what those before this will touch is on its way to the cache
   };
 
-  Table(Memory& memory, Staging& staging, Census& census, Summaries& summaries, Data& data,
+  Table(Memory& memory, Staging& staging, Census& census, Pledges& pledges, Summaries& summaries, Data& data,
         const Latency& latency);
 
   // Runs the CAS at `first` and those after it between the same two owners, and returns the index of the
@@ -66,6 +67,7 @@ class Table {
 
   class Access;
 
+  uint32_t swap_stretch(const Call& call, Batch& batch, uint32_t first, Answer& misses);
   void swap_run(const Call& call, const Batch& batch, Stretch& stretch, Answer& misses);
   void swap_lone_words(const Call& shared_call, Batch& shared_batch, Stretch& stretch);
   void carry_out(const Call& call, const Run& run, Owner to, SegmentState& segment);
@@ -82,6 +84,7 @@ class Table {
   Memory& memory_;
   Staging& staging_;
   Census& census_;
+  Pledges& pledges_;
   Summaries& summaries_;
   Data& data_;
   const Latency& latency_;

@@ -91,7 +91,7 @@ class PutBack : public Offers {
         pool, {pool.sites[0].endpoint, 0, kSegmentBlocks, Credential{rig.manager.identity()}});
     Entries entries{{kBlock, Word()}};
     const Proposal proposal{.id = offers::Id::of("id", "an id"), .tag = offers::Tag::of("tag", "a tag")};
-    EXPECT_EQ(pool.run(offers::publish(manager, entries, proposal, {})), Published::kReady);
+    EXPECT_EQ(pool.run(offers::publish(manager, entries, proposal)), Published::kReady);
     Handle handle = accept("tag");
     EXPECT_EQ(sibling.store(address_of(kBlock), "used"), Status::kOk);
     return handle;

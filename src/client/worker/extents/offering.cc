@@ -13,11 +13,11 @@ using offers::Offer;
 // How many round trips an accept gives this slot's other calls to let go of an offer's blocks.
 constexpr unsigned kMostWaits = 4;
 
-// None of the entries is mine afterwards. Those that have a word of `owner` are freed.
-Task<> let_go(DeviceTenancy& tenancy, Entries entries, Owner owner) {
+// None of the entries is mine afterwards. Those that this slot owns are freed.
+Task<> let_go(DeviceTenancy& tenancy, Entries entries) {
   Entries held;
   for (const TableEntry& entry : entries) {
-    entry.word.owner() == owner ? held.push_back(entry) : tenancy.session.set_mine(entry.block, false);
+    entry.word.owner() == tenancy.session.owner() ? held.push_back(entry) : tenancy.session.set_mine(entry.block, false);
   }
   co_await give_back(tenancy, std::move(held));
 }
@@ -82,9 +82,9 @@ Task<bool> commit_accept(DeviceSession& session, Offer& offer, Entries& entries,
 }  // namespace
 
 Task<Published> publish(DeviceTenancy& tenancy, Entries entries, Proposal proposal) {
-  const auto free_beaten = [&](Owner owner) { return let_go(tenancy, entries, owner); };
-  Task<Published> publishing = offers::publish(tenancy.session, entries, std::move(proposal), free_beaten);
+  Task<Published> publishing = offers::publish(tenancy.session, entries, std::move(proposal));
   const Published outcome = co_await publishing;
+  if (outcome == Published::kBeaten) co_await let_go(tenancy, entries);
   if (outcome == Published::kReady) {
     for (const TableEntry& entry : entries) tenancy.session.set_mine(entry.block, false);
   }
@@ -146,7 +146,7 @@ Task<Taken> take_offer(DeviceTenancy& tenancy, Offer& offer, std::function<bool(
 
   const bool taken = co_await commit_accept(session, offer, entries, wanted);
   if (!taken) {
-    co_await let_go(tenancy, std::move(entries), session.owner());
+    co_await let_go(tenancy, std::move(entries));
     co_return Taken{};
   }
   co_return Taken{std::move(entries), std::move(*gaps)};
