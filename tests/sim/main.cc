@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "control/offers/chain.h"
 #include "core/base/system.h"
 #include "scenario.h"
 
@@ -39,6 +40,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, hash, failure, counts)
 
 Outcome run_here(const Options& options, uint64_t seed, bool verbose) {
   Scheduler scheduler(seed, verbose);
+  offers::most_in_a_request = seed % 3 == 0 ? 4 : kMaxBatch;
   run_scenario(scheduler, options.only_full_pool);
   return {scheduler.hash(), scheduler.failure(), {scheduler.counts().begin(), scheduler.counts().end()}};
 }

@@ -14,6 +14,7 @@ void Witness::new_memory(DeviceIndex index, DeviceId id) {
   table_.assign(layout_.blocks, {});
   heads_.clear();
   values_.clear();
+  making_.clear();
 }
 
 void Witness::observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply) {
@@ -41,6 +42,7 @@ void Witness::observe(const Caller& caller, Op op, ByteView request, const Reply
       if (read_as<Range>(request).address == layout_.heads.at(raw(who.head)) + offsetof(HeadRecord, beat)) {
         beat(caller, read_as<uint64_t>(request.subspan(sizeof(Range))));
       }
+      note_body(who, request);
       return access(caller, read_as<Range>(request));
     case Op::kCas:
       return cases(caller, request, reply.payload);
@@ -99,6 +101,7 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
              chained);
     } else {
       values_[cas.address] = cas.desired;
+      making_.erase(cas.address);
       if (layout_.policy.contains(cas.address))
         note_revocation(Head{} + layout_.policy.index_of(cas.address));
       if (layout_.offers.contains(cas.address) && caller.identity.role == Role::kManager &&
@@ -162,8 +165,33 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
   if (loser != nullptr) --loser->blocks;
   if (gainer != nullptr) {
     ++gainer->blocks;
+    if (continues_an_offer(block, after, who.role == Role::kWorker)) return;
     on_gain(after.owner().head(), before.is_free() ? Gain::kFreeBlock : Gain::kGift);
   }
+}
+
+void Witness::note_body(const Identity& who, ByteView request) {
+  const Address address = read_as<Range>(request).address;
+  if (!layout_.offer_bodies.contains(address)) return;
+  const ByteView body = request.subspan(sizeof(Range));
+  const auto terms = read_as<offers::Terms>(body);
+  making_.try_emplace(layout_.offers.at(layout_.offer_bodies.index_of(address)),
+                      Making{terms.offeree, who.role == Role::kWorker,
+                             read_all<offers::Item>(body.subspan(sizeof terms, terms.count * sizeof(offers::Item)))});
+}
+
+// Only a gift counts whole here: two managers' records may list one word, so it is not known whose has begun.
+bool Witness::continues_an_offer(Block block, Word offered, bool by_worker) {
+  const auto is_it = [&](offers::Item item) { return item.block == block && item.generation == offered.generation(); };
+  bool continues = false;
+  for (auto& [record, offer] : making_) {
+    if (offer.offeree != offered.owner() || offer.by_worker != by_worker) continue;
+    const auto item = std::ranges::find_if(offer.items, is_it);
+    if (item == offer.items.end()) continue;
+    if (by_worker) offer.to_come = offer.items.end() - item - 1;
+    continues |= item != offer.items.begin();
+  }
+  return continues;
 }
 
 Witness::Tenancy* Witness::tenancy_named(Owner owner) {
@@ -291,7 +319,13 @@ std::optional<Identity> Witness::live(Head head) const {
                   .device_index = index_};
 }
 
-BlockCount Witness::blocks_of(Head head) const { return heads_.contains(head) ? heads_.at(head).blocks : 0; }
+BlockCount Witness::blocks_of(Head head) const {
+  const std::optional<Identity> agent = live(head);
+  if (!agent) return 0;
+  BlockCount blocks = heads_.at(head).blocks;
+  for (const auto& [record, offer] : making_) blocks += offer.offeree.names(head, agent->incarnation) ? offer.to_come : 0;
+  return blocks;
+}
 
 uint64_t Witness::value_at(Address address) const {
   return values_.contains(address) ? values_.at(address) : 0;

@@ -8,6 +8,7 @@
 
 #include "alibis.h"
 #include "core/protocol/layout.h"
+#include "core/protocol/offer_body.h"
 
 namespace tenure::sim {
 
@@ -103,6 +104,14 @@ class Witness {
     std::array<Epoch, kMaxSlots> fenced_epochs{};
   };
 
+  // A record that is `writing`. Its offer counts against the quota whole, from its first word.
+  struct Making {
+    Owner offeree;
+    bool by_worker = false;
+    std::vector<offers::Item> items;
+    BlockCount to_come = 0;  // of a worker's, once it has begun
+  };
+
   // A grant may reach its caller after a fence, when a later tenancy of that process has won the block again.
   using WinKey = std::tuple<Pid, DeviceId, Incarnation, Epoch, Block>;
   static WinKey key_of(const Caller& worker, Block block) {
@@ -114,6 +123,8 @@ class Witness {
   void access(const Caller& caller, const Range& range);
   void cases(const Caller& caller, ByteView request, ByteView misses);
   void change(const Caller& caller, Block block, Word before, Word after, bool chained);
+  void note_body(const Identity& who, ByteView request);
+  bool continues_an_offer(Block block, Word offered, bool by_worker);
   void attach(const Identity& agent, Incarnation incarnation);
   void fence(Head head, Incarnation incarnation, FenceCause cause);
   void fence_slot(Identity who, const SlotCommand& command);
@@ -129,6 +140,7 @@ class Witness {
   std::map<Head, Tenancy> heads_;
   std::map<std::tuple<DeviceId, Head, Incarnation>, End> ends_;
   std::map<Address, uint64_t> values_;
+  std::map<Address, Making> making_;  // by record
   std::unordered_map<WinKey, Win, absl::Hash<WinKey>> wins_;  // they outlive the memory
   uint64_t changes_ = 0;
   uint64_t accesses_rejected_ = 0;
