@@ -89,6 +89,8 @@ class Claim {
   // Undoes an accept whose caller no longer wants it: the claim ends, and in the background its blocks are
   // offered to this host again, with the same tag and deadline.
   void put_back();
+  // Completes a provisional accept. Unavailable if the worker has been closed, which put the claim back.
+  void keep();
 
   // The Claim object itself may be moved or dropped while these are under way.
   void write_async(uint64_t offset, std::span<const std::byte> data, Callback<> done,
@@ -216,6 +218,9 @@ struct AcceptRequest {
   // The most to take. The rest of an extent goes back, so 0 declines it. A hand-over is taken whole: if it is
   // larger, the accept is Unavailable and the offer stands.
   uint64_t blocks = UINT64_MAX;
+  // For a caller that may yet be cancelled before it can use the claim. Until Claim::keep(), dropping the
+  // claim or closing the worker puts the whole offer back.
+  bool provisional = false;
 };
 
 struct Counters {

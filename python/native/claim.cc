@@ -87,6 +87,9 @@ void bind_claim(py::module_& module) {
       .def(
           "_put_back", [](BoundClaim& self) { without_gil([&] { self.claim.put_back(); }); },
           "For tenure.aio: undoes an accept that was cancelled too late.")
+      .def(
+          "_keep", [](BoundClaim& self) { without_gil([&] { self.claim.keep(); }); },
+          "For tenure.aio: the awaiting code has this claim from an accept.")
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](BoundClaim& self,
                           const py::args& /*exception*/) { leave([&] { release(self, kDefaultSeconds); }); })

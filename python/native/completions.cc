@@ -260,7 +260,8 @@ py::object release(Completions& self, BoundClaim& bound, double timeout) {
 
 py::object accept(Completions& self, const SharedWorker& worker, const std::string& tag, py::handle blocks,
                   double timeout) {
-  const AcceptRequest request = to_accept_request(tag, blocks);
+  AcceptRequest request = to_accept_request(tag, blocks);
+  request.provisional = true;
   std::function<void()> stop;
   py::object serial = self.start<Claim>({.worker = worker, .quick = false}, [&](auto done) {
     stop = worker->accept_async(request, done, to_timeout(timeout));

@@ -71,11 +71,12 @@ py::list read_many(Worker& self, const py::iterable& items, double timeout) {
 }
 
 BoundClaim accept(const SharedWorker& self, const std::string& tag, double timeout, py::handle blocks) {
-  const AcceptRequest request = to_accept_request(tag, blocks);
+  AcceptRequest request = to_accept_request(tag, blocks);
+  request.provisional = true;
   return {self, without_gil([&] {
             Claim accepted = self->accept(request, to_timeout(timeout));
-            if (GilReleased::interrupted())
-              accepted.put_back();  // the caller gets the signal's exception instead
+            // After an interrupt, the caller gets the signal's exception instead.
+            GilReleased::interrupted() ? accepted.put_back() : accepted.keep();
             return accepted;
           })};
 }

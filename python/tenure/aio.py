@@ -264,9 +264,9 @@ class Worker(_Memory):
         return Reserve(await asyncio.to_thread(self.blocking.reserve, blocks, timeout))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
-        return Claim(
-            await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), accepts=True)
-        )
+        accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), accepts=True)
+        accepted._keep()
+        return Claim(accepted)
 
     async def release_requests(self) -> AsyncIterator[_native.ReleaseRequest]:
         """Each request as it comes, without end."""

@@ -175,14 +175,17 @@ void Witness::note_body(const Identity& who, ByteView request) {
   if (!layout_.offer_bodies.contains(address)) return;
   const ByteView body = request.subspan(sizeof(Range));
   const auto terms = read_as<offers::Terms>(body);
-  making_.try_emplace(layout_.offers.at(layout_.offer_bodies.index_of(address)),
-                      Making{terms.offeree, who.role == Role::kWorker,
-                             read_all<offers::Item>(body.subspan(sizeof terms, terms.count * sizeof(offers::Item)))});
+  making_.try_emplace(
+      layout_.offers.at(layout_.offer_bodies.index_of(address)),
+      Making{terms.offeree, who.role == Role::kWorker,
+             read_all<offers::Item>(body.subspan(sizeof terms, terms.count * sizeof(offers::Item)))});
 }
 
 // Only a gift counts whole here: two managers' records may list one word, so it is not known whose has begun.
 bool Witness::continues_an_offer(Block block, Word offered, bool by_worker) {
-  const auto is_it = [&](offers::Item item) { return item.block == block && item.generation == offered.generation(); };
+  const auto is_it = [&](offers::Item item) {
+    return item.block == block && item.generation == offered.generation();
+  };
   bool continues = false;
   for (auto& [record, offer] : making_) {
     if (offer.offeree != offered.owner() || offer.by_worker != by_worker) continue;
@@ -323,7 +326,8 @@ BlockCount Witness::blocks_of(Head head) const {
   const std::optional<Identity> agent = live(head);
   if (!agent) return 0;
   BlockCount blocks = heads_.at(head).blocks;
-  for (const auto& [record, offer] : making_) blocks += offer.offeree.names(head, agent->incarnation) ? offer.to_come : 0;
+  for (const auto& [record, offer] : making_)
+    blocks += offer.offeree.names(head, agent->incarnation) ? offer.to_come : 0;
   return blocks;
 }
 

@@ -140,7 +140,7 @@ class Witness {
   std::map<Head, Tenancy> heads_;
   std::map<std::tuple<DeviceId, Head, Incarnation>, End> ends_;
   std::map<Address, uint64_t> values_;
-  std::map<Address, Making> making_;  // by record
+  std::map<Address, Making> making_;                          // by record
   std::unordered_map<WinKey, Win, absl::Hash<WinKey>> wins_;  // they outlive the memory
   uint64_t changes_ = 0;
   uint64_t accesses_rejected_ = 0;

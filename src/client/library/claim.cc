@@ -31,8 +31,7 @@ auto releasing(Holding* handle, std::span<const uint64_t> blocks) {
 
 auto giving(Holding* handle, unsigned head, const std::string& tag, Timeout lifetime) {
   return [=, &tag](WorkerCore& core, Timeout left, worker::Done<> done) {
-    core.extents().give(handle, head, tag, lifetime, left, std::move(done));
-    return worker::Cancel();
+    return core.extents().give(handle, head, tag, lifetime, left, std::move(done));
   };
 }
 
@@ -121,6 +120,12 @@ uint64_t Claim::release_blocks(std::span<const uint64_t> blocks, Timeout timeout
 
 void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout lifetime) {
   engine().block<std::monostate>(timeout, giving(holding_, head, tag, lifetime)).value();
+}
+
+void Claim::keep() {
+  bool kept = false;
+  engine().prompt([&](WorkerCore& core) { kept = core.extents().keep(holding_); });
+  if (!kept) worker::worker_closed().raise();
 }
 
 void Claim::put_back() {

@@ -17,8 +17,18 @@ auto releasing(std::span<worker::Holding* const> holdings) {
 auto accepting(const AcceptRequest& request, Timeout timeout) {
   return [&request, least = std::min<Timeout>(timeout, 1ns)](WorkerCore& core, Timeout left,
                                                              worker::Done<worker::Handle> done) {
-    return core.extents().accept(request.tag, request.blocks, std::max(left, least), std::move(done));
+    return core.extents().accept(request.tag, request.blocks, std::max(left, least), std::move(done), true);
   };
+}
+
+// The worker may be closed between its winning an offer and the caller's getting it.
+Result<Claim> delivered(Result<Claim> accepted, bool provisional) {
+  try {
+    if (accepted.ok() && !provisional) accepted.value().keep();
+  } catch (const Error& error) {
+    return error;
+  }
+  return accepted;
 }
 
 uint64_t incarnation_on(const WorkerCore& core, size_t device) {
@@ -115,14 +125,18 @@ Claim Worker::join(const ClaimList& claims) {
 }
 
 Claim Worker::accept(const AcceptRequest& request, Timeout timeout) {
-  return std::move(
-      engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request, timeout))).value());
+  Result<Claim> accepted =
+      engine_->to_claim(engine_->block<worker::Handle>(timeout, accepting(request, timeout)));
+  return std::move(delivered(std::move(accepted), request.provisional).value());
 }
 
 std::function<void()> Worker::accept_async(const AcceptRequest& request, Callback<Claim> done,
                                            Timeout timeout) {
-  const worker::Cancel cancel = engine_->start<worker::Handle>(timeout, accepting(request, timeout),
-                                                               engine_->wrapping_claim(std::move(done)));
+  const auto deliver = [done = std::move(done), provisional = request.provisional](Result<Claim> accepted) {
+    done(delivered(std::move(accepted), provisional));
+  };
+  const worker::Cancel cancel =
+      engine_->start<worker::Handle>(timeout, accepting(request, timeout), engine_->wrapping_claim(deliver));
   return engine_->stopping(cancel);
 }
 

@@ -183,6 +183,7 @@ void WorkerCore::release(const Handle& handle, Duration timeout, Done<bool> done
 }
 
 void WorkerCore::release_by(const Handle& handle, Instant deadline, Done<bool> done) {
+  extents_.keep(handle);
   if (!ledger_.remove(*handle)) return done(false);
   room_.let_go(handle->entries.size());
   if (!handle->may_leave_at_once()) {
@@ -228,6 +229,7 @@ void WorkerCore::release_many(std::span<Holding* const> holdings, Duration timeo
 }
 
 void WorkerCore::free_later(const Handle& handle) {
+  if (ExtentCalls::is_provisional(*handle)) return extents_.put_back(handle);
   if (!ledger_.remove(*handle)) return;
   ++tally_.releases;
   if (!handle->may_leave_at_once()) {
@@ -299,7 +301,10 @@ Result<Handle> WorkerCore::join(std::span<Holding* const> holdings) {
     throw std::invalid_argument("a claim cannot be joined with itself");
   }
   const std::shared_ptr<DeviceTenancy> tenancy = holdings[0]->tenancy;
-  for (const Handle handle : holdings) ledger_.remove(*handle);
+  for (const Handle handle : holdings) {
+    extents_.keep(handle);
+    ledger_.remove(*handle);
+  }
   const Handle joined = ledger_.add(tenancy, std::move(entries));
   inherit_tags(*joined, holdings);
   for (const Handle part : holdings) {

@@ -114,12 +114,14 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     offers::TableSession session(runtime_,
                                  {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
 
+    co_await offers::make_room_in_inbox(session.claims(), session.layout(), head);
     offers::Entries entries;
     const std::optional<Failure> failure = co_await pick(session, order, entries);
     Published outcome = Published::kLost;
     if (!failure) {
       offers::Proposal proposal{head, offers::Id::of(order.id, "an id"), offers::Tag::of(order.tag, "a tag"),
                                 order.lifetime};
+      if (!strict) proposal.id.bytes.back() = 1;
       if (strict) proposal.confirm = [this, head, &order] { return is_only_add(head, order.id); };
       outcome = co_await offers::publish(session, entries, proposal);
     }

@@ -68,7 +68,8 @@ class ExtentOperator {
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
   using OffersSeen = std::set<std::pair<DeviceIndex, DeviceTime>>;  // with their deadlines
-  Task<> withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen);
+  Task<> withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen, Instant end);
+  Task<bool> await_answers(Head head, const std::vector<Posted>& posted, Duration patience);
   Task<bool> await_listing(Head head, std::string tag, Duration patience);
   Task<std::vector<Posted>> plan_release(Head head, const ReleaseOrder& order);
 

@@ -28,12 +28,13 @@ class LostAdd : public testing::Test {
   std::vector<Cas> its_chain() const {
     std::vector<Cas> chain{kChainMark};
     for (uint32_t place = 0; place < terms().count; ++place) {
-      const auto item = rig.manager.read<offers::Item>(rig.layout.offer_bodies.at(entry) + sizeof(offers::Terms) +
-                                                       place * sizeof(offers::Item));
+      const auto item = rig.manager.read<offers::Item>(rig.layout.offer_bodies.at(entry) +
+                                                       sizeof(offers::Terms) + place * sizeof(offers::Item));
       chain.push_back(rig.passing(agent.offeree(), raw(item.block)).at(0));
     }
     const auto state = rig.manager.read<OfferState>(rig.layout.offers.at(entry));
-    chain.push_back({rig.layout.offers.at(entry), state.bits(), state.moved_to(OfferStage::kReady, state.party()).bits()});
+    chain.push_back({rig.layout.offers.at(entry), state.bits(),
+                     state.moved_to(OfferStage::kReady, state.party()).bits()});
     return chain;
   }
 

@@ -18,6 +18,8 @@ constexpr Duration kLookAgain = 1ms;
 // takes the longer time, and those that have heard it answer within the shorter.
 constexpr Duration kListingPatience = offers::kRequestPoll + 250ms;
 constexpr Duration kListingTime = 50ms;
+// For an offer whose party has stalled in making or taking it. It is then left, and counts as outstanding.
+constexpr Duration kSettlingTime = 5s;
 
 // Asks each slot for a part in proportion to what it holds.
 void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
@@ -48,7 +50,7 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
 }  // namespace
 
 // An offer that is being taken is waited for. Those that come after the first look are not its concern.
-Task<> ExtentOperator::withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen) {
+Task<> ExtentOperator::withdraw_by_tag(Head head, std::string tag, OffersSeen& first_seen, Instant end) {
   for (bool first = first_seen.empty();; first = false) {
     bool unsettled = false;
     const std::vector<Found> all = co_await offers_to(head);
@@ -63,9 +65,24 @@ Task<> ExtentOperator::withdraw_by_tag(Head head, std::string tag, OffersSeen& f
         withdrawn = co_await offers::withdraw(on.reader, on.layout, offer);
       unsettled |= !withdrawn;
     }
-    if (!unsettled) break;
+    if (!unsettled || runtime_.now() >= end) break;
     co_await sleep(runtime_, kLookAgain);
   }
+}
+
+// Whether every worker that may hold a hand-over has answered in time.
+Task<bool> ExtentOperator::await_answers(Head head, const std::vector<Posted>& posted, Duration patience) {
+  const Instant end = runtime_.now() + patience;
+  for (const Posted& each : posted) {
+    for (Duration pause = kLookAgain;; pause = std::min(2 * pause, kListingTime)) {
+      control::ManagerPort& on = pool_.port(each.device);
+      auto unanswered = co_await offers::read_unanswered(on.reader, on.layout, head);
+      if (reached(std::move(unanswered), raw(each.device)).empty()) break;
+      if (runtime_.now() >= end) co_return false;
+      co_await sleep(runtime_, pause);
+    }
+  }
+  co_return true;
 }
 
 // Whether some worker holds blocks under that tag, or says so in time.
@@ -124,11 +141,13 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     throw std::invalid_argument("a release request lasts for up to 24 hours");
   }
   OffersSeen seen;
-  if (!order.tag.empty()) co_await withdraw_by_tag(head, order.tag, seen);
+  const Instant settled_by = runtime_.now() + kSettlingTime;
+  if (!order.tag.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
   bool known = order.tag.empty() || !seen.empty();
   std::vector<Posted> planned = co_await plan_release(head, order);
   for (Posted& posted : planned) {
     control::ManagerPort& on = pool_.port(posted.device);
+    if (!order.tag.empty()) co_await offers::make_room_in_inbox(on.reader, on.layout, head);
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
     if (status == Status::kQuota) {
@@ -137,9 +156,13 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     if (status != Status::kOk) unreachable(raw(posted.device));
   }
   // An accept that timed out may have put its offer back meanwhile. One that does so later sees the request.
-  if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen);
+  if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
   if (!order.tag.empty() && !planned.empty()) {
-    if (!known) known = co_await await_listing(head, order.tag, std::min(kListingPatience, order.lifetime));
+    const Duration patience = std::min(kListingPatience, order.lifetime);
+    const bool answered = co_await await_answers(head, planned, patience);
+    known |= !answered;
+    // A worker of 0.3.0 lists what it holds, but gives no answer.
+    if (!known) known = co_await await_listing(head, order.tag, patience);
     if (known) co_await sleep(runtime_, kListingTime);
   }
   if (known) co_return planned;
@@ -164,6 +187,12 @@ Task<BlockCount> ExtentOperator::outstanding(Head head, std::vector<Posted> post
 
 Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request request) {
   control::ManagerPort& on = pool_.port(device);
+  // A worker lists before it answers, so the answers are read first.
+  std::map<Slot, BlockCount> unanswered;
+  if (request.wish == Wish::kTag) {
+    auto read = co_await offers::read_unanswered(on.reader, on.layout, head);
+    unanswered = reached(std::move(read), raw(device));
+  }
   auto reading = request.wish == Wish::kTag ? offers::read_standing(on.reader, on.layout, head)
                                             : offers::read_inbox(on.reader, on.layout, head, false);
   auto read = co_await reading;
@@ -173,8 +202,11 @@ Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request 
 
   BlockCount left = 0;
   if (request.wish == Wish::kTag) {
+    // Until a worker answers, any block of its may be under the tag.
+    for (const auto& [slot, owned] : unanswered) left += owned;
     for (const offers::Offer& offer : inbox.offers) {
       if (offer.terms.tag.view() != request.tag.view()) continue;
+      if (!offer.is_open() && unanswered.contains(Owner::from_bits(offer.state.party()).slot())) continue;
       std::optional<BlockCount> held = offer.terms.count;
       if (!offer.is_open()) held = co_await offers::count_held(on.reader, on.layout, offer);
       left += reached(held, raw(device));

@@ -11,6 +11,11 @@ namespace {
 // A busy inbox always has a record that ends while it is read.
 constexpr unsigned kMostReads = 4;
 
+Task<> end_if_released(Channel& channel, const Layout& layout, Offer offer) {
+  const std::optional<BlockCount> held = co_await count_held(channel, layout, offer);
+  if (held == 0U) co_await withdraw(channel, layout, offer);
+}
+
 }  // namespace
 
 Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, Head head, bool terms) {
@@ -134,6 +139,19 @@ Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool ex
   }
   co_await cas_all(channel, std::move(freeing));
   co_return true;
+}
+
+Task<> make_room_in_inbox(Channel& channel, const Layout& layout, Head head) {
+  std::optional<Inbox> inbox = co_await read_inbox(channel, layout, head, false);
+  if (!inbox || !inbox->is_crowded()) co_return;
+  inbox = co_await read_standing(channel, layout, head);
+  if (!inbox) co_return;
+  std::vector<Task<>> ending;
+  for (const Offer& offer : inbox->offers) {
+    if (!offer.is_open() && !offer.terms.is_named())
+      ending.push_back(end_if_released(channel, layout, offer));
+  }
+  for (Task<>& task : ending) co_await task;
 }
 
 Task<> free_unlisted(Channel& channel, const Layout& layout, Head head, std::map<Block, Word> orphans) {

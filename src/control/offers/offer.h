@@ -37,6 +37,7 @@ struct Inbox {
   std::vector<Offer> offers;  // in use
   std::vector<Offer> unused;
 
+  bool is_crowded() const { return offers.size() > unused.size(); }
   bool is_for_live_head(const Offer& offer) const {
     return head.tenancy.is_live() &&
            offer.terms.offeree.incarnation_bits() == Owner::low_bits(head.tenancy.number());
@@ -59,6 +60,10 @@ Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layou
 // Ends the offer, unless its state has moved on, and frees the blocks that nobody took.
 // By a manager, or the receiver's live head. The device logs and counts an offer that has `expired`.
 Task<bool> withdraw(Channel& channel, const Layout& layout, Offer offer, bool expired = false);
+
+// If the inbox is over half full, ends the accepted records whose blocks have all gone, and whose ids nobody
+// may repeat. By a manager, or the receiver's live head.
+Task<> make_room_in_inbox(Channel& channel, const Layout& layout, Head head);
 
 // Frees those of the head's offered words that no open record lists. An offer's record is written before its
 // words, so nobody will come for them. REQUIRES: the words were read before this call.

@@ -34,7 +34,8 @@ Task<> OfferCleaner::run(std::optional<Head> only) {
     std::vector<Task<>> tending;
     for (uint64_t index = 0; heads.ok() && index < count; ++index) {
       const bool full_check = (round + index) % kRoundsPerFullCheck == 0;
-      if (watched_.erase(first + index) > 0 || full_check || read_as<HeadRecord>(heads.payload, index).offered > 0)
+      if (watched_.erase(first + index) > 0 || full_check ||
+          read_as<HeadRecord>(heads.payload, index).offered > 0)
         tending.push_back(tend(first + index, full_check));
       if (tending.size() < kHeadsAtOnce && index + 1 < count) continue;
       for (Task<>& task : tending) co_await task;
@@ -57,6 +58,7 @@ Task<> OfferCleaner::tend(Head head, bool thoroughly) {
     ending.push_back(end_if_spent(*inbox, offer));
   }
   for (Task<>& task : ending) co_await task;
+  if (thoroughly && inbox->is_crowded()) co_await make_room_in_inbox(channel_, layout_, head);
   // The count and the records are read at different moments, so the table is scanned only if they disagree
   // twice. A record that is stuck may list words that are not offered, and so hide as many orphans.
   const bool may_hide = thoroughly && any_stuck && inbox->head.offered > 0;
@@ -98,16 +100,16 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
   co_return held == 0U;
 }
 
-// A record names a slot, which another worker may have by now. But a slot is swept before it is used again, so
-// the words show it: an offerer owns the last word until it has offered them all, and an acceptor owns the first
-// from when it has taken any.
+// A record names a slot, which another worker may have by now. But a slot is swept before it is used again,
+// so the words show it: an offerer owns the last word until it has offered them all, and an acceptor owns the
+// first from when it has taken any.
 Task<bool> OfferCleaner::may_be_at_work(const Offer& offer) {
   const Owner party = Owner::from_bits(offer.state.party());
   const bool live = co_await may_be_live_slot(party);
   if (!live) co_return false;
   const uint32_t place = offer.state.stage() == OfferStage::kWriting ? offer.terms.count - 1 : 0;
-  const Reply listed =
-      co_await channel_.load(layout_.offer_bodies.at(offer.index) + sizeof(Terms) + place * sizeof(Item), sizeof(Item));
+  const Reply listed = co_await channel_.load(
+      layout_.offer_bodies.at(offer.index) + sizeof(Terms) + place * sizeof(Item), sizeof(Item));
   if (!listed.ok()) co_return true;
   const auto item = read_as<Item>(listed.payload);
   if (raw(item.block) >= layout_.blocks) co_return false;

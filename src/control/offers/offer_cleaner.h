@@ -33,7 +33,7 @@ class OfferCleaner {
   Channel& channel_;
   const Layout layout_;
   std::map<uint64_t, Sighting> unfinished_;  // by Offer::index
-  std::set<Head> watched_;  // in the next round too, though nothing may be on offer to them
+  std::set<Head> watched_;                   // in the next round too, though nothing may be on offer to them
   std::set<Head> may_have_orphans_;
   Duration until_next_{};
 };

@@ -7,12 +7,26 @@
 namespace tenure::offers {
 namespace {
 
-// Whether this call has moved the record to that stage.
+// An accept that has just returned may have yet to end its record, so a full inbox with such a one is read
+// again.
+constexpr unsigned kMostLooks = 5;
+constexpr Duration kLookAgain = 10ms;
+
+// Whether this call has moved the record to that stage. To reach `writing` it ends a record that is in use,
+// in the same request, so that no rival has time to take it.
 Task<bool> advance(TableSession& session, Offer& offer, OfferStage stage, OfferState::Party party) {
-  const Cas step = moving(session, offer, stage, party);
-  const std::optional<Reply> reply = co_await session.ask(Op::kCas, copy_of(bytes_of(step)));
-  co_return reply && reply->ok() && (won(*reply) || read_as<Miss>(reply->payload).seen == step.desired);
+  std::vector<Cas> steps;
+  if (stage == OfferStage::kWriting && offer.state.stage() != OfferStage::kUnused)
+    steps.push_back(moving(session, offer, OfferStage::kUnused, 0));
+  steps.push_back(moving(session, offer, stage, party));
+  const std::optional<Reply> reply = co_await session.ask(Op::kCas, copy_of(bytes_of_all(steps)));
+  if (!reply || !reply->ok()) co_return false;
+  co_return std::ranges::all_of(read_all<Miss>(reply->payload), [&](const Miss& miss) {
+    return miss.index + 1 < steps.size() || miss.seen == steps.back().desired;
+  });
 }
+
+bool is_being_delivered(const Offer& offer) { return !offer.is_open() && !offer.terms.is_extent(); }
 
 // Two calls of one slot would send the same CASes to a record, and each could mistake the other's win for its
 // own. So a call has its record in hand from before its first CAS until it has done with it.
@@ -42,9 +56,9 @@ class InHand {
 // Wins a record in the receiver's inbox, and stores the offer in it. It is kReady once both are done.
 Task<Published> write_record(TableSession& session, std::vector<Item> items, const Proposal& proposal,
                              OfferState::Party party, InHand& in_hand, Offer& offer) {
-  for (;;) {
-    const std::optional<Inbox> inbox =
-        co_await read_inbox(session.claims(), session.layout(), proposal.to, false);
+  for (unsigned looks = 0;;) {
+    std::optional<Inbox> inbox =
+        co_await read_inbox(session.claims(), session.layout(), proposal.to, looks > 0);
     if (!proposal.wanted()) co_return Published::kCalledOff;
     if (!inbox) {
       const Reply reply = co_await session.claims().load(session.layout().header.start, sizeof(uint64_t));
@@ -52,20 +66,30 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
       co_return Published::kLost;
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
-    if (inbox->unused.empty()) co_return Published::kInboxFull;
+    const auto is_replaced = [&old = proposal.replaces](const Offer& each) {
+      return old && each.index == old->index && each.state == old->state;
+    };
+    if (inbox->unused.empty())
+      std::ranges::copy_if(inbox->offers, std::back_inserter(inbox->unused), is_replaced);
+    if (inbox->unused.empty()) {
+      if (++looks > kMostLooks || std::ranges::none_of(inbox->offers, is_being_delivered))
+        co_return Published::kInboxFull;
+      if (looks > 1) co_await sleep(session.runtime(), kLookAgain);
+      continue;
+    }
     const std::optional<Offer> picked = in_hand.pick(inbox->unused, session.runtime().random());
     if (!picked) continue;
 
     offer = *picked;
-    offer.terms = {offer.state.moved_to(OfferStage::kWriting, party).serial(),
+    const bool won = co_await advance(session, offer, OfferStage::kWriting, party);
+    if (!won) continue;
+
+    offer.terms = {offer.state.serial(),
                    proposal.deadline.value_or(inbox->now + proposal.lifetime),
                    Owner::offeree(proposal.to, inbox->head.tenancy.number()),
                    static_cast<uint32_t>(items.size()),
                    proposal.id,
                    proposal.tag};
-    const bool won = co_await advance(session, offer, OfferStage::kWriting, party);
-    if (!won) continue;
-
     Bytes body = copy_of(bytes_of(offer.terms));
     append(body, bytes_of_all(items));
     append(body, bytes_of(uint64_t{proposal.gaps.size()}));
@@ -87,7 +111,9 @@ bool went_on(OfferState writing, OfferState now) {
 }
 
 // Why the device refused a chain's word.
-Published refusal(Status status) { return status == Status::kQuota ? Published::kQuota : Published::kNoReceiver; }
+Published refusal(Status status) {
+  return status == Status::kQuota ? Published::kQuota : Published::kNoReceiver;
+}
 
 // Offers a giver's words and marks the record ready. `entries` are left with their words as last known.
 Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer, bool blanks) {
@@ -134,9 +160,9 @@ Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer
   }
 }
 
-// The same for a manager's free words. Two managers that offer a block to one head write the same word, and an
-// unanswered chain may yet arrive, so no word shows whose work it is. A manager therefore sends its chain once.
-// If that does not succeed it ends the record, and the record alone says which came first.
+// The same for a manager's free words. Two managers that offer a block to one head write the same word, and
+// an unanswered chain may yet arrive, so no word shows whose work it is. A manager therefore sends its chain
+// once. If that does not succeed it ends the record, and the record alone says which came first.
 Task<Published> commit_add(TableSession& session, Entries entries, Offer offer) {
   const Owner to = offer.terms.offeree;
   Chain chain;
@@ -152,8 +178,8 @@ Task<Published> commit_add(TableSession& session, Entries entries, Offer offer) 
   if (stop.status == Status::kBroken && !never_ready) {
     if (went_on(offer.state, now->state)) co_return Published::kReady;
     // A word that has moved on shows nothing, but one that has not shows that the chain stopped.
-    const bool all_moved = std::ranges::equal(entries, now->entries, std::not_equal_to(), &TableEntry::word,
-                                              &TableEntry::word);
+    const bool all_moved =
+        std::ranges::equal(entries, now->entries, std::not_equal_to(), &TableEntry::word, &TableEntry::word);
     if (all_moved) co_return Published::kUnknown;
   }
   std::map<Block, Word> passed;

@@ -19,6 +19,8 @@ struct Proposal {
   std::vector<Gap> gaps;
   // A giver's blocks are renewed, and so blanked, just before each is offered.
   bool blanks = false;
+  // The slot's own record of the accept that this undoes. It makes room in an inbox that is full.
+  std::optional<Offer> replaces;
   // Asked while there is no record yet. False calls the offer off, and nothing more is sent.
   std::function<bool()> wanted = [] { return true; };
 };

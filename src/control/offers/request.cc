@@ -22,16 +22,54 @@ uint64_t bits_of(DeviceTime time) { return time.time_since_epoch().count(); }
 
 }  // namespace
 
-Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head) {
+Address answer_of(const Layout& layout, Head head, Slot slot) {
+  return layout.requests.at(raw(head)) + (kRequestAreaBytes - kOldWantsBytes + raw(slot) * sizeof(Answer));
+}
+
+Task<std::optional<Postings>> read_postings(Channel& channel, const Layout& layout, Head head) {
   Reply reply = co_await load_places(channel, layout, head, kFewPlaces);
   if (reply.ok() && was_used(read_as<Request>(reply.payload, kFewPlaces - 1)))
     reply = co_await load_places(channel, layout, head, kRequestsPerHead);
   if (!reply.ok()) co_return std::nullopt;
-  std::vector<Request> requests = read_all<Request>(reply.payload);
-  std::erase_if(requests, [&](const Request& request) {
-    return request.until <= reply.now || request.written != request.until;
-  });
-  co_return requests;
+  Postings postings;
+  for (const Request& request : read_all<Request>(reply.payload)) {
+    // Those that have ended count too, so that an answer outlasts them.
+    if (request.wish == Wish::kTag) postings.asked += bits_of(request.written);
+    if (request.until > reply.now && request.written == request.until) postings.standing.push_back(request);
+  }
+  co_return postings;
+}
+
+Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head) {
+  std::optional<Postings> postings = co_await read_postings(channel, layout, head);
+  if (!postings) co_return std::nullopt;
+  co_return std::move(postings->standing);
+}
+
+Task<std::optional<std::map<Slot, BlockCount>>> read_unanswered(Channel& channel, const Layout& layout,
+                                                                Head head) {
+  struct Workers {
+    Tenancy<Incarnation> host;
+    std::array<SlotRecord, kMaxSlots> slots;
+    std::array<Answer, kMaxSlots> answers;
+  };
+  std::vector<Range> ranges;
+  ranges.push_back({layout.heads.at(raw(head)), sizeof(Workers::host)});
+  ranges.push_back({layout.slots.at(Layout::slot_index(head, Slot{})), sizeof(Workers::slots)});
+  ranges.push_back({answer_of(layout, head, Slot{}), sizeof(Workers::answers)});
+  Future<Reply> loading = channel.load(ranges);
+  const std::optional<Postings> postings = co_await read_postings(channel, layout, head);
+  const Reply reply = co_await loading;
+  if (!postings || !reply.ok()) co_return std::nullopt;
+
+  const auto workers = read_as<Workers>(reply.payload);
+  std::map<Slot, BlockCount> unanswered;
+  for (Slot slot{}; raw(slot) < kMaxSlots; slot = slot + 1) {
+    const auto [tenancy, owned] = workers.slots[raw(slot)];
+    const Answer due(workers.host.number(), tenancy.number(), postings->asked);
+    if (owned > 0 && workers.answers[raw(slot)].is_older_than(due)) unanswered.emplace(slot, owned);
+  }
+  co_return unanswered;
 }
 
 Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Request& request,

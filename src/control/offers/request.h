@@ -26,7 +26,38 @@ inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kOldWantsBytes) 
 // covers an announcement that was lost, and claims that are newer than a request.
 inline constexpr Duration kRequestPoll = 1s;
 
-// Those that stand. Nothing, if the device did not answer.
+// The pool has no record of most hand-overs that were accepted, so silence does not show that a worker has
+// none under a tag. Before it first accepts one, it stores an Answer. It stores another whenever it has
+// listed what it holds under each tag that is asked for.
+class Answer {
+ public:
+  Answer() = default;
+  Answer(Incarnation incarnation, Epoch epoch, uint64_t asked)
+      : bits_(asked << kWorkerBits | 1 << 19 | raw(incarnation) % 128 << 12 | raw(epoch) % 4096) {}
+
+  // Whether this is that worker's own answer, but to other requests.
+  bool is_older_than(Answer due) const {
+    return *this != due && (bits_ ^ due.bits_) % (1 << kWorkerBits) == 0;
+  }
+  bool operator==(const Answer&) const = default;
+
+ private:
+  static constexpr unsigned kWorkerBits = 20;  // a slot's earlier worker may have left its answer
+  uint64_t bits_ = 0;
+};
+Address answer_of(const Layout& layout, Head head, Slot slot);
+
+struct Postings {
+  std::vector<Request> standing;
+  uint64_t asked = 0;  // for an Answer: it changes with each new request by tag
+};
+// Each of these three gives nothing if the device did not answer.
+Task<std::optional<Postings>> read_postings(Channel& channel, const Layout& layout, Head head);
+// The workers that may hold hand-overs and have yet to answer a request by tag, with the blocks that each
+// holds.
+Task<std::optional<std::map<Slot, BlockCount>>> read_unanswered(Channel& channel, const Layout& layout,
+                                                                Head head);
+// Those that stand.
 Task<std::optional<std::vector<Request>>> read_requests(Channel& channel, const Layout& layout, Head head);
 
 // By a manager. It stands for `lifetime`, and the head is rung. kQuota: the head has too many already.

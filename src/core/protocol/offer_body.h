@@ -45,10 +45,12 @@ struct Terms {
   DeviceTime deadline{};
   Owner offeree;
   uint32_t count = 0;
-  Id id;  // empty for a hand-over
+  Id id;  // empty for a hand-over. One that its add made up has a last byte of 1, past its length
   Tag tag;
 
   bool is_extent() const { return id.length > 0; }
+  // Whether an add may be repeated with its id.
+  bool is_named() const { return is_extent() && (id.length == id.bytes.size() || id.bytes.back() == 0); }
   bool belong_to(OfferState state) const { return serial == use_of(state) && count <= kMaxClaimBlocks; }
 };
 

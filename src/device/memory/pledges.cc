@@ -27,9 +27,11 @@ uint32_t Pledges::reserve(const Caller& caller, const OwnerChange& transfer, con
                           bool may_go_on) {
   const Head head = transfer.to.head();
   const bool stays_on_head = transfer.from != Owner() && transfer.from.head() == head;
-  if (transfer.to.state() != BlockState::kOffered || stays_on_head) return census_.reserve(transfer, words, true);
+  if (transfer.to.state() != BlockState::kOffered || stays_on_head)
+    return census_.reserve(transfer, words, true);
 
-  // An offerer passes its words in the order of its list, so the first of them shows which record they are for.
+  // An offerer passes its words in the order of its list, so the first of them shows which record they are
+  // for.
   const Layout& layout = memory_.layout();
   const Inbox inbox = inbox_of(head);
   for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
@@ -41,7 +43,8 @@ uint32_t Pledges::reserve(const Caller& caller, const OwnerChange& transfer, con
     const uint32_t left = pledged > 0 ? pledged : count;
     if (left < words || left > count) continue;
     const offers::Item next = item_at(record, count - left);
-    if (layout.table.at(raw(next.block)) != first.address || next.generation != Word(first.desired).generation())
+    if (layout.table.at(raw(next.block)) != first.address ||
+        next.generation != Word(first.desired).generation())
       continue;
     if (pledged == 0 && census_.reserve(transfer, count, true) == 0) return 0;
     census_.set_pledged(record, left - words);
@@ -58,11 +61,13 @@ void Pledges::recover() {
     const Inbox inbox = inbox_of(head);
     for (uint32_t entry = 0; entry < kOffersPerHead; ++entry) {
       const Owner party = Owner::from_bits(inbox[entry].party());
-      if (inbox[entry].stage() != OfferStage::kWriting || party.names(head, receiver.tenancy.number())) continue;
+      if (inbox[entry].stage() != OfferStage::kWriting || party.names(head, receiver.tenancy.number()))
+        continue;
       const uint64_t record = Layout::offer_index(head, entry);
       const uint32_t count = count_items(record, inbox[entry], to);
       const auto has_passed = [&](offers::Item item) {
-        return raw(item.block) < memory_.layout().blocks && memory_.word(item.block) == Word(to, item.generation);
+        return raw(item.block) < memory_.layout().blocks &&
+               memory_.word(item.block) == Word(to, item.generation);
       };
       uint32_t passed = 0;
       while (passed < count && has_passed(item_at(record, passed))) ++passed;

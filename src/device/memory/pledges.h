@@ -2,8 +2,8 @@
 //
 // An offered word cannot go back to its giver, so an offer must be refused whole or not at all. A large one
 // takes several requests, and a killed server may cut any short. So with an offer's first word the device
-// counts all that its record lists as offered. The later words draw on that, whatever the quota has become, and
-// what is left lapses when the record changes or the receiver is fenced.
+// counts all that its record lists as offered. The later words draw on that, whatever the quota has become,
+// and what is left lapses when the record changes or the receiver is fenced.
 #pragma once
 
 #include "core/protocol/offer_body.h"

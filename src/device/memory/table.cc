@@ -111,8 +111,8 @@ class Table::Access {
   SegmentState& high_;
 };
 
-Table::Table(Memory& memory, Staging& staging, Census& census, Pledges& pledges, Summaries& summaries, Data& data,
-             const Latency& latency)
+Table::Table(Memory& memory, Staging& staging, Census& census, Pledges& pledges, Summaries& summaries,
+             Data& data, const Latency& latency)
     : memory_(memory),
       staging_(staging),
       census_(census),

@@ -15,9 +15,6 @@ constexpr Duration kLookAgain = 25ms;
 constexpr int kClockDrift = 2000;
 // A give commits only with this long left, or half its timeout, so that it usually learns the outcome.
 constexpr Duration kCommitTime = 100ms;
-constexpr std::string_view kOutcomeUnknown =
-    "timed out during a hand-over: once the device answers, the blocks are either on offer or the claim's "
-    "again";
 
 // The caller's last chance to call a give off. One that is too near its deadline lets that come.
 Task<bool> commit_in_time(Runtime& runtime, const OpenCall<>& call, Instant last_chance, Instant deadline,
@@ -37,8 +34,12 @@ std::vector<offers::Gap> gaps_of(const Holding& holding) {
   return gaps;
 }
 
-Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, const Taken& taken,
-            const offers::Offer& offer) {
+// A provisional claim of at most so many blocks.
+Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, Taken taken,
+            const offers::Offer& offer, BlockCount most) {
+  const size_t wanted = std::min<size_t>(most, taken.entries.size());
+  Entries rest(taken.entries.begin() + static_cast<ptrdiff_t>(wanted), taken.entries.end());
+  taken.entries.resize(wanted);
   std::vector<bool> gaps(taken.entries.size() + taken.gaps.size());
   Entries entries(gaps.size());
   for (const offers::Gap& gap : taken.gaps) {
@@ -50,16 +51,17 @@ Handle hold(HoldingLedger& ledger, std::shared_ptr<DeviceTenancy> tenancy, const
     if (!gaps[index]) entries[index] = *next++;
   }
   Handle handle = ledger.add(std::move(tenancy), std::move(entries));
-  const Origin::Part whole{offer.terms.tag, 0, static_cast<uint32_t>(gaps.size()), offer.terms.is_extent()};
-  handle->need_extras().origin = std::make_shared<Origin>(Origin{{whole}, offer});
+  const Origin::Part whole{offer.terms.tag, 0, static_cast<uint32_t>(gaps.size()), true};
+  handle->need_extras().origin =
+      std::make_shared<Origin>(Origin{{whole}, offer, false, true, std::move(rest)});
   if (!taken.gaps.empty()) handle->extras->gaps = std::move(gaps);
   return handle;
 }
 
 }  // namespace
 
-void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime,
-                       Duration timeout, Done<> done) {
+Cancel ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime,
+                         Duration timeout, Done<> done) {
   if (head >= kMaxHeads) {
     throw std::invalid_argument(fmt::format("a head is 0 to {}, not {}", kMaxHeads - 1, head));
   }
@@ -68,56 +70,71 @@ void ExtentCalls::give(const Handle& handle, unsigned head, std::string_view tag
   }
   Proposal proposal{
       .to = static_cast<Head>(head), .tag = offers::Tag::of(tag, "a tag"), .lifetime = lifetime};
-  if (closed_) return done(worker_closed());
-  hand_over(handle, std::move(proposal), timeout, std::move(done));
+  if (closed_) return fail(done, worker_closed());
+  const auto giving = std::make_shared<Giving>(*this, handle, proposal.to, std::move(done));
+  hand_over(giving, std::move(proposal), timeout);
+  return giving;
 }
 
-Job ExtentCalls::hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done) {
-  OpenCall<> call(std::move(done));
+std::string ExtentCalls::Giving::failure(bool stays, std::string_view why) const {
+  return fmt::format("hand-over to head {} failed, and the claim {}: {}", raw(receiver),
+                     stays ? "stays with the giver" : "is lost", why);
+}
+
+void ExtentCalls::Giving::call_off(std::string_view why) {
+  if (call.answered()) return;
+  if (committing) {
+    return call.answer(unavailable(fmt::format(
+        "{} during a hand-over: once the device answers, the blocks are either on offer or the claim's again",
+        why)));
+  }
+  calls.take_back(handle);
+  call.answer(unavailable(failure(true, why)));
+}
+
+Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Duration timeout) {
+  const Handle& handle = giving->handle;
+  OpenCall<>& call = giving->call;
   DeviceSession& session = handle->tenancy->session;
   Entries entries = handle->held();
   if (session.lost() || handle->let_go || entries.empty()) {
     call.answer(session.lost() ? fenced(session.cause()) : not_held());
     co_return;
   }
+  keep(handle);
   ledger_.remove(*handle);
   handle->need_extras().let_go_twice = false;
-  const auto failed = [head = raw(proposal.to)](std::string_view fate, std::string_view why) {
-    return fmt::format("hand-over to head {} failed, and the claim {}: {}", head, fate, why);
-  };
-  constexpr std::string_view kStays = "stays with the giver";
+  device_of(*handle).transit.giving.emplace(handle->id, handle);
 
-  bool committing = false;
   const Instant end = runtime_.now() + timeout;
-  const Runtime::Timer deadline = runtime_.after(timeout, [&] {
-    if (!committing) take_back(handle);
-    call.answer(committing ? unavailable(kOutcomeUnknown) : unavailable(failed(kStays, "timed out")));
-  });
+  const Runtime::Timer deadline = runtime_.after(timeout, [&] { giving->call_off("timed out"); });
   proposal.gaps = gaps_of(*handle);
   proposal.wanted = [&call] { return !call.answered(); };
   proposal.confirm = [&] {
-    return commit_in_time(runtime_, call, end - std::min(kCommitTime, timeout / 2), end, committing);
+    return commit_in_time(runtime_, call, end - std::min(kCommitTime, timeout / 2), end, giving->committing);
   };
   co_await handle->drained();
   // In an outage it queues no request, which would outlast the call.
   while (session.claims().seems_down() && !call.answered()) co_await sleep(runtime_, kLookAgain);
   if (call.answered()) co_return;
-  const Head receiver = proposal.to;
   const BlockCount blocks = entries.size();
   const Published outcome = co_await publish(*handle->tenancy, std::move(entries), std::move(proposal));
-  room_.offered(receiver, raw(session.identity().device_index), outcome == Published::kQuota ? blocks : 0);
-  if (call.answered() && !committing) co_return;  // the claim is the caller's again
+  room_.offered(giving->receiver, raw(session.identity().device_index),
+                outcome == Published::kQuota ? blocks : 0);
+  if (call.answered() && !giving->committing) co_return;  // the claim is the caller's again
 
+  device_of(*handle).transit.giving.erase(handle->id);
   if (leaves_blocks(outcome)) take_back(handle);
   if (outcome == Published::kReady) call.answer(std::monostate());
   if (session.lost()) call.answer(why_lost(session));
-  const std::string why = failed(leaves_blocks(outcome) ? kStays : "is lost", explain(outcome));
+  const std::string why = giving->failure(leaves_blocks(outcome), explain(outcome));
   if (outcome == Published::kQuota) call.answer(Error(Failure::kQuota, why, "quota"));
   if (outcome == Published::kInboxFull) call.answer(Error(Failure::kQuota, why, "inbox"));
   call.answer(unavailable(why));
 }
 
 void ExtentCalls::take_back(const Handle& handle) {
+  device_of(*handle).transit.giving.erase(handle->id);
   if (closed_ || handle->extras->let_go_twice) {
     discard(handle);
   } else {
@@ -134,6 +151,31 @@ Job ExtentCalls::discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries
   co_await give_back(*tenancy, std::move(entries));
 }
 
+Job ExtentCalls::end_record(std::shared_ptr<DeviceTenancy> tenancy, offers::Offer offer) {
+  co_await offers::end_record(tenancy->session, offer);
+}
+
+void ExtentCalls::deliver(Accepting& accepting, Handle handle) {
+  if (!accepting.provisional) keep(handle);
+  accepting.call.answer(std::move(handle));
+}
+
+bool ExtentCalls::keep(const Handle& handle) {
+  if (!is_provisional(*handle)) return true;
+  if (handle->let_go) return false;
+  Origin& origin = *handle->extras->origin;
+  origin.provisional = false;
+  if (!origin.rest.empty()) discard(handle->tenancy, std::exchange(origin.rest, {}));
+  // A host may hold more hand-overs than its inbox has records, so one keeps its record only if it is asked
+  // for.
+  const offers::Terms& terms = origin.offer.terms;
+  if (!terms.is_extent() && !device_of(*handle).requests.is_asked_for(terms.tag)) {
+    origin.parts[0].listed = false;
+    end_record(handle->tenancy, origin.offer);
+  }
+  return true;
+}
+
 void ExtentCalls::put_back(const Handle& handle) {
   if (!handle->extras || !handle->extras->origin || handle->extras->origin->joined) {
     throw std::invalid_argument("only a claim that was accepted can be put back");
@@ -146,41 +188,45 @@ void ExtentCalls::put_back(const Handle& handle) {
 Job ExtentCalls::offer_again(Handle handle) {
   const offers::Offer old = handle->extras->origin->offer;
   DeviceSession& session = handle->tenancy->session;
-  const Proposal proposal{.to = session.identity().head,
-                          .id = old.terms.id,
-                          .tag = old.terms.tag,
-                          .deadline = old.terms.deadline,
-                          .gaps = gaps_of(*handle),
-                          .blanks = old.terms.is_extent()};
-  std::multiset<std::string>& returning = devices_[raw(session.identity().device_index)].returning;
+  Proposal proposal{.to = session.identity().head,
+                    .id = old.terms.id,
+                    .tag = old.terms.tag,
+                    .deadline = old.terms.deadline,
+                    .blanks = old.terms.is_extent()};
+  // Offsets mean nothing in an extent, and its id must be in some record at every moment.
+  if (!old.terms.is_extent()) {
+    proposal.gaps = gaps_of(*handle);
+    proposal.replaces = old;
+  }
+  std::multiset<std::string>& returning = device_of(*handle).transit.returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
   Taken taken{handle->held(), proposal.gaps};
+  const Entries rest = std::exchange(handle->extras->origin->rest, {});
+  taken.entries.insert(taken.entries.end(), rest.begin(), rest.end());
   while (!taken.entries.empty()) {
     const Published outcome = co_await publish(*handle->tenancy, taken.entries, proposal);
     if (!leaves_blocks(outcome)) break;
-    // With no room in the inbox, the blocks wait here for an accept of this worker.
+    // With no room in the inbox, the blocks wait here for an accept of this worker. A close waits with them.
     std::vector<Miss> unblanked;
     if (proposal.blanks && waiting_for(old, taken) != nullptr) {
       unblanked = co_await session.pass(taken.entries, session.owner());
     }
     if (Accepting* waiting = waiting_for(old, taken);
         waiting != nullptr && unblanked.empty() && !session.lost()) {
-      Handle again = hold(ledger_, handle->tenancy, taken, old);
+      Handle again = hold(ledger_, handle->tenancy, taken, old, kMaxClaimBlocks);
       again->extras->origin->parts[0].listed = false;
-      waiting->call.answer(std::move(again));
+      deliver(*waiting, std::move(again));
       break;
     }
-    if (closed_ || session.claims().device_time() >= old.terms.deadline) {
+    if (session.claims().device_time() >= old.terms.deadline) {
       discard(handle->tenancy, std::move(taken.entries));
       break;
     }
     co_await sleep(runtime_, kLookAgain);
   }
-  if (old.terms.is_extent()) {
-    co_await end_record(session, old);
-    co_await withdraw_if_asked(session, old.terms);
-  }
+  co_await offers::end_record(session, old);
+  if (old.terms.is_extent()) co_await withdraw_if_asked(session, old.terms);
   returning.erase(mark);
   for (const std::shared_ptr<Accepting>& accepting : accepting_) accepting->serial = ++accepts_;
   ring_all();
@@ -199,10 +245,12 @@ void ExtentCalls::Accepting::time_out() {
                                       committing ? " in its last step" : "", tag)));
 }
 
-Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done) {
+Cancel ExtentCalls::accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done,
+                           bool provisional) {
   offers::Tag::of(tag, "a tag");
   if (closed_) return fail(done, worker_closed());
   const auto accepting = std::make_shared<Accepting>(++accepts_, tag, most, std::move(done));
+  accepting->provisional = provisional;
   accepting->looks_once = timeout == 0s;
   accepting->deadline =
       runtime_.after(timeout == 0s ? kOneLook : timeout, [self = accepting.get()] { self->time_out(); });
@@ -264,7 +312,8 @@ Job ExtentCalls::read_device(size_t device) {
     const std::shared_ptr<DeviceTenancy> tenancy = router_.tenancy(device);
     // Where it holds nothing, nothing can be asked of it.
     const bool may_be_asked = reads_requests() && router_.held(device) > 0;
-    Task<> asking = may_be_asked ? here.requests.read(*tenancy, ledger_, watchers_, listener_) : Task<>();
+    Task<> asking =
+        may_be_asked ? here.requests.read(tenancy, ledger_, here.transit, watchers_, listener_) : Task<>();
     if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
     if (may_be_asked) co_await asking;
   }
@@ -312,7 +361,7 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.answers(device)) continue;
     const ReadyOffers& ready = devices_[device].ready;
-    if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
+    if (devices_[device].transit.returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
         ready.reader.lock() != router_.tenancy(device)) {
       all_read = false;
       continue;
@@ -349,6 +398,10 @@ Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offer
   accepting->taking = here.taking = true;
   const auto wanted = [&accepting] { return !accepting->call.answered(); };
   const std::function<bool()> commits = [&] { return accepting->committing = wanted(); };
+  if (!offer.terms.is_extent()) {
+    was_given_any_ = true;
+    co_await here.requests.promise_answers(tenancy);
+  }
   Taken taken = co_await take_offer(*tenancy, offer, commits);
   accepting->committing = accepting->taking = here.taking = false;
 
@@ -359,14 +412,8 @@ Job ExtentCalls::take(std::shared_ptr<Accepting> accepting, size_t device, offer
     });
   }
   if (!taken.entries.empty()) {
-    was_given_any_ |= !offer.terms.is_extent();
-    if (wanted() && taken.entries.size() > accepting->most) {
-      discard(tenancy,
-              Entries(taken.entries.begin() + static_cast<ptrdiff_t>(accepting->most), taken.entries.end()));
-      taken.entries.resize(accepting->most);
-    }
-    Handle handle = hold(ledger_, tenancy, taken, offer);
-    wanted() ? accepting->call.answer(std::move(handle)) : put_back(handle);
+    Handle handle = hold(ledger_, tenancy, std::move(taken), offer, accepting->most);
+    wanted() ? deliver(*accepting, std::move(handle)) : put_back(handle);
   }
   match_offers();
 }

@@ -22,11 +22,19 @@ class ExtentCalls {
 
   // These three throw std::invalid_argument.
   // The handle is dead while its give is under way, and lives again if the give is refused or comes too late.
-  void give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime, Duration timeout,
-            Done<> done);
-  Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done);
+  Cancel give(const Handle& handle, unsigned head, std::string_view tag, Duration lifetime, Duration timeout,
+              Done<> done);
+  // A `provisional` claim may yet fail to reach the program. It is put back, not freed, until keep() says
+  // that it has.
+  Cancel accept(std::string_view tag, BlockCount most, Duration timeout, Done<Handle> done,
+                bool provisional = false);
   // Offers an accepted claim to this host again, with its tag and its deadline.
   void put_back(const Handle& handle);
+  // False if it is too late: the claim has been put back.
+  bool keep(const Handle& handle);
+  static bool is_provisional(const Holding& holding) {
+    return holding.extras && holding.extras->origin && holding.extras->origin->provisional;
+  }
 
   void on_release_request(std::function<void(ReleaseRequest)> listener);
   // Asks the listener for what the worker's share calls for. `idle` blocks go back without it.
@@ -53,8 +61,23 @@ class ExtentCalls {
     const BlockCount most;
     OpenCall<Handle> call;
     Runtime::Timer deadline;
+    bool provisional = false;
     bool looks_once = false;
     bool taking = false;
+    bool committing = false;
+  };
+
+  struct Giving final : Cancellable {
+    Giving(ExtentCalls& owner, Handle claim, Head to, Done<> done)
+        : calls(owner), handle(std::move(claim)), receiver(to), call(std::move(done)) {}
+    void cancel() override { call_off("interrupted"); }
+    void call_off(std::string_view why);
+    std::string failure(bool stays, std::string_view why) const;
+
+    ExtentCalls& calls;
+    const Handle handle;
+    const Head receiver;
+    OpenCall<> call;
     bool committing = false;
   };
 
@@ -75,17 +98,21 @@ class ExtentCalls {
     bool reading = false;
     bool taking = false;  // one offer at a time, or two accepts could go for the same
     ReadyOffers ready;
-    std::multiset<std::string> returning;  // the tags of the offers that are being put back
+    InTransit transit;
     RequestReader requests;
     Runtime::Timer poll;
   };
 
-  Job hand_over(Handle handle, Proposal proposal, Duration timeout, Done<> done);
+  Job hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Duration timeout);
   void take_back(const Handle& handle);
   Job discard(Handle handle);
   Job discard(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
+  Job end_record(std::shared_ptr<DeviceTenancy> tenancy, offers::Offer offer);
   Job offer_again(Handle handle);
   Accepting* waiting_for(const offers::Offer& offer, const Taken& taken) const;
+
+  void deliver(Accepting& accepting, Handle handle);
+  PerDevice& device_of(const Holding& holding) { return devices_[holding.tenancy->device]; }
 
   bool reads_requests() const { return listener_ || !watchers_.empty() || was_given_any_; }
   void ring_all();

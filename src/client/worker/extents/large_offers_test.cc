@@ -26,7 +26,9 @@ class LargeOffers : public testing::Test {
     pool.run(pass(tenancy.session, entries));
     return entries;
   }
-  static Task<> pass(DeviceSession& session, Entries& entries) { co_await session.pass(entries, session.owner()); }
+  static Task<> pass(DeviceSession& session, Entries& entries) {
+    co_await session.pass(entries, session.owner());
+  }
   static Task<Published> give(DeviceTenancy& tenancy, const Entries& entries) {
     return publish(tenancy, entries, {.to = kReceiver, .lifetime = 1h});
   }
@@ -166,7 +168,8 @@ TEST_F(LargeOffers, OneThatIsStuckStandsAndHidesNoOrphans) {
   };
   const Task<Published> stalled = publish(*giver, stuck, {.to = kReceiver, .lifetime = 1h, .confirm = stall});
   const Entries orphan = claim(*rival, 1);
-  ASSERT_EQ(rig.pass(rig.connect(clients[1].identity()), clients[2].offeree(), raw(orphan[0].block)), Status::kOk);
+  ASSERT_EQ(rig.pass(rig.connect(clients[1].identity()), clients[2].offeree(), raw(orphan[0].block)),
+            Status::kOk);
   clean_for(10s);
   EXPECT_EQ(rig.record(raw(kReceiver)).offered, 0);
   EXPECT_EQ(standing().size(), 1);

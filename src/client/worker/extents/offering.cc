@@ -17,7 +17,8 @@ constexpr unsigned kMostWaits = 4;
 Task<> let_go(DeviceTenancy& tenancy, Entries entries) {
   Entries held;
   for (const TableEntry& entry : entries) {
-    entry.word.owner() == tenancy.session.owner() ? held.push_back(entry) : tenancy.session.set_mine(entry.block, false);
+    entry.word.owner() == tenancy.session.owner() ? held.push_back(entry)
+                                                  : tenancy.session.set_mine(entry.block, false);
   }
   co_await give_back(tenancy, std::move(held));
 }
@@ -39,7 +40,8 @@ Task<bool> make_mine(DeviceTenancy& tenancy, const Entries& entries) {
   co_return false;
 }
 
-// Wins the record, owns the words and closes the record. `entries` are left with their words as last known.
+// Wins the record, owns the words and marks the record accepted. `entries` are left with their words as last
+// known.
 Task<bool> commit_accept(DeviceSession& session, Offer& offer, Entries& entries,
                          const std::function<bool()>& wanted) {
   const Entries offered = entries;
@@ -51,8 +53,7 @@ Task<bool> commit_accept(DeviceSession& session, Offer& offer, Entries& entries,
   const OfferState::Party me = session.owner().bits();
   const Cas taking = moving(session, offer, OfferStage::kTaken, me);
   const Offer taken = offer;
-  const Cas closing = offer.terms.is_extent() ? moving(session, offer, OfferStage::kAccepted, me)
-                                              : moving(session, offer, OfferStage::kUnused, 0);
+  const Cas closing = moving(session, offer, OfferStage::kAccepted, me);
   for (OfferState state = ready; state == taken.state || (state == ready && wanted());) {
     offers::Chain chain;
     if (state == ready) chain.push_back(taking);

@@ -24,6 +24,10 @@ struct Origin {
   std::vector<Part> parts;
   offers::Offer offer;  // unless the claim is `joined` from others
   bool joined = false;
+  // Until the program has the claim, the worker must be able to put the whole offer back. So it keeps the
+  // offer's record, and the `rest` of an extent that was taken in part.
+  bool provisional = false;
+  Entries rest;
 };
 
 // Withdraws the extent with those terms, if an operator has asked for its tag back.

@@ -22,9 +22,21 @@ void for_each_under(const offers::Tag& tag, const Holding& holding, Visit visit)
   }
 }
 
+// Visits the worker's claims on that device, and those that it may get back from a give.
+template <typename Visit>
+void for_each_claim(const DeviceTenancy& tenancy, const HoldingLedger& ledger, const InTransit& transit,
+                    Visit visit) {
+  for (const Handle& handle : ledger.handles()) {
+    if (handle->tenancy.get() == &tenancy) visit(handle);
+  }
+  for (const auto& [id, handle] : transit.giving) {
+    if (handle->tenancy.get() == &tenancy && !handle->extras->let_go_twice) visit(handle);
+  }
+}
+
 // What the request asks of the claims whose ids are above `newest`, which it then raises.
 ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, const HoldingLedger& ledger,
-                         uint64_t& newest) {
+                         const InTransit& transit, uint64_t& newest) {
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
   ReleaseRequest asked{.tag = std::string(request.tag.view()),
@@ -35,8 +47,7 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
   const uint64_t told = newest;
   BlockCount held = 0;
   BlockCount untold = 0;
-  for (const Handle& handle : ledger.handles()) {
-    if (handle->tenancy.get() != &tenancy) continue;
+  for_each_claim(tenancy, ledger, transit, [&](const Handle& handle) {
     newest = std::max(newest, handle->id);
     const size_t before = asked.blocks.size();
     handle->for_each_held([&](const TableEntry& entry) {
@@ -47,7 +58,7 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
     });
     if (request.wish == Wish::kTag && handle->id > told) for_each_under(request.tag, *handle, ask_for);
     if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
-  }
+  });
   const BlockCount excess =
       held - std::min<BlockCount>(held, request.keep[raw(tenancy.session.identity().slot)]);
   asked.amount = request.wish == Wish::kAmount ? std::min(excess, untold) : asked.blocks.size();
@@ -56,57 +67,92 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
 
 // An accepted hand-over keeps no record, since a host may hold more of them than its inbox has. So when it is
 // asked for by its tag, the worker writes one, from which the operator learns what is outstanding.
-Task<> list_hand_overs(DeviceTenancy& tenancy, const HoldingLedger& ledger, Request request) {
+// False if some are not listed.
+Task<bool> list_hand_overs(DeviceTenancy& tenancy, const HoldingLedger& ledger, const InTransit& transit,
+                           Request request) {
   Entries entries;
-  std::set<Origin::Part*> parts;
-  for (const Handle& handle : ledger.handles()) {
-    if (handle->tenancy.get() != &tenancy) continue;
+  std::set<std::shared_ptr<Origin::Part>> parts;
+  for_each_claim(tenancy, ledger, transit, [&](const Handle& handle) {
     for_each_under(request.tag, *handle, [&](const TableEntry& entry, Origin::Part& part) {
       if (part.listed) return;
       entries.push_back(entry);
-      parts.insert(&part);
+      parts.emplace(handle->extras->origin, &part);
     });
-  }
-  for (Origin::Part* part : parts) part->listed = true;
+  });
+  const bool whole = !transit.returning.contains(std::string(request.tag.view()));
   const Proposal proposal{
       .to = tenancy.session.identity().head, .tag = request.tag, .deadline = request.until};
   for (size_t first = 0; first < entries.size(); first += kMaxClaimBlocks) {
     const auto part = std::span(entries).subspan(first, std::min(kMaxClaimBlocks, entries.size() - first));
-    co_await list_as_accepted(tenancy.session, Entries(part.begin(), part.end()), proposal);
+    Task<Published> listing = list_as_accepted(tenancy.session, Entries(part.begin(), part.end()), proposal);
+    const Published outcome = co_await listing;
+    if (outcome != Published::kReady) co_return false;
   }
+  for (const auto& part : parts) part->listed = true;
+  co_return whole;
 }
 
 }  // namespace
 
-Task<> RequestReader::read(DeviceTenancy& tenancy, const HoldingLedger& ledger, const Watchers& watchers,
+Task<> RequestReader::answer(std::shared_ptr<DeviceTenancy> tenancy, uint64_t asked) {
+  const Identity& me = tenancy->session.identity();
+  const offers::Answer word(me.incarnation, me.epoch, asked);
+  Bytes request =
+      copy_of(bytes_of(Range{offers::answer_of(tenancy->session.layout(), me.head, me.slot), sizeof word}));
+  append(request, bytes_of(word));
+  const std::optional<Reply> stored = co_await tenancy->session.ask(Op::kStore, std::move(request));
+  if (!stored || !stored->ok()) co_return;
+  answering_ = tenancy;
+  answered_ = asked;
+}
+
+Task<> RequestReader::promise_answers(std::shared_ptr<DeviceTenancy> tenancy) {
+  if (answering_.lock() != tenancy) co_await answer(tenancy, 0);
+}
+
+Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, const HoldingLedger& ledger,
+                           const InTransit& transit, const Watchers& watchers,
                            const std::function<void(ReleaseRequest)>& listener) {
-  DeviceSession& session = tenancy.session;
-  const auto requests =
-      co_await offers::read_requests(session.claims(), session.layout(), session.identity().head);
-  if (!requests || session.lost()) co_return;
+  DeviceSession& session = tenancy->session;
+  std::optional<offers::Postings> postings =
+      co_await offers::read_postings(session.claims(), session.layout(), session.identity().head);
+  if (!postings || session.lost()) co_return;
+  std::vector<Request>& requests = postings->standing;
+  std::erase_if(requests,
+                [&](const Request& request) { return !request.concerns(session.identity().incarnation); });
+  tags_asked_for_.clear();
+  for (const Request& request : requests) {
+    if (request.wish == Wish::kTag) tags_asked_for_.emplace(request.tag.view());
+  }
   std::erase_if(told_, [&](const auto& told) {
-    return std::ranges::find(*requests, told.first, &Request::until) == requests->end();
+    return std::ranges::find(requests, told.first, &Request::until) == requests.end();
   });
-  for (const Request& request : *requests) {
-    if (!request.concerns(session.identity().incarnation)) continue;
+  bool all_listed = true;
+  for (const Request& request : requests) {
     if (request.wish == Wish::kAmount && request.keep[raw(session.identity().slot)] == UINT32_MAX) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
     const Instant now = session.runtime().now();
-    if (!is_new && (request.wish == Wish::kDefragment || now - told.at < offers::kRequestPoll / 2)) continue;
+    const bool waits = request.wish == Wish::kDefragment || now - told.at < offers::kRequestPoll / 2;
+    if (request.wish == Wish::kTag && (!told.listed || !waits)) {
+      told.listed = co_await list_hand_overs(*tenancy, ledger, transit, request);
+      all_listed &= told.listed;
+    }
+    if (!is_new && waits) continue;
 
-    if (request.wish == Wish::kTag) co_await list_hand_overs(tenancy, ledger, request);
     told.at = now;
-    for (const Watcher& watcher : watchers) watcher(tenancy, request);
+    for (const Watcher& watcher : watchers) watcher(*tenancy, request);
     if (!listener) {
       told_.erase(place);  // so that a listener which comes late hears it at once
       continue;
     }
-    ReleaseRequest asked = interpret(request, tenancy, ledger, told.newest_claim);
-    tenancy.search.avoid(asked.blocks, now + (request.until - session.claims().device_time()));
+    ReleaseRequest asked = interpret(request, *tenancy, ledger, transit, told.newest_claim);
+    tenancy->search.avoid(asked.blocks, now + (request.until - session.claims().device_time()));
     if (asked.amount > 0) listener(std::move(asked));
   }
+  if (all_listed && !tags_asked_for_.empty() && answering_.lock() == tenancy && answered_ != postings->asked)
+    co_await answer(tenancy, postings->asked);
 }
 
 }  // namespace tenure::worker

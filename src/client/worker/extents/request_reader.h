@@ -10,6 +10,12 @@
 
 namespace tenure::worker {
 
+// What a worker has on one device that is not in its ledger just now.
+struct InTransit {
+  std::map<uint64_t, Handle> giving;     // by id. Each comes back if its give is refused
+  std::multiset<std::string> returning;  // the tags of the offers that are being put back
+};
+
 class RequestReader {
  public:
   // Sees each standing request at every poll, before the listener's part of it is worked out.
@@ -17,16 +23,27 @@ class RequestReader {
   using Watchers = std::list<Watcher>;
 
   // Tells `listener`, if there is one, of each request once, and again if it concerns claims made since.
-  Task<> read(DeviceTenancy& tenancy, const HoldingLedger& ledger, const Watchers& watchers,
-              const std::function<void(ReleaseRequest)>& listener);
+  Task<> read(std::shared_ptr<DeviceTenancy> tenancy, const HoldingLedger& ledger, const InTransit& transit,
+              const Watchers& watchers, const std::function<void(ReleaseRequest)>& listener);
+
+  // Before a hand-over is accepted: from now on a release by tag waits for this worker's answer.
+  Task<> promise_answers(std::shared_ptr<DeviceTenancy> tenancy);
+  // Whether a request for that tag stood at the last read.
+  bool is_asked_for(const offers::Tag& tag) const { return tags_asked_for_.contains(tag.view()); }
 
  private:
   struct Told {
     uint64_t newest_claim = 0;  // the highest id that the worker held then
     Instant at;
+    bool listed = false;  // all that it then held under the request's tag
   };
 
+  Task<> answer(std::shared_ptr<DeviceTenancy> tenancy, uint64_t asked);
+
   std::map<DeviceTime, Told> told_;  // by Request::until
+  std::set<std::string, std::less<>> tags_asked_for_;
+  std::weak_ptr<DeviceTenancy> answering_;  // which has stored an Answer
+  uint64_t answered_ = 0;
 };
 
 }  // namespace tenure::worker

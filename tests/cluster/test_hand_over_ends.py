@@ -1,0 +1,173 @@
+"""Offers whose calls are cancelled, interrupted or closed, and releases by tag."""
+
+import asyncio
+import os
+import signal
+import threading
+import time
+
+import pytest
+
+import tenure
+import tenure.aio
+from harness import wait_until
+
+
+def given(giver, tag="kv"):
+    claim = giver.claim(4)
+    claim.write(0, b"state")
+    claim.give(1, tag)
+
+
+async def won_but_not_delivered(cluster, worker, size, **options):
+    """An accept whose offer the library has taken, while the event loop has not run."""
+    task = asyncio.ensure_future(worker.accept("kv", **options))
+    await asyncio.sleep(0)
+    wait_until(
+        lambda: any(
+            each.accepted and each.blocks == size for each in tenure.Fabric(cluster.dir).list().extents
+        )
+    )
+    return task
+
+
+@pytest.mark.parametrize("cancels", [True, False], ids=["cancelled", "pending"])
+def test_a_close_puts_back_a_hand_over_that_the_program_never_got(cluster, cancels):
+    given(cluster.connect(0))
+
+    async def run():
+        worker = await tenure.aio.connect(cluster.dir, 1)
+        task = await won_but_not_delivered(cluster, worker, 4)
+        if cancels:
+            task.cancel()
+        worker.blocking.close()
+        with pytest.raises(asyncio.CancelledError if cancels else tenure.Unavailable):
+            await task
+
+    asyncio.run(run())
+    assert cluster.connect(1).accept("kv").read(0, 5) == b"state"
+
+
+def test_a_cancelled_accept_has_room_to_put_back_however_the_inbox_has_filled(cluster):
+    giver = cluster.connect(0)
+    given(giver)
+
+    def fill_inbox():
+        for claim in giver.claim_many([1] * 257):
+            claim.give(1, "other")
+
+    async def run():
+        async with await tenure.aio.connect(cluster.dir, 1) as worker:
+            task = await won_but_not_delivered(cluster, worker, 4)
+            with pytest.raises(tenure.Refused, match="256 offers"):
+                fill_inbox()
+            task.cancel()
+            await asyncio.wait([task])
+
+    asyncio.run(run())
+    assert cluster.connect(1).accept("kv").read(0, 5) == b"state"
+
+
+@pytest.mark.parametrize("blocks", [0, 2])
+def test_a_cancelled_accept_of_part_of_an_extent_puts_back_the_whole(cluster, blocks):
+    tenure.Fabric(cluster.dir).add(1, "kv", 8)
+
+    async def run():
+        async with await tenure.aio.connect(cluster.dir, 1) as worker:
+            task = await won_but_not_delivered(cluster, worker, 8, blocks=blocks)
+            task.cancel()
+            await asyncio.wait([task])
+            assert len((await worker.accept("kv")).blocks) == 8
+
+    asyncio.run(run())
+
+
+def test_an_extent_that_is_put_back_without_some_blocks_can_be_accepted(cluster):
+    tenure.Fabric(cluster.dir).add(1, "kv", 4)
+    worker = cluster.connect(1)
+    claim = worker.accept("kv")
+    claim.release_blocks(claim.blocks[:1])
+    claim._put_back()
+    assert worker.accept("kv").blocks == claim.blocks[1:]
+
+
+def test_a_give_that_is_interrupted_before_its_last_step_leaves_the_claim(daemons):
+    giver = daemons.connect(0)
+    claim = giver.claim(2)
+    claim.write(0, b"state")
+
+    def interrupt():
+        wait_until(lambda: not claim.held_blocks)
+        os.kill(os.getpid(), signal.SIGUSR1)
+
+    before = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    daemons.devices[0].pause()
+    try:
+        threading.Thread(target=interrupt).start()
+        with pytest.raises(KeyboardInterrupt):
+            claim.give(1, "kv", 60)
+    finally:
+        daemons.devices[0].resume()
+        signal.signal(signal.SIGUSR1, before)
+    assert claim.read(0, 5) == b"state"
+    with pytest.raises(tenure.Unavailable):
+        daemons.connect(1).accept("kv", 0.2)
+
+
+def test_a_release_by_tag_waits_for_a_holder_that_is_late(cluster):
+    giver, prompt, late = cluster.connect(0), cluster.connect(1), cluster.spawn_worker(1)
+    given(giver)
+    late.execute("claim = worker.accept('kv'); requests = worker.release_requests()")
+    tenure.Fabric(cluster.dir).add(1, "kv", 1)
+    prompt.accept("kv").release()
+    late.pause()
+    assert tenure.Fabric(cluster.dir).release(1, tag="kv", wait=0.2) == 4
+    late.resume()
+    late.execute("assert requests.get(30).claims == [claim.id]; claim.release()")
+    wait_until(lambda: not tenure.Fabric(cluster.dir).list().releases)
+
+
+def test_a_release_by_tag_counts_a_hand_over_that_a_full_inbox_has_no_record_for(cluster):
+    giver, holder = cluster.connect(0), cluster.connect(1)
+    given(giver)
+    claim = holder.accept("kv")
+    for other in giver.claim_many([1] * 256):
+        other.give(1, "other")
+    assert tenure.Fabric(cluster.dir).release(1, tag="kv") == len(claim.blocks)
+
+
+def test_a_request_reaches_a_claim_whose_give_is_being_refused(cluster):
+    cluster.tenure("quota", 1, "0")
+    worker, fabric, over = cluster.connect(0), tenure.Fabric(cluster.dir), threading.Event()
+    older, newer = worker.claim(4), worker.claim(4)
+    requests = worker.release_requests()
+
+    def retry():
+        while not over.is_set():
+            with pytest.raises(tenure.Refused):
+                older.give(1, "kv")
+
+    giving = threading.Thread(target=retry)
+    giving.start()
+    try:
+        for _ in range(5):
+            time.sleep(0.01)
+            fabric.release(0, range=range(max(older.blocks + newer.blocks) + 1))
+            assert sorted(requests.get(30).claims) == [older.id, newer.id]
+    finally:
+        over.set()
+        giving.join()
+
+
+@pytest.mark.release_only
+def test_extents_that_were_released_leave_room_in_the_inbox(configure):
+    cluster = configure().up()
+    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
+    named = fabric.add(1, "kv", 1, id="job")
+    worker.accept("kv").release()
+    for _ in range(300):
+        fabric.add(1, "kv", 1)
+        worker.accept("kv").release()
+    given(cluster.connect(0))
+    repeated = fabric.add(1, "kv", 1, id="job")
+    assert (repeated.accepted, repeated.ranges) == (True, named.ranges)
