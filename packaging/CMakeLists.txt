@@ -46,6 +46,7 @@ set(CPACK_DEBIAN_PACKAGE_DEPENDS "systemd-standalone-sysusers | systemd-sysusers
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS python${python_version})
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/postinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/prerm
+  ${CMAKE_CURRENT_SOURCE_DIR}/debian/preinst ${CMAKE_CURRENT_SOURCE_DIR}/debian/postrm
   ${CMAKE_CURRENT_SOURCE_DIR}/debian/triggers)
 set(CPACK_STRIP_FILES ON)
 include(CPack)

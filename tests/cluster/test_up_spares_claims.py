@@ -171,9 +171,13 @@ finally:
 """
 
 
-@pytest.mark.release_only
-def test_up_takes_over_on_a_full_tmpfs(tmp_path):
+def run_with_own_mounts(script, *arguments):
     apart = ["unshare", "--user", "--map-root-user", "--mount"]
     if run(*apart, "true", check=False).returncode != 0:
         pytest.skip("it needs a user namespace")
-    run(*apart, sys.executable, "-c", ON_A_FULL_TMPFS, tmp_path / "pool", cwd=Path(__file__).parent)
+    run(*apart, sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)
+
+
+@pytest.mark.release_only
+def test_up_takes_over_on_a_full_tmpfs(tmp_path):
+    run_with_own_mounts(ON_A_FULL_TMPFS, tmp_path / "pool")

@@ -57,8 +57,11 @@ class Product {
       const Client agent = rig_.attach(head);
       for (const uint8_t slot : {0, 1}) sessions_.push_back(rig_.join(agent, slot).session);
     }
-    log_ = saves ? log::open_writer(folder_.path(), rig_.device->info(), 1 << 30)
-                 : std::make_unique<DroppingSink>();
+    if (saves) {
+      log_ = log::open_writer(folder_.path(), rig_.device->info(), 1 << 30);
+    } else {
+      log_ = std::make_unique<DroppingSink>();
+    }
   }
 
   void send(unsigned lane, unsigned worker, Op op, ByteView payload) {

@@ -43,6 +43,9 @@ void judge_device(const Subject& subject, const DeviceSummary& device, bool a_ma
                           explain(device.status));
   } else if (device.is_new()) {
     subject.add("device-new", "is new, and admits no host until it has the policy", "Start every manager.");
+  } else if (device.status == Status::kOk && device.version.empty()) {
+    subject.add("not-ready", "serves its memory, but does not say how it is",
+                "Read its output, and see whether its log's disk hangs.");
   }
   if (!device.watched && a_manager_runs) {
     subject.add("device-unwatched", "is watched by no manager, so a host that dies keeps its blocks there",
@@ -71,13 +74,15 @@ void judge_manager(const Subject& subject, const ManagerSummary& manager) {
   subject.add_its_own(manager.heard.problem);
 }
 
-void judge_host(const Subject& subject, const HostSummary& host) {
+void judge_host(const Subject& subject, const HostSummary& host, bool devices_are_well) {
   if (host.state == HostState::kStalled) {
-    subject.add(
-        "host-stalled",
-        fmt::format("has not been heard for {:.0f} s, and holds {} blocks", in_seconds(host.silence),
-                    host.blocks),
-        fmt::format("Look at its agent. If the host is dead, `tenure fence {}` frees them.", raw(host.head)));
+    subject.add("host-stalled",
+                fmt::format("has not been heard for {:.0f} s, and holds {} blocks", in_seconds(host.silence),
+                            host.blocks),
+                devices_are_well
+                    ? fmt::format("Look at its agent. If the host is dead, `tenure fence {}` frees them.",
+                                  raw(host.head))
+                    : "See to the device that is not ready first, since it may not be taking beats.");
   } else if (host.state == HostState::kFenced || host.state == HostState::kFencing) {
     subject.add("host-fenced",
                 fmt::format("was fenced ({}), and has not come back", name_of(*host.last_fence)),
@@ -127,7 +132,11 @@ std::vector<Problem> find_problems(const Summary& summary) {
   for (size_t index = 0; index < summary.managers.size(); ++index) {
     judge_manager({problems, fmt::format("Manager {}", index)}, summary.managers[index]);
   }
-  for (const HostSummary& host : summary.hosts) judge_host({problems, "Host " + host.label()}, host);
+  const bool devices_are_well = std::ranges::all_of(summary.devices, [](const DeviceSummary& device) {
+    return device.status != Status::kOk || (device.problem.empty() && !device.version.empty());
+  });
+  for (const HostSummary& host : summary.hosts)
+    judge_host({problems, "Host " + host.label()}, host, devices_are_well);
   if (pool.reached_any() && pool.shared == 0) {
     Subject{problems, "The pool"}.add("pool-drained",
                                       "grants no claims, because every device that answers is draining",

@@ -65,7 +65,8 @@ std::string NoticeSender::trouble() const {
       std::ranges::find_if(paths_, [](const Path& path) { return path.losses >= kLossesToTell; });
   if (lossy == paths_.end()) return problem_();
   return fmt::format(
-      "small packets reach device {}, but large ones do not; check the MTU of every link on the way",
+      "small packets reach device {}, but large ones do not, or do not come back; check the MTU of every "
+      "link on the way",
       lossy - paths_.begin());
 }
 
@@ -74,7 +75,7 @@ Task<> NoticeSender::tend(DeviceIndex device, std::string problem, bool is_due) 
   Path& path = paths_[raw(device)];
   if (path.losses != 1 && links_.runtime().now() - path.probed_at < probe_interval_) co_return;
   path.probed_at = links_.runtime().now();
-  // An answer to no question: the device reads all of it, and refuses it.
+  // An answer to no question: the device reads all of it, and refuses it at the same length.
   const ServiceRequest probe{.call = ServiceCall::kAnswer};
   const Bytes filler(kProbeBytes);
   const Reply reply = co_await links_.call(device, probe, filler);

@@ -120,6 +120,13 @@ bool File::is_displaced() const {
   return stat(path_.c_str(), &named) != 0 || named.st_ino != mine.st_ino || named.st_dev != mine.st_dev;
 }
 
+bool File::is_spoilt() const {
+  Header found;
+  read_at(0, room_of(found));
+  const uint64_t size = checked(lseek(fd_.get(), 0, SEEK_END), path_.native());
+  return !std::ranges::equal(bytes_of(found), bytes_of(header_)) || size < header_.file_bytes();
+}
+
 Tip File::read_tip() const {
   // A reader that is held up between the copies can catch both being written.
   for (int attempt = 0; attempt < 3; ++attempt) {

@@ -115,6 +115,8 @@ class File {
   const Fd& fd() const { return fd_; }
   // Its name now leads to another file, or to none.
   bool is_displaced() const;
+  // It has been cut short or its header overwritten, so that no reader would open it.
+  bool is_spoilt() const;
   // Whether a device has it open.
   bool has_writer() const;
 

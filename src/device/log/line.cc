@@ -2,8 +2,6 @@
 
 #include <fmt/compile.h>
 
-#include <nlohmann/json.hpp>
-
 #include "device/log/text.h"
 
 // A log has hundreds of millions of records, so all of a line but its names is written straight out, with
@@ -123,21 +121,11 @@ void append(fmt::memory_buffer& lines, auto put, const Record& record, const Sou
   lines.append(line.data(), end);
 }
 
-// In JSON's quotes, which also keep a name from driving a terminal.
-std::string quoted(const std::string* name) {
-  if (name == nullptr) return "null";
-  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
-  if (std::ranges::all_of(*name, is_plain)) return '"' + *name + '"';
-  return nlohmann::json(*name).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-}
+std::string quoted_or_null(const std::string* name) { return name == nullptr ? "null" : log::quoted(*name); }
 
 // The host and the worker that a record is about. Each is null if there is none, or its name is unknown.
 struct Names {
-  Names(const Record& record, const Source& source) {
-    const auto party = party_of(record);
-    if (party && raw(party->head) < source.hosts.size() && !source.hosts[raw(party->head)].empty()) {
-      host = &source.hosts[raw(party->head)];
-    }
+  Names(const Record& record, const Source& source) : host(source.host_of(record)) {
     if (is_slot_command(record)) {
       worker = source.workers.name_of(record.after, record.stamp, static_cast<uint32_t>(record.address));
     } else if (record.role == Role::kWorker) {
@@ -159,11 +147,11 @@ void append_text(fmt::memory_buffer& out, const Record& record, const Source& so
   const auto end = std::back_inserter(out);
   const Names names(record, source);
   if (names.host != nullptr) fmt::format_to(end, FMT_COMPILE("; host {}"), *names.host);
-  if (names.worker != nullptr) fmt::format_to(end, FMT_COMPILE("; worker {}"), quoted(names.worker));
+  if (names.worker != nullptr) fmt::format_to(end, FMT_COMPILE("; worker {}"), quoted_or_null(names.worker));
   if (is_fence_of_host(record)) {
     for (const WorkerDirectory::Loss& loss : source.workers.losses_in(record)) {
       const std::string* name = source.workers.name_of(loss.worker, loss.stamp, loss.epoch);
-      fmt::format_to(end, "; worker {} in slot {} lost {}", quoted(name), raw(loss.worker.slot()),
+      fmt::format_to(end, "; worker {} in slot {} lost {}", quoted_or_null(name), raw(loss.worker.slot()),
                      loss.blocks);
     }
   }
@@ -175,13 +163,14 @@ void append_json(fmt::memory_buffer& out, const Record& record, const Source& so
   const auto end = std::back_inserter(out);
   const Names names(record, source);
   if (names.host != nullptr) fmt::format_to(end, FMT_COMPILE(R"(,"host":"{}")"), *names.host);
-  if (names.worker != nullptr) fmt::format_to(end, FMT_COMPILE(R"(,"worker":{})"), quoted(names.worker));
+  if (names.worker != nullptr)
+    fmt::format_to(end, FMT_COMPILE(R"(,"worker":{})"), quoted_or_null(names.worker));
   if (is_fence_of_host(record)) {
     std::vector<std::string> workers;
     for (const WorkerDirectory::Loss& loss : source.workers.losses_in(record)) {
       const std::string* name = source.workers.name_of(loss.worker, loss.stamp, loss.epoch);
       workers.push_back(fmt::format(R"({{"slot":{},"name":{},"blocks_lost":{}}})", raw(loss.worker.slot()),
-                                    quoted(name), loss.blocks));
+                                    quoted_or_null(name), loss.blocks));
     }
     fmt::format_to(end, R"(,"workers":[{}])", fmt::join(workers, ","));
   }

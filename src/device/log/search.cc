@@ -15,6 +15,16 @@ std::optional<Party> party_of(const Record& record) {
   return std::nullopt;
 }
 
+const std::string* Source::host_of(const Record& record) const {
+  const std::optional<Party> party = party_of(record);
+  if (!party || raw(party->head) >= hosts.size() || hosts[raw(party->head)].empty()) return nullptr;
+  if (const auto found = revocations.find(party->head); found != revocations.end()) {
+    const Record& fence = found->second;
+    if (record.stamp <= fence.stamp || party->incarnation == Incarnation{fence.address}) return nullptr;
+  }
+  return &hosts[raw(party->head)];
+}
+
 Blocks blocks_of(const Record& record, const Source& source) {
   if (record.op > Op::kCas || record.length == 0) return {};
   const Address address{record.address};
@@ -33,8 +43,8 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place) {
   Reader traffic(place);
   Coverage coverage{.caught_up = traffic.catch_up(traffic.now())};
   const DeviceInfo& device = traffic.device();
-  Source& source =
-      sources_.emplace_back(Source{index, device.first_block, Layout(device.blocks), {}, hosts_});
+  Source& source = sources_.emplace_back(
+      Source{index, device.first_block, Layout(device.blocks), {}, hosts_, traffic.wall_lead()});
 
   std::list<Stream> streams;
   const auto open = [&](Ring ring) -> Stream& {
@@ -57,7 +67,11 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place) {
 
   // This is read last, so that it knows every worker that the streams can mention.
   for (Reader events(place, Ring::kEvents); const auto batch = events.next();) {
-    for (const Record& event : batch->records) source.workers.add(event);
+    for (const Record& event : batch->records) {
+      source.workers.add(event);
+      const bool revokes = event.op == Op::kFence && event.cause == FenceCause::kKeyRevoked;
+      if (revokes) source.revocations[event.after.head()] = event;
+    }
   }
   streams_.splice(streams_.end(), streams);
   return coverage;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "core/protocol/layout.h"
 #include "device/log/reader.h"
@@ -16,21 +17,26 @@ struct Query {
   DeviceTime since{};
 };
 
-// Where a record was made.
-struct Source {
-  DeviceIndex index{};
-  PoolBlock first_block = 0;
-  Layout layout;
-  WorkerDirectory workers;
-  std::vector<std::string> hosts;  // their names, by head; empty where there is none
-};
-
 // The host that a record is about: the subject of an attach or a fence, or else a caller that is no manager.
 struct Party {
   Head head{};
   Incarnation incarnation{};
 };
 std::optional<Party> party_of(const Record& record);
+
+// Where a record was made.
+struct Source {
+  DeviceIndex index{};
+  PoolBlock first_block = 0;
+  Layout layout;
+  WorkerDirectory workers;
+  std::vector<std::string> hosts;      // their names, by head; empty where there is none
+  Duration wall_lead{};                // what was added to the stamps of the device's clock
+  std::map<Head, Record> revocations;  // the last fence of each head for a revoked key
+
+  // Null if it has none, or if the head has since gone to another machine.
+  const std::string* host_of(const Record& record) const;
+};
 
 // The blocks whose data a record touches, or whose words it tries to change.
 struct Blocks {

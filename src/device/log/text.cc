@@ -7,6 +7,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <optional>
 
 #include "core/base/duration.h"
@@ -34,6 +35,28 @@ std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
 }
 
 }  // namespace
+
+std::string escape_controls(std::string_view json) {
+  static const auto kEscapes = [] {
+    constexpr std::array<std::pair<unsigned, unsigned>, 5> kRanges = {
+        {{0x7F, 0x9F}, {0x61C, 0x61C}, {0x200E, 0x200F}, {0x2028, 0x202E}, {0x2066, 0x2069}}};
+    std::vector<std::pair<std::string, std::string>> escapes;
+    for (const auto& [first, last] : kRanges) {
+      for (unsigned code = first; code <= last; ++code) {
+        const std::string escape = fmt::format("\\u{:04x}", code);
+        escapes.emplace_back(nlohmann::json::parse('"' + escape + '"'), escape);
+      }
+    }
+    return escapes;
+  }();
+  return absl::StrReplaceAll({json.data(), json.size()}, kEscapes);
+}
+
+std::string quoted(std::string_view text) {
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  if (std::ranges::all_of(text, is_plain)) return fmt::format("\"{}\"", text);
+  return escape_controls(nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
 
 std::string format_time(DeviceTime time) {
   // The calendar is slow, and successive records share their second.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -34,6 +36,27 @@ File locked(File file, const std::filesystem::path& folder) {
   return file;
 }
 
+void set_aside(const std::filesystem::path& folder, std::string_view why) {
+  std::filesystem::path aside = folder / kAside;
+  for (unsigned n = 2; exists(aside / kFileName); ++n) aside = folder / fmt::format("{}-{}", kAside, n);
+  std::filesystem::create_directory(aside);
+  std::filesystem::rename(folder / kFileName, aside / kFileName);
+  spdlog::warn("{}; starting a new log, and keeping the old one in {}", why, aside.string());
+}
+
+// Whoever removes a log may want its room, which stays taken for as long as the device has it open.
+File create_in_place_of(const File& old, const std::filesystem::path& folder) {
+  try {
+    return File::create(folder, old.header());
+  } catch (const std::system_error& error) {
+    struct stat status {};
+    const bool is_full = error.code().value() == ENOSPC || error.code().value() == EDQUOT;
+    if (!is_full || fstat(old.fd().get(), &status) != 0 || status.st_nlink != 0) throw;
+  }
+  checked(ftruncate(old.fd().get(), 0), "cannot free the removed log");
+  return File::create(folder, old.header());
+}
+
 // A log that cannot be carried on must not keep the device down, and is still evidence: it is set aside.
 File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   if (!std::filesystem::exists(folder / kFileName)) return locked(File::create(folder, wanted), folder);
@@ -51,15 +74,11 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
   } catch (const std::runtime_error& error) {
     obstacle = error.what();
   }
-  std::filesystem::path aside = folder / kAside;
-  for (unsigned n = 2; exists(aside / kFileName); ++n) aside = folder / fmt::format("{}-{}", kAside, n);
-  std::filesystem::create_directory(aside);
-  std::filesystem::rename(folder / kFileName, aside / kFileName);
-  spdlog::warn("{}; starting a new log, and keeping the old one in {}", obstacle, aside.string());
+  set_aside(folder, obstacle);
   return locked(File::create(folder, wanted), folder);
 }
 
-class Writer final : public Sink {
+class Writer final : public FileSink {
  public:
   Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes, DeviceClock clock)
       : folder_(std::move(folder)),
@@ -116,6 +135,7 @@ class Writer final : public Sink {
   }
 
   bool cannot_sync() const override { return cannot_sync_; }
+  bool is_unreadable() const override { return is_unreadable_; }
 
  private:
   struct Stream {
@@ -214,19 +234,25 @@ class Writer final : public Sink {
     syncer_->committed(tip_);
   }
 
-  // If the log is removed under a running device, nobody could read what it goes on to write.
+  // If the log is removed or emptied under a running device, nobody could read what it goes on to write.
   void maybe_replace_file(DeviceTime now) {
     if (now < next_look_) return;
     next_look_ = now + 1s;
-    if (!file_.is_displaced()) return;
+    const bool displaced = file_.is_displaced();
+    if (!displaced && !file_.is_spoilt()) {
+      is_unreadable_ = false;
+      return;
+    }
     try {
-      File replacement = locked(File::create(folder_, file_.header()), folder_);
+      if (!displaced) set_aside(folder_, "the log has been cut short or overwritten");
+      File replacement = locked(create_in_place_of(file_, folder_), folder_);
       syncer_.reset();
       file_ = std::move(replacement);
     } catch (const std::system_error& error) {
-      spdlog::error("the log has been removed: {}", error.what());
+      if (!is_unreadable_.exchange(true)) spdlog::error("cannot start a new log: {}", error.what());
       return;
     }
+    is_unreadable_ = false;
     tip_.ends = tip_.unsure_before = tip_.synced.ends = {};
     syncer_.emplace(file_, tip_, cannot_sync_);
     mark(Break::kDiskLost, tip_.through);
@@ -237,6 +263,7 @@ class Writer final : public Sink {
   File file_;
   Tip tip_;
   std::atomic<bool> cannot_sync_ = false;
+  std::atomic<bool> is_unreadable_ = false;
   std::optional<Syncer> syncer_;  // of file_
   std::array<Stream, kRings.size()> streams_;
   Bytes page_ = Bytes(kPageBytes);
@@ -246,8 +273,8 @@ class Writer final : public Sink {
 
 }  // namespace
 
-std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
-                                  uint64_t bytes, DeviceClock clock) {
+std::unique_ptr<FileSink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
+                                      uint64_t bytes, DeviceClock clock) {
   return std::make_unique<Writer>(folder, device, bytes, clock);
 }
 

@@ -10,9 +10,15 @@
 
 namespace tenure::log {
 
+class FileSink : public Sink {
+ public:
+  // Whether its file was removed or spoilt, and no new one can be made. Any thread may ask.
+  virtual bool is_unreadable() const = 0;
+};
+
 // Carries on the log in `folder`, or starts one. `bytes` of 0 picks a size to suit the device.
-std::unique_ptr<Sink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
-                                  uint64_t bytes, DeviceClock clock = DeviceClock::behind_wall());
+std::unique_ptr<FileSink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
+                                      uint64_t bytes, DeviceClock clock = DeviceClock::behind_wall());
 
 // Where the device that last wrote a log left off.
 struct LastWriter {

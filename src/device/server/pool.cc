@@ -8,7 +8,6 @@
 #include <condition_variable>
 
 #include "core/config/keys.h"
-#include "device/log/writer.h"
 
 namespace tenure::server {
 namespace {
@@ -16,6 +15,7 @@ namespace {
 constexpr Duration kTendInterval = 10ms;
 constexpr uint64_t kMostReadyBytes = 64 << 20;
 constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kLogHung = 10s;
 
 Duration rest_after_saving(size_t records) {
   if (records >= 4096) return 0s;
@@ -87,6 +87,13 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
 std::string Pool::problem() const {
   if (log_is_failing_)
     return "it cannot write its log, so requests will wait; read its output, and mend its disk";
+  if (Duration(log_unsaved_for_) > kLogHung) {
+    return "its log's disk hangs, so requests will wait, and its hosts may seem silent; mend its disk";
+  }
+  if (log_->is_unreadable()) {
+    return "its log was removed or spoilt, and it cannot make a new one; read its output, and make room on "
+           "its disk";
+  }
   if (log_->cannot_sync()) {
     return "it cannot sync its log, so a power loss would cost records, and requests will soon wait; read "
            "its output, and mend its disk";
@@ -133,6 +140,7 @@ void Pool::save_log(const std::stop_token& stop) {
         size_t saved = 0;
         do {
           saved = device_.drain_log(*log_, device_now());
+          log_unsaved_for_ = 0;
         } while (saved > 0 && stop.stop_requested());
         return rest_after_saving(saved);
       },

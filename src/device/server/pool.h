@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "core/base/system.h"
+#include "device/log/writer.h"
 #include "device/server/clock.h"
 #include "device/server/server.h"
 #include "device/server/service.h"
@@ -29,6 +30,9 @@ class Pool : private Backend {
   DeviceId id() const { return id_; }  // as it opened
   bool is_rolled_back() const { return device_.is_rolled_back(); }
   const Server& server() const { return server_; }
+  // A disk that hangs stops the log's thread, so another has to keep the time. A pause must not count.
+  void pass_time(Duration time) { log_unsaved_for_ += time.count(); }
+  std::string problem() const;  // empty if there is none
 
  private:
   device::Admission admit(device::Lane lane, const Identity& identity, DeviceTime now,
@@ -38,7 +42,6 @@ class Pool : private Backend {
   DeviceTime execute(device::Lane lane, const device::Session& session, Op op, ByteView payload,
                      device::ReplyBuffer& reply, DeviceTime now) override;
 
-  std::string problem() const;
   ServerOptions complete(ServerOptions server);
   device::DeviceOptions complete(const PoolOptions& options);
   void save_log(const std::stop_token& stop);
@@ -49,12 +52,13 @@ class Pool : private Backend {
   Server server_;
   device::Device device_;
   const DeviceId id_ = device_.info().id;
-  const std::unique_ptr<log::Sink> log_;
+  const std::unique_ptr<log::FileSink> log_;
   const std::filesystem::path memory_path_;
   const std::filesystem::path ring_path_;
   const Fd memory_file_;  // only to see whether it still has a name
   const DeviceTime tells_of_rollback_until_;
   std::atomic<bool> log_is_failing_ = false;
+  std::atomic<Duration::rep> log_unsaved_for_ = 0;
   Service service_;
   std::jthread saver_;
   std::jthread tender_;

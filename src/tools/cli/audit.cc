@@ -56,14 +56,14 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
   return result;
 }
 
-std::vector<DeviceAudit> audit_pool(const Common& common, const AuditOptions& options) {
-  const cluster::Config config = cluster::load_config(common.dir);
+std::vector<DeviceAudit> audit_devices(const Common& common, const AuditOptions& options,
+                                       const cluster::Config& config, std::span<const DeviceIndex> devices) {
   std::optional<BlockedSignals> stops;
   if (options.follow) stops = BlockedSignals{SIGINT, SIGTERM};
 
   std::stop_source stop;
   std::vector<std::future<DeviceAudit>> audits;
-  for (const DeviceIndex device : devices_of(config, options.device)) {
+  for (const DeviceIndex device : devices) {
     audits.push_back(std::async(std::launch::async, audit_device, common, options, device, std::cref(config),
                                 stop.get_token()));
   }
@@ -76,6 +76,31 @@ std::vector<DeviceAudit> audit_pool(const Common& common, const AuditOptions& op
   }
   std::vector<DeviceAudit> results;
   std::ranges::transform(audits, std::back_inserter(results), [](auto& audit) { return audit.get(); });
+  return results;
+}
+
+// The pool may have grown meanwhile, and may have devices that this folder has never heard of.
+void audit_other_devices(const Common& common, cluster::Config config, std::vector<DeviceAudit>& results) {
+  const size_t audited = config.devices.size();
+  try {
+    config = cluster::load_config(common.dir);
+  } catch (const std::exception&) {  // hours of following must not be lost to a file that is being edited
+  }
+  for (size_t index = audited; index < config.devices.size(); ++index) {
+    DeviceAudit& result = results.emplace_back(audit_device(common, {}, DeviceIndex{} + index, config, {}));
+    result.report.fell_behind |= !result.report.from_start;
+  }
+  for (const DeviceIndex device :
+       policy_if_known(config).unlisted(std::max(audited, config.devices.size()))) {
+    results.push_back({.device = device, .error = std::string(kUnlisted)});
+  }
+}
+
+std::vector<DeviceAudit> audit_pool(const Common& common, const AuditOptions& options) {
+  const cluster::Config config = cluster::load_config(common.dir);
+  std::vector<DeviceAudit> results =
+      audit_devices(common, options, config, devices_of(config, options.device));
+  if (!options.device) audit_other_devices(common, config, results);
   return results;
 }
 
@@ -155,7 +180,7 @@ int run(const Common& common, const AuditOptions& options) {
   for (DeviceAudit& result : results) {
     violations += result.report.findings.violation_count;
     // Following is for seeing every record.
-    if (!result.error.empty() || (options.follow && result.report.fell_behind)) {
+    if (!result.error.empty() || !result.report.caught_up || (options.follow && result.report.fell_behind)) {
       incomplete.push_back(raw(result.device));
     }
     common.json ? devices.push_back(to_json(result)) : print_text(result);

@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include "client/agent_link/messages.h"
 #include "core/config/keys.h"
 #include "tools/cli/change.h"
 #include "tools/cli/options.h"
@@ -41,7 +40,7 @@ std::string_view name_of(LeakKind kind) {
 
 std::string explain(const monitor::Leak& leak) {
   if (leak.kind == LeakKind::kForgotten) {
-    return fmt::format("The worker {} does not know of them. Restart it.", agent::dump(leak.worker));
+    return fmt::format("The worker \"{}\" does not know of them. Restart it.", printable(leak.worker));
   }
   if (leak.kind == LeakKind::kNoWorker) {
     return "The agent has no worker in that slot. Restart the agent, or else fence the host.";
@@ -66,7 +65,7 @@ std::string to_text(const cluster::Config& config, const monitor::Findings& find
   }
   for (const monitor::Unasked& unasked : findings.unasked) {
     text += fmt::format("Could not ask {}, blocks: {}: {}\n  {}\n",
-                        describe(config, unasked.head, unasked.slot), unasked.blocks, unasked.why,
+                        describe(config, unasked.head, unasked.slot), unasked.blocks, printable(unasked.why),
                         unasked.slot ? "See whether it is paused, or has stopped polling."
                                      : "Start its agent, and see whether the agent reaches the devices.");
   }

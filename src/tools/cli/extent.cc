@@ -1,7 +1,6 @@
 // `tenure extent add`, `release`, `reclaim` and `list`.
 #include <fmt/format.h>
 
-#include "client/agent_link/messages.h"
 #include "core/base/text.h"
 #include "tenure/fabric.h"
 #include "tools/cli/change.h"
@@ -33,7 +32,7 @@ std::string amount(uint64_t blocks) {
   return fmt::format("{} block{} ({})", blocks, blocks == 1 ? "" : "s", cluster::format_blocks(blocks));
 }
 // Quoted, so that a tag cannot pass for more of the table or steer the terminal.
-std::string quoted(const std::string& text) { return agent::dump(text); }
+std::string quoted(const std::string& text) { return '"' + printable(text) + '"'; }
 
 Json to_json(const BlockRange& range) { return {{"first", range.first}, {"count", range.count}}; }
 

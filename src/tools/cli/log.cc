@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include "core/base/text.h"
+#include "tools/cli/log_place.h"
 #include "tools/cli/log_search.h"
 #include "tools/cli/options.h"
 
@@ -42,7 +43,11 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
     }
     devices = {home};
   }
-  return print_records(common, config, devices, query, keep);
+  const int code = print_records(common, config, devices, query, keep);
+  if (options.device || options.block) return code;
+  const std::vector<DeviceIndex> unlisted = policy_if_known(config).unlisted(config.devices.size());
+  for (const DeviceIndex device : unlisted) note(device, kUnlisted);
+  return unlisted.empty() ? code : 1;
 }
 
 // A slot is fenced whenever its worker leaves, which is news only if it still held blocks.

@@ -5,14 +5,20 @@
 #include "control/pool/pool_client.h"
 #include "core/net/loop.h"
 #include "device/log/reader.h"
+#include "device/log/text.h"
 
 namespace tenure::cli {
 namespace {
 
+// The device runs, and does not give its log.
+struct Refusal : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 class ServedLog final : public log::RemoteFile {
  public:
   ServedLog(const cluster::Config& config, DeviceIndex device, Duration patience)
-      : view_(loop_, config, config.managers_key()), device_(device) {
+      : client_(loop_, config), device_(device) {
     fetch(0, 0);
     patience_ = patience;
   }
@@ -31,7 +37,8 @@ class ServedLog final : public log::RemoteFile {
   Reply fetch(uint64_t offset, uint64_t length) {
     Reply reply = loop_.run(call({.offset = offset, .length = length, .call = ServiceCall::kReadLog}));
     if (!reply.ok() || reply.payload.size() != sizeof(LogPiece) + length) {
-      throw std::runtime_error(control::explain_failed_call(reply));
+      if (reply.status == Status::kBroken) throw std::runtime_error(control::explain_failed_call(reply));
+      throw Refusal(control::explain_failed_call(reply));
     }
     const auto file = read_as<LogPiece>(reply.payload);
     if (std::exchange(file_, file).value_or(file).file != file.file) {
@@ -42,13 +49,17 @@ class ServedLog final : public log::RemoteFile {
 
   Task<Reply> call(ServiceRequest request) {
     for (const Instant deadline = loop_.now() + patience_;;) {
-      Reply reply = co_await view_.services.call(device_, request);
-      if (reply.status != Status::kBroken || loop_.now() >= deadline) co_return reply;
+      Reply reply = co_await view_->services.call(device_, request);
+      if (reply.ok()) co_return reply;
+      // Keys may have been rotated, or the device moved.
+      const std::shared_ptr<control::PoolView> tried = std::exchange(view_, client_.view());
+      if (view_ == tried && (reply.status != Status::kBroken || loop_.now() >= deadline)) co_return reply;
     }
   }
 
   net::Loop loop_;
-  control::PoolView view_;
+  control::PoolClient client_;
+  std::shared_ptr<control::PoolView> view_ = client_.view();
   const DeviceIndex device_;
   Duration patience_{};
   std::optional<LogPiece> file_;
@@ -60,23 +71,59 @@ log::Place find_log(const cluster::Config& config, DeviceIndex device, Duration 
   const cluster::DeviceConfig& entry = config.devices[raw(device)];
   // Devices on different machines may have the same path, and a device that has moved leaves its log behind.
   std::string not_here = fmt::format("the log in {} is another device's", entry.log.string());
-  bool is_here = false;
+  std::optional<DeviceTime> here_until;  // the end of a log here that no device is writing
   try {
     const log::Reader here(entry.log);
-    is_here = here.device().first_block == entry.first_block;
-    if (is_here && here.has_writer()) return entry.log;
+    if (here.device().first_block == entry.first_block) {
+      if (here.has_writer()) return entry.log;
+      here_until = here.through();
+    }
   } catch (const std::runtime_error& error) {
     not_here = error.what();
   }
-  try {
-    return {entry.address, std::make_shared<ServedLog>(config, device, patience)};
-  } catch (const std::runtime_error& error) {
-    if (is_here) return entry.log;
+  if (entry.removed) {
+    if (here_until) return entry.log;
     throw std::runtime_error(
-        fmt::format("cannot read its log at {} ({}), nor here ({}). Unless the device has never run, start "
-                    "it, or run this on its machine",
-                    entry.address, error.what(), not_here));
+        fmt::format("it was removed from the pool, and its log is on its machine ({})", not_here));
   }
+  std::shared_ptr<ServedLog> served;
+  try {
+    served = std::make_shared<ServedLog>(config, device, patience);
+  } catch (const Refusal& error) {
+    throw std::runtime_error(
+        fmt::format("it runs at {}, and does not give its log: {}", entry.address, error.what()));
+  } catch (const std::runtime_error& error) {
+    if (!here_until) {
+      throw std::runtime_error(
+          fmt::format("cannot read its log at {} ({}), nor here ({}). Unless the device has never run, start "
+                      "it, or run this on its machine",
+                      entry.address, error.what(), not_here));
+    }
+    note(device, fmt::format("it could not be asked, so this is the log in {}, which ends at {}",
+                             entry.log.string(), log::format_time(*here_until)));
+    return entry.log;
+  }
+  // One in the usual place was left behind, or copied with the folder. Any other may be the one that is
+  // meant.
+  if (here_until && entry.log != config.dir / fmt::format("device-{}", raw(device))) {
+    throw std::runtime_error(fmt::format(
+        "it runs at {} with another log than that in {}. To read that one, use a copy of {} with no keys "
+        "beside it; to read the device's, move that one away",
+        entry.address, entry.log.string(), cluster::kConfigFile));
+  }
+  return {entry.address, served};
+}
+
+control::Policy policy_if_known(const cluster::Config& config) try {
+  net::Loop loop;
+  control::Operator pool(loop, config);
+  return loop.run(pool.status()).policy;
+} catch (const std::runtime_error&) {
+  return {};  // a saved log is read with no key
+}
+
+void note(DeviceIndex device, std::string_view what) {
+  fmt::print(stderr, "tenure: device {}: {}\n", raw(device), what);
 }
 
 }  // namespace tenure::cli

@@ -18,12 +18,19 @@ namespace {
 bool flush(fmt::memory_buffer& lines) {
   const bool written = fwrite(lines.data(), 1, lines.size(), stdout) == lines.size() && fflush(stdout) == 0;
   if (!written && errno != EPIPE) throw_errno("cannot write the output");
+  clearerr(stdout);
   lines.clear();
   return written;
 }
 
-void note(DeviceIndex device, std::string_view what) {
-  fmt::print(stderr, "tenure: device {}: {}\n", raw(device), what);
+// Whether the device may have run before its log began, as when its machine was replaced. Nothing records
+// when a device first ran, but one that is alone has run since the pool was founded, and others start about
+// then.
+bool began_late(const cluster::Config& config, const log::Search::Hit& start) {
+  constexpr Duration kStartsApart = 60s;
+  const DeviceTime founded(Duration(policy_if_known(config).founded));
+  const Duration slack = config.devices.size() == 1 ? 0s : kStartsApart;
+  return founded != DeviceTime() && start.gap_at - start.source->wall_lead > founded + slack;
 }
 
 std::vector<std::string> names_by_head(const cluster::Config& config) {
@@ -77,6 +84,7 @@ DeviceIndex device_with(const cluster::Config& config, PoolBlock block) {
 Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex> devices,
                      const log::Query& query, const std::function<bool(const log::Search::Hit&)>& visit) {
   Searched searched;
+  const bool has_since = query.since != DeviceTime();
   log::Search search(query, names_by_head(config));
   for (const DeviceIndex device : devices) {
     for (const std::string& folder : log::logs_set_aside(config.devices[raw(device)].log)) {
@@ -85,13 +93,14 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
     try {
       const log::Search::Coverage coverage = search.add(device, find_log(config, device));
       if (!coverage.caught_up) note(device, "it seems to be stalled, so its newest records may be missing");
+      searched.whole &= coverage.caught_up;
       if (coverage.kept_from) {
         note(device,
              fmt::format(
                  "its log has wrapped, so records from before {} are missing; a larger `log_size` keeps more",
                  log::format_time(*coverage.kept_from)));
         searched.kept_from = std::max(searched.kept_from, coverage.kept_from);
-        searched.whole &= query.since == DeviceTime();
+        searched.whole &= !has_since;
       }
     } catch (const std::runtime_error& error) {
       note(device, error.what());
@@ -102,6 +111,14 @@ Searched search_logs(const cluster::Config& config, std::span<const DeviceIndex>
     if (hit->gap == log::Break::kDiskLost) note(hit->source->index, "its disk lost some records");
     if (hit->gap == log::Break::kOverrun) {
       note(hit->source->index, "some records were trimmed before they were read");
+    }
+    if (hit->gap == log::Break::kDiskLost || hit->gap == log::Break::kOverrun) searched.whole &= !has_since;
+    if (has_since && hit->gap == log::Break::kNewMemory && hit->begins_log && began_late(config, *hit)) {
+      note(hit->source->index,
+           fmt::format("its log begins at {}, later than the pool; unless the device was new then, earlier "
+                       "records are missing",
+                       log::format_time(hit->gap_at)));
+      searched.whole = false;
     }
     if (hit->gap == log::Break::kDamage) {
       note(hit->source->index, "a damaged part of its log was skipped");

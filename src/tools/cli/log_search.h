@@ -15,7 +15,8 @@ std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional
 DeviceIndex device_with(const cluster::Config& config, PoolBlock block);
 
 struct Searched {
-  // False if a log could not be read, is damaged, or no longer reaches back to the query's `since`.
+  // False if a log could not be read, is damaged, lags behind its device, or lacks records since the query's
+  // `since`.
   bool whole = true;
   std::optional<DeviceTime> kept_from;  // the latest time before which a log has been overwritten
 };

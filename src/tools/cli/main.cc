@@ -97,7 +97,11 @@ int run(int argc, char** argv) {
   // Backwards, so that "quota set" is chosen over "quota".
   const auto chosen =
       std::find_if(actions.rbegin(), actions.rend(), [](auto& a) { return a.first->parsed(); });
-  return chosen->second(common);
+  const int code = chosen->second(common);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw std::runtime_error("cannot write the output; any change that was asked for may have been made");
+  }
+  return code;
 }
 
 }  // namespace

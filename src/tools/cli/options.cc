@@ -8,6 +8,7 @@
 #include "client/agent_link/messages.h"
 #include "core/base/text.h"
 #include "core/config/toml.h"
+#include "device/log/text.h"
 
 namespace tenure::cli {
 
@@ -49,10 +50,10 @@ void report(const Common& common, const nlohmann::json& json, std::string_view t
 
 std::string printable(const nlohmann::json& value) {
   if (value.is_null()) return "-";
-  const std::string text = agent::dump(value);
+  const std::string text = log::escape_controls(agent::dump(value));
   return value.is_string() ? text.substr(1, text.size() - 2) : text;
 }
 
-std::string to_line(const nlohmann::json& value) { return agent::dump(value) + "\n"; }
+std::string to_line(const nlohmann::json& value) { return log::escape_controls(agent::dump(value)) + "\n"; }
 
 }  // namespace tenure::cli

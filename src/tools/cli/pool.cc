@@ -40,7 +40,7 @@ struct Running {
                  options.server.lanes.claims);
   }
 
-  const server::Pool pool;
+  server::Pool pool;
   const monitor::Monitor monitor;
 };
 
@@ -58,7 +58,12 @@ int run(const Common& common, const PoolArguments& arguments) {
 
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
+  std::string told;
   const Task<> tending = every(loop, kLookInterval, [&] {
+    running->pool.pass_time(kLookInterval);
+    if (const std::string problem = running->pool.problem(); problem != std::exchange(told, problem)) {
+      problem.empty() ? spdlog::info("ready again") : spdlog::warn("not ready: {}", problem);
+    }
     if (!running->pool.is_rolled_back()) return;
     spdlog::error("a peer has shown that its memory was put back to an older state; it starts again, empty");
     options.was_rolled_back = true;

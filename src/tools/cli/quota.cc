@@ -55,8 +55,19 @@ int list_all(const Common& common, Duration timeout) {
     text += fmt::format(kRow, host.label(), size(host.blocks), size(host.quota), host.weight,
                         size(host.share), host.wants_more ? "  wants more" : "");
   }
-  return conclude(common, {.recorded = true, .saved = true}, text + default_in_words(fallback),
-                  {{"hosts", hosts}, {"default_quota", or_null(fallback)}});
+  nlohmann::json unreachable = nlohmann::json::array();
+  for (const control::Unreached& device : status.unreached) {
+    unreachable.push_back(device.device);
+    text += fmt::format("Device {} was not read, and is left out of these figures.\n", raw(device.device));
+  }
+  report(common,
+         {{"hosts", hosts},
+          {"default_quota", or_null(fallback)},
+          {"complete", unreachable.empty()},
+          {"recorded", true},
+          {"unreachable", unreachable}},
+         text + default_in_words(fallback));
+  return unreachable.empty() ? 0 : 1;
 }
 
 int quota(const Common& common, const QuotaOptions& options) {

@@ -1,0 +1,52 @@
+"""What dpkg makes of the Debian package's scripts."""
+
+import shutil
+
+import pytest
+
+from harness import ROOT, run
+
+LIB = "usr/lib/x86_64-linux-gnu"
+
+
+def make_package(folder, version):
+    """One with the real scripts, and a stand-in for the library."""
+    top = folder / version
+    shutil.copytree(ROOT / "packaging" / "debian", top / "DEBIAN", ignore=shutil.ignore_patterns("triggers"))
+    (top / "DEBIAN").chmod(0o755)
+    for script in (top / "DEBIAN").iterdir():
+        script.chmod(0o755)
+    fields = (
+        f"Package: tenure\nVersion: {version}\nArchitecture: all\nMaintainer: nobody\nDescription: a test\n"
+    )
+    (top / "DEBIAN" / "control").write_text(fields)
+    (top / LIB).mkdir(parents=True)
+    (top / LIB / f"libtenure.so.{version}").write_text(version)
+    (top / LIB / f"libtenure.so.{version.rpartition('.')[0]}").symlink_to(f"libtenure.so.{version}")
+    (top / "usr/lib/sysusers.d").mkdir()
+    (top / "usr/lib/sysusers.d/tenure.conf").touch()
+    run("dpkg-deb", "--root-owner-group", "--build", top)
+    return folder / f"{version}.deb"
+
+
+@pytest.mark.release_only
+def test_an_upgrade_keeps_the_library_that_old_workers_need_until_the_package_is_removed(tmp_path):
+    root = tmp_path / "root"
+    for folder in ("info", "updates"):
+        (root / "var/lib/dpkg" / folder).mkdir(parents=True)
+    (root / "var/lib/dpkg/status").touch()
+    (root / "etc").mkdir()
+
+    def libraries_after(*arguments):
+        force = "--force-not-root,script-chrootless,bad-path"
+        run("dpkg", f"--root={root}", f"--log={tmp_path}/log", force, *arguments)
+        return {file.name.removeprefix("libtenure.so."): file.read_text() for file in root.glob(f"{LIB}/*")}
+
+    libraries_after("--install", make_package(tmp_path, "0.3.0"))
+    old = {"0.3": "0.3.0", "0.3.0": "0.3.0"}
+    for version in ("0.4.0", "0.4.1"):
+        assert libraries_after("--install", make_package(tmp_path, version)) == old | {
+            "0.4": version,
+            version: version,
+        }
+    assert libraries_after("--remove", "tenure") == {}

@@ -1,0 +1,217 @@
+"""No command calls the unknown good, or the partial whole."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tomllib
+
+import pytest
+
+import tenure
+from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
+from monitoring import address, get
+from test_rotation import rotate_to_the_end
+from test_up_spares_claims import run_with_own_mounts
+from wiretap import Link, tapped  # noqa: F401
+
+
+@pytest.mark.parametrize("command", ["status", "health", "check", "audit", "who 0", "extent list", "quota"])
+def test_output_that_cannot_be_written_is_a_failure(configure, command):
+    cluster = configure().start()
+    done = run("sh", "-c", f'"$0" {command} --dir "$1" > /dev/full', TENURE, cluster.dir, check=False)
+    assert (done.returncode, "cannot write" in done.stderr) == (1, True)
+
+
+def test_no_name_or_tag_drives_the_terminal(configure):
+    cluster = configure().start()
+    odd = "é\x9b\x7f\u202e"
+    worker = cluster.connect(0, name=odd)
+    claim = worker.claim(blocks=1)
+    worker.claim(blocks=1).give(1, odd)
+    assert cluster.host(0)["workers"][0]["name"] == odd
+    said = [
+        cluster.tenure(*words).stdout for words in (["status"], ["extent", "list"], ["who", claim.blocks[0]])
+    ]
+    cluster.tenure("fence", 0)
+    for text in [*said, cluster.tenure("events").stdout]:
+        assert set(text) & set(odd) == {"é"}
+
+
+def test_the_list_of_quotas_says_which_device_it_lacks(configure):
+    cluster = configure(devices=2).start()
+    cluster.devices[1].kill()
+    done = cluster.tenure("quota", check=False)
+    assert (done.returncode, "Device 1 was not read" in done.stdout) == (1, True)
+
+
+@contextlib.contextmanager
+def following(rack):
+    """Gives a dict, which has the audit's report afterwards."""
+    argv, report = [TENURE, "audit", "--follow", "--json", "--dir", rack.admin], {}
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
+        try:
+            assert b"Following" in follower.stderr.readline()
+            yield report
+        finally:
+            follower.send_signal(signal.SIGINT)
+        report.update(json.loads(follower.communicate(timeout=120)[0]))
+
+
+def test_a_device_that_is_added_is_audited_or_named(start_rack, configure):
+    rack = start_rack()
+    rack.back_up()
+    with following(rack) as report:
+        free = configure().config["device"][0]["address"].replace("127.0.0.1", "127.0.0.2")
+        rack.tenure("device", "add", "--size=1GiB", "--address", free)
+        rack.start("d1")
+        rack.install("m0")
+        wait_until(lambda: rack.status()["devices"][1]["state"] == "serving")
+    assert [device["records"] > 0 for device in report["devices"]] == [True, True]
+    wait_until(lambda: rack.tenure("check", at="backup", check=False).returncode == 1)
+    assert json.loads(rack.tenure("audit", "--json", at="backup", check=False).stdout)["incomplete"] == [1]
+    assert rack.tenure("events", at="backup", check=False).returncode == 1
+
+
+def test_an_audit_follows_across_a_rotation(start_rack):
+    rack = start_rack()
+    metrics = tomllib.loads((rack.admin / "cluster.toml").read_text())["device"][0]["http"]
+    with following(rack) as report:
+        # The manager's, the agent's once it has probed, the device's own, and the audit's.
+        wait_until(lambda: re.search(r'connections{purpose="service".*} 4', get(metrics, "/metrics")[1]))
+        rotate_to_the_end(rack)
+    assert report["held"]
+
+
+def test_a_saved_log_is_not_passed_over_for_the_running_devices(configure, tmp_path):
+    cluster = configure().start()
+    copy_live(cluster.dir, tmp_path / "saved")
+    (tmp_path / "saved" / "device-0").rename(tmp_path / "saved" / "evidence")
+    file = tmp_path / "saved" / "cluster.toml"
+    file.write_text(file.read_text().replace("[[device]]\n", '[[device]]\nlog = "evidence"\n'))
+    assert "with another log" in run(TENURE, "audit", "--dir", file.parent, check=False).stdout
+    shutil.rmtree(file.parent / "keys")
+    assert "evidence, which ends at" in run(TENURE, "events", "--dir", file.parent, check=False).stderr
+
+
+def test_a_copy_of_the_log_does_not_stand_in_for_a_device_that_refuses_the_key(configure, tmp_path):
+    cluster = configure().start()
+    copy_live(cluster.dir, tmp_path / "backup")
+    shutil.copy(configure().dir / "keys" / "managers.key", tmp_path / "backup" / "keys")
+    done = run(TENURE, "events", "--dir", tmp_path / "backup", check=False)
+    assert (done.returncode, "does not give its log" in done.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("memory_too", [True, False])
+def test_since_fails_if_the_log_began_again_in_that_time(configure, memory_too):
+    cluster = configure().start()
+    cluster.tenure("quota", 0, "1GiB")
+    cluster.tenure("events", "--since", "1h")
+    cluster.devices[0].kill()
+    cluster.devices[0].wipe_disk()
+    if memory_too:
+        cluster.devices[0].wipe_memory()
+    cluster.devices[0].start()
+    cluster.wait_attached()
+    assert cluster.tenure("events", "--since", "1h", check=False).returncode == 1
+    cluster.tenure("events", "--since", "now")
+
+
+def test_the_fence_of_a_removed_host_is_not_laid_to_its_heads_next_host(configure):
+    cluster = configure().up()
+    cluster.tenure("host", "remove", 1, "--force")
+    cluster.tenure("host", "add", "brand-new")
+    cluster.tenure("fence", "brand-new")
+    fences = map(json.loads, cluster.tenure("events", "--json").stdout.splitlines())
+    assert [fence.get("host") for fence in fences] == [None, "brand-new"]
+
+
+def logs_a_rejection(cluster):
+    worker = cluster.connect(0)
+
+    def found():
+        with pytest.raises(tenure.NotOwner):
+            worker.load(100 * BLOCK, 1)
+        return "not-owner" in cluster.tenure("log", "--rejected", check=False).stdout
+
+    wait_until(found)
+
+
+def test_a_log_that_is_emptied_in_place_is_begun_again(configure):
+    cluster = configure().start()
+    os.truncate(cluster.devices[0].disk / "access.log", 0)
+    logs_a_rejection(cluster)
+
+
+def test_a_device_that_cannot_begin_a_new_log_says_so(configure):
+    cluster = configure().start()
+    obstacle = cluster.devices[0].disk / "access.log.new"
+    obstacle.mkdir()
+    (cluster.devices[0].disk / "access.log").unlink()
+    wait_until(lambda: "cannot make a new one" in cluster.tenure("health", check=False).stdout)
+    obstacle.rmdir()
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
+
+
+ON_A_DISK_FOR_ONE_LOG = """
+import sys
+from harness import Cluster, run
+from test_true_reports import logs_a_rejection
+cluster = Cluster(sys.argv[1])
+cluster.devices[0].disk.mkdir()
+run("mount", "-t", "tmpfs", "-o", "size=100m", "none", cluster.devices[0].disk)
+try:
+    (cluster.start().devices[0].disk / "access.log").unlink()
+    logs_a_rejection(cluster)
+finally:
+    cluster.close()
+"""
+
+
+@pytest.mark.release_only
+def test_a_removed_log_makes_room_for_the_next(tmp_path):
+    run_with_own_mounts(ON_A_DISK_FOR_ONE_LOG, tmp_path / "pool")
+
+
+HANGING_DISK = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite(int file, const void* bytes, size_t size, off_t at) {
+  while (access(HUNG, F_OK) == 0) usleep(10000);
+  return syscall(SYS_pwrite64, file, bytes, size, at);
+}
+"""
+
+
+@pytest.mark.release_only
+def test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed(configure, tmp_path):
+    cluster, hung, disk = configure(), tmp_path / "hung", tmp_path / "disk.so"
+    run("cc", "-shared", "-fPIC", f'-DHUNG="{hung}"', "-xc", "-", "-o", disk, input=HANGING_DISK)
+    cluster.devices[0].argv[:0] = ["env", f"LD_PRELOAD={disk}"]
+    cluster.start().tenure("silence", "1h")
+    hung.touch()
+    try:
+        cluster.agents[1].pause()  # as every host looks once the log's buffer is full
+        wait_until(lambda: get(address(cluster, "device"), "/readyz")[0] == 503, timeout=60)
+        said = cluster.tenure("health", check=False).stdout
+        assert ("disk hangs" in said, "host-1" in said, "tenure fence" in said) == (True, True, False)
+        wait_until(lambda: "disk hangs" in cluster.devices[0].said())
+    finally:
+        hung.unlink()
+    wait_until(lambda: get(address(cluster, "device"), "/readyz")[0] == 200)
+
+
+def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):  # noqa: F811
+    cluster, _ = tapped()
+    send = Link._send
+
+    def send_if_small(link, direction, peer, data):
+        if (link.role, link.head, direction) != ("agent", 1, "replies") or len(data) <= 1400:
+            send(link, direction, peer, data)
+
+    monkeypatch.setattr(Link, "_send", send_if_small)
+    wait_until(lambda: "MTU" in cluster.tenure("health", check=False).stdout, timeout=60)
