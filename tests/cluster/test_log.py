@@ -146,7 +146,8 @@ def test_a_paused_or_dead_device_does_not_hang_the_commands(pool):
     block = pool.connect().claim(blocks=1).blocks[0]
     pool.audit()
     pool.devices[0].pause()
-    assert "stalled" in pool.tenure("audit").stdout
+    done = pool.tenure("audit", check=False)
+    assert (done.returncode, "stalled" in done.stdout) == (1, True)
     pool.devices[0].kill()
     assert pool.json("audit")["devices"][0]["caught_up"]
     answer = pool.json("who", block, check=False)
