@@ -237,7 +237,7 @@ Task<> ExtentOperator::reclaim(Head head) {
       if (!heads.ok()) unreachable(device);
       if (heads.of(head).stale == 0) break;
       Channel bulk = port(device).pinned(heads.id, Purpose::kBulk);
-      co_await control::sweep_heads(bulk, port(device).layout, heads, control::random_start(runtime_));
+      co_await control::sweep_heads(bulk, port(device).layout, heads);
     }
   }
 }

@@ -1,50 +1,33 @@
 #include "control/pool/sweep.h"
 
 #include <algorithm>
+#include <numeric>
 
-#include "control/pool/table_scan.h"
 #include "core/protocol/batches.h"
 
 namespace tenure::control {
 namespace {
 
-constexpr unsigned kChunksInFlight = 4;
+// A load's reply is as long as was asked for, so each asks for about twice what the last one found.
+constexpr uint64_t kFewestEntries = 2 * kSegmentBlocks;
+constexpr uint64_t kMostEntries = (256 << 10) / sizeof(StaleBlock);
+constexpr uint64_t kMostStepsInFlight = 4;
 
-// The owners whose blocks a pass frees.
-struct Quarry {
-  std::array<bool, kMaxHeads> heads{};  // a filter that spares most words the call of `wants`
-  std::function<bool(Owner)> wants;
-  std::vector<Range> counts;  // the device's counts of those words
-};
-
-std::vector<Segment> plan_route(std::vector<Segment> in_use, Start start) {
-  if (start.downward) std::ranges::reverse(in_use);
-  const auto skipped = static_cast<ptrdiff_t>(start.skipped * static_cast<double>(in_use.size()));
-  std::ranges::rotate(in_use, in_use.begin() + skipped);
-  return in_use;
-}
-
+// Frees what the device lists, whoever's it is, until the device's `counts` of some of those words are 0.
 class Pass {
  public:
-  Pass(Channel& channel, const Layout& layout, Quarry quarry)
-      : channel_(channel), layout_(layout), quarry_(std::move(quarry)) {}
+  Pass(Channel& channel, const Layout& layout, Stale kind, std::vector<Range> counts)
+      : channel_(channel),
+        layout_(layout),
+        list_(layout.stale[raw(kind)].start),
+        counts_(std::move(counts)) {}
 
-  Task<Swept> run(Start start) {
-    co_await check_counts();
-    if (over_) co_return swept_;
-
-    const Loaded<Segment> in_use = co_await segments_in_use(channel_, layout_);
-    if (!in_use.ok()) co_return Swept{in_use.status};
-    TableScan scan(channel_, layout_, plan_route(in_use.records, start));
-
+  Task<Swept> run() {
+    const Reply counts = co_await channel_.load(counts_);
+    take_counts(counts);
     std::vector<Task<>> lanes;
-    for (unsigned lane = 0; lane < kChunksInFlight; ++lane) {
-      lanes.push_back(take_chunks(scan, lane == kChunksInFlight - 1));
-    }
+    while (lanes.size() < kMostStepsInFlight) lanes.push_back(take_steps(lanes.size() * 4 * kMostEntries));
     for (Task<>& lane : lanes) co_await lane;
-    if (!over_) co_await check_counts();
-    end(Status::kUnswept);
-    swept_.segments_read = scan.segments_taken();
     co_return swept_;
   }
 
@@ -53,68 +36,60 @@ class Pass {
     if (!std::exchange(over_, true)) swept_.status = status;
   }
 
-  // Other sweepers lower the counts too, so between them they read the table about once.
-  Task<> check_counts() {
-    const Reply reply = co_await channel_.load(quarry_.counts);
-    if (std::ranges::all_of(reply.payload, [](std::byte b) { return b == std::byte{}; })) end(reply.status);
+  void take_counts(const Reply& reply) {
+    const std::vector<BlockCount> counts = read_all<BlockCount>(reply.payload);
+    left_ = std::accumulate(counts.begin(), counts.end(), BlockCount{});
+    if (left_ == 0) end(reply.status);
   }
 
-  Task<> take_chunks(TableScan& scan, bool checks_counts) {
+  // It leaves the last `spared` words to the others, since steps that go round together get the same ones.
+  Task<> take_steps(BlockCount spared) {
     std::vector<Cas> victims;
-    const StretchVisitor find_victims = [&](const TableStretch& words) {
-      for (size_t index = 0; index < words.size(); ++index) {
-        const Word word = words[index];
-        if (quarry_.heads[raw(word.owner().head())] && !word.is_free() && quarry_.wants(word.owner())) {
-          victims.push_back({layout_.table.at(raw(words.first) + index), word.bits(), word.freed().bits()});
-        }
+    for (uint64_t entries = left_; !over_ && left_ > spared; entries = 2 * victims.size()) {
+      const Reply listed = co_await load_list(entries);
+      victims = victims_in(listed.payload);
+      if (!listed.ok()) co_return end(listed.status);
+      std::vector<Future<Reply>> freeing;
+      for (const auto& batch : batches_of(std::span(victims))) freeing.push_back(channel_.cas(batch.items));
+      const Reply counts = co_await channel_.load(counts_);
+      BlockCount freed = victims.size();
+      for (Future<Reply>& future : freeing) {
+        const Reply reply = co_await future;
+        freed -= reply.payload.size() / sizeof(Miss);
+        if (!reply.ok()) end(reply.status);
       }
-    };
-    while (!over_ && !scan.done()) {
-      victims.clear();
-      const Status status = co_await scan.next(find_victims);
-      if (status != Status::kOk) end(status);
-      Task<> freeing = free_all(victims);
-      if (checks_counts && !over_) co_await check_counts();  // on the heels of the CASes
-      co_await freeing;
+      swept_.freed += freed;
+      take_counts(counts);
+      idle_loads_ = freed > 0 ? 0 : idle_loads_ + 1;
+      if (idle_loads_ * StaleBlock::kSegmentsPerLoad >= layout_.segments()) end(Status::kUnswept);
     }
   }
 
-  Task<> free_all(std::span<const Cas> victims) {
-    for (const auto& batch : batches_of(victims)) {
-      if (over_) break;
-      const Reply reply = co_await channel_.cas(batch.items);
-      if (reply.ok()) {
-        swept_.freed += batch.items.size() - reply.payload.size() / sizeof(Miss);
-      } else {
-        end(reply.status);
-      }
+  Future<Reply> load_list(uint64_t entries) {
+    ++swept_.loads;
+    return channel_.load(
+        list_, std::clamp(entries + kSegmentBlocks, kFewestEntries, kMostEntries) * sizeof(StaleBlock));
+  }
+
+  std::vector<Cas> victims_in(ByteView list) const {
+    std::vector<Cas> victims;
+    for (size_t index = 0; index < list.size() / sizeof(StaleBlock); ++index) {
+      const auto entry = read_as<StaleBlock>(list, index);
+      if (entry.word.is_free()) break;
+      victims.push_back({layout_.table.at(raw(entry.block)), entry.word.bits(), entry.word.freed().bits()});
     }
+    return victims;
   }
 
   Channel& channel_;
   const Layout& layout_;
-  const Quarry quarry_;
+  const Address list_;
+  const std::vector<Range> counts_;
+  BlockCount left_ = 0;
+  uint64_t idle_loads_ = 0;  // in a row
   bool over_ = false;
   Swept swept_;
 };
-
-// Whether `owner` names a fenced incarnation. The sweep mark plays no part, since any host can raise it.
-bool awaits_sweep(const HeadRecord& record, Owner owner) {
-  const Incarnation newest = record.tenancy.fenced_through();
-  if (standing_of(owner, record.tenancy) != Standing::kFenced) return false;
-  const uint32_t age = Owner::low_bits(Incarnation{raw(newest) - owner.incarnation_bits()});
-  return age < raw(newest);
-}
-
-Quarry fenced_incarnations(const Layout& layout, const std::vector<HeadRecord>& records) {
-  Quarry quarry{.wants = [records](Owner owner) { return awaits_sweep(records[raw(owner.head())], owner); }};
-  for (size_t head = 0; head < records.size(); ++head) {
-    if (!needs_sweep(records[head])) continue;
-    quarry.heads[head] = true;
-    quarry.counts.push_back({layout.heads.at(head) + offsetof(HeadRecord, stale), sizeof(BlockCount)});
-  }
-  return quarry;
-}
 
 // A mark rises to what was fenced `before`, once a later read has counted none of its words.
 std::vector<Cas> marks_to_raise(const Layout& layout, const Heads& before, const Heads& after) {
@@ -131,11 +106,15 @@ std::vector<Cas> marks_to_raise(const Layout& layout, const Heads& before, const
 
 }  // namespace
 
-Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads, Start start) {
-  Quarry quarry = fenced_incarnations(layout, heads.records);
-  if (quarry.counts.empty()) co_return Swept{};
-  Pass pass(channel, layout, std::move(quarry));
-  Swept swept = co_await pass.run(start);
+Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads) {
+  std::vector<Range> counts;
+  for (size_t head = 0; head < heads.records.size(); ++head) {
+    if (needs_sweep(heads.records[head]))
+      counts.push_back({layout.heads.at(head) + offsetof(HeadRecord, stale), sizeof(BlockCount)});
+  }
+  if (counts.empty()) co_return Swept{};
+  Pass pass(channel, layout, Stale::kOfIncarnations, std::move(counts));
+  Swept swept = co_await pass.run();
 
   const Heads after = co_await read_heads(channel, layout, heads.records.size());
   const std::vector<Cas> marks = marks_to_raise(layout, heads, after);
@@ -144,20 +123,15 @@ Task<Swept> sweep_heads(Channel& channel, const Layout& layout, Heads heads, Sta
   co_return swept;
 }
 
-Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMaxSlots> slots, Start start) {
-  const Identity self = channel.identity();
-  Quarry quarry;
-  quarry.heads[raw(self.head)] = true;
-  quarry.wants = [self, slots](Owner owner) {
-    return slots[raw(owner.slot())] && owner == Owner::holder(self.head, self.incarnation, owner.slot());
-  };
+Task<Swept> sweep_slots(Channel& channel, const Layout& layout, std::bitset<kMaxSlots> slots) {
+  std::vector<Range> counts;
   for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
-    const Address record = layout.slots.at(Layout::slot_index(self.head, Slot{slot}));
-    if (slots[slot]) quarry.counts.push_back({record + offsetof(SlotRecord, owned), sizeof(BlockCount)});
+    const Address record = layout.slots.at(Layout::slot_index(channel.identity().head, Slot{slot}));
+    if (slots[slot]) counts.push_back({record + offsetof(SlotRecord, owned), sizeof(BlockCount)});
   }
-  if (quarry.counts.empty()) co_return Swept{};
-  Pass pass(channel, layout, std::move(quarry));
-  const Swept swept = co_await pass.run(start);
+  if (counts.empty()) co_return Swept{};
+  Pass pass(channel, layout, Stale::kOfSlots, std::move(counts));
+  const Swept swept = co_await pass.run();
   co_return swept;
 }
 

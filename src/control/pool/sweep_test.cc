@@ -14,10 +14,14 @@ class SweepTest : public testing::Test {
   Channel channel_of(const device::Client& client) {
     return {pool, pool.sites[0].endpoint, {client.identity()}};
   }
-  Task<Swept> sweep(Channel& channel, Start start) {
+  Task<Swept> sweep(Channel& channel) {
     const Heads heads = co_await read_heads(channel, rig.layout);
-    const Swept swept = co_await sweep_heads(channel, rig.layout, heads, start);
+    const Swept swept = co_await sweep_heads(channel, rig.layout, heads);
     co_return swept;
+  }
+  Task<Reply> load_list(Channel& channel) const {
+    const Reply reply = co_await channel.load(rig.layout.stale[0].start, 1000 * sizeof(StaleBlock));
+    co_return reply;
   }
   void claim_in_every_segment(const device::Client& worker, uint32_t offset) {
     for (uint32_t segment = 0; segment < kSegments; ++segment) {
@@ -40,63 +44,94 @@ TEST_F(SweepTest, OnePassFreesEveryFencedIncarnationAndNothingElse) {
   ASSERT_EQ(rig.pass(rig.manager, other.offeree(), 5000, 2), Status::kOk);
   rig.fence(other);
 
-  const Swept swept = pool.run(sweep(manager, {0.9}));
+  const Swept swept = pool.run(sweep(manager));
   EXPECT_EQ(swept.status, Status::kOk);
   EXPECT_EQ(swept.freed, 609);
-  EXPECT_EQ(swept.segments_read, 4);
+  EXPECT_EQ(swept.loads, 1);
   EXPECT_EQ(taken(), 3);
   EXPECT_EQ(rig.record(0).swept, Incarnation{2});
   EXPECT_EQ(rig.record(1023).swept, Incarnation{1});
   EXPECT_EQ(rig.header().rejections, 0);
 }
 
-class TwoSweepers : public SweepTest, public testing::WithParamInterface<Start> {};
-INSTANTIATE_TEST_SUITE_P(FromTheMiddleOrTheEnd, TwoSweepers, testing::Values(Start{0.5}, start_of(1, 2)));
-
-TEST_P(TwoSweepers, ShareTheTable) {
-  const device::Client worker = rig.worker(3);
-  claim_in_every_segment(worker, 0);
-  rig.fence(worker);
-  Channel second = channel_of(rig.manager);
-  Task<Swept> under_way = sweep(second, GetParam());
-  const Swept one = pool.run(sweep(manager, {}));
-  const Swept two = pool.run(std::move(under_way));
-  EXPECT_EQ(one.freed + two.freed, kSegments);
-  EXPECT_LT(one.segments_read + two.segments_read, kSegments * 3 / 2);
+TEST_F(SweepTest, MoreSweepersLoadNoMore) {
+  std::vector<uint64_t> loaded;
+  for (const unsigned sweepers : {1, 2, 4}) {
+    claim_in_every_segment(rig.worker(10 + sweepers), sweepers);
+    const device::Client worker = rig.worker(3);
+    for (uint32_t segment = 0; segment < kSegments - 1; ++segment) {
+      ASSERT_EQ(rig.claim(worker, segment * kSegmentBlocks + 100, 200), Status::kOk);
+      rig.drain();
+    }
+    rig.fence(worker);
+    pool.bytes_loaded = 0;
+    std::deque<Channel> channels;
+    std::vector<Task<Swept>> under_way;
+    while (channels.size() < sweepers)
+      under_way.push_back(
+          sweep(channels.emplace_back(pool, pool.sites[0].endpoint, Credential{rig.manager.identity()})));
+    BlockCount freed = 0;
+    for (Task<Swept>& each : under_way) freed += pool.run(std::move(each)).freed;
+    EXPECT_EQ(freed, (kSegments - 1) * 200);
+    loaded.push_back(pool.bytes_loaded);
+    EXPECT_LT(loaded.back(), loaded[0] + (sweepers << 20));  // the last steps may be given the same words
+  }
 }
 
-TEST_F(SweepTest, ASweeperThatComesLateReadsOnlyWhatIsLeft) {
+TEST_F(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
+  claim_in_every_segment(rig.worker(100), 0);
+  std::deque<Channel> agents;
+  for (unsigned head = 0; head < 64; ++head) {
+    const device::Client agent = rig.attach(head);
+    const device::Client dead = rig.join(agent, 0);
+    for (const uint32_t segment : {head, kSegments - 2 - head})
+      ASSERT_EQ(rig.claim(dead, segment * kSegmentBlocks + 1, 10), Status::kOk);
+    device::Rig::fence_slot(agent, dead);
+    rig.drain();
+    agents.emplace_back(pool, pool.sites[0].endpoint, Credential{agent.identity()});
+  }
+  std::vector<Task<Swept>> under_way;
+  under_way.reserve(agents.size());
+  for (Channel& agent : agents) under_way.push_back(sweep_slots(agent, rig.layout, 1));
+  for (Task<Swept>& each : under_way) EXPECT_EQ(pool.run(std::move(each)).status, Status::kOk);
+  EXPECT_EQ(taken(), kSegments);
+  EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 2);
+}
+
+TEST_F(SweepTest, ASweeperThatComesLateFreesWhatAnotherWasGivenAndLeft) {
   claim_in_every_segment(rig.worker(1), 1);
   const device::Client worker = rig.worker(3);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
-  Channel second = channel_of(rig.manager);
-  const Task<Swept> early = sweep(second, start_of(1, 2));
-  while (taken() > kSegments * 7 / 4) pool.pass(TestPool::kRoundTrip);
-  second.shut(Status::kBroken, FenceCause::kNone);
-  const BlockCount left = taken() - kSegments;
-  const Swept late = pool.run(sweep(manager, start_of(0, 2)));
-  EXPECT_EQ(late.freed, left);
-  EXPECT_LT(late.segments_read, kSegments);
+  const Reply given = pool.run(load_list(manager));
+  ASSERT_FALSE(read_as<StaleBlock>(given.payload).word.is_free());
+  pool.bytes_loaded = 0;
+  EXPECT_EQ(pool.run(sweep(manager)).freed, kSegments);
+  EXPECT_LT(pool.bytes_loaded, rig.layout.blocks * sizeof(Word) / 50);
+}
+
+TEST_F(SweepTest, AWorkerCannotTakeAPartOfTheList) {
+  Channel worker = channel_of(rig.worker(0));
+  EXPECT_EQ(pool.run(load_list(worker)).status, Status::kDenied);
 }
 
 TEST_F(SweepTest, AMarkRaisedTooEarlyHidesNothing) {
   ASSERT_EQ(rig.claim(rig.worker(0), 0, 5), Status::kOk);
   ASSERT_EQ(rig.attach(0).swap(rig.layout.heads.at(0) + offsetof(HeadRecord, swept), 0, 1), Status::kOk);
-  EXPECT_EQ(pool.run(sweep(manager, {})).freed, 5);
+  EXPECT_EQ(pool.run(sweep(manager)).freed, 5);
 }
 
 TEST_F(SweepTest, ABrokenPassRaisesNoMark) {
   const device::Client worker = rig.worker(0);
   claim_in_every_segment(worker, 0);
   rig.fence(worker);
-  Task<Swept> under_way = sweep(manager, {});
+  Task<Swept> under_way = sweep(manager);
   while (taken() == kSegments) pool.pass(TestPool::kRoundTrip);
   pool.down[0] = true;
   const Runtime::Timer heal = pool.after(10ms, [this] { pool.down[0] = false; });
   EXPECT_EQ(pool.run(std::move(under_way)).status, Status::kBroken);
   EXPECT_EQ(rig.record(0).swept, Incarnation{0});
-  EXPECT_EQ(pool.run(sweep(manager, {})).status, Status::kOk);
+  EXPECT_EQ(pool.run(sweep(manager)).status, Status::kOk);
   EXPECT_EQ(taken(), 0);
 }
 
@@ -107,9 +142,9 @@ TEST_F(SweepTest, SweepsOnlyTheNamedSlots) {
   ASSERT_EQ(rig.claim(dead, 2, 4), Status::kOk);
   device::Rig::fence_slot(agent, dead);
   Channel channel = channel_of(agent);
-  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, {})).freed, 4);
+  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31)).freed, 4);
   EXPECT_EQ(taken(), 2);
-  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31, {})).segments_read, 0);
+  EXPECT_EQ(pool.run(sweep_slots(channel, rig.layout, 1U << 31)).loads, 0);
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ struct Layout {
   using RequestArea = std::array<std::byte, kRequestAreaBytes>;
   using OfferBody = std::array<std::byte, kOfferBodyBytes>;
 
+  static constexpr uint64_t kAnnexBytes = 8 << 20;
+
   constexpr Layout() = default;
   explicit constexpr Layout(BlockCount data_blocks) : blocks(data_blocks) {
     Address next{blocks * kBlockBytes};
@@ -53,11 +55,16 @@ struct Layout {
     place(marks, uint64_t{segments()} * kSegmentBlocks / Mark::kBlocks);
     place(records, uint64_t{kMaxHeads} * kMaxSlots);
     place(figures, kMaxHeads);
+    next = annex() + kAnnexBytes;
+    for (auto& list : stale) place(list, StaleBlock::kMostPerLoad);
   }
 
   // What earlier layouts lack lies from here on, so that no address moves.
   constexpr Address annex() const { return records.start; }
-  constexpr bool is_summary(Address address) const { return address >= room.start && address < annex(); }
+  constexpr bool is_summary(Address address) const {
+    return (address >= room.start && address < annex()) || is_stale_list(address);
+  }
+  constexpr bool is_stale_list(Address address) const { return address >= stale[0].start; }
   constexpr uint32_t segments() const { return (blocks + kSegmentBlocks - 1) / kSegmentBlocks; }
   // Only the last segment can be short.
   constexpr uint32_t blocks_in(Segment segment) const {
@@ -95,6 +102,8 @@ struct Layout {
     in("marks", marks);
     in("records", records);
     in("figures", figures);
+    in("stale-of-incarnations", stale[raw(Stale::kOfIncarnations)]);
+    in("stale-of-slots", stale[raw(Stale::kOfSlots)]);
   }
 
   BlockCount blocks = 0;
@@ -120,6 +129,8 @@ struct Layout {
   // The annex, which is stored like the control area.
   Region<WorkerRecord> records;  // by slot_index
   Region<Figures> figures;       // by head
+
+  std::array<Region<StaleBlock>, 2> stale;  // by Stale; summaries too
 };
 
 }  // namespace tenure

@@ -1,12 +1,13 @@
-// What a device shows of its free blocks, and the marks by which workers keep out of each other's way.
+// What a device shows of its free blocks and of those that await a sweep, and the marks by which workers keep
+// out of each other's way.
 //
-// None of it bears on safety. The summaries follow from the table and the marks, a load changes nothing, and
+// None of it bears on safety. The summaries follow from the table and the marks, and
 // all of it is lost and built again when the device's server restarts.
 #pragma once
 
 #include <algorithm>
 
-#include "core/base/units.h"
+#include "core/protocol/word.h"
 
 namespace tenure {
 
@@ -54,6 +55,24 @@ struct FreeBlock {
   Block block;
   uint32_t generation;
   Mark mark;  // of its group
+};
+
+// Each list of blocks that await a sweep.
+enum class Stale : uint8_t {
+  kOfIncarnations,  // that are fenced
+  kOfSlots,         // that are fenced, in incarnations that are live
+};
+
+// An entry of such a list. Each load goes on round the table from where the last one stopped, whoever made
+// that, so sweepers share one pass. It takes whole segments, for as long as any would fit, and ends in
+// entries whose word is free. Only managers and live agents may load it.
+struct StaleBlock {
+  static constexpr uint32_t kMostPerLoad = 1 << 16;
+  static constexpr uint32_t kSegmentsPerLoad = 1024;  // that are in use, at most
+
+  Block block{};
+  uint32_t zero = 0;
+  Word word;
 };
 
 // The stretches of free blocks in one segment.

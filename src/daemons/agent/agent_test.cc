@@ -9,6 +9,7 @@
 #include "control/pool/policy.h"
 #include "control/pool/read.h"
 #include "control/pool/testing.h"
+#include "core/runtime/every.h"
 #include "daemons/agent/run_folder.h"
 
 namespace tenure::agent {
@@ -359,6 +360,26 @@ TEST_F(AgentTest, ClearsItsPredecessorAfterHalfASecondAndOthersAfterThree) {
   EXPECT_EQ(rig.record(1).stale, 10);
   pool.pass(1300ms);
   EXPECT_EQ(rig.record(1).stale, 0);
+}
+
+TEST_F(AgentTest, SweepsAloneThoughManyHostsBeatWithNoAgent) {
+  std::vector<device::Client> beating;
+  for (unsigned head = 1; head <= 200; ++head) beating.push_back(rig.worker(head));
+  const Task<> standing_in = every(pool, 100ms, [&] {
+    for (const device::Client& worker : beating) {
+      const Address record = rig.layout.heads.at(raw(worker.identity().head));
+      worker.send_store(record + offsetof(HeadRecord, beat), bytes_of(pool.now()));
+    }
+    rig.drain();
+  });
+  for (unsigned head = 201; head <= 204; ++head) {
+    const device::Client dead = rig.worker(head);
+    ASSERT_EQ(rig.claim(dead, 0, 10), Status::kOk);
+    rig.manager.now = device::kStart + pool.now().time_since_epoch();
+    rig.fence(dead);
+    pool.pass(4500ms);
+    ASSERT_EQ(rig.record(head).stale, 0);
+  }
 }
 
 TEST_F(AgentTest, InALargeClusterLeavesTheSweepToAManagerForAsLongAsItCopes) {

@@ -114,8 +114,7 @@ Task<> Slots::sweep_for_ever() {
     co_await sweep_due_.wait(1h);
     sweeping_ = unswept();
     if (sweeping_.none()) continue;
-    const control::Swept swept =
-        co_await control::sweep_slots(bulk_, layout_, sweeping_, control::random_start(context_.runtime));
+    const control::Swept swept = co_await control::sweep_slots(bulk_, layout_, sweeping_);
     if (swept.status != Status::kOk) co_await sleep(context_.runtime, kRetry);
     for (size_t slot = 0; slot < kMaxSlots; ++slot) {
       if (sweeping_[slot] && swept.status == Status::kOk) records_[slot].owned = 0;

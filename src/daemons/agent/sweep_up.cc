@@ -13,7 +13,6 @@ constexpr Duration kLook = 250ms;  // two of these pass before a new incarnation
 constexpr Duration kOverdue = 3s;
 constexpr Duration kTendedLook = 2s;  // nothing that is fenced meanwhile can be overdue by the next
 constexpr int kQuickLooks = 6;  // a new incarnation's, which outlast the word of a manager that has just died
-constexpr uint64_t kMostSweepers = 8;
 constexpr int kTripsPerReport = 50;  // a manager's poll of 128 KiB, at a few packets a round trip
 constexpr Duration kOldestReport = 30s;
 
@@ -36,21 +35,6 @@ bool is_our_turn(const control::Heads& heads, Head own, Duration own_wait) {
   return false;
 }
 
-// Decides at random whether this agent sweeps, so that only about kMostSweepers do. Hundreds would fill the
-// device's link and hold up heartbeats. With no manager, nobody fences dead hosts, so it counts the running
-// agents by the beats since an `earlier` look if it has one.
-bool wins_lot(const AgentContext& context, const control::Heads& heads, const control::Heads* earlier) {
-  if (context.is_large()) return true;  // it has had to take a turn
-  const bool succeeds = control::needs_sweep(heads.of(context.options.head));
-  uint64_t rivals = 0;
-  for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
-    const HeadRecord& record = heads.records[raw(head)];
-    const bool lives = earlier != nullptr ? record.beat != earlier->of(head).beat : record.tenancy.is_live();
-    rivals += lives && (!succeeds || control::needs_sweep(record)) ? 1 : 0;
-  }
-  return rivals <= kMostSweepers || context.runtime.random() % rivals < kMostSweepers;
-}
-
 // Whether a manager has lately reported that it is seeing to the sweeps. That is a load of 8 bytes, where the
 // records of 1,024 heads are 128 KiB. A congested link delays the managers' reports, and would never clear if
 // every agent then loaded the records. So the longer this load takes, the older a report may be.
@@ -62,10 +46,10 @@ Task<bool> is_tended(Channel& bulk, const Layout& layout) {
   co_return reply.ok() && reply.now - read_as<DeviceTime>(reply.payload) < oldest;
 }
 
-// In a large cluster one agent in each kLook may load the records. If all did whenever the managers fell
-// behind, they would fill the link that the sweep needs.
-Task<bool> takes_turn(const AgentContext& context, Channel& bulk, const Layout& layout) {
-  if (!context.is_large()) co_return true;
+// One agent in each kLook gets a turn. A large cluster's need one to load the records, and a small one's to
+// begin a sweep. If all did so whenever the managers fell behind, they would fill the device's link.
+Task<bool> takes_turn(bool is_needed, Channel& bulk, const Layout& layout) {
+  if (!is_needed) co_return true;
   const Address looked = layout.header.start + offsetof(ControlHeader, looked);
   const Reply seen = co_await bulk.load(looked, sizeof(DeviceTime));
   if (!seen.ok()) co_return false;
@@ -76,11 +60,12 @@ Task<bool> takes_turn(const AgentContext& context, Channel& bulk, const Layout& 
   co_return won(taken);
 }
 
-// Returns whether nothing is left of what `heads` shows.
+// Returns whether nothing is left of what `heads` shows, or another agent has just begun on it.
 Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bulk,
                  const control::Heads& heads) {
-  const control::Swept swept =
-      co_await control::sweep_heads(bulk, layout, heads, control::random_start(context.runtime));
+  const bool begins = co_await takes_turn(!context.is_large(), bulk, layout);
+  if (!begins) co_return true;
+  const control::Swept swept = co_await control::sweep_heads(bulk, layout, heads);
   if (swept.freed != 0) {
     context.environment.report(fmt::format("device {}: swept {} blocks that no manager had",
                                            raw(bulk.identity().device_index), swept.freed));
@@ -93,13 +78,10 @@ Task<bool> sweep(const AgentContext& context, const Layout& layout, Channel& bul
 Task<> catch_up(const AgentContext& context, const Layout& layout, Channel& bulk, bool behind) {
   const bool tended = co_await is_tended(bulk, layout);
   if (tended && !behind) co_return;
-  const bool looks = co_await takes_turn(context, bulk, layout);
+  const bool looks = co_await takes_turn(context.is_large(), bulk, layout);
   if (!looks) co_return;
   const control::Heads heads = co_await control::read_heads(bulk, layout);
-  const Head own = context.options.head;
-  if (is_our_turn(heads, own, 2 * kLook) && wins_lot(context, heads, nullptr)) {
-    co_await sweep(context, layout, bulk, heads);
-  }
+  if (is_our_turn(heads, context.options.head, 2 * kLook)) co_await sweep(context, layout, bulk, heads);
 }
 
 }  // namespace
@@ -117,7 +99,7 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
     // In a small cluster the head records are cheap to read, so an agent in a hurry skips this check.
     bool tended = false;
     if (pause != kLook || context.is_large()) tended = co_await is_tended(bulk, layout);
-    if (!tended) tended = !co_await takes_turn(context, bulk, layout);
+    if (!tended) tended = !co_await takes_turn(context.is_large(), bulk, layout);
     if (tended) {
       pause = quick_looks > 0 && --quick_looks > 0
                   ? kLook
@@ -131,7 +113,6 @@ Task<> sweep_up(const AgentContext& context, const Layout& layout, Channel& bulk
 
     co_await sleep(runtime, kLook);
     const control::Heads second = co_await control::read_heads(bulk, layout, count);
-    if (!wins_lot(context, second, &first)) continue;
     bool done = false;
     if (!in_hand(first.stale(), second.stale())) done = co_await sweep(context, layout, bulk, second);
     if (!done) pause = kLook;

@@ -17,13 +17,11 @@ constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
 
-DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due,
-                             control::Start sweep_start)
+DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due)
     : runtime_(port.reader.runtime()),
       port_(port),
       environment_(environment),
       policy_due_(policy_due),
-      sweep_start_(sweep_start),
       polls_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch)),
       chores_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kBulk)),
       offers_(chores_, port.layout),
@@ -101,30 +99,20 @@ bool DeviceManager::is_coping() const {
   return latest_.now - gained_at_ < kStuckAfter && std::ranges::none_of(latest_.records, overdue);
 }
 
-// Hosts that fail together are fenced over several polls. A pass looks only for those that it began with, so
-// it starts over when the work has grown by a quarter. Whatever a pass leaves, the next poll finds.
+// Whatever a pass leaves, the next poll finds.
 Task<> DeviceManager::sweep() {
-  Task<> pass;
   for (;;) {
     co_await sweep_due_.wait(1h);
     if (!latest_.ok()) continue;
-    called_meanwhile_ = pass.running() && latest_.stale() <= sought_ + sought_ / 4;
-    if (!called_meanwhile_) pass = sweep_once().in_background();
+    const Instant began = runtime_.now();
+    Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
+    const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
+    const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads);
+    if (swept.loads > 0) {
+      report(fmt::format("swept {} of {} blocks in {:.1f} ms", swept.freed,
+                         std::max(swept.freed, heads.stale()), (runtime_.now() - began) / 1.0ms));
+    }
   }
-}
-
-Task<> DeviceManager::sweep_once() {
-  const Instant began = runtime_.now();
-  sought_ = latest_.stale();
-  Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
-  const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
-  sought_ = std::max(sought_, heads.stale());
-  const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads, sweep_start_);
-  if (swept.segments_read > 0) {
-    report(fmt::format("swept {} of {} blocks in {:.1f} ms, reading {} segments", swept.freed, heads.stale(),
-                       (runtime_.now() - began) / 1.0ms, swept.segments_read));
-  }
-  if (called_meanwhile_) sweep_due_.notify();
 }
 
 void DeviceManager::report(const std::string& event) {

@@ -11,15 +11,13 @@ namespace tenure::manager {
 class DeviceManager {
  public:
   // Notifies `policy_due` when the device may lack some of the policy, or have news of it.
-  DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due,
-                control::Start sweep_start);
+  DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due);
 
   const control::Heads& latest_poll() const { return latest_; }
 
  private:
   Task<> watch();
   Task<> sweep();
-  Task<> sweep_once();
   bool is_coping() const;
   void take_in(control::Heads poll, bool reconnected);
   void report(const std::string& event);
@@ -28,15 +26,12 @@ class DeviceManager {
   control::ManagerPort& port_;
   ManagerEnvironment& environment_;
   Signal& policy_due_;
-  const control::Start sweep_start_;
   Channel polls_;
   Channel chores_;
   offers::OfferCleaner offers_;
   Silence silence_;
   control::Heads latest_;
-  DeviceTime gained_at_;   // when there was last nothing to sweep, or less than before
-  BlockCount sought_ = 0;  // by the pass under way
-  bool called_meanwhile_ = false;
+  DeviceTime gained_at_;  // when there was last nothing to sweep, or less than before
   Signal sweep_due_;
   Signal link_broke_;
   std::vector<Task<>> duties_;  // each runs for ever; last, so that they end first

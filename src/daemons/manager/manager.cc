@@ -20,7 +20,6 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
                  control::Policy saved)
     : runtime_(runtime),
       environment_(environment),
-      sweep_start_(control::start_of(options.index, options.managers)),
       turn_(options.index * kTurn),
       policy_(saved),
       on_disk_(std::move(saved)),
@@ -37,8 +36,8 @@ Manager::~Manager() = default;
 void Manager::extend(std::span<const control::Site> devices) {
   replicas_.extend(devices);
   while (devices_.size() < replicas_.ports().size()) {
-    devices_.push_back(std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_,
-                                                       policy_due_, sweep_start_));
+    devices_.push_back(
+        std::make_unique<DeviceManager>(replicas_.ports()[devices_.size()], environment_, policy_due_));
   }
   for (size_t device = 0; device < devices.size(); ++device) {
     if (devices[device].removed) devices_[device].reset();

@@ -4,7 +4,6 @@
 #pragma once
 
 #include "control/pool/replicas.h"
-#include "control/pool/sweep.h"
 #include "daemons/manager/fair_shares.h"
 
 namespace tenure::manager {
@@ -47,7 +46,6 @@ class Manager {
 
   Runtime& runtime_;
   ManagerEnvironment& environment_;
-  const control::Start sweep_start_;
   const Duration turn_;
   control::Policy policy_;
   control::Policy on_disk_;

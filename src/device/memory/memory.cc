@@ -146,7 +146,7 @@ FilePlan::FilePlan(const Layout& layout)
       roots{body_arena.end(),
             round_up((layout.blocks + layout.offer_bodies.count) * sizeof(Piece), kHugePageBytes)},
       tokens{roots.end(), kMaxHeads * sizeof(HeadTokens)},
-      annex{tokens.end(), 8 << 20} {}
+      annex{tokens.end(), Layout::kAnnexBytes} {}
 
 uint64_t FilePlan::file_bytes(uint32_t version) const {
   return version == 1 ? block_arena.offset + blocks * kBlockBytes : version == 2 ? roots.end() : annex.end();

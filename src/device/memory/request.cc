@@ -45,14 +45,16 @@ std::optional<Needs> needs_of_load(const Layout& layout, ByteView payload) {
   const auto ranges = batch_size<Range>(payload);
   if (!ranges) return std::nullopt;
   size_t bytes = 0;
+  size_t lists = 0;  // each reads much of the table
   for (uint32_t i = 0; i < *ranges; ++i) {
     const auto range = read_as<Range>(payload, i);
     const bool is_summary = layout.is_summary(range.address);
     if (!(is_summary ? is_whole_records(layout, range) : is_well_formed(layout, range))) return std::nullopt;
     if (range.address >= layout.header.start && range.expect != Word()) return std::nullopt;
     bytes += range.length;
+    lists += layout.is_stale_list(range.address) ? 1 : 0;
   }
-  if (bytes > kMaxAccessBytes) return std::nullopt;
+  if (bytes > kMaxAccessBytes || lists > 1) return std::nullopt;
   return Needs{*ranges, bytes};
 }
 

@@ -148,8 +148,11 @@ uint32_t Summaries::swap_marks(const Call& call, ByteView batch, uint32_t first,
 }
 
 Status Summaries::load(const Call& call, const Range& range, BlockCount free, std::span<std::byte> out) {
-  staging_.note(call, call.record(Op::kLoad, call.standing, raw(range.address), range.length));
-  if (call.standing != Status::kOk) return call.standing;
+  // Whoever loads a stale list takes a part of it from the other sweepers.
+  const bool sweeps = call.caller.is_live() && call.caller.role != Role::kWorker;
+  const Status status = call.verdict(sweeps || !layout_.is_stale_list(range.address));
+  staging_.note(call, call.record(Op::kLoad, status, raw(range.address), range.length));
+  if (status != Status::kOk) return status;
   if (range.address == layout_.room.start) drop_some_lapsed(call);
   Answer answer(out);
   const auto fill = [&](const auto& region, auto record_at) {
@@ -172,7 +175,17 @@ Status Summaries::load(const Call& call, const Range& range, BlockCount free, st
     }
     fill(entries, [](uint64_t) { return FreeBlock{FreeBlock::kNone, 0, {}}; });
   }
+  for (const Stale kind : {Stale::kOfIncarnations, Stale::kOfSlots}) {
+    const Region<StaleBlock>& entries = layout_.stale[raw(kind)];
+    if (entries.contains(range.address)) stale_.list(kind, answer, out.size() / sizeof(StaleBlock));
+    fill(entries, [](uint64_t) { return StaleBlock{}; });
+  }
   return Status::kOk;
+}
+
+Occupancy Summaries::occupancy_of(Segment segment) const {
+  return hidden_from(View::kAll, get(in_segment_[raw(segment)])) -
+         (kSegmentBlocks - layout_.blocks_in(segment));
 }
 
 void Summaries::show_occupancy(Address address, std::span<std::byte> out) const {
@@ -180,8 +193,7 @@ void Summaries::show_occupancy(Address address, std::span<std::byte> out) const 
   const Address end = std::min(address + out.size(), region.end());
   for (Address at = std::max(address, region.start); at < end;) {
     const auto segment = static_cast<Segment>(region.index_of(at));
-    const Occupancy used = hidden_from(View::kAll, get(in_segment_[raw(segment)])) -
-                           (kSegmentBlocks - layout_.blocks_in(segment));
+    const Occupancy used = occupancy_of(segment);
     for (const Address start = region.at(raw(segment)); at < std::min(end, start + sizeof used);
          at = at + 1) {
       out[raw(at) - raw(address)] = bytes_of(used)[raw(at) - raw(start)];

@@ -6,6 +6,7 @@
 
 #include "core/base/prefetch.h"
 #include "device/memory/staging.h"
+#include "device/memory/stale_lists.h"
 
 namespace tenure::device {
 
@@ -62,6 +63,7 @@ class Summaries {
   uint32_t shown_in_zone(uint32_t zone, View view) const;
   BlockCount shown(View view) const;
   uint32_t visible(uint32_t group, View view, const Call& call);
+  Occupancy occupancy_of(Segment segment) const;
   Duration quiet_for(const Call& call) const;
   std::pair<uint32_t, uint32_t> locate(View view, BlockCount rank, const Call& call);
   void list(View view, uint64_t index, const Call& call, Answer& out, size_t entries);
@@ -78,6 +80,7 @@ class Summaries {
   std::atomic<uint64_t> lanes_with_shares_ = 1;      // a bit for each
   SparseArray<std::array<uint64_t, 2>> known_gaps_;  // by segment and view; 0 after any change there
   std::array<LaneChanges, kMaxLanes> changes_{};
+  StaleLists stale_{memory_, [this](Segment segment) { return occupancy_of(segment) != 0; }};
 };
 
 }  // namespace tenure::device
