@@ -144,5 +144,23 @@ TEST_F(LateStore, IsSentAgainOverANewLinkWhileItsCallLasts) {
   EXPECT_TRUE(outcome && outcome->ok());
 }
 
+TEST_F(LateStore, ToABlockThatIsNotItsOwnIsSentAgainOnlyIfItNeverLeft) {
+  std::optional<Result<>> outcome;
+  const auto store = [&] {
+    core.access_raw((kBlocks - 1) * kBlockBytes, Source(data), 60s,
+                    [&outcome](Result<> result) { outcome = std::move(result); });
+  };
+  pool.down[0] = true;
+  store();
+  pool.pass(10s);
+  pool.down[0] = false;
+  pool.pass(10s);
+  EXPECT_TRUE(outcome && outcome->error().failure() == Failure::kNotOwner);
+  store();
+  pool.pass(20ms);
+  pool.reset_links();
+  EXPECT_TRUE(outcome && outcome->error().failure() == Failure::kUnavailable);
+}
+
 }  // namespace
 }  // namespace tenure::worker

@@ -135,6 +135,7 @@ class Transfer final : public Cancellable,
                           self->settle(before, reply);
                           self->advance();
                         });
+    if (unanswered_ == 0) links_closed_ = channel().links_closed();
     unanswered_ += length;
     sent_ += length;
   }
@@ -144,7 +145,9 @@ class Transfer final : public Cancellable,
     in_doubt_ = broken && writes() && (handle_ || raw_store_.keeps_blocks());
     if (broken) {
       sent_ = std::min(sent_, sent_before);
-      if (!repeatable_) answer(unavailable("the connection broke; the store may or may not have landed"));
+      if (!repeatable_ && channel().links_closed() != links_closed_) {
+        answer(unavailable("the connection broke; the store may or may not have landed"));
+      }
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
@@ -171,6 +174,7 @@ class Transfer final : public Cancellable,
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
   Duration silence_{};
   uint64_t turns_before_ = 0;
+  uint64_t links_closed_ = 0;  // before the pieces that are under way
   uint64_t sent_ = 0;
   uint64_t unanswered_ = 0;  // bytes
   bool in_doubt_ = false;    // a store went unanswered, and nothing has been answered since
