@@ -73,9 +73,12 @@ def test_a_claim_cancelled_before_or_just_after_its_grant_is_released(one_cluste
         wait_until(lambda: one_cluster.status()["owned"] == 5)  # without turning the loop
         for _ in range(turns):
             await asyncio.sleep(0)
-        assert task.cancel()
-        with pytest.raises(asyncio.CancelledError) as traceback_kept:  # noqa: F841
-            await task
+        if task.cancel():
+            with pytest.raises(asyncio.CancelledError) as traceback_kept:  # noqa: F841
+                await task
+        else:  # a task goes on in the very turn that finds its outcome
+            assert (turns, len(task.result().blocks)) == (2, 5)
+            del task
         await asyncio.to_thread(wait_until, lambda: one_cluster.status()["owned"] == 0)
 
     asyncio.run(main())
