@@ -3,7 +3,11 @@
 //
 // That way costs two thread wake-ups and a turn of the event loop, which is many times a quick call. So while
 // the loop makes one call after another, each is first awaited on the spot.
+//
+// A signal's handler may raise between any two steps of Python code. So none runs between an outcome's
+// leaving the queue and its task's going on, or the task would wait for ever.
 #include <unordered_map>
+#include <unordered_set>
 
 #include "binding.h"
 #include "core/protocol/wire.h"
@@ -31,6 +35,8 @@ using Outcomes = PollableQueue<std::pair<uint64_t, Outcome>>;  // by serial
 
 // What must outlive a call.
 struct PendingCall {
+  bool borrows_memory() const { return buffers.count() > 0 || accesses.size() > 0; }
+
   SharedWorker worker;
   Buffers buffers;
   py::object result = py::none();  // of a call that delivers no value of its own
@@ -62,27 +68,67 @@ struct Spot {
   std::atomic<bool> taken = false;
 };
 
+// What the callbacks share with the loop, which they may outlive.
+struct Mailbox {
+  // An outcome that nobody will take is dropped, which releases a claim.
+  void post(uint64_t serial, Outcome outcome) {
+    outcomes.post({serial, std::move(outcome)});
+    if (closed) close();
+  }
+  void close() {
+    closed = true;
+    while (outcomes.take()) continue;
+  }
+
+  Outcomes outcomes;
+  Spot spot;
+  std::atomic<bool> closed = false;
+};
+
+// Keeps the `bytes` of a read whose loop has gone, until no callback of that loop is left.
+void keep_while_in_use(py::object result, const std::shared_ptr<Mailbox>& mailbox) {
+  // Never destroyed, since the interpreter is gone by then.
+  static auto& kept = *new std::vector<std::pair<std::weak_ptr<Mailbox>, py::object>>();
+  std::erase_if(kept, [](const auto& each) { return each.first.expired(); });
+  if (py::isinstance<py::bytes>(result)) kept.emplace_back(mailbox, std::move(result));
+}
+
+// Resolves the future, and runs its task now. The future's own way goes through the loop's Python code.
+void wake(const py::object& future, const char* setter, py::object value) {
+  const py::object callbacks = future.attr("_callbacks");
+  const py::list waiting = callbacks.is_none() ? py::list() : py::list(py::tuple(callbacks));
+  for (const py::handle each : waiting) future.attr("remove_done_callback")(each[py::int_(0)]);
+  future.attr(setter)(std::exchange(value, py::object()));
+  for (const py::handle each : waiting) each[py::int_(1)].attr("run")(each[py::int_(0)], future);
+}
+
 class Completions {
  public:
   Completions() = default;
   Completions(const Completions&) = delete;
   Completions& operator=(const Completions&) = delete;
 
-  // Buffers outlive their calls even if the loop does not. In a forked child no callback will ever run.
+  // It waits only for the calls that use the program's buffers. In a forked child no callback will ever run.
   ~Completions() {
-    if (getpid() != process_) {
-      std::ignore = mailbox_.release();
-      return;
+    if (getpid() != process_) return;
+    std::unordered_set<uint64_t> borrowing;
+    for (auto& [serial, call] : calls_) {
+      if (call.borrows_memory()) borrowing.insert(serial);
+      keep_while_in_use(std::move(call.result), mailbox_);
     }
     const GilReleased released;
     for (const auto& [serial, call] : calls_) {
       if (call.stop) call.stop();
     }
-    mailbox_->wait_for(calls_.size(), std::chrono::steady_clock::time_point::max());
-    mailbox_.reset();
+    while (!borrowing.empty()) {
+      mailbox_->outcomes.wait_for(1, Clock::time_point::max());
+      while (const auto item = mailbox_->outcomes.take()) borrowing.erase(item->first);
+    }
+    mailbox_->close();
   }
 
-  int fileno() const { return mailbox_->fileno(); }
+  int fileno() const { return mailbox_->outcomes.fileno(); }
+  bool is_under_way(uint64_t serial) const { return calls_.contains(serial); }
 
   // `begin` is given the callback, and makes the library's call. Returns a list with the outcome if the call
   // has ended, or else the serial that drain() will name.
@@ -92,12 +138,12 @@ class Completions {
     const Clock::time_point now = Clock::now();
     if (!call.quick || !calls_.empty() || now >= streak_ends_) {
       const GilReleased released;
-      begin([mailbox = mailbox_.get(), serial](Result<T> result) {
-        mailbox->post({serial, to_outcome(std::move(result))});
+      begin([mailbox = mailbox_, serial](Result<T> result) {
+        mailbox->post(serial, to_outcome(std::move(result)));
       });
     } else if (await_on_the_spot<T>(*call.worker, serial, begin, now + kLongestWaitOnTheSpot)) {
       py::list box(1);
-      box[0] = to_python(call, spot_.outcome);
+      box[0] = to_python(call, mailbox_->spot.outcome);
       return box;
     }
     calls_.emplace(serial, std::move(call));
@@ -106,8 +152,8 @@ class Completions {
 
   // For the call that start() will begin next.
   Executor executor() {
-    return [mailbox = mailbox_.get(), serial = last_serial_ + 1](Step step) {
-      mailbox->post({serial, std::move(step)});
+    return [mailbox = std::weak_ptr(mailbox_), serial = last_serial_ + 1](Step step) {
+      if (const auto alive = mailbox.lock()) alive->post(serial, std::move(step));
     };
   }
 
@@ -122,22 +168,37 @@ class Completions {
       without_gil(call->second.stop);
   }
 
-  py::list drain() {
-    py::list finished;
-    while (auto item = mailbox_->take()) {
-      auto& [serial, outcome] = *item;
-      const Step* const step = std::get_if<Step>(&outcome);
-      const py::object result = step ? failure_of(*step) : to_python(calls_.at(serial), outcome);
-      if (!result) continue;
-      calls_.extract(serial);
-      finished.append(py::make_tuple(serial, result));
+  // Calls that end meanwhile are left for the loop's next turn.
+  void drain(const py::dict& futures) {
+    const size_t waiting = mailbox_->outcomes.size();
+    streak_ends_ = waiting == 1 && calls_.size() == 1 ? Clock::now() + kLongestStreak : Clock::time_point();
+    for (size_t left = waiting; left > 0; --left) {
+      if (auto item = mailbox_->outcomes.take()) deliver(item->first, std::move(item->second), futures);
     }
-    streak_ends_ =
-        finished.size() == 1 && calls_.empty() ? Clock::now() + kLongestStreak : Clock::time_point();
-    return finished;
   }
 
  private:
+  void deliver(uint64_t serial, Outcome outcome, const py::dict& futures) {
+    const Step* const step = std::get_if<Step>(&outcome);
+    py::object result = step ? failure_of(*step) : py::none();
+    if (!result) return;
+    auto call = calls_.extract(serial);
+    const py::object future = futures.attr("pop")(serial, py::none());
+    // With nobody waiting the outcome is dropped here, which releases a claim.
+    if (!call || future.is_none() || py::bool_(future.attr("done")())) return;
+    py::list box;
+    try {
+      box.append(step ? std::move(result) : to_python(call.mapped(), outcome));
+    } catch (const py::error_already_set& error) {  // a signal's handler has raised
+      call = {};
+      return wake(future, "set_exception", error.value());
+    }
+    call = {};
+    outcome = {};
+    result = py::object();
+    wake(future, "set_result", std::move(box));
+  }
+
   // Runs it, and returns the exception that ended its call, if any.
   static py::object failure_of(const Step& step) {
     try {
@@ -160,13 +221,15 @@ class Completions {
       streak_ends_ = ends;
     };
     const GilReleased released;
-    spot_.taken = false;
-    const auto done = [this, serial](Result<T> result) {
-      spot_.outcome = to_outcome(std::move(result));
-      if (spot_.taken.exchange(true)) mailbox_->post({serial, std::move(spot_.outcome)});
+    std::atomic<bool>& taken = mailbox_->spot.taken;
+    taken = false;
+    const auto done = [mailbox = mailbox_, serial](Result<T> result) {
+      Spot& spot = mailbox->spot;
+      spot.outcome = to_outcome(std::move(result));
+      if (spot.taken.exchange(true)) mailbox->post(serial, std::move(spot.outcome));
     };
-    worker.poll_for([&] { begin(done); }, spot_.taken, until);
-    return spot_.taken.exchange(true);
+    worker.poll_for([&] { begin(done); }, taken, until);
+    return taken.exchange(true);
   }
 
   static py::object to_python(const PendingCall& call, Outcome& outcome) {
@@ -182,11 +245,10 @@ class Completions {
   }
 
   const pid_t process_ = getpid();
-  std::unique_ptr<Outcomes> mailbox_ = std::make_unique<Outcomes>();
+  const std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::unordered_map<uint64_t, PendingCall> calls_;  // guarded by the GIL
   uint64_t last_serial_ = 0;
   Clock::time_point streak_ends_;
-  Spot spot_;
 };
 
 // A claim, for offsets, or a worker, for raw addresses.
@@ -331,8 +393,10 @@ py::object read_into(Completions& self, py::handle object, py::handle offset, py
 void bind_completions(py::module_& module) {
   py::class_<Completions>(module, "Completions", "Starts calls, and collects their outcomes.")
       .def(py::init<>())
-      .def("fileno", &Completions::fileno, "Readable while drain() has something to return.")
-      .def("drain", &Completions::drain, "The calls that have ended: (serial, result or exception).")
+      .def("fileno", &Completions::fileno, "Readable while drain() has something to do.")
+      .def("drain", &Completions::drain, "futures"_a,
+           "Pops the future of each call that has ended, and gives it a list with the result or exception.")
+      .def("is_under_way", &Completions::is_under_way, "serial"_a, "Whether drain() has yet to meet it.")
       .def("stop", &Completions::stop, "serial"_a,
            "Ends an accept, or a claim that waits or evicts, now. Other calls run on.")
       .def("accept", accept, "worker"_a, "tag"_a, "blocks"_a, "timeout"_a)

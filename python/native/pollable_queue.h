@@ -36,6 +36,11 @@ class PollableQueue {
     return item;
   }
 
+  size_t size() {
+    const MutexLock lock(mutex_);
+    return items_.size();
+  }
+
   // Returns once `count` items are waiting, or at `until`.
   void wait_for(size_t count, std::chrono::steady_clock::time_point until) {
     const MutexLock lock(mutex_);

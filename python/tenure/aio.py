@@ -32,14 +32,15 @@ class _Calls:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.completions = Completions()
-        self.futures: dict[int, asyncio.Future[Any]] = {}
+        self.futures: dict[int, asyncio.Future[list[Any]]] = {}
         loop.add_reader(self.completions.fileno(), self._finish)
 
     def _finish(self) -> None:
-        for serial, outcome in self.completions.drain():
-            future = self.futures.pop(serial)
-            if not future.cancelled():  # else the outcome is dropped here, which releases a claim
-                future.set_result([outcome])
+        self.completions.drain(self.futures)
+
+    def end_of(self, serial: int) -> asyncio.Future[list[Any]]:
+        future = self.futures[serial] = asyncio.get_running_loop().create_future()
+        return future
 
 
 # Weak both ways, so that a loop which is dropped takes its calls with it.
@@ -58,31 +59,23 @@ def _current_calls() -> _Calls:
     return calls
 
 
-async def _call(
-    start: Callable[[Completions], int | list[Any]], *, lends_buffer: bool = False, accepts: bool = False
-) -> Any:
+async def _call(start: Callable[[Completions], int | list[Any]], *, lends_buffer: bool = False) -> Any:
     calls = _current_calls()
     started = start(calls.completions)
-    box = started if isinstance(started, list) else await _wait(calls, started, lends_buffer, accepts)
+    box = started if isinstance(started, list) else await _wait(calls, started, lends_buffer)
     if isinstance(box[0], BaseException):
         raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
     return box.pop()
 
 
-async def _wait(calls: _Calls, serial: int, lends_buffer: bool, accepts: bool) -> list[Any]:
-    future: asyncio.Future[list[Any]] = asyncio.get_running_loop().create_future()
-    calls.futures[serial] = future
+async def _wait(calls: _Calls, serial: int, lends_buffer: bool) -> list[Any]:
     try:
-        return await (asyncio.shield(future) if lends_buffer or accepts else future)
+        return await calls.end_of(serial)
     except asyncio.CancelledError:
         calls.completions.stop(serial)
-        while not future.done():
+        while lends_buffer and calls.completions.is_under_way(serial):
             with contextlib.suppress(asyncio.CancelledError):
-                await asyncio.shield(future)
-        if accepts and isinstance(future.result()[0], _native.Claim):
-            future.result()[0]._put_back()
-        if not future.cancelled():
-            future.result().clear()  # the traceback keeps `future`, which must not keep a claim
+                await calls.end_of(serial)
         raise
 
 
@@ -205,8 +198,27 @@ class Worker(_Memory):
         return self.blocking.head
 
     @property
+    def slot(self) -> int:
+        return self.blocking.slot
+
+    @property
     def incarnation(self) -> int:
         return self.blocking.incarnation
+
+    @property
+    def incarnations(self) -> list[int]:
+        return self.blocking.incarnations
+
+    @property
+    def pool_blocks(self) -> int:
+        return self.blocking.pool_blocks
+
+    @property
+    def pool_hosts(self) -> int:
+        return self.blocking.pool_hosts
+
+    async def count(self, name: str, amount: int = 1) -> None:
+        self.blocking.count(name, amount)
 
     async def claim(
         self,
@@ -264,7 +276,7 @@ class Worker(_Memory):
         return Reserve(await asyncio.to_thread(self.blocking.reserve, blocks, timeout))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
-        accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), accepts=True)
+        accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout))
         accepted._keep()
         return Claim(accepted)
 
