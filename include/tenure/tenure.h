@@ -6,7 +6,10 @@
 //
 // An `_async` call returns at once, and its callback runs exactly once, with no lock held, on the library's
 // thread or on one that is inside a call to this worker. A callback may make any call, but must not throw.
-// Its buffer must stay valid until then. A blocking call that a callback makes runs no other callback.
+// Its buffer must stay valid until then. One thread at a time runs a worker's callbacks. A blocking call runs
+// none if a callback made it, or while the library has a thread.
+//
+// No call is a cancellation point: pthread_cancel takes effect after it.
 #pragma once
 
 #include <atomic>
@@ -239,7 +242,8 @@ struct ConnectOptions {
   Timeout timeout = kDefaultTimeout;
   // False: the library starts no thread, and works only inside blocking calls and poll().
   bool background_thread = true;
-  // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would.
+  // A blocking call asks this every 100 ms, on its own thread. True ends the call as a timeout would. So does
+  // an exception, which then reaches the caller.
   std::function<bool()> interrupted;
   // True: the worker can recompute what it holds, and yields to its host's other workers. One that evicts
   // beside it then gets nearly all of the host's share, not half. It should claim with an Evict, or listen
@@ -320,7 +324,9 @@ class Worker {
                                      Timeout timeout = kDefaultTimeout);
 
   // `listener` hears of each request that stands and concerns this worker: once, and again for claims that it
-  // makes later. It also hears what the worker holds above its share. It runs as a callback does.
+  // makes later. It also hears what the worker holds above its share. It runs as a callback does. Once this
+  // returns, the listener that it replaced is not called again. Nor is it running, unless a callback did
+  // this.
   void on_release_request(std::function<void(const ReleaseRequest&)> listener);
 
   // Raw accesses, of up to 8 MiB, which the device alone judges. An address is block * kBlockSize + offset.
@@ -365,7 +371,8 @@ class Worker {
   // Adds to a count that the agent exports with the worker's metrics, such as "cache_hits".
   void count(const std::string& name, uint64_t amount = 1);
 
-  // Releases every claim, and gives up the slot. Later calls are Unavailable.
+  // Releases every claim, and gives up the slot. Later calls are Unavailable. Unless a callback calls it, it
+  // also waits for the worker's callbacks.
   void close(Timeout timeout = kDefaultTimeout);
 
  private:

@@ -143,7 +143,9 @@ typedef struct tenure_release_request {
 
 typedef void (*tenure_release_listener)(const tenure_release_request* request, void* context);
 
-/* `listener` runs on the library's thread, or inside a call to this worker. NULL stops listening. */
+/* `listener` runs on the library's thread, or inside a call to this worker. NULL stops listening.
+ * Once this returns, the listener that it replaced is not called again. Nor is it running, unless a listener
+ * made this call. */
 tenure_status tenure_worker_on_release_request(tenure_worker* worker, tenure_release_listener listener,
                                                void* context);
 

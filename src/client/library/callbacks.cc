@@ -23,7 +23,7 @@ struct Running {
 
 unsigned callback_depth() { return Running::innermost == nullptr ? 0 : Running::innermost->depth; }
 
-void run_callback(UserCallback&& callback) {
+void run_callback(UserCallback&& callback) noexcept {
   Running running;
   std::exchange(callback, nullptr)();
   while (!running.next.empty()) {

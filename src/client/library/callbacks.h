@@ -12,7 +12,7 @@ using UserCallback = absl::AnyInvocable<void()>;
 unsigned callback_depth();
 
 // Runs it and destroys it now.
-void run_callback(UserCallback&& callback);
+void run_callback(UserCallback&& callback) noexcept;
 
 // The same, but if this thread is inside a callback, only once that has returned.
 void run_callback_unnested(UserCallback&& callback);

@@ -30,8 +30,10 @@ Engine::Engine(const ConnectOptions& options)
 std::shared_ptr<Engine> Engine::join(const ConnectOptions& options) {
   // A forked child leaks it, because closing the epoll set that they share would stop the parent's events.
   std::shared_ptr<Engine> engine(new Engine(options), [](Engine* self) {
+    const CancellationHeldOff held_off;
     if (!self->inert()) delete self;
   });
+  const Inside inside(*engine);
   engine->await_first_grant(options);
   if (options.background_thread) engine->shared_loop_.start_background(engine);
   return engine;
@@ -82,7 +84,7 @@ void Engine::await_first_grant(const ConnectOptions& options) {
     const MutexLock lock(shared_loop_.mutex);
     begin_joining(options, socket);
   }
-  if (!shared_loop_.perform(joined_, next_interrupt_check())) wait_unless_interrupted(joined_);
+  if (const Wait wait = perform(joined_); wait.thrown) std::rethrow_exception(wait.thrown);
   const MutexLock lock(shared_loop_.mutex);
   join_deadline_ = {};
   if (credentials_in(core_.router().grant()) > 0) return;
@@ -90,10 +92,11 @@ void Engine::await_first_grant(const ConnectOptions& options) {
   unavailable(fmt::format("cannot join the agent at {}: {}", socket.string(), join_obstacle_)).raise();
 }
 
-void Engine::close(Timeout timeout) {
+void Engine::close(Timeout timeout, bool interruptible) {
   if (inert()) return;
+  const Inside inside(*this);
   timeout = checked_timeout(timeout);
-  listen(nullptr);
+  set_listener(nullptr);
   CallerFlag flag;
   SharedLoop::BlockingCall closed(flag);
   {
@@ -104,12 +107,15 @@ void Engine::close(Timeout timeout) {
       shared_loop_.finish(closed);
     });
   }
+  const Wait wait = interruptible ? perform(closed) : Wait();
+  if (!wait.done) prompt([](worker::WorkerCore& core) { core.end_close(); });
   shared_loop_.wait(closed);
   {
     const MutexLock lock(shared_loop_.mutex);
     agent_.reset();
   }
   shared_loop_.stop();
+  if (wait.thrown) std::rethrow_exception(wait.thrown);
 }
 
 bool Engine::inert() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
@@ -122,7 +128,6 @@ void Engine::check_process() const {
 
 Timeout Engine::lock_within(Timeout timeout) {
   timeout = checked_timeout(timeout);
-  check_process();
   return time_left(timeout, shared_loop_.lock_to_start());
 }
 
@@ -130,11 +135,16 @@ Instant Engine::next_interrupt_check() const {
   return interrupted_ ? shared_loop_.loop.now() + kInterruptCheck : Instant::max();
 }
 
-bool Engine::wait_unless_interrupted(SharedLoop::BlockingCall& call) {
-  while (!interrupted_()) {
-    if (shared_loop_.wait(call, next_interrupt_check())) return true;
+Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
+  for (bool done = shared_loop_.perform(call, next_interrupt_check()); !done;
+       done = shared_loop_.wait(call, next_interrupt_check())) {
+    try {
+      if (interrupted_()) return {.done = false};
+    } catch (...) {
+      return {.done = false, .thrown = std::current_exception()};
+    }
   }
-  return false;
+  return {};
 }
 
 Result<Claim> Engine::to_claim(Result<worker::Handle> result) {
@@ -152,6 +162,7 @@ Result<std::vector<Result<Claim>>> Engine::to_claims(Result<worker::Outcomes> re
 
 void Engine::cancel(const worker::Cancel& cancel) {
   if (inert()) return;
+  const Inside inside(*this);
   const MutexLock lock(shared_loop_.mutex);
   if (const auto call = cancel.lock()) call->cancel();
   shared_loop_.dispatch();
@@ -163,37 +174,53 @@ std::function<void()> Engine::stopping(const worker::Cancel& cancel) {
   };
 }
 
-void Engine::listen(std::function<void(const ReleaseRequest&)> listener) {
-  // Declared before the lock, since the old listener may own a Claim.
-  auto shared = listener ? std::make_shared<decltype(listener)>(std::move(listener)) : nullptr;
-  check_process();
+void Engine::listen(Listener listener) {
+  const Inside inside(*this);
+  const std::shared_ptr<Listener> old = set_listener(std::move(listener));
+  const MutexLock lock(shared_loop_.mutex);
+  if (old.use_count() > 1) shared_loop_.await_running_callbacks();  // it is running
+}
+
+// The old one must not be destroyed under the lock, since it may own a Claim.
+std::shared_ptr<Engine::Listener> Engine::set_listener(Listener listener) {
+  auto shared = listener ? std::make_shared<Listener>(std::move(listener)) : nullptr;
   const MutexLock lock(shared_loop_.mutex);
   std::swap(listener_, shared);
-  if (!listener_) return core_.extents().on_release_request(nullptr);
-  core_.extents().on_release_request([this](ReleaseRequest request) {
+  const Listener post = [this](const ReleaseRequest& request) {
     shared_loop_.mutex.assume_held();
     shared_loop_.expect_callback();
-    shared_loop_.post_callback(
-        [listener = listener_, request = std::move(request)] { (*listener)(request); });
-  });
-  shared_loop_.dispatch();
+    shared_loop_.post_callback([this, request] { tell_listener(request); });
+  };
+  core_.extents().on_release_request(listener_ ? post : nullptr);
+  if (listener_) shared_loop_.dispatch();
+  return shared;
+}
+
+// The listener of this moment, and not of the one at which the request came.
+void Engine::tell_listener(const ReleaseRequest& request) {
+  std::shared_ptr<Listener> listener;
+  {
+    const MutexLock lock(shared_loop_.mutex);
+    listener = listener_;
+  }
+  if (listener) (*listener)(request);
 }
 
 void Engine::poll(Instant until) {
   const auto alive = shared_from_this();  // a callback may destroy the Worker
-  check_process();
+  const Inside inside(*this);
   const MutexLock lock(shared_loop_.mutex);
   shared_loop_.poll(until);
 }
 
 void Engine::poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until) {
   const auto alive = shared_from_this();
-  check_process();
+  const Inside inside(*this);
   shared_loop_.poll_for(begin, done, until);
 }
 
 void Engine::count(const std::string& name, uint64_t amount) {
-  check_process();
+  const Inside inside(*this);
   const MutexLock lock(shared_loop_.mutex);
   counts_[name] += amount;
 }

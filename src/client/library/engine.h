@@ -2,6 +2,8 @@
 // asynchronous ones. A Worker and its Claims share one.
 #pragma once
 
+#include <pthread.h>
+
 #include <map>
 
 #include "client/agent_link/agent_link.h"
@@ -11,11 +13,25 @@
 
 namespace tenure::library {
 
+// pthread_cancel takes effect only after this is gone. Inside a call it would strand the loop's other
+// threads.
+class CancellationHeldOff {
+ public:
+  CancellationHeldOff() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
+  CancellationHeldOff(const CancellationHeldOff&) = delete;
+  CancellationHeldOff& operator=(const CancellationHeldOff&) = delete;
+  ~CancellationHeldOff() { pthread_setcancelstate(before_, nullptr); }
+
+ private:
+  int before_ = PTHREAD_CANCEL_ENABLE;
+};
+
 class Engine : public std::enable_shared_from_this<Engine> {
  public:
   // Returns once the worker may claim.
   static std::shared_ptr<Engine> join(const ConnectOptions& options);
-  void close(Timeout timeout);
+  // A destructor's close is not `interruptible`, since it could not pass an exception on.
+  void close(Timeout timeout, bool interruptible);
 
   // Whether this is a forked child of the process that joined. Nothing here may then be touched, not even the
   // lock.
@@ -25,20 +41,18 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // unless the operation may simply be left to finish.
   template <typename T, typename Begin>
   Result<T> block(Timeout timeout, Begin begin) {
-    check_process();
+    const Inside inside(*this);
     CallerFlag flag;
     auto call =
         std::make_unique<BlockedCall<T, Begin>>(flag, *this, checked_timeout(timeout), std::move(begin));
-    if (!shared_loop_.perform(*call, next_interrupt_check()) && !wait_unless_interrupted(*call)) {
-      {
-        const MutexLock lock(shared_loop_.mutex);
-        if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
-        if (!call->result && !call->thrown) {
-          call.release()->abandoned = true;
-          return worker::interrupted();
-        }
+    const Wait wait = perform(*call);
+    if (!wait.done) {
+      const bool answered = cut_short(call);
+      if (wait.thrown) {
+        if (answered && call->result) drop_claims(*call->result);
+        std::rethrow_exception(wait.thrown);
       }
-      shared_loop_.wait(*call);  // the turning thread may have yet to mark it done
+      if (!answered) return worker::interrupted();
     }
     if (call->thrown) std::rethrow_exception(call->thrown);
     return std::move(*call->result);  // NOLINT(bugprone-unchecked-optional-access)
@@ -54,6 +68,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     // Made before the lock is taken, so that it is never destroyed under it: the callback may own a Claim.
     std::unique_ptr<Started> owned(new Started{{}, std::move(finish)});
     std::shared_ptr<Engine> alive;
+    const Inside inside(*this);
     const Timeout left = lock_within(timeout);
     const MutexLock lock(shared_loop_.mutex, std::adopt_lock);
     if (closing_) owned->closed = alive = shared_from_this();  // the callback may drop the last Claim
@@ -67,6 +82,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     std::ignore = owned.release();  // nothing was thrown, so the core will answer, and that takes it over
     shared_loop_.expect_callback();
     shared_loop_.dispatch();
+    if (alive) shared_loop_.run_late_callbacks(alive);
     return cancel;
   }
   void cancel(const worker::Cancel& cancel);
@@ -75,7 +91,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // Runs `use(core)` under the lock, for what needs no answer from a device.
   template <typename Use>
   auto with_core(Use use) {
-    check_process();
+    const Inside inside(*this);
     const MutexLock lock(shared_loop_.mutex);
     if (core_.attend()) shared_loop_.dispatch_now();
     return use(core_);
@@ -84,7 +100,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // The same, for a `use` that leaves the loop work that should not wait.
   template <typename Use>
   void prompt(Use use) {
-    check_process();
+    const Inside inside(*this);
     const MutexLock lock(shared_loop_.mutex);
     core_.attend();
     use(core_);
@@ -100,7 +116,10 @@ class Engine : public std::enable_shared_from_this<Engine> {
     if (inert()) return;
     if (const worker::Stock::Duty duty = stock_.drop(drop); duty.wake) wake();
   }
-  void wake() { shared_loop_.wake(); }
+  void wake() {
+    const CancellationHeldOff held_off;
+    shared_loop_.wake();
+  }
 
   static Engine* of(const worker::Holding& holding) { return static_cast<Engine*>(holding.library.get()); }
   Claim to_claim(worker::Holding* detached) {
@@ -114,12 +133,24 @@ class Engine : public std::enable_shared_from_this<Engine> {
         [this, done = std::move(done)](Result<worker::Handle> result) { done(to_claim(std::move(result))); };
   }
   Result<std::vector<Result<Claim>>> to_claims(Result<worker::Outcomes> result);
-  void listen(std::function<void(const ReleaseRequest&)> listener);
+  using Listener = std::function<void(const ReleaseRequest&)>;
+  void listen(Listener listener);
   void poll(Instant until);
   void poll_for(const std::function<void()>& begin, const std::atomic<bool>& done, Instant until);
   void count(const std::string& name, uint64_t amount);
 
  private:
+  // A thread is inside a call. It throws in a forked child.
+  struct Inside : CancellationHeldOff {
+    explicit Inside(const Engine& engine) { engine.check_process(); }
+  };
+
+  // How a caller's wait ended. If the call is not done, the program's `interrupted` said true or threw.
+  struct Wait {
+    bool done = true;
+    std::exception_ptr thrown{};
+  };
+
   template <typename T, typename Begin>
   struct BlockedCall final : SharedLoop::BlockingCall, Recycled {
     BlockedCall(CallerFlag& flag, Engine& owner, Timeout limit, Begin how)
@@ -160,6 +191,34 @@ class Engine : public std::enable_shared_from_this<Engine> {
     bool abandoned = false;  // by a caller that was interrupted, so its answer destroys it
   };
 
+  // Ends the call as its timeout would. False if it has to go on, and then it owns itself.
+  template <typename Call>
+  bool cut_short(std::unique_ptr<Call>& call) {
+    {
+      const MutexLock lock(shared_loop_.mutex);
+      if (const auto cancellable = call->cancel.lock()) cancellable->cancel();
+      if (!call->result && !call->thrown) {
+        call.release()->abandoned = true;
+        return false;
+      }
+    }
+    return shared_loop_.wait(*call);  // the turning thread may have yet to mark it done
+  }
+
+  // Drops each claim in an outcome that its caller will never see. An accepted one is then put back.
+  template <typename T>
+  void drop_claims(T& outcome) {
+    if constexpr (std::is_same_v<T, worker::Handle>) {
+      to_claim(outcome.detach());
+    } else if constexpr (requires { outcome.ok(); }) {
+      if (outcome.ok()) drop_claims(outcome.value());
+    } else if constexpr (requires { outcome.second; }) {
+      drop_claims(outcome.second);
+    } else if constexpr (!std::is_trivial_v<T>) {
+      for (auto& each : outcome) drop_claims(each);
+    }
+  }
+
   // A timeout that has run out must not become 0, which asks an accept to look once.
   static Timeout time_left(Timeout timeout, Duration spent) {
     return std::max<Timeout>(timeout - spent, std::min<Timeout>(timeout, 1ns));
@@ -170,7 +229,10 @@ class Engine : public std::enable_shared_from_this<Engine> {
   // Returns what is left of `timeout`.
   Timeout lock_within(Timeout timeout) ABSL_EXCLUSIVE_LOCK_FUNCTION(shared_loop_.mutex);
   Instant next_interrupt_check() const;
-  bool wait_unless_interrupted(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  Wait perform(SharedLoop::BlockingCall& call) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  // Returns the one that it replaces.
+  std::shared_ptr<Listener> set_listener(Listener listener) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
+  void tell_listener(const ReleaseRequest& request) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void await_first_grant(const ConnectOptions& options);
@@ -180,7 +242,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   SharedLoop shared_loop_{core_};
   worker::WorkerCore core_ ABSL_GUARDED_BY(shared_loop_.mutex);
   worker::Stock& stock_ = core_.stock();
-  std::shared_ptr<std::function<void(const ReleaseRequest&)>> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
+  std::shared_ptr<Listener> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;
   SharedLoop::BlockingCall joined_{joined_flag_};

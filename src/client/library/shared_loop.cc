@@ -27,7 +27,7 @@ constexpr size_t kCrowd = 3;
 constexpr Duration kCrowdMemory = 2ms;
 constexpr Duration kLinger = 20us;
 // A callback that calls poll() is waiting for other callbacks, so they run inside it, up to this depth.
-constexpr unsigned kPollNesting = 16;
+constexpr unsigned kPollNesting = 17;
 constexpr unsigned kAnyNesting = UINT_MAX;
 constexpr unsigned kPausesPerLook = 32;
 constexpr size_t kCallBytes = 256;
@@ -58,9 +58,9 @@ void SharedLoop::stop() {
     background_woken_.notify_one();
     loop.wake();
     run_callbacks(kAnyNesting);
+    await_running_callbacks();
   }
-  if (background.get_id() == std::this_thread::get_id()) background.detach();
-  if (background.joinable()) background.join();
+  if (background.joinable()) callback_depth() > 0 ? background.detach() : background.join();
 }
 
 bool SharedLoop::perform(BlockingCall& call, Instant until) {
@@ -97,15 +97,17 @@ bool SharedLoop::lead(BlockingCall& call, Instant until) {
   caller_expected_ = true;
   begin_posted();
   std::erase(followers_, &call.flag_);
+  const auto levels = [this]()
+                          ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) { return background_.joinable() ? 0U : 1U; };
   for (; !call.done() && (until == Instant::max() || loop.now() < until); begin_posted()) {
     if (!may_turn()) {
       followers_.push_back(&call.flag_);
       loop.flush();
       return false;
     }
-    turn(until);
+    turn(until, levels());
   }
-  run_callbacks();
+  run_callbacks(levels());
   step_aside();
   return true;
 }
@@ -212,17 +214,25 @@ Duration SharedLoop::lock_to_start() {
 }
 
 void SharedLoop::dispatch() {
-  if (stopped_) {
-    std::vector<UserCallback> due = std::exchange(callbacks_, {});
-    mutex.unlock();
-    for (UserCallback& callback : due) run_callback_unnested(std::move(callback));
-    mutex.lock();
-    return;
-  }
   if (!background_.joinable() || about_to_turn == this) return;
   caller_expected_ = false;
   if (turning() && !callbacks_.empty()) loop.wake();
   step_aside();
+}
+
+void SharedLoop::run_late_callbacks(std::shared_ptr<void> owner) {
+  if (!stopped_ || runner_ != std::thread::id()) return;  // a runner goes on until none is left
+  mutex.unlock();
+  run_callback_unnested([this, owner = std::move(owner)] {
+    const MutexLock lock(mutex);
+    run_callbacks(kAnyNesting);
+  });
+  mutex.lock();
+}
+
+void SharedLoop::await_running_callbacks() {
+  if (runner_ == std::thread::id() || callback_depth() > 0) return;
+  for (const uint64_t before = runs_ended_; runs_ended_ == before;) mutex.wait(run_ended_);
 }
 
 void SharedLoop::poll(Instant until) {
@@ -256,31 +266,43 @@ void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<
     mutex.lock();
   }
   --polling_for_;
-  done ? step_aside() : dispatch();
+  if (!done) dispatch();
+  step_aside();
 }
 
-void SharedLoop::turn(Instant until, unsigned nesting) {
+void SharedLoop::turn(Instant until, unsigned levels) {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
   in_turn_ = true;
-  loop.turn(may_run_callbacks(nesting) ? Instant() : until, &mutex);
+  loop.turn(may_run_callbacks(levels) ? Instant() : until, &mutex);
   in_turn_ = false;
   mark_finished_done();
   make_way();
-  run_callbacks(nesting);
+  run_callbacks(levels);
 }
 
-void SharedLoop::run_callbacks(unsigned nesting) {
-  if (!may_run_callbacks(nesting)) return;
-  std::vector<UserCallback> due = std::exchange(callbacks_, std::exchange(spare_, {}));
-  callbacks_expected_ -= due.size();
-  step_aside();  // they may take long
-  mutex.unlock();
-  for (UserCallback& callback : due) run_callback(std::move(callback));
-  due.clear();
-  mutex.lock();
-  spare_ = std::move(due);
-  if (polling_for_ > 0 && !may_turn()) loop.wake();  // one of them may have set its `done`
+void SharedLoop::run_callbacks(unsigned levels) {
+  if (may_run_callbacks(levels)) {
+    const std::thread::id outer = std::exchange(runner_, std::this_thread::get_id());
+    do {
+      std::vector<UserCallback> due = std::exchange(callbacks_, std::exchange(spare_, {}));
+      callbacks_expected_ -= due.size();
+      step_aside();  // they may take long
+      mutex.unlock();
+      for (UserCallback& callback : due) run_callback(std::move(callback));
+      due.clear();
+      mutex.lock();
+      spare_ = std::move(due);
+    } while (stopped_ && !callbacks_.empty());
+    runner_ = outer;
+    if (runner_ == std::thread::id()) {
+      ++runs_ended_;
+      run_ended_.notify_all();
+    }
+    // One of them may have set a poll_for's `done`, or the thread in the loop may have had to leave others.
+    if ((polling_for_ > 0 || !callbacks_.empty()) && !may_turn()) loop.wake();
+  }
+  if (!callbacks_.empty() && runner_ == std::thread::id()) background_woken_.notify_one();
 }
 
 // Sends what is queued. Unless another thread is turning the loop, leaves it to whoever needs it turned.
@@ -345,7 +367,7 @@ void SharedLoop::run_background() {
     if (may_turn() && core_.next_tick() <= loop.now()) turn(Instant());
     run_callbacks();
     step_aside();
-    if (stopped_ || !callbacks_.empty()) continue;
+    if (stopped_ || may_run_callbacks()) continue;
     const uint64_t turns_before = turns_;
     const Instant lull_ends = loop.now() + (callbacks_expected_ > 0 ? kLullWithCallbacks : kLull);
     mutex.wait(background_woken_, may_turn() ? std::min(lull_ends, core_.next_tick()) : lull_ends);

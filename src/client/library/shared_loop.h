@@ -5,6 +5,9 @@
 // its own flag: it never touches the lock, and the calls of many threads share a request. A background thread
 // turns the loop when nobody else does, and stays out of the way while one thread keeps making blocking
 // calls. When many do, it turns the loop for all of them, so that its memory stays in one cache.
+//
+// One thread at a time runs callbacks. A blocking call leaves them to the background thread, if there is one,
+// since they might outlast its timeout.
 #pragma once
 
 #include <thread>
@@ -38,7 +41,8 @@ class SharedLoop {
 
   // `owner` is kept alive until the thread has ended.
   void start_background(std::shared_ptr<void> owner) ABSL_LOCKS_EXCLUDED(mutex);
-  // Runs the callbacks that are left, and ends the thread.
+  // Runs the callbacks that are left, and ends the thread. From inside a callback it waits for no other
+  // thread, which might be waiting for this one.
   void stop() ABSL_LOCKS_EXCLUDED(mutex);
 
   // Begins the call and waits for it. Returns whether it is done, as opposed to `until` having come.
@@ -75,6 +79,11 @@ class SharedLoop {
     background_woken_.notify_one();
   }
 
+  // Once it has stopped, this runs them instead. `owner` is kept alive until then.
+  void run_late_callbacks(std::shared_ptr<void> owner) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // Waits for the callbacks that another thread is running, unless this thread is inside one itself.
+  void await_running_callbacks() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+
   void poll(Instant until) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
   Mutex mutex;
@@ -91,12 +100,13 @@ class SharedLoop {
   bool may_turn() const { return !turning() || turner_.load() == std::this_thread::get_id(); }
   void mark_finished_done() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
-  // `nesting` is how many callbacks this thread may already be inside, and still run more.
-  void turn(Instant until, unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
-  bool may_run_callbacks(unsigned nesting) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
-    return !callbacks_.empty() && callback_depth() <= nesting;
+  // `levels` is how many callbacks this thread may be inside once it runs more. With 0 it runs none.
+  void turn(Instant until, unsigned levels = 1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  bool may_run_callbacks(unsigned levels = 1) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
+    return !callbacks_.empty() && callback_depth() < levels &&
+           (runner_ == std::thread::id() || runner_ == std::this_thread::get_id());
   }
-  void run_callbacks(unsigned nesting = 0) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  void run_callbacks(unsigned levels = 1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void step_aside() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool background_should_turn() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool crowded() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
@@ -110,6 +120,9 @@ class SharedLoop {
   bool in_turn_ ABSL_GUARDED_BY(mutex) = false;
   std::vector<UserCallback> callbacks_ ABSL_GUARDED_BY(mutex);
   std::vector<UserCallback> spare_ ABSL_GUARDED_BY(mutex);  // only its room is kept
+  std::thread::id runner_ ABSL_GUARDED_BY(mutex);           // of callbacks, if any
+  uint64_t runs_ended_ ABSL_GUARDED_BY(mutex) = 0;
+  std::condition_variable run_ended_;
   size_t callbacks_expected_ ABSL_GUARDED_BY(mutex) = 0;
   unsigned polling_for_ ABSL_GUARDED_BY(mutex) = 0;  // threads in poll_for
 

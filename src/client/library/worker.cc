@@ -50,10 +50,12 @@ Worker& Worker::operator=(Worker&& other) noexcept {
   return *this;
 }
 
-Worker::~Worker() { close(); }
+Worker::~Worker() {
+  if (engine_) engine_->close(kDefaultTimeout, /*interruptible=*/false);
+}
 
 void Worker::close(Timeout timeout) {
-  if (engine_) engine_->close(timeout);
+  if (engine_) engine_->close(timeout, /*interruptible=*/true);
 }
 
 unsigned Worker::head() const {

@@ -329,8 +329,8 @@ Job WorkerCore::close(Duration timeout, Done<> done) {
   collect();
   for (const Handle& handle : ledger_.handles()) free_later(handle);
   router_.send_releases();
-  const Instant deadline = runtime_.now() + timeout;
-  while (calls_in_progress() > 1 && runtime_.now() < deadline) co_await sleep(runtime_, kClosePoll);
+  close_by_ = runtime_.now() + timeout;
+  while (calls_in_progress() > 1 && runtime_.now() < close_by_) co_await sleep(runtime_, kClosePoll);
   router_.end_all(FenceCause::kWorkerGone);
   while (jobs_.size() > 1) co_await sleep(runtime_, kClosePoll);
   done(std::monostate());

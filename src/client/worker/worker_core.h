@@ -81,6 +81,8 @@ class WorkerCore : public Accesses {
   // Releases everything, ends every call, and then calls `done`. Whatever is left at `timeout` is for the
   // agent to sweep.
   Job close(Duration timeout, Done<> done);
+  // As if that timeout had come.
+  void end_close() { close_by_ = Instant::min(); }
 
   const Router& router() const { return router_; }
   HoldingLedger& ledger() { return ledger_; }
@@ -110,6 +112,7 @@ class WorkerCore : public Accesses {
 
   Runtime& runtime_;
   bool closed_ = false;
+  Instant close_by_;
   bool devices_changed_ = false;
   bool room_changed_ = false;
   bool refill_changed_ = false;
