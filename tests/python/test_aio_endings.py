@@ -14,7 +14,7 @@ from harness import wait_until
 
 
 def run_until_interrupted_at(worker, step):
-    """Raises from the loop's own code at that step, as a signal's handler may. False if it is past the last."""
+    """Raises from the loop's own code at that step, as a signal's handler may. False if there is none."""
     steps = itertools.count()
     claim = tenure.aio.Claim(worker.claim())
 

@@ -1,4 +1,4 @@
-"""A seeded random load of the public API, with claims larger than one request, while the device's links break."""
+"""A seeded random load of the public API, with claims larger than one request, over links that break."""
 
 import concurrent.futures
 import contextlib
@@ -23,8 +23,9 @@ class Player:
 
     def play(self):
         moves = [self.claim, self.claim, self.take, self.write, self.drop_and_release, self.release_some]
+        moves += [self.store_and_let_go, self.hand_over]
         for _ in range(STEPS):
-            self.chance.choice(moves + [self.store_and_let_go, self.hand_over] if self.held else moves[:3])()
+            self.chance.choice(moves if self.held else moves[:3])()
             if len(self.held) > 4:
                 self.release_some()
         while self.held:
