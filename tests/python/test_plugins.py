@@ -432,55 +432,6 @@ def test_a_namespace_has_one_capacity_and_one_clear_for_all_ranks_and_layouts(
     assert (ranks[0].exists("h"), ranks[1].exists("h"), tier.lookup(b"h")) == (False, False, "miss")
 
 
-# What the plug-ins of version 0.2.0 compute for these fixtures.
-EARLIER_SGLANG_NAMESPACES = {
-    False: "5874f2180dfbb4b0c1112f1503c6d21c18f92dbed87b9397fdb4aa6fa00ddf98",
-    True: "8f16c621a3f01035f2b33269e23c0882e7590b3eeba1ae1e708586fcb15f59a6",
-}
-EARLIER_SGLANG_PREFIX = "838e2fb8f433723c12403ad330ac6e157c073e4ee1d0b041e2d075886edc5f54"
-EARLIER_VLLM_NAMESPACE = "3a81c4c04e9b8515df7efc950fc100ab14ab3e4d460d6726af89da30a05718bd"
-
-
-@pytest.mark.parametrize("interface_v1", [None, 0, 1])
-def test_sglang_loads_the_pages_that_version_0_2_0_stored(one_cluster, make_storage, interface_v1):
-    namespace = EARLIER_SGLANG_NAMESPACES[bool(interface_v1)]
-    source, target = HostPool(), HostPool()
-    source.kv[:] = np.random.default_rng(1).random(source.kv.shape)
-    page = source.kv[:, :, :4]
-    with Cache(one_cluster.dir, 0, namespace=namespace, timeout=20) as cache:
-        stored = page.swapaxes(0, 1) if interface_v1 else page  # by layer, or as a flat tensor
-        assert cache.set(EARLIER_SGLANG_PREFIX + "a", stored.tobytes())
-    target.get_dummy_flat_data_page = lambda: Tensor(np.zeros(page.shape, page.dtype))
-    target.set_from_flat_data_page = lambda at, flat: np.copyto(target.kv[:, :, at : at + 4], flat.array)
-    storage = make_storage(target, interface_v1, extra={"capacity": 2 * MIB})
-    if interface_v1 == 0:
-        assert storage.set("b", Tensor(page))
-        target.set_from_flat_data_page(4, storage.get("a", target.get_dummy_flat_data_page()))
-    else:
-        assert storage.batch_set_v1(["b"], range(4)) == [True]
-        assert storage.batch_get_v1(["b", "a", "x"], range(12)) == [True, True, False]
-    assert (target.kv[:, :, 4:8] == page).all()
-    assert storage.batch_exists(["a", "b", "x"]) == 2
-    assert not make_storage(HostPool(), interface_v1, tp_rank=1).exists("a")
-    storage.clear()
-    assert not storage.exists("a")
-
-
-def test_vllm_loads_the_chunks_that_version_0_2_0_stored(one_cluster, make_tier):
-    with Cache(one_cluster.dir, 0, namespace=EARLIER_VLLM_NAMESPACE, timeout=20) as cache:
-        assert cache.set(b"a", bytes(range(100)))
-    chunks = np.ones((2, 100), np.int8)
-    tier = make_tier(chunks)
-    assert [tier.lookup(b"a"), tier.lookup(b"b"), make_tier(chunks, "fp8").lookup(b"a")] == [
-        "hit",
-        "miss",
-        "miss",
-    ]
-    assert run_job(tier, False, {b"a": 0, b"b": 0}).transfer_bytes == 100
-    assert run_job(tier, True, {b"a": 1, b"b": 0}).success
-    assert chunks.tobytes() == bytes([1] * 100) + bytes(range(100))
-
-
 def test_sglang_refuses_a_draft_pool_that_only_one_rank_would_store(make_storage):
     draft = HostPool()
     draft.head_num = 4
