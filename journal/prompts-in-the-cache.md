@@ -28,7 +28,8 @@ the namespace to clear it. Those facts now begin each key. At first the pages un
 | Move each page when it is loaded | A load would then evict, and take the page from servers that are not yet upgraded |
 | Look in the old namespace after a miss, and read the page there | Chosen. A miss costs one more look at the index. The old pages stay outside `capacity` and the namespace's `clear()` |
 
-A launch line without `interface_v1` stored flat tensors, whose bytes are in another order. Those pages are loaded through a tensor.
+A launch line without `interface_v1` stored flat tensors, whose bytes are in another order. Those pages were loaded through a tensor.
+Version 0.4.0 dropped this look-up, because the old keys [could give wrong hits](bugs/vllm-shares-chunks-across-byte-layouts.md).
 
 ## Sockets with one stem
 

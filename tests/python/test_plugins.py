@@ -6,6 +6,8 @@ import os
 import select
 import signal
 import sys
+import threading
+import tracemalloc
 from dataclasses import dataclass
 from types import SimpleNamespace
 
@@ -16,6 +18,7 @@ from values import KIB, MIB, value_of
 from harness import pause, wait_until
 from tenure.cache import Cache
 from tenure.plugins.lmcache import Connector
+from tenure.plugins.prompts import PromptCache
 
 
 @pytest.fixture
@@ -125,6 +128,7 @@ def make_storage(one_cluster, monkeypatch):
     base = SimpleNamespace(HiCacheStorage=HiCacheStorage, PoolTransferResult=PoolTransferResult)
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.hicache_storage", base)
     monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache", SimpleNamespace(hicache_storage=base))
+    monkeypatch.delitem(sys.modules, "tenure.plugins.sglang", raising=False)
     backend = importlib.import_module("tenure.plugins.sglang").Storage
     made = []
 
@@ -302,7 +306,7 @@ def make_tier(one_cluster, monkeypatch):
         successful_keys: list | None = None
 
     def layout_of(root_dir, offloading_spec):
-        return SimpleNamespace(get_run_config=lambda: offloading_spec, rank=0)
+        return SimpleNamespace(get_run_config=lambda: {"dtype": offloading_spec.dtype}, rank=0)
 
     for name, members in {
         "base": {"LookupResult": SimpleNamespace(HIT="hit", MISS="miss"), "RequestOffloadingContext": object},
@@ -312,9 +316,12 @@ def make_tier(one_cluster, monkeypatch):
         monkeypatch.setitem(sys.modules, f"vllm.v1.kv_offload.{name}", SimpleNamespace(**members))
     made = []
 
-    def make(chunks, dtype="bfloat16", **config):
+    def make(chunks, dtype="bfloat16", told=None, **config):
         config = {"namespace": "rev-1", "directory": one_cluster.dir, "head": 0, "timeout": 20} | config
-        arguments = {"offloading_spec": {"dtype": dtype}, "primary_kv_view": memoryview(chunks)}
+        spec = SimpleNamespace(
+            dtype=dtype, config=SimpleNamespace(**{"kv_cache_layout": "LBNHC"} | (told or {}))
+        )
+        arguments = {"offloading_spec": spec, "primary_kv_view": memoryview(chunks)}
         tier = importlib.import_module("tenure.plugins.vllm").TenureTier
         made.append(tier(**arguments, tier_type="TenureTier", backpressure_detector=None, **config))
         return made[-1]
@@ -455,3 +462,114 @@ def test_none_starts_without_a_namespace_for_the_weights(one_cluster, make_stora
         make_storage(namespace=None)
     with pytest.raises(ValueError, match=r"namespace.*adapter_params.*weights"):
         Connector(directory=str(one_cluster.dir), head=0)
+
+
+def test_vllm_shares_no_chunk_between_byte_orders(make_tier, monkeypatch):
+    chunks = np.ones((2, 100), np.int8)
+    assert run_job(make_tier(chunks), False, {b"a": 0}).success
+    for told in [
+        {"kv_cache_layout": "LBHNC"},
+        {"replicated_layout": True},
+        {"parallel": SimpleNamespace(is_parallelism_agnostic=True)},
+        {"cache": SimpleNamespace(blocks_per_chunk=2)},
+    ]:
+        assert make_tier(chunks, told=told).lookup(b"a") == "miss"
+    with monkeypatch.context() as changed:
+        changed.setenv("VLLM_USE_V2_MODEL_RUNNER", "1")
+        assert make_tier(chunks).lookup(b"a") == "miss"
+    assert make_tier(chunks).lookup(b"a") == "hit"
+    monkeypatch.setitem(sys.modules, "vllm", SimpleNamespace(__version__="99"))
+    assert make_tier(chunks).lookup(b"a") == "miss"
+
+
+def test_vllm_refuses_a_byte_order_that_it_cannot_tell_until_it_is_told(make_tier):
+    make = lambda **config: make_tier(np.ones((2, 100), np.int8), told={"kv_cache_layout": None}, **config)  # noqa: E731
+    with pytest.raises(ValueError, match="kv_cache_layout"):
+        make()
+    assert run_job(make(kv_cache_layout="NHD"), False, {b"a": 0}).success
+    assert [make(kv_cache_layout=order).lookup(b"a") for order in ["NHD", "HND"]] == ["hit", "miss"]
+
+
+def test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key(make_tier):
+    chunks = np.zeros((4, 100), np.int8)
+    chunks[3] = 7
+    tier = make_tier(chunks)
+    assert run_job(tier, False, {b"a": 3}).success
+    tier.submit_load(
+        SimpleNamespace(job_id=1, keys=[b"a", b"a", b"x"], chunk_ids=[0, 1, 2], is_promotion=True)
+    )
+    tier.drain_jobs()
+    assert tier.get_finished_jobs()[0].successful_keys == [b"a", b"a"]
+    assert (chunks[:2] == 7).all()
+
+
+def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_tier):
+    """Its keys, which are these for the fixtures, told neither byte orders nor adapters apart."""
+    for namespace, key in {
+        "5874f2180dfbb4b0c1112f1503c6d21c18f92dbed87b9397fdb4aa6fa00ddf98": (
+            "838e2fb8f433723c12403ad330ac6e157c073e4ee1d0b041e2d075886edc5f54a"
+        ),
+        "3a81c4c04e9b8515df7efc950fc100ab14ab3e4d460d6726af89da30a05718bd": "a",
+    }.items():
+        with Cache(one_cluster.dir, 0, namespace=namespace, timeout=20) as cache:
+            assert cache.set(key, bytes(100))
+    assert (make_storage().exists("a"), make_tier(np.ones((2, 100), np.int8)).lookup(b"a")) == (False, "miss")
+
+
+@pytest.mark.parametrize("module", ["hicache_storage", "utils"])
+def test_sglang_refuses_keys_that_ignore_adapters_unless_there_are_none(make_storage, monkeypatch, module):
+    utils = SimpleNamespace()
+    monkeypatch.setitem(sys.modules, "sglang.srt.mem_cache.utils", utils)
+    sys.modules[f"sglang.srt.mem_cache.{module}"].get_hash_str = hash
+    for extra in [{}, {"no_adapters_or_salts": "false"}]:
+        with pytest.raises(ValueError, match="LoRA adapters.*no_adapters_or_salts"):
+            make_storage(extra=extra)
+    assert make_storage(extra={"no_adapters_or_salts": True}).set("a", Tensor(np.ones(8)))
+    utils.get_storage_hash_str = hash
+    assert not make_storage().exists("a")
+
+
+def test_sglang_keeps_context_parallel_ranks_and_its_own_versions_apart(make_storage, monkeypatch):
+    def storage(rank):
+        pool = HostPool()
+        pool.dcp_rank, pool.dcp_size = rank, 2
+        return make_storage(pool, is_mla_model=True)
+
+    assert storage(0).set("a", Tensor(np.ones(8)))
+    assert [storage(rank).exists("a") for rank in range(2)] == [True, False]
+    monkeypatch.setitem(sys.modules, "sglang", SimpleNamespace(__version__="99"))
+    assert not storage(0).exists("a")
+
+
+def test_sglang_loses_the_tail_first_of_a_prompt_whose_batches_name_no_prefix(make_storage):
+    pool = HostPool(np.uint16)
+    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)  # 257 pages fit
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 2 * MIB})
+    prompt, other = [f"page {n}" for n in range(250)], [f"other {n}" for n in range(50)]
+    for batch in prompt[:128], prompt[128:], other:
+        assert all(storage.batch_set_v1(batch, [0, 1, 2, 3] * len(batch), SimpleNamespace(prefix_keys=[])))
+    assert storage.batch_exists(prompt) == 257 - len(other)
+
+
+def test_no_submit_needs_a_new_thread(connector, make_tier, monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    tier = make_tier(np.ones((2, 100), np.int8))
+    with monkeypatch.context() as at_the_limit:
+        at_the_limit.setattr(threading.Thread, "start", refuse)
+        assert (
+            len(completions(connector, len([connector.submit_batch_exists(["a"]) for _ in range(20)]))) == 20
+        )
+        assert run_job(tier, False, {b"a": 0}).success and run_job(tier, True, {b"a": 1}).success
+
+
+def test_lookups_that_share_a_prefix_do_not_each_keep_a_copy_of_it(one_cluster):
+    with PromptCache(directory=one_cluster.dir, head=0, timeout=20) as cache:
+        tracemalloc.start()
+        try:
+            for request in range(100):
+                cache.find([f"{page:01000}" for page in range(100)] + [f"question {request}"])
+            assert tracemalloc.get_traced_memory()[0] < MIB  # not 10 MB
+        finally:
+            tracemalloc.stop()

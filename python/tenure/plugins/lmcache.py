@@ -7,10 +7,9 @@ import itertools
 import os
 import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from tenure.plugins import weights_namespace
+from tenure.plugins import started_threads, weights_namespace
 from tenure.plugins.prompts import PromptCache
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
@@ -25,7 +24,7 @@ class Connector:
 
     def __init__(self, num_workers: int = 4, namespace: str | None = None, **options: Any) -> None:
         namespace = weights_namespace(namespace, "adapter_params")
-        self._threads = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-lmcache")
+        self._threads = started_threads(num_workers, "tenure-lmcache")
         self._cache = PromptCache(namespace=namespace, **options)
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import threading
 from collections import OrderedDict
 from collections.abc import Sequence
@@ -10,7 +11,7 @@ from typing import Any
 from tenure._types import Buffer
 from tenure.cache import Cache, Key
 
-_REMEMBERED = 1 << 16  # keys, of the latest lookups
+REMEMBERED = 1 << 16  # keys, of the latest lookups
 
 
 class PromptCache(Cache):
@@ -23,17 +24,17 @@ class PromptCache(Cache):
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)
         self._lock = threading.Lock()
-        self._places: OrderedDict[Key, tuple[Sequence[Key], int]] = OrderedDict()  # a prompt, and where in it
+        self._previous: OrderedDict[Key, Key] = OrderedDict()  # in its prompt
 
     def find(self, keys: Sequence[Key], before: Sequence[Key] = ()) -> list[bool]:
         found = self.touch_many(keys[::-1])[::-1]
         self._touch_head(keys, before)
         with self._lock:
-            for place, key in enumerate(keys[1:], 1):
-                self._places[key] = keys, place
-                self._places.move_to_end(key)
-            while len(self._places) > _REMEMBERED:
-                self._places.popitem(last=False)
+            for key, previous in itertools.pairwise(reversed(keys)):
+                self._previous[key] = previous
+                self._previous.move_to_end(key)
+            while len(self._previous) > REMEMBERED:
+                self._previous.popitem(last=False)
         return found
 
     def load(
@@ -50,9 +51,15 @@ class PromptCache(Cache):
         return stored[::-1]
 
     def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> None:
-        if keys and not before:
-            with self._lock:
-                prompt, place = self._places.get(keys[0], ((), 0))
-            before = prompt[:place]
         if before:
             self.touch_many(before[::-1])
+        elif keys and (head := self._remembered_before(keys[0])):
+            self.touch_many(head)
+
+    def _remembered_before(self, key: Key) -> list[Key]:
+        """The nearest first."""
+        head: dict[Key, None] = {}
+        with self._lock:
+            while (previous := self._previous.get(key)) is not None and previous not in head:
+                head[key := previous] = None
+        return [*head]

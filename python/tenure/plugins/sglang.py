@@ -2,52 +2,63 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
+import importlib
 import logging
+import threading
 from collections.abc import Callable
-from functools import partial
 from typing import Any
 
 from sglang.srt.mem_cache import hicache_storage  # type: ignore[import]
 
 from tenure._types import Buffer
-from tenure.cache import Key
-from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
-from tenure.plugins.layouts import LayoutCache
+from tenure.plugins import CACHE_OPTIONS, describe, digest, version_of, weights_namespace
+from tenure.plugins.prompts import REMEMBERED, PromptCache
 
 Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
 _KV = "kv"  # SGLang's name for the main pool
+_FULL_BATCH = getattr(hicache_storage, "STORAGE_BATCH_SIZE", 128)  # pages
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
 _POOL_FIELDS = (
     *("layout", "page_size", "size_per_token", "layer_num", "start_layer", "end_layer", "storage_format_tag"),
     *("head_num", "head_group_num", "head_dim", "v_head_dim", "kv_lora_rank", "qk_rope_head_dim"),
     *("temporal_dtype", "temporal_state_shape", "conv_state_shapes"),
+    *("dcp_rank", "dcp_size", "dsa_kv_cache_store_fp8"),
 )
 
 log = logging.getLogger("tenure.cache")
 
 
 class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
-    """`extra_config` must hold `namespace`, and may hold `kv_cache_dtype` and the options of `Cache`."""
+    """`extra_config` must hold `namespace`, and may hold `kv_cache_dtype`, `no_adapters_or_salts` and the
+    options of `Cache`.
+    """
 
     def __init__(self, storage_config: Any, kwargs: dict[str, Any] | None = None) -> None:
         extra = storage_config.extra_config or {}
         self._config = storage_config
         self._stated_types = [extra.get("kv_cache_dtype"), getattr(storage_config, "kv_cache_dtype", None)]
         namespace = weights_namespace(extra.get("namespace"), "the extra config")
-        # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
-        model = (namespace, storage_config.model_name, _describe(storage_config, *_CONFIG_FIELDS))
-        rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
-        # Version 0.2.0 left `interface_v1` off, and then stored the main pool's pages as flat tensors.
-        self._earlier_are_flat = "interface_v1" not in extra
-        earlier = digest(*model, bool(extra.get("interface_v1")), rank)
+        tokens_alone = _hashes_tokens_alone()
+        if tokens_alone and extra.get("no_adapters_or_salts") is not True:
+            raise ValueError(
+                "this SGLang's storage keys ignore LoRA adapters and cache salts, so requests would get each "
+                "other's pages: upgrade SGLang, or if no request has either, add "
+                '"no_adapters_or_salts": true to the extra config'
+            )
         # SGLang reads this once its backend exists. It spares each page a copy through a tensor.
-        self._layout = digest(*model, bool(extra.setdefault("interface_v1", 1)), rank)
-        self._cache = LayoutCache(
-            earlier, namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
+        direct = bool(extra.setdefault("interface_v1", 1))
+        # SGLang's key says nothing of the model, so whatever else decides a page's bytes must be added to it.
+        model = (namespace, storage_config.model_name, describe(storage_config, *_CONFIG_FIELDS))
+        rank = None if storage_config.is_mla_model else (storage_config.tp_rank, storage_config.tp_size)
+        self._layout = digest(*model, direct, rank, tokens_alone, version_of("sglang"))
+        self._cache = PromptCache(
+            namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
         )
+        self._unfinished = threading.local()  # by pool: the kind of the last call, and its prompt so far
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
 
@@ -95,9 +106,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         }
 
     def batch_get_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
-        load_earlier = partial(self._load_flat, host_indices) if self._earlier_are_flat else None
-        load = partial(self._cache.load, load_earlier=load_earlier)
-        return self._move(load, _KV, keys, host_indices, extra_info)
+        return self._move(self._cache.load, _KV, keys, host_indices, extra_info)
 
     def batch_set_v1(self, keys: list[str], host_indices: Tensor, extra_info: Any = None) -> list[bool]:
         return self._move(self._cache.store, _KV, keys, host_indices, extra_info)
@@ -161,7 +170,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
             None if name == _KV else self._formats.get(_KV),
             type(pool).__name__,
             sorted(types),
-            _describe(pool, *_POOL_FIELDS),
+            describe(pool, *_POOL_FIELDS),
             (self._config.tp_rank, self._config.tp_size) if divided else None,
         )
         self._pools[name] = pool
@@ -169,29 +178,32 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
     def _keys(self, name: str, keys: list[str]) -> list[str]:
         return [self._layout + self._formats[name] + key for key in keys]
 
-    def _before(self, name: str, extra_info: Any) -> list[str]:
-        return self._keys(name, getattr(extra_info, "prefix_keys", None) or [])
+    def _in_prompt(
+        self, how: Callable[..., list[bool]], name: str, keys: list[str], extra_info: Any, *pages: object
+    ) -> list[bool]:
+        """Calls `how` with the pages before `keys`. SGLang names none if the prompt starts at the root, even
+        for its later batches, so a call that follows a full batch of its kind is taken to continue that one.
+        """
+        own = self._keys(name, keys)
+        last_how, so_far = vars(self._unfinished).pop(name, (None, []))
+        named = self._keys(name, getattr(extra_info, "prefix_keys", None) or [])
+        before = named or (so_far if how == last_how else [])
+        done = how(own, *pages, before)
+        if not named and len(keys) == _FULL_BATCH and all(done) and len(before) < REMEMBERED:
+            vars(self._unfinished)[name] = how, before + own
+        return done
 
     def _find(self, name: str, keys: list[str], extra_info: Any = None) -> list[bool]:
         if name not in self._pools:
             return [False] * len(keys)
-        return self._cache.find(self._keys(name, keys), self._before(name, extra_info))
-
-    def _load_flat(self, indices: Tensor, key: Key, page: int) -> bool:
-        """Loads an earlier page through a tensor, as SGLang does without `interface_v1`."""
-        pool = self._pools[_KV]
-        flat = pool.get_dummy_flat_data_page()
-        if self._cache.earlier.get_many_into([key], [_memory_of(flat)], exact=True) == [None]:
-            return False
-        pool.set_from_flat_data_page(indices[page * pool.page_size], flat)
-        return True
+        return self._in_prompt(self._cache.find, name, keys, extra_info)
 
     def _move(
         self, how: Callable[..., list[bool]], name: str, keys: list[str], indices: Tensor, extra_info: Any
     ) -> list[bool]:
         try:
             pages = _pages(self._pools[name], indices, len(keys))
-            return how(self._keys(name, keys), pages, self._before(name, extra_info))
+            return self._in_prompt(how, name, keys, extra_info, pages)
         except Exception:  # it would end SGLang's storage thread, which is never started again
             log.exception('cannot move pages of the host pool "%s"', name)
             return [False] * len(keys)
@@ -212,8 +224,13 @@ def _pages(pool: Any, indices: Tensor, count: int) -> list[list[Buffer]]:
     return [parts[start : start + each] for start in range(0, len(parts), each)]
 
 
-def _describe(thing: object, *fields: str) -> list[str]:
-    return [str(getattr(thing, name, None)) for name in fields]
+def _hashes_tokens_alone() -> bool:
+    """Each version that does has `get_hash_str` in one of two modules, and no `get_storage_hash_str`."""
+    modules = [hicache_storage]
+    with contextlib.suppress(ModuleNotFoundError):
+        modules.append(importlib.import_module("sglang.srt.mem_cache.utils"))
+    names = {name for module in modules for name in vars(module)}
+    return "get_hash_str" in names and "get_storage_hash_str" not in names
 
 
 def _memory_at(address: int, size: int) -> Buffer:

@@ -4,17 +4,18 @@ from __future__ import annotations
 
 import itertools
 import logging
+import os
 import time
 from collections.abc import Callable, Collection
-from concurrent.futures import Future, ThreadPoolExecutor, wait
+from concurrent.futures import Future, wait
 from typing import Any
 
 from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # type: ignore[import]
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
-from tenure.plugins import CACHE_OPTIONS, digest, weights_namespace
-from tenure.plugins.layouts import LayoutCache
+from tenure.plugins import CACHE_OPTIONS, describe, digest, started_threads, version_of, weights_namespace
+from tenure.plugins.prompts import PromptCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
 _MISS_AFTER_FAILURE = 10.0
@@ -23,7 +24,8 @@ log = logging.getLogger("tenure.cache")
 
 
 class TenureTier(SecondaryTierManager):  # type: ignore[misc]
-    """The tier's config must hold `namespace`, and may hold `num_workers` and the options of `Cache`.
+    """The tier's config must hold `namespace`. It may hold `kv_cache_layout`, `num_workers` and the options
+    of `Cache`.
 
     vLLM calls it from its scheduler's thread alone, which no call but drain_jobs() may hold up.
     """
@@ -35,23 +37,21 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         tier_type: str,
         namespace: str | None = None,
         num_workers: int = 4,
+        kv_cache_layout: str | None = None,
         **options: Any,
     ) -> None:
         cache_options = {name: options.pop(name) for name in CACHE_OPTIONS if name in options}
         super().__init__(offloading_spec, primary_kv_view, tier_type, **options)
         self._chunk_bytes = primary_kv_view.nbytes // len(primary_kv_view)
         self._memory = primary_kv_view.cast("B")
-        # vLLM's own file tier tells layouts apart by this: the model's name, KV type, groups and ranks.
-        layout = FileMapper.from_offloading_spec(root_dir="", offloading_spec=offloading_spec)
         weights = weights_namespace(namespace, "the tier's config")
-        identity = digest(weights, layout.get_run_config(), layout.rank, self._chunk_bytes)
-        self._format = identity.encode()
-        self._cache = LayoutCache(identity, namespace=weights, **cache_options)
+        self._format = digest(weights, self._chunk_bytes, _layout(offloading_spec, kv_cache_layout)).encode()
+        self._cache = PromptCache(namespace=weights, **cache_options)
         self._looked_up: list[bytes] = []  # in this step of the scheduler
         self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
         # Requests wait for loads, so these never queue behind stores.
-        self._loaders = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-load")
-        self._storers = ThreadPoolExecutor(num_workers, thread_name_prefix="tenure-vllm-store")
+        self._loaders = started_threads(num_workers, "tenure-vllm-load")
+        self._storers = started_threads(num_workers, "tenure-vllm-store")
         self._jobs: set[Future[Any]] = set()
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
@@ -98,8 +98,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._cache.close()
         self._memory.release()  # or vLLM could not unmap its memory
 
-    def _store(self, chunks: dict[bytes, memoryview]) -> list[bool]:
+    def _store(self, given: list[bytes], views: list[memoryview]) -> list[bool]:
         """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
+        chunks = dict(zip(given, views, strict=True))
         there = self._cache.touch_many(chunks)
         keys = [key for key, found in zip(chunks, there, strict=True) if not found or key in self._failed]
         stored = self._cache.store(keys, [chunks[key] for key in keys])
@@ -109,22 +110,22 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
             self._cache.find([*chunks])
         return stored
 
-    def _load(self, chunks: dict[bytes, memoryview]) -> list[bool]:
-        loaded = [False] * len(chunks)
+    def _load(self, keys: list[bytes], views: list[memoryview]) -> list[bool]:
+        loaded = [False] * len(keys)
         try:
-            loaded = self._cache.load([*chunks], [*chunks.values()])
+            loaded = self._cache.load(keys, views)
             return loaded
         finally:
-            for key, done in zip(chunks, loaded, strict=True):
+            for key, done in zip(keys, loaded, strict=True):
                 if not done:
                     self._failed[key] = time.monotonic() + _MISS_AFTER_FAILURE
 
-    def _run(self, move: Callable[[dict[bytes, memoryview]], list[bool]], job: Any) -> Any:
+    def _run(self, move: Callable[[list[bytes], list[memoryview]], list[bool]], job: Any) -> Any:
         began, size = time.monotonic(), self._chunk_bytes
         try:
             starts = (int(number) * size for number in job.chunk_ids)
-            places = zip(job.keys, starts, strict=True)
-            moved = move({self._format + key: self._memory[at : at + size] for key, at in places})
+            views = [self._memory[at : at + size] for at in starts]
+            moved = move([self._format + key for key in job.keys], views)
         except Exception:  # vLLM would keep the job's chunks for ever if it got no result
             log.exception("cannot move the chunks of vLLM's job %d", job.job_id)
             return JobResult(job_id=job.job_id, success=False)
@@ -133,3 +134,27 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         if job.is_promotion and not result.success:
             result.successful_keys = [key for key, loaded in zip(job.keys, moved, strict=True) if loaded]
         return result
+
+
+def _layout(spec: Any, stated_order: str | None) -> list[object]:
+    """All that decides the order of a chunk's bytes."""
+    config = getattr(spec, "config", None)
+    if config and not (stated_order or getattr(config, "kv_cache_layout", None)):
+        raise ValueError(
+            "this vLLM does not say how it orders KV in a block, so a server with another order might read "
+            'its chunks: add "kv_cache_layout" to the config of the tier, and name in it the layout and the '
+            "attention backend that this server uses"
+        )
+    # What vLLM's own file tier goes by: the model's name, KV type, groups and ranks.
+    files = FileMapper.from_offloading_spec(root_dir="", offloading_spec=spec)
+    return [
+        files.get_run_config(),
+        files.rank,
+        stated_order,
+        describe(config, "kv_cache_layout", "canonical_layout", "replicated_layout"),
+        describe(getattr(config, "cache", None), "blocks_per_chunk"),
+        # The model runners order bytes differently. The config shows which one runs only for some models.
+        describe(getattr(config, "parallel", None), "is_parallelism_agnostic"),
+        os.environ.get("VLLM_USE_V2_MODEL_RUNNER"),
+        version_of("vllm"),
+    ]
