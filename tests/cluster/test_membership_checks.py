@@ -1,5 +1,6 @@
 """`tenure host` and `tenure device` check before they change, and exit with 0 only for what happened."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -98,3 +99,40 @@ def test_half_a_removal_can_only_be_finished(configure):
     assert "tenure device remove 1" in cluster.tenure("health", check=False).stdout
     cluster.tenure("device", "remove", 1)
     assert cluster.config["device"][1]["removed"]
+
+
+def test_replacing_a_banned_host_says_that_the_ban_stands(configure):
+    cluster = configure().up()
+    cluster.tenure("ban", 1)
+    said = cluster.tenure("host", "replace", 1).stdout
+    assert ("tenure unban host-1" in said, "It is running" in said) == (True, False)
+
+
+def test_adding_and_removing_a_host_says_that_the_managers_need_the_file(start_rack):
+    rack = start_rack()
+    for verb in ("add", "remove"):
+        assert "cluster.toml to the managers" in rack.tenure("host", verb, "h1").stdout
+
+
+def test_a_removed_device_has_no_share_of_its_machines_memory(configure):
+    cluster = configure(size="2TiB", devices=2).start()
+
+    def budget():
+        return cluster.status()["devices"][0]["backing_budget"]
+
+    shared = budget()
+    if shared > 0.8 * shutil.disk_usage(cluster.runtime).free:
+        pytest.skip("the tmpfs is what limits the budget")
+    cluster.tenure("device", "remove", 1)
+    cluster.devices[0].restart()
+    wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+    wait_until(lambda: budget() > 1.1 * shared)
+
+
+def test_a_log_size_that_the_device_would_refuse_is_refused_at_once(configure):
+    cluster = configure()
+    before = (cluster.dir / "cluster.toml").read_text()
+    cluster.set_config("device", 0, log_size="2MiB")
+    done = cluster.tenure("status", check=False)
+    (cluster.dir / "cluster.toml").write_text(before)
+    assert (done.returncode, "4 MiB" in done.stderr) == (2, True)

@@ -185,3 +185,20 @@ def test_the_runbook_restores_an_admin_folder_that_can_rotate(start_rack, miss):
         rotate_to_the_end(rack)
         assert (rack.top / "d0" / "keys" / "root.key").read_text() != before
         assert is_kept(claim)
+
+
+def test_an_admin_folder_with_no_managers_key_keeps_the_pools_name(start_rack):
+    rack = start_rack()
+    rack.tenure("quota", "h0", "1GiB")
+    (rack.admin / "keys" / "managers.key").unlink()
+    rotate_to_the_end(rack)
+    assert not list(rack.top.glob("m0/manager-0/*another*"))
+
+
+def test_a_manager_with_a_devices_keys_takes_up_the_next_root(start_rack):
+    rack = start_rack()
+    shutil.rmtree(rack.folder_for("m0"))
+    rack.folder_for("m0").mkdir()
+    shutil.rmtree(rack.top / "m0" / "keys")
+    (rack.top / "m0" / "keys").symlink_to(rack.top / "d0" / "keys")
+    rotate_to_the_end(rack)

@@ -6,7 +6,9 @@ import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
+import time
 import tomllib
 
 import pytest
@@ -49,9 +51,9 @@ def test_the_list_of_quotas_says_which_device_it_lacks(configure):
 
 
 @contextlib.contextmanager
-def following(rack):
+def following(folder):
     """Gives a dict, which has the audit's report afterwards."""
-    argv, report = [TENURE, "audit", "--follow", "--json", "--dir", rack.admin], {}
+    argv, report = [TENURE, "audit", "--follow", "--json", "--dir", folder], {}
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as follower:
         try:
             assert b"Following" in follower.stderr.readline()
@@ -64,7 +66,7 @@ def following(rack):
 def test_a_device_that_is_added_is_audited_or_named(start_rack, configure):
     rack = start_rack()
     rack.back_up()
-    with following(rack) as report:
+    with following(rack.admin) as report:
         free = configure().config["device"][0]["address"].replace("127.0.0.1", "127.0.0.2")
         rack.tenure("device", "add", "--size=1GiB", "--address", free)
         rack.start("d1")
@@ -79,7 +81,7 @@ def test_a_device_that_is_added_is_audited_or_named(start_rack, configure):
 def test_an_audit_follows_across_a_rotation(start_rack):
     rack = start_rack()
     metrics = tomllib.loads((rack.admin / "cluster.toml").read_text())["device"][0]["http"]
-    with following(rack) as report:
+    with following(rack.admin) as report:
         # The manager's, the agent's once it has probed, the device's own, and the audit's.
         wait_until(lambda: re.search(r'connections{purpose="service".*} 4', get(metrics, "/metrics")[1]))
         rotate_to_the_end(rack)
@@ -205,6 +207,7 @@ def test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed(configure, tmp
     wait_until(lambda: get(address(cluster, "device"), "/readyz")[0] == 200)
 
 
+@pytest.mark.release_only
 def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):  # noqa: F811
     cluster, _ = tapped()
     send = Link._send
@@ -215,3 +218,88 @@ def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):  # 
 
     monkeypatch.setattr(Link, "_send", send_if_small)
     wait_until(lambda: "MTU" in cluster.tenure("health", check=False).stdout, timeout=60)
+
+
+def test_a_pool_that_awaits_its_policy_is_not_said_to_have_none(configure):
+    cluster = configure()
+    cluster.devices[0].start()
+    wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+    for words in (["quota"], ["quota", 0], ["silence"]):
+        assert cluster.tenure(*words, check=False).returncode == 1
+
+
+def test_a_removed_devices_log_is_read_or_named(configure):
+    cluster = configure(devices=2).up()
+    claims = [cluster.connect(0).claim(blocks=600) for _ in range(2)]
+    cluster.tenure("device", "remove", 1, "--force")
+    assert "blocks lost: 600" in cluster.tenure("events").stdout
+    assert cluster.log("--block", max(claim.blocks[0] for claim in claims))
+    assert len(cluster.json("audit")["devices"]) == 2
+    shutil.rmtree(cluster.dir / "device-1")
+    assert "device 1: not read" in cluster.tenure("audit").stderr
+
+
+def test_a_follower_waits_for_a_devices_first_start(configure):
+    cluster = configure()
+    with following(cluster.dir) as report:
+        time.sleep(3)  # longer than one try takes
+        cluster.start()
+    assert report["held"]
+
+
+def test_no_workers_name_outlives_the_devices_memory(configure):
+    cluster = configure().up()
+    cluster.connect(0, name="llama").close()
+    cluster.tenure("down")
+    with pytest.raises(tenure.NotOwner):
+        cluster.up().connect(0).load(100 * BLOCK, 1)
+    assert "llama" not in cluster.tenure("log", "--rejected").stdout
+
+
+def with_a_small_log(configure):
+    """A cluster, and a call that writes to its log until the ring has moved on by so many bytes."""
+    cluster = configure()
+    cluster.set_config("device", 0, log_size="4MiB")
+    claim = cluster.start().connect().claim(blocks=1)
+
+    def traffic_end():
+        with (cluster.devices[0].disk / "access.log").open("rb") as log:
+            return max(
+                struct.unpack_from("<Q", os.pread(log.fileno(), 48, tip), 40)[0] for tip in (4096, 8192)
+            )
+
+    def write(count):
+        goal = traffic_end() + count
+        wait_until(
+            lambda: [claim.read(n * 7919 % BLOCK, 1) for n in range(5000)] and traffic_end() > goal,
+            timeout=600,
+        )
+
+    return cluster, write
+
+
+@pytest.mark.release_only
+def test_since_fails_if_the_ring_overtakes_the_reader(configure):
+    cluster, write = with_a_small_log(configure)
+    write(600 << 10)
+    argv = [TENURE, "log", "--since", "1h", "--dir", cluster.dir]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=native_env()) as slow:
+        assert slow.stdout.readline()
+        write(2 << 20)
+        assert b"trimmed" in slow.communicate()[1]
+    assert slow.returncode == 1
+
+
+@pytest.mark.release_only
+def test_a_slow_copy_of_a_live_log_is_trimmed_and_not_damaged(configure, tmp_path):
+    cluster, write = with_a_small_log(configure)
+    write(2 << 20)
+    copy = tmp_path / "copy" / "device-0" / "access.log"
+    copy.parent.mkdir(parents=True)
+    shutil.copy(cluster.dir / "cluster.toml", tmp_path / "copy")
+    with (cluster.devices[0].disk / "access.log").open("rb", buffering=0) as log:
+        tips = log.read(3 * 4096)
+        write(800 << 10)
+        cluster.devices[0].pause()
+        copy.write_bytes(tips + log.read())
+    assert "held" in run(TENURE, "audit", "--dir", tmp_path / "copy").stdout

@@ -181,3 +181,37 @@ def run_with_own_mounts(script, *arguments):
 @pytest.mark.release_only
 def test_up_takes_over_on_a_full_tmpfs(tmp_path):
     run_with_own_mounts(ON_A_FULL_TMPFS, tmp_path / "pool")
+
+
+def test_up_follows_its_folder_to_another_file_system(configure, tmp_path):
+    cluster = configure().up()
+    claim, old = kept_claim(cluster.connect(0)), pids(cluster)
+    first, cluster.dir = cluster.dir, tmp_path / "elsewhere"
+    copy_without_log(first, cluster.dir)  # what `mv` does
+    shutil.rmtree(first, ignore_errors=True)
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    assert '"banned"' in (cluster.dir / "manager-0" / "policy.json").read_text()
+    wait_until(lambda: not any(map(is_running, old)))
+    assert is_kept(claim)
+    cluster.tenure("down")
+    assert cluster.up().host(1)["state"] == "banned"
+
+
+def test_a_manager_confirms_no_change_at_the_path_that_its_folder_has_left(configure, tmp_path):
+    cluster = configure().start()
+    cluster.dir = cluster.dir.rename(tmp_path / "moved")
+    assert "No manager has saved it" in cluster.tenure("ban", 1, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("key", "words"), [("memory", "would lose its claims"), ("ring_socket", "did not start with")]
+)
+def test_an_edit_that_a_device_cannot_follow_is_named_and_holds_up_a_rotation(configure, key, words):
+    cluster = configure().up()
+    claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
+    before = file.read_text()
+    cluster.set_config("device", 0, **{key: str(cluster.runtime / "elsewhere")})
+    wait_until(lambda: words in cluster.tenure("health", check=False).stdout)
+    assert words in cluster.tenure("keys", "rotate", check=False).stderr
+    file.write_text(before)
+    assert is_kept(claim)

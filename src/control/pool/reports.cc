@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "control/pool/within.h"
+
 namespace tenure::control {
 namespace {
 
@@ -45,14 +47,15 @@ Task<DeviceReport> read_report(ServiceLinks& links, DeviceIndex device) {
   co_return parse_report(reply);
 }
 
-Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links) {
-  std::vector<Task<DeviceReport>> readings;
-  while (readings.size() < links.size())
-    readings.push_back(read_report(links, DeviceIndex{} + readings.size()));
+Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links, Duration limit) {
+  std::vector<Task<std::optional<DeviceReport>>> readings;
+  while (readings.size() < links.size()) {
+    readings.push_back(within(links.runtime(), limit, read_report(links, DeviceIndex{} + readings.size())));
+  }
   std::vector<DeviceReport> reports;
-  for (Task<DeviceReport>& reading : readings) {
-    DeviceReport report = co_await reading;
-    reports.push_back(std::move(report));
+  for (Task<std::optional<DeviceReport>>& reading : readings) {
+    std::optional<DeviceReport> report = co_await reading;
+    reports.push_back(std::move(report).value_or(DeviceReport()));
   }
   co_return reports;
 }

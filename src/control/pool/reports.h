@@ -32,8 +32,8 @@ struct DeviceReport {
 
 // REQUIRES: `links` have the managers' key.
 Task<DeviceReport> read_report(ServiceLinks& links, DeviceIndex device);
-// The same of every device at once.
-Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links);
+// The same of every device at once. One that takes longer than `limit` has not answered.
+Task<std::vector<DeviceReport>> read_reports(ServiceLinks& links, Duration limit = 5s);
 
 // What the devices have heard from one manager or agent.
 struct LastHeard {

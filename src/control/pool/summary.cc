@@ -84,7 +84,10 @@ void add_shares(std::vector<HostSummary>& hosts, const Weights& weights, BlockCo
   }
   const std::optional<double> level = fair_level(total, appetites);
   if (!level) return;
-  for (HostSummary& host : hosts) host.share = std::min(total, share_at(*level, host.weight));
+  for (HostSummary& host : hosts) {
+    if (host.state == HostState::kBanned || host.state == HostState::kBanning) continue;
+    host.share = std::min({total, host.quota.value_or(total), share_at(*level, host.weight)});
+  }
 }
 
 DeviceSummary summarize_device(const cluster::DeviceConfig& config, const DeviceStatus& status,
@@ -143,7 +146,7 @@ Summary summarize(const cluster::Config& config, PoolStatus pool, std::span<cons
 }
 
 Task<Summary> read_summary(PoolView& view, Duration timeout) {
-  Task<std::vector<DeviceReport>> reporting = read_reports(view.services);
+  Task<std::vector<DeviceReport>> reporting = read_reports(view.services, timeout);
   PoolStatus pool = co_await view.pool.status(timeout);
   const std::vector<DeviceReport> reports = co_await reporting;
   co_return summarize(view.config, std::move(pool), reports);

@@ -18,6 +18,8 @@ namespace {
 
 constexpr size_t kMaxNameBytes = 63;
 constexpr unsigned kMaxThreads = 24;
+constexpr uint64_t kSmallestLog = 4 << 20;
+constexpr uint64_t kLargestLog = uint64_t{1} << 44;
 
 // One spelling for each machine, as far as that can be told with no look-up.
 std::string machine_at(const std::string& address) {
@@ -99,6 +101,9 @@ class ConfigReader {
     const Path ring_socket = path(entry["ring_socket"], config_.runtime / (stem + ".sock"));
     if (config_.transport == Transport::kShm) device.ring_socket = ring_socket;
     device.log_bytes = space(entry["log_size"]);
+    if (entry["log_size"] && (device.log_bytes < kSmallestLog || device.log_bytes > kLargestLog)) {
+      entry["log_size"].fail("a log takes from 4 MiB to 16 TiB");
+    }
     device.memory_budget = space(entry["memory_budget"]);
     device.threads = entry["threads"].integer(0, kMaxThreads, 0);
     config_.devices.push_back(device);
@@ -255,6 +260,7 @@ Config load_config(const Path& dir) {
         fmt::format("{} has no {}: name a cluster's folder, or make one with `tenure up` or `tenure init`",
                     folder.string(), kConfigFile));
   }
+  report_move(folder);
   return ConfigReader(folder).read(Toml::load(folder / kConfigFile));
 }
 

@@ -200,6 +200,14 @@ void write_machine_keys(const Config& config) {
 
 std::string machine_of(const DeviceConfig& device) { return parse_address(device.address).host; }
 
+std::vector<unsigned> devices_beside(const Config& config, unsigned index) {
+  std::vector<unsigned> others = in_pool(config.devices);
+  std::erase_if(others, [&](unsigned other) {
+    return other == index || machine_of(config.devices[other]) != machine_of(config.devices[index]);
+  });
+  return others;
+}
+
 Path machine_folder(const Config& config, std::string_view machine) {
   return exists(config.dir / kMachines) ? config.dir / kMachines / machine : Path();
 }

@@ -22,6 +22,9 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec);
 
 std::string machine_of(const DeviceConfig& device);
 
+// The pool's other devices on that one's machine.
+std::vector<unsigned> devices_beside(const Config& config, unsigned index);
+
 // Empty if the cluster was made by `tenure up`, and so has the one folder.
 Path machine_folder(const Config& config, std::string_view machine);
 

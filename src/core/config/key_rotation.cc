@@ -17,7 +17,8 @@ KeyRotation::Stage KeyRotation::stage() const {
   if (!next) return has_old ? Stage::kRetiring : Stage::kNone;
   // Copying leaves the last rotation's file on a device's machine, from which this folder may be restored.
   if (!has_old && *next == config_.root_key()) return Stage::kNone;
-  return config_.managers_key() == managers_key(*next) ? Stage::kSwitching : Stage::kAdding;
+  const bool switched = exists(config_.keys / kManagersFile) && config_.managers_key() == managers_key(*next);
+  return switched ? Stage::kSwitching : Stage::kAdding;
 }
 
 Key KeyRotation::old_root() const {
@@ -32,6 +33,7 @@ Key KeyRotation::root_of_hosts() const { return stage() == Stage::kAdding ? old_
 void KeyRotation::advance() {
   switch (stage()) {
     case Stage::kNone:
+      if (!exists(config_.keys / kManagersFile)) restore_managers_key();
       write_key(config_.keys / kNextRootFile, {.key = random_key()});
       break;
     case Stage::kAdding:
@@ -44,6 +46,16 @@ void KeyRotation::advance() {
       remove(config_.keys / kOldRootFile);
   }
   write_machine_keys(config_);
+}
+
+// That file carries the pool's name, which managers' disks have too.
+void KeyRotation::restore_managers_key() const {
+  uint32_t name = 0;
+  std::error_code no_machines;
+  for (const Path& machine : std::filesystem::directory_iterator(machine_folder(config_, ""), no_machines)) {
+    name = std::max(name, Config{.keys = machine / "keys"}.pool_name());
+  }
+  write_managers_key(config_.keys, config_.root_key(), name);
 }
 
 // The managers' key comes last, because it is what ends the stage.

@@ -31,6 +31,7 @@ class KeyRotation {
   Key root_of_hosts() const;
 
  private:
+  void restore_managers_key() const;
   void switch_keys() const;
   void retire_old_root() const;
 

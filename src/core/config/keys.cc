@@ -74,7 +74,9 @@ std::optional<Key> Config::next_root_key() const {
 }
 
 Key Config::managers_key() const {
-  if (!exists(keys / kManagersFile) && exists(keys / kRootFile)) return tenure::managers_key(root_key());
+  if (!exists(keys / kManagersFile) && exists(keys / kRootFile)) {
+    return tenure::managers_key(next_root_key().value_or(root_key()));
+  }
   return read_key(keys / kManagersFile, "the managers' key, which managers and the admin folder have").key;
 }
 

@@ -83,7 +83,7 @@ void write_note(const Path& file, const Path& path) {
 
 // As when `dir` is a copy of a running cluster's folder, or stands where that folder once did.
 bool is_anothers(const Path& runtime, const Path& dir) {
-  const Path home = read_note(runtime / kHomeNote);
+  const Path home = home_of(runtime);
   std::error_code gone;
   return !home.empty() && home != dir && !equivalent(home, dir, gone) &&
          read_note(home / kRuntimeNote) == runtime;
@@ -113,7 +113,7 @@ Path default_runtime_folder(const Path& dir) {
   Path runtime = read_note(dir / kRuntimeNote);
   // `down` removes this folder, so a note may name no other kind.
   const bool sound = runtime.parent_path() == kTmpfs && runtime.filename().string().starts_with(kPrefix);
-  if (!sound || read_note(runtime / kHomeNote).empty() || is_anothers(runtime, dir)) runtime = hashed(dir);
+  if (!sound || home_of(runtime).empty() || is_anothers(runtime, dir)) runtime = hashed(dir);
   while (is_anothers(runtime, dir)) runtime = hashed(runtime);
   return runtime;
 }
@@ -122,6 +122,15 @@ void tie_runtime_folder(const Path& dir, const Path& runtime) {
   write_note(runtime / kHomeNote, dir);
   write_note(dir / kRuntimeNote, runtime);
 }
+
+void report_move(const Path& dir) try {
+  const Path runtime = default_runtime_folder(dir);
+  const Path home = home_of(runtime);
+  if (!home.empty() && home != dir && !exists(home / kConfigFile)) write_note(runtime / kHomeNote, dir);
+} catch (const std::system_error&) {  // as for a worker of another user
+}
+
+Path home_of(const Path& runtime) { return read_note(runtime / kHomeNote); }
 
 bool is_in_use(const Path& runtime) {
   std::error_code missing;
@@ -140,7 +149,7 @@ void refuse_to_displace(const Config& config) {
       throw std::runtime_error(fmt::format(
           "the cluster in {0} has the same ports, as if this folder were a copy of it: stop it with `tenure "
           "down --dir {0}`, or make a new cluster in an empty folder",
-          read_note(runtime / kHomeNote).string()));
+          home_of(runtime).string()));
     }
     if (runtime == own && !same_ports && read_note(config.dir / kRuntimeNote) != own && is_in_use(own)) {
       throw std::runtime_error(fmt::format(

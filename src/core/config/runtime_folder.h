@@ -15,6 +15,12 @@ Path default_runtime_folder(const Path& dir);
 // REQUIRES: that exists, and `dir` is canonical.
 void tie_runtime_folder(const Path& dir, const Path& runtime);
 
+// A move to another file system is a copy and a removal, so whoever finds the folder has to tell where it
+// went.
+void report_move(const Path& dir);
+// The cluster's folder, as last reported. Empty if it never was.
+Path home_of(const Path& runtime);
+
 // Whether a cluster that keeps its files there has a process or a memory, and so may have claims.
 bool is_in_use(const Path& runtime);
 

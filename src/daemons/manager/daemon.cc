@@ -1,5 +1,6 @@
 #include "daemons/manager/daemon.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "control/pool/config_watch.h"
@@ -13,8 +14,9 @@ namespace {
 
 class Disk : public ManagerEnvironment {
  public:
-  Disk(const cluster::Path& folder, uint32_t pool_name)
-      : file_(folder / "policy.json"),
+  Disk(const cluster::Path& cluster, const cluster::Path& folder, uint32_t pool_name)
+      : cluster_(cluster),
+        file_(folder / "policy.json"),
         foreign_(folder / "policy.of-another-pool.json"),
         policy_{.pool_name = pool_name} {
     // It may be the keys that were another pool's, the last time.
@@ -36,6 +38,10 @@ class Disk : public ManagerEnvironment {
 
   bool save(const control::Policy& policy) override {
     try {
+      // The next manager would not look at the path from which the cluster's folder was moved.
+      if (file_.native().starts_with((cluster_ / "").native()) && !exists(file_.parent_path())) {
+        open_file(cluster_ / cluster::kConfigFile, O_PATH);
+      }
       std::filesystem::create_directories(file_.parent_path());
       replace_file(file_, control::format_policy(policy));
       policy_ = policy;
@@ -45,7 +51,9 @@ class Disk : public ManagerEnvironment {
     } catch (const std::system_error& error) {
       const std::string before = std::exchange(
           problem_,
-          fmt::format("it cannot save the policy: {}; make room on its disk, or mend it", error.what()));
+          fmt::format(
+              "it cannot save the policy: {}; make room on its disk, or restart it if its folder has moved",
+              error.what()));
       if (problem_ != before) spdlog::error("{}", problem_);
       return false;
     }
@@ -79,6 +87,7 @@ class Disk : public ManagerEnvironment {
     }
   }
 
+  const cluster::Path cluster_;
   const cluster::Path file_;
   const cluster::Path foreign_;
   control::Policy policy_;
@@ -136,7 +145,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   cluster::make_runtime_folder(config);
   net::Loop loop;
   const Key key = config.managers_key();
-  Disk disk(config.managers[index].state, config.pool_name());
+  Disk disk(config.dir, config.managers[index].state, config.pool_name());
   const Task<> keeping = every(loop, 1s, [&disk] { disk.restore(); });
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {

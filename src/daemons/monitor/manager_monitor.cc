@@ -37,6 +37,7 @@ class ManagerSite {
   Task<Picture> look() {
     const std::shared_ptr<control::PoolView> view = client_.view();
     const DeviceTime began = std::chrono::system_clock::now();
+    const Instant deadline = view->pool.runtime().now() + kStatusLimit;
     Picture picture;
     picture.status = co_await control::read_summary(*view, kStatusLimit);
     std::vector<control::Heads> heads;
@@ -49,7 +50,7 @@ class ManagerSite {
       if (heads[device].ok()) clock_offsets_[device] = began - heads[device].now;
     }
     picture.clock_offsets = clock_offsets_;
-    auto surveying = mapper_.latest(view, std::move(heads));
+    auto surveying = mapper_.latest(view, std::move(heads), deadline);
     picture.survey = co_await surveying;
     picture.history = history_.get();
     co_return picture;

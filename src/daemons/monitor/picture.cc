@@ -102,11 +102,9 @@ Json map_of(const PoolMap& survey) {
   for (const PoolMap::Cell& cell : survey.cells) {
     cells.push_back({cell.read, cell.used, cell.stale, cell.owner, cell.owners_part});
   }
-  return {{"at", seconds(survey.began)},
-          {"cell_blocks", survey.cell_blocks},
-          {"cells", std::move(cells)},
-          {"largest_free", survey.largest_free},
-          {"free_by_size", survey.free_by_size}};
+  return {{"at", seconds(survey.began)},         {"whole", survey.whole},
+          {"cell_blocks", survey.cell_blocks},   {"cells", std::move(cells)},
+          {"largest_free", survey.largest_free}, {"free_by_size", survey.free_by_size}};
 }
 
 }  // namespace

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kShortestRest = 900ms;
 constexpr int kRestPerWork = 9;
-constexpr Duration kWaitLimit = 3s;
+constexpr Duration kLongestStep = 50ms;  // any more was a stall, which is no work
 constexpr Duration kWaitStep = 10ms;
 
 }  // namespace
@@ -61,10 +61,9 @@ void PoolMap::end_extent() {
 }
 
 Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::shared_ptr<control::PoolView> view,
-                                                        std::vector<control::Heads> heads) {
+                                                        std::vector<control::Heads> heads, Instant deadline) {
   Runtime& runtime = view->pool.runtime();
   if (!task_.running() && runtime.now() >= next_) task_ = survey(view, std::move(heads));
-  const Instant deadline = runtime.now() + kWaitLimit;
   while (task_.running() && runtime.now() < deadline) co_await sleep(runtime, kWaitStep);
   co_return latest_;
 }
@@ -72,10 +71,16 @@ Task<std::shared_ptr<const PoolMap>> PoolMapper::latest(std::shared_ptr<control:
 // A device that does not answer leaves its cells unread.
 Task<> PoolMapper::survey(std::shared_ptr<control::PoolView> view, std::vector<control::Heads> heads) {
   Runtime& runtime = view->pool.runtime();
-  const Instant began = runtime.now();
+  Duration work{};
+  Instant last_step = runtime.now();
+  const auto step = [&] {
+    const Instant now = runtime.now();
+    work += std::min(kLongestStep, now - std::exchange(last_step, now));
+  };
   const auto survey = std::make_shared<PoolMap>(view->config.blocks());
   survey->began = std::chrono::system_clock::now();
   for (size_t device = 0; device < heads.size(); ++device) {
+    survey->whole &= !heads[device].is_unreached();
     if (!heads[device].ok()) continue;
     control::ManagerPort& port = view->pool.port(DeviceIndex{} + device);
     BlockCount next = 0;
@@ -86,13 +91,16 @@ Task<> PoolMapper::survey(std::shared_ptr<control::PoolView> view, std::vector<c
     const control::StretchVisitor visit = [&](const control::TableStretch& words) {
       add_up_to(raw(words.first), {});
       add_up_to(next + words.size(), read_all<Word>(words.bytes));
+      step();
     };
     const Status status = co_await control::scan_table(port.reader, port.layout, visit);
     if (status == Status::kOk) add_up_to(port.layout.blocks, {});
+    survey->whole &= status == Status::kOk;
     survey->end_device();
+    step();
   }
   latest_ = survey;
-  next_ = runtime.now() + std::max(kShortestRest, kRestPerWork * (runtime.now() - began));
+  next_ = runtime.now() + std::max(kShortestRest, kRestPerWork * work);
 }
 
 }  // namespace tenure::monitor

@@ -24,6 +24,7 @@ struct PoolMap {
   void end_device();
 
   DeviceTime began;
+  bool whole = true;  // every device of the pool was read to its end
   BlockCount cell_blocks = 1;
   std::vector<Cell> cells;
   BlockCount largest_free = 0;
@@ -42,9 +43,9 @@ struct PoolMap {
 // Surveys the pool when asked, but for no more than a tenth of the time, and at most once a second.
 class PoolMapper {
  public:
-  // Waits up to 3 s for a survey that is under way. Null until one has ended.
+  // Waits until `deadline` for a survey that is under way. Null until one has ended.
   Task<std::shared_ptr<const PoolMap>> latest(std::shared_ptr<control::PoolView> view,
-                                              std::vector<control::Heads> heads);
+                                              std::vector<control::Heads> heads, Instant deadline);
 
  private:
   Task<> survey(std::shared_ptr<control::PoolView> view, std::vector<control::Heads> heads);

@@ -16,7 +16,7 @@ namespace {
 constexpr unsigned kMaxConnections = 32;
 constexpr unsigned kIdleSeconds = 30;
 constexpr Duration kListenRetry = 1s;
-constexpr Duration kLongestEarnedRest = 1s;
+constexpr Duration kLongestEarnedRest = 500ms;
 constexpr int kNiceness = 5;
 
 // Queues one copy of the page on all of these connections.
@@ -35,8 +35,8 @@ void send(const Page& page, std::span<MHD_Connection* const> connections) {
   MHD_destroy_response(response);
 }
 
-// Makes one route's pages, and rests after each for as long as it took. A connection is suspended while it
-// waits here, so the library does not close it.
+// Makes one route's pages, and rests after each for as long as it took. Whoever asks while a page is being
+// made gets that one. A connection is suspended while it waits here, so the library does not close it.
 class PageMaker {
  public:
   PageMaker(Runtime& runtime, Route route, Runtime::Callback sent)
@@ -46,10 +46,7 @@ class PageMaker {
         wanted_(runtime),
         task_(run().in_background()) {}
 
-  ~PageMaker() {
-    std::ranges::for_each(serving_, MHD_resume_connection);
-    std::ranges::for_each(waiting_, MHD_resume_connection);
-  }
+  ~PageMaker() { std::ranges::for_each(waiting_, MHD_resume_connection); }
 
   void add(MHD_Connection* connection) {
     MHD_suspend_connection(connection);
@@ -61,8 +58,7 @@ class PageMaker {
   Task<> run() {
     for (;;) {
       co_await wanted_.wait(1h);
-      serving_ = std::exchange(waiting_, {});
-      if (serving_.empty()) continue;
+      if (waiting_.empty()) continue;
       const Instant began = runtime_.now();
       Page page;
       try {
@@ -70,8 +66,8 @@ class PageMaker {
       } catch (const std::exception& error) {
         page = error_page(kUnavailable, error.what());
       }
-      send(page, serving_);
-      std::ranges::for_each(std::exchange(serving_, {}), MHD_resume_connection);
+      send(page, waiting_);
+      std::ranges::for_each(std::exchange(waiting_, {}), MHD_resume_connection);
       sent_();
       co_await sleep(runtime_, std::max(route_.rest, std::min(runtime_.now() - began, kLongestEarnedRest)));
     }
@@ -81,8 +77,7 @@ class PageMaker {
   const Route route_;
   const Runtime::Callback sent_;
   Signal wanted_;
-  std::vector<MHD_Connection*> waiting_;  // for the next page
-  std::vector<MHD_Connection*> serving_;  // for the page that is being made
+  std::vector<MHD_Connection*> waiting_;
   Task<> task_;
 };
 

@@ -116,6 +116,9 @@ Break Reader::skip_unreadable() {
   }
   const Position bad = position_;
   seek(page_of(bad) + kPageBytes);
+  // A copy of a live log has its tip from before the pages that were reused while it was made.
+  const uint64_t lap = file_.header().pages[raw(ring_)] * kPageBytes;
+  if (!has_writer() && file_.chunk_at(ring_, page_of(bad) + lap)) return Break::kOverrun;
   if (bad < latest.unsure_before[raw(ring_)]) return Break::kDiskLost;
   // A writer marks what a power loss tore as soon as it starts.
   const bool may_be_torn = bad >= latest.synced.ends[raw(ring_)] && !has_writer();

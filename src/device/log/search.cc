@@ -67,6 +67,7 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place) {
 
   // This is read last, so that it knows every worker that the streams can mention.
   for (Reader events(place, Ring::kEvents); const auto batch = events.next();) {
+    if (batch->gap == Break::kNewMemory) source.workers.forget_names(batch->gap_at);
     for (const Record& event : batch->records) {
       source.workers.add(event);
       const bool revokes = event.op == Op::kFence && event.cause == FenceCause::kKeyRevoked;

@@ -7,6 +7,7 @@
 #include <fmt/compile.h>
 
 #include <algorithm>
+#include <ctime>
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -15,21 +16,43 @@
 namespace tenure::log {
 namespace {
 
-std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
-  const absl::TimeZone local = absl::LocalTimeZone();
-  if (text == "now") return now;
-  if (text == "today" || text == "yesterday") {
-    return absl::FromCivil(absl::ToCivilDay(now, local) - (text == "today" ? 0 : 1), local);
+// Through the C library, since Abseil does not know a TZ such as JST-9. `shown` is a local clock's reading,
+// in UTC.
+absl::Time from_local(absl::Time shown) {
+  std::tm fields = absl::ToTM(shown, absl::UTCTimeZone());
+  fields.tm_isdst = -1;
+  return absl::FromTimeT(std::mktime(&fields)) + (shown - absl::FromTimeT(absl::ToTimeT(shown)));
+}
+
+absl::CivilDay local_day(absl::Time time) {
+  const std::time_t seconds = absl::ToTimeT(time);
+  std::tm fields{};
+  tzset();
+  localtime_r(&seconds, &fields);
+  return absl::ToCivilDay(absl::FromTM(fields, absl::UTCTimeZone()), absl::UTCTimeZone());
+}
+
+std::optional<absl::Time> parse_dated(const std::string& text) {
+  absl::Time time;
+  if (absl::ParseTime("@%s", text, &time, nullptr)) return time;
+  for (const std::string format : {"%F %H:%M:%E*S", "%F %H:%M", "%F"}) {
+    if (absl::ParseTime(format, text, &time, nullptr)) return from_local(time);
+    if (absl::ParseTime(format + " %Ez", text, &time, nullptr)) return time;
   }
-  const bool time_of_day = text.find(':') <= 2;
-  if (time_of_day) text = absl::FormatTime("%F ", now, local) + text;
+  return std::nullopt;
+}
+
+std::optional<absl::Time> parse_moment(std::string text, absl::Time now) {
+  const absl::CivilDay today = local_day(now);
+  if (text == "now") return now;
+  if (text == "today" || text == "yesterday")
+    return parse_dated(absl::FormatCivilTime(today - (text == "today" ? 0 : 1)));
   text = absl::StrReplaceAll(text, {{"utc", "z"}, {"t", " "}});
-  for (const std::string format : {"%F %H:%M:%E*S", "%F %H:%M", "%F", "@%s"}) {
-    for (const char* zone : {"", " %Ez"}) {
-      absl::Time time;
-      if (!absl::ParseTime(format + zone, text, local, &time, nullptr)) continue;
-      return time_of_day && time > now ? time - absl::Hours(24) : time;
-    }
+  if (text.find(':') > 2) return parse_dated(text);
+  // The latest such time of day. In another zone it may be another date.
+  for (absl::CivilDay day = today + 2; day >= today - 3; --day) {
+    const std::optional<absl::Time> time = parse_dated(absl::FormatCivilTime(day) + " " + text);
+    if (!time || *time <= now) return time;
   }
   return std::nullopt;
 }

@@ -24,6 +24,17 @@ TEST(Time, Moments) {
   EXPECT_LT(abs(parse_time("2027-01-15", kNow) - kNow), 24h);
 }
 
+// NOLINTBEGIN(concurrency-mt-unsafe): the test has one thread.
+TEST(Time, FollowsAnyZoneThatTheCLibraryKnows) {
+  setenv("TZ", "WEST10", 1);  // where it is 22:00 on the day before
+  for (const char* text : {"06:30z", "20:30", "2027-01-14 20:30"}) {
+    EXPECT_EQ(parse_time(text, kNow), kNow - 90min) << text;
+  }
+  EXPECT_EQ(parse_time("today", kNow), kNow - 22h);
+  unsetenv("TZ");
+}
+// NOLINTEND(concurrency-mt-unsafe)
+
 TEST(Time, WhatIsPrintedCanBeTypedBack) {
   EXPECT_EQ(format_time(kNow + 5ns), "2027-01-15T08:00:00.000000005Z");
   EXPECT_EQ(parse_time(format_time(kNow - 5ns), kNow), kNow - 5ns);

@@ -36,7 +36,9 @@ const std::string* WorkerDirectory::name_of(Owner worker, DeviceTime at,
   const auto newest = std::make_reverse_iterator(std::ranges::upper_bound(names, at, {}, &Name::from));
   const auto name = std::find_if(
       newest, names.rend(), [epoch](const Name& each) { return epoch.value_or(each.epoch) == each.epoch; });
-  return name == names.rend() || name->text.empty() ? nullptr : &name->text;
+  if (name == names.rend() || name->text.empty()) return nullptr;
+  const auto next_memory = new_memories_.upper_bound(name->from);
+  return next_memory != new_memories_.end() && *next_memory <= at ? nullptr : &name->text;
 }
 
 std::span<const WorkerDirectory::Loss> WorkerDirectory::losses_in(const Record& fence) const {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,8 @@ class WorkerDirectory {
 
   // Takes the log's events in order, and ignores those that say nothing of workers.
   void add(const Record& event);
+  // New memory counts incarnations and epochs from the start, so no name holds across it.
+  void forget_names(DeviceTime at) { new_memories_.insert(at); }
 
   // The worker that was in that slot at that time, or in that epoch of it. Null if the log does not say.
   const std::string* name_of(Owner worker, DeviceTime at, std::optional<uint32_t> epoch = {}) const;
@@ -35,6 +38,7 @@ class WorkerDirectory {
     std::string text;
   };
 
+  std::set<DeviceTime> new_memories_;
   std::map<uint32_t, std::vector<Name>> names_;     // by the bits of an Owner, oldest first
   std::map<Head, std::vector<Loss>> pending_;       // until the record of the fence
   std::map<DeviceTime, std::vector<Loss>> losses_;  // by the fence's stamp

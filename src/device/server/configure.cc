@@ -9,7 +9,7 @@ namespace tenure::server {
 
 PoolOptions options_for(const cluster::Config& config, unsigned index) {
   const cluster::DeviceConfig& device = config.device(index);
-  const unsigned neighbours = std::ranges::count(config.devices, machine_of(device), cluster::machine_of);
+  const unsigned neighbours = cluster::devices_beside(config, index).size() + 1;
   return {.server = {.listen = device.listen,
                      .ring_socket = device.ring_socket,
                      .root_key = config.root_key(),

@@ -84,6 +84,15 @@ DeviceTime Pool::execute(device::Lane lane, const device::Session& session, Op o
   return now;
 }
 
+void Pool::note_places(const std::filesystem::path& memory, const std::filesystem::path& ring_socket) {
+  const auto differ = [](const auto& one, const auto& other) {
+    std::error_code missing;
+    return one != other && !equivalent(one, other, missing);
+  };
+  memory_is_elsewhere_ = differ(memory, memory_path_);
+  rings_are_elsewhere_ = !ring_socket.empty() && differ(ring_socket, ring_path_);
+}
+
 std::string Pool::problem() const {
   if (log_is_failing_)
     return "it cannot write its log, so requests will wait; read its output, and mend its disk";
@@ -103,6 +112,17 @@ std::string Pool::problem() const {
         "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
         "spared",
         memory_path_.string());
+  }
+  if (memory_is_elsewhere_) {
+    return fmt::format(
+        "cluster.toml no longer has its memory at {}, so its next start would lose its claims; undo that "
+        "edit, "
+        "or restart it when they can be spared",
+        memory_path_.string());
+  }
+  if (rings_are_elsewhere_) {
+    return "workers cannot connect, because cluster.toml gives it a ring socket that it did not start with; "
+           "restart it";
   }
   if (std::error_code unreadable; !ring_path_.empty() && !is_socket(ring_path_, unreadable)) {
     return fmt::format(

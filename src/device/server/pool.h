@@ -32,6 +32,8 @@ class Pool : private Backend {
   const Server& server() const { return server_; }
   // A disk that hangs stops the log's thread, so another has to keep the time. A pause must not count.
   void pass_time(Duration time) { log_unsaved_for_ += time.count(); }
+  // Tells it of the places that it would use if it started now.
+  void note_places(const std::filesystem::path& memory, const std::filesystem::path& ring_socket);
   std::string problem() const;  // empty if there is none
 
  private:
@@ -59,6 +61,8 @@ class Pool : private Backend {
   const DeviceTime tells_of_rollback_until_;
   std::atomic<bool> log_is_failing_ = false;
   std::atomic<Duration::rep> log_unsaved_for_ = 0;
+  std::atomic<bool> memory_is_elsewhere_ = false;
+  std::atomic<bool> rings_are_elsewhere_ = false;
   Service service_;
   std::jthread saver_;
   std::jthread tender_;

@@ -5,6 +5,7 @@
 
 #include <future>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "core/base/system.h"
 #include "device/log/text.h"
@@ -40,6 +41,18 @@ void show_violations(DeviceAudit& result, const audit::AuditFindings& findings) 
   fflush(stdout);
 }
 
+// A follower waits for a device that restarts, or has yet to start.
+log::Place await_log(const cluster::Config& config, DeviceIndex device, const std::stop_token& stop) {
+  constexpr Duration kPatience = 60s;
+  for (const Instant deadline = Instant::clock::now() + kPatience;; std::this_thread::sleep_for(100ms)) {
+    try {
+      return find_log(config, device, kPatience);
+    } catch (const std::runtime_error&) {
+      if (stop.stop_requested() || Instant::clock::now() >= deadline) throw;
+    }
+  }
+}
+
 DeviceAudit audit_device(const Common& common, const AuditOptions& options, DeviceIndex device,
                          const cluster::Config& config, const std::stop_token& stop) {
   DeviceAudit result{.device = device, .set_aside = log::logs_set_aside(config.devices[raw(device)].log)};
@@ -47,8 +60,7 @@ DeviceAudit audit_device(const Common& common, const AuditOptions& options, Devi
     if (!common.json) show_violations(result, so_far.findings);
   };
   try {
-    // A follower waits for a device that restarts.
-    const log::Place place = options.follow ? find_log(config, device, 60s) : find_log(config, device);
+    const log::Place place = options.follow ? await_log(config, device, stop) : find_log(config, device);
     result.report = options.follow ? audit::follow_log(place, stop, progress) : audit::audit_log(place);
   } catch (const std::runtime_error& error) {
     result.error = error.what();

@@ -7,9 +7,16 @@
 
 namespace tenure::cli {
 
+bool has_policy(const control::PoolStatus& status) {
+  return std::ranges::any_of(status.devices, [](const control::DeviceStatus& device) {
+    return device.heads.ok() && device.heads.header.admitting != 0;
+  });
+}
+
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
   require_a_device(status);
+  if (!has_policy(status)) throw std::runtime_error(std::string(explain(Status::kNotReady)));
   return status;
 }
 

@@ -11,11 +11,14 @@ namespace tenure::cli {
 
 using control::or_null;
 
+// Whether a device that answered has it. One with new memory has not, until it admits hosts.
+bool has_policy(const control::PoolStatus& status);
+
 // A command's connection to the pool, with the managers' key.
 struct Console {
   explicit Console(const Common& common) : config(cluster::load_config(common.dir)) {}
 
-  // Throws if no device answers.
+  // Throws unless a device that has the policy answers.
   control::PoolStatus status(Duration timeout = control::Operator::kTimeout);
 
   // Throws if `status` reached no device.

@@ -64,6 +64,9 @@ int ask_operator(const Common& common, const Config& config, Stage stage, const 
           : fmt::format("Copy {} to each of these machines, give the copy to the user `tenure`, and restart",
                         (folders / "keys").string()),
       fmt::join(units, "\n  "));
+  if (!folders.empty() && std::ranges::count(use.behind, Kind::kManager, &DaemonId::kind) > 0) {
+    task += "\nA manager that was added by hand may have no keys there: give it this folder's managers.key.";
+  }
   if (!use.unreached.empty()) {
     facts["unreachable"] = use.unreached;
     task =

@@ -75,6 +75,9 @@ class Inquiry {
     if (use.behind.empty() && stage_ == Stage::kRetiring) {
       use.behind = devices_that([this](const DeviceKeys& device) { return device.admits(old_root_); });
     }
+    for (const DaemonId daemon : use.behind) {
+      if (daemon.kind == Kind::kDevice) check_restart(daemon.index);
+    }
     for (const DaemonId member : members_) {
       const auto at_work = [member](const DeviceKeys& device) { return device.has_at_work(member); };
       if (devices_that(at_work).empty()) use.away.insert(member);
@@ -118,6 +121,15 @@ class Inquiry {
       }
     }
     return users;
+  }
+
+  // One whose memory file has been removed, for example, would lose its claims.
+  void check_restart(unsigned index) const {
+    const std::string& problem = devices_.at(index).report.problem;
+    if (problem.empty()) return;
+    throw std::runtime_error(
+        fmt::format("device {} would have to restart, and is not ready: {}. Then run this again", index,
+                    printable(problem)));
   }
 
   void check_folder() const {

@@ -34,17 +34,18 @@ int print(const Common& common, const LogOptions& options, log::Ring ring, bool 
   const cluster::Config config = cluster::load_config(common.dir);
   log::Query query{.ring = ring, .block = options.block, .since = options.since};
   if (options.host) query.head = head_of(config, *options.host);
-  std::vector<DeviceIndex> devices = devices_of(config, options.device);
+  std::optional<unsigned> only = options.device;
   if (options.block) {
-    const DeviceIndex home = device_with(config, *options.block);
-    if (std::ranges::count(devices, home) == 0) {
+    const unsigned home = raw(device_with(config, *options.block));
+    if (only.value_or(home) != home) {
       throw std::invalid_argument(fmt::format("block {} is on device {}, not on device {}", *options.block,
-                                              raw(home), *options.device));
+                                              home, only.value_or(home)));
     }
-    devices = {home};
+    only = home;
   }
+  const std::vector<DeviceIndex> devices = devices_of(config, only);
   const int code = print_records(common, config, devices, query, keep);
-  if (options.device || options.block) return code;
+  if (only) return code;
   const std::vector<DeviceIndex> unlisted = policy_if_known(config).unlisted(config.devices.size());
   for (const DeviceIndex device : unlisted) note(device, kUnlisted);
   return unlisted.empty() ? code : 1;

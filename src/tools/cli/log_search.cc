@@ -33,6 +33,10 @@ bool began_late(const cluster::Config& config, const log::Search::Hit& start) {
   return founded != DeviceTime() && start.gap_at - start.source->wall_lead > founded + slack;
 }
 
+bool has_log_here(const cluster::DeviceConfig& device) {
+  return log::last_writer(device.log, device.first_block, device.blocks).has_value();
+}
+
 std::vector<std::string> names_by_head(const cluster::Config& config) {
   std::vector<std::string> names(kMaxHeads);
   for (const cluster::HostConfig& host : config.hosts) names[raw(host.head)] = host.name;
@@ -65,9 +69,10 @@ std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional
   }
   std::vector<DeviceIndex> devices;
   for (unsigned index = 0; index < config.devices.size(); ++index) {
-    // A removed device's log can still be read on its machine, by naming it.
-    if (device ? *device == index : !config.devices[index].removed)
-      devices.push_back(static_cast<DeviceIndex>(index));
+    const bool wanted =
+        device ? *device == index : !config.devices[index].removed || has_log_here(config.devices[index]);
+    if (wanted) devices.push_back(static_cast<DeviceIndex>(index));
+    if (!wanted && !device) note(DeviceIndex{} + index, "not read: it was removed, and its log is not here");
   }
   return devices;
 }

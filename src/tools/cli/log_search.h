@@ -10,7 +10,7 @@ namespace tenure::cli {
 void add_since(CLI::App& app, DeviceTime& since);
 void add_device(CLI::App& app, std::optional<unsigned>& device);
 
-// That one, or all.
+// That one, or all. It tells stderr of any that it leaves out: those that were removed, and have no log here.
 std::vector<DeviceIndex> devices_of(const cluster::Config& config, std::optional<unsigned> device);
 DeviceIndex device_with(const cluster::Config& config, PoolBlock block);
 

@@ -105,6 +105,12 @@ std::string bring_up(const Config& config, const HostConfig& host) {
   return bring_up(config, {host}, host.name, fmt::format("tenure-agent@{}", raw(host.head)));
 }
 
+// Managers watch the hosts that their own file lists.
+std::string_view tell_managers(const Config& config) {
+  return cluster::machine_folder(config, "").empty() ? ""
+                                                     : " Copy cluster.toml to the managers' machines too.";
+}
+
 nlohmann::json describe(const Config& config, const HostConfig& host) {
   return {
       {"head", raw(host.head)}, {"name", host.name}, {"folder", cluster::machine_folder(config, host.name)}};
@@ -112,9 +118,7 @@ nlohmann::json describe(const Config& config, const HostConfig& host) {
 
 // Only the pool can tell that an admin folder is out of date. A cluster on one machine has no other folder.
 bool can_vouch(const Config& config, const control::PoolStatus& status, bool forced) {
-  const bool knows = std::ranges::any_of(status.devices, [](const control::DeviceStatus& device) {
-    return device.heads.ok() && device.heads.header.admitting != 0;
-  });
+  const bool knows = has_policy(status);
   if (knows || forced || cluster::machine_folder(config, "").empty()) return knows;
   throw std::runtime_error(
       "no device that has the policy answers, so nothing shows that this folder is up to date; bring one "
@@ -154,8 +158,8 @@ int add_host(const Common& common, const MembershipFlags& flags) {
     return next;
   });
   report(common, describe(config, host),
-         fmt::format("Added {} as head {}. {}", host.name, raw(host.head),
-                     member.complete() ? bring_up(config, host) : ""));
+         fmt::format("Added {} as head {}. {}{}", host.name, raw(host.head),
+                     member.complete() ? bring_up(config, host) : "", tell_managers(config)));
   return member.conclude();
 }
 
@@ -173,7 +177,14 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   if (const auto agent = cluster::read_pids(config.dir).agent(old.head)) kill(*agent, SIGKILL);
 
   const HostConfig& host = config.host(old.head);
-  const std::string next = member.complete() ? bring_up(config, host) : "";
+  const bool banned = member.policy().banned.value() != 0;
+  std::string next;
+  if (member.complete() && !(banned && cluster::read_pids(config.dir).supervisor()))
+    next = bring_up(config, host);
+  if (banned)
+    next += fmt::format("{}Its head is still banned: `tenure unban {}` lets it in.", next.empty() ? "" : " ",
+                        host.name);
+  if (host.name != old.name) next += tell_managers(config);
   report(common, describe(config, host),
          fmt::format("Revoked the old key of head {}{}. {} has a new one. {}", raw(host.head),
                      drained ? ", and ended its drain" : "", host.name, next));
@@ -228,7 +239,8 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
   member.start_afresh();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
-         fmt::format("Removed {}, and revoked its key. Head {} is free.", host.name, raw(host.head)));
+         fmt::format("Removed {}, and revoked its key. Head {} is free.{}", host.name, raw(host.head),
+                     tell_managers(editor.config())));
   return member.conclude();
 }
 
@@ -248,17 +260,20 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   const cluster::DeviceConfig& device = config.devices[index];
   const std::string machine = cluster::machine_of(device);
   const cluster::Path folder = cluster::machine_folder(config, machine);
-  const std::string next = bring_up(config, config.hosts, machine, fmt::format("tenure-pool@{}", index));
+  std::string next = bring_up(config, config.hosts, machine, fmt::format("tenure-pool@{}", index));
+  if (!folder.empty()) next += " Then copy cluster.toml to every other machine.";
+  for (const unsigned other : cluster::devices_beside(config, index)) {
+    if (config.devices[other].memory_budget != 0) continue;
+    next += fmt::format(" Device {} keeps its larger share of that machine's RAM until it restarts.", other);
+  }
   report(common,
          {{"index", index},
           {"address", device.address},
           {"first_block", device.first_block},
           {"blocks", blocks},
           {"folder", folder}},
-         fmt::format(
-             "Added device {} at {}; the pool now has {}. {}{}", index, device.address,
-             cluster::format_blocks(config.capacity()), next,
-             folder.empty() ? "" : " Then copy cluster.toml to every other machine; none needs a restart."));
+         fmt::format("Added device {} at {}; the pool now has {}. {}", index, device.address,
+                     cluster::format_blocks(config.capacity()), next));
   return 0;
 }
 

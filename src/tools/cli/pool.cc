@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include "control/pool/config_watch.h"
 #include "core/config/config.h"
 #include "core/net/loop.h"
 #include "core/runtime/every.h"
@@ -58,9 +59,14 @@ int run(const Common& common, const PoolArguments& arguments) {
 
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
+  cluster::DeviceConfig edited = config.device(index);
+  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
+    if (index < now.devices.size()) edited = now.devices[index];
+  });
   std::string told;
   const Task<> tending = every(loop, kLookInterval, [&] {
     running->pool.pass_time(kLookInterval);
+    running->pool.note_places(edited.memory, edited.ring_socket);
     if (const std::string problem = running->pool.problem(); problem != std::exchange(told, problem)) {
       problem.empty() ? spdlog::info("ready again") : spdlog::warn("not ready: {}", problem);
     }

@@ -3,10 +3,14 @@
 
 const BLOCK_BYTES = 2 ** 21;
 const EVENTS_LISTED = 200;
-const STALE_AFTER_MS = 3500; // with a device stalled, answers come 3 s apart
+const STALE_AFTER_MS = 3500; // with a device stalled, answers come 2.5 s apart
+const OLD_MAP_AFTER_S = 6;
 const LATE_AFTER_S = 1; // a host beats four times a second
 let data = null;
+let earlier = null; // the answer before `data`
 let heardAt = 0; // when `data` came
+let shownAt = document.hidden ? Infinity : Date.now(); // since when the tab has been visible
+let pointer = null; // where it last was on the map
 let highlighted = null; // the head under the pointer
 
 const byId = (id) => document.getElementById(id);
@@ -25,7 +29,8 @@ function size(blocks) {
   const units = ["MiB", "GiB", "TiB"];
   const power = Math.max(0, Math.min(2, Math.floor(Math.log2(blocks * BLOCK_BYTES) / 10) - 2));
   const amount = (blocks * BLOCK_BYTES) / 2 ** (20 + 10 * power);
-  return blocks ? `${Number(amount.toFixed(amount < 10 ? 2 : amount < 100 ? 1 : 0))} ${units[power]}` : "0";
+  const scale = amount < 10 ? 100 : amount < 100 ? 10 : 1;
+  return blocks ? `${Math.floor(amount * scale) / scale} ${units[power]}` : "0";
 }
 
 // A figure that leaves out the devices that do not answer.
@@ -34,7 +39,15 @@ function counted(figure) {
   return data.status.devices.some((device) => device.free !== undefined) ? `≥ ${figure}` : "unknown";
 }
 
-const isLate = (host) => ["live", "stalled"].includes(host.state) && host.silent_s >= LATE_AFTER_S;
+// Likewise for one from the map, which is read at a time of its own.
+const mapped = (figure) => (data.map.whole ? counted(figure) : data.map.cells.some(([read]) => read) ? `≥ ${figure}` : "unknown");
+const mapAge = () => (data.now - data.map.at > OLD_MAP_AFTER_S ? `${age(data.now - data.map.at)} ago` : "");
+
+// A device that has only just come back has not yet heard its hosts.
+function isLate(host) {
+  const cameBack = earlier?.status.unreachable.some((device) => !data.status.unreachable.includes(device));
+  return !cameBack && ["live", "stalled"].includes(host.state) && host.silent_s >= LATE_AFTER_S;
+}
 
 function make(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -77,7 +90,7 @@ function drawTotals({ status, map }) {
     Free: counted(size(status.free)),
     Offered: counted(size(status.offered)),
     "Awaiting a sweep": counted(size(status.awaiting_sweep)),
-    "Largest free extent": map ? counted(size(map.largest_free)) : "…",
+    "Largest free extent": map ? [mapped(size(map.largest_free)), mapAge()].filter(Boolean).join(", ") : "…",
     "Rejected accesses": counted(status.devices.reduce((sum, device) => sum + (device.rejections ?? 0), 0).toLocaleString("en")),
   };
   fill("totals", Object.entries(totals).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))));
@@ -101,38 +114,45 @@ function drawMap({ map }) {
     pen.fillStyle = !read ? unread : !used ? free : 2 * stale > used ? "white" : colourOf(owner);
     pen.fillRect(snap(x), snap(y), snap(x + 1) - snap(x) - 1, snap(y + 1) - snap(y) - 1);
   });
-  byId("map-scale").textContent = `${size(map.cell_blocks)} a cell${map.at ? `, read at ${clock(map.at)}` : ""}`;
+  byId("map-scale").textContent = `${size(map.cell_blocks)} a cell${mapAge() ? `, read ${mapAge()}` : `, read at ${clock(map.at)}`}`;
+  for (const id of ["map", "extents"]) byId(id).classList.toggle("old", Boolean(mapAge()));
 }
 
-function pointAtMap(event) {
-  if (!data?.map) return;
+function whyUnread(block) {
+  let end = 0;
+  const device = data.status.devices.find((each) => (end += each.total) > block);
+  return device?.state === "removed" ? "its device has been removed" : "its device does not answer";
+}
+
+function drawPointer() {
+  if (!data?.map || !pointer) return;
   const { columns, side } = mapGrid();
-  const index = Math.floor(event.offsetY / side) * columns + Math.floor(event.offsetX / side);
+  const index = Math.floor(pointer.y / side) * columns + Math.floor(pointer.x / side);
   if (!data.map.cells[index]) return;
   const [read, used, stale, owner, part] = data.map.cells[index];
   const facts = [[part, nameOf(owner)], [used - part, "others"], [stale, "awaiting a sweep"], [read - used, "free"]];
   const text = facts.filter(([blocks]) => blocks).map(([blocks, whose]) => `${whose} ${size(blocks)}`).join(", ");
-  byId("map-detail").textContent = `From block ${index * data.map.cell_blocks}: ${text || "its device does not answer"}`;
+  byId("map-detail").textContent = `From block ${index * data.map.cell_blocks}: ${text || whyUnread(index * data.map.cell_blocks)}`;
 }
 
 function hostRow(host, most) {
   const notes = [
     isLate(host) && `not heard for ${age(host.silent_s)}`,
-    host.awaiting_sweep && `${size(host.awaiting_sweep)} awaiting a sweep`,
-    host.offered && `${size(host.offered)} offered`,
+    host.awaiting_sweep && `${counted(size(host.awaiting_sweep))} awaiting a sweep`,
+    host.offered && `${counted(size(host.offered))} offered`,
     host.quota !== null && `quota ${size(host.quota)}`,
     host.wants_more && "wants more",
     host.in_grace && "its agent is restarting",
     host.pending_on.length && `may still use device ${host.pending_on.join(", ")}`,
     host.state === "fenced" && `cause: ${host.last_fence}`,
-    ...host.workers.map((worker) => `${worker.name} ${size(worker.blocks)}`),
+    ...host.workers.map((worker) => `${worker.name} ${counted(size(worker.blocks))}`),
   ].filter(Boolean);
   const row = make("tr", "",
-    make("td", "", painted("swatch", { background: colourOf(host.head) }), host.name ?? `head ${host.head}`),
+    make("td", "name", painted("swatch", { background: colourOf(host.head) }), host.name ?? `head ${host.head}`),
     isLate(host) ? make("td", "stalled", "stalled") : make("td", host.state, host.state),
     make("td", "number", host.incarnation ?? "–"),
     make("td", "number", counted(size(host.blocks))),
-    make("td", "number", host.share === null ? "–" : size(host.share)),
+    make("td", "number", data.status.unreachable.length ? "unknown" : host.share === null ? "–" : size(host.share)),
     make("td", "", bar(host.blocks / most, colourOf(host.head))),
     Object.assign(make("td", "rest dim", notes.join(", ")), { title: notes.join("\n") }));
   row.dataset.head = host.head;
@@ -159,8 +179,10 @@ function drawDaemons({ status }) {
   ]);
 }
 
+// As for `tenure health`, a problem counts only if it lasts.
 function drawProblems({ problems }) {
-  fill("problems", problems.map(({ what, next }) => make("li", "", `${what} `, make("span", "dim", next))));
+  const lasts = (problem) => earlier?.problems.some(({ kind, subject }) => kind === problem.kind && subject === problem.subject) ?? true;
+  fill("problems", problems.filter(lasts).map(({ what, next }) => make("li", "", `${what} `, make("span", "dim", next))));
 }
 
 function drawExtents({ map }) {
@@ -171,7 +193,7 @@ function drawExtents({ map }) {
     const to = edges[index + 1];
     const blocks = sum(from, to);
     const label = !to ? `${size(2 ** from)} or more` : from ? `under ${size(2 ** to)}` : "single blocks";
-    return make("tr", "", make("td", "", label), make("td", "number", size(blocks)), make("td", "rest", bar(blocks / (sum(0) || 1))));
+    return make("tr", "", make("td", "", label), make("td", "number", mapped(size(blocks))), make("td", "rest", bar(blocks / (sum(0) || 1))));
   }));
 }
 
@@ -185,8 +207,10 @@ function eventsOf({ fences, rejections, losses, status }) {
   for (const loss of losses) {
     events.push({ at: loss.at, kind: "loss", weight: 1, text: `Device ${loss.device} lost its memory, and ${size(loss.lost)} of claims with it` });
   }
+  // Until its key was last revoked, a head was another machine's.
+  const revokedAt = new Map(fences.filter((fence) => fence.cause === "key-revoked").map((fence) => [`${fence.head} ${fence.device}`, fence.at]));
   for (const fence of fences) {
-    const host = nameOf(fence.head) + where(fence);
+    const host = (fence.at <= revokedAt.get(`${fence.head} ${fence.device}`) ? `head ${fence.head}` : nameOf(fence.head)) + where(fence);
     events.push({ at: fence.at, kind: "fence", weight: 1, text: `${host} fenced (${fence.cause}), losing ${size(fence.lost)}` });
     if (fence.freed_at === null || !fence.lost) continue;
     events.push({ at: fence.freed_at, kind: "sweep", weight: 1, text: `${host}: ${size(fence.lost)} free ${lapse(fence.freed_at - fence.at)} after the fence` });
@@ -240,7 +264,7 @@ function warnings({ status }) {
 
 function draw() {
   if (!data) return;
-  for (const part of [drawProblems, drawTotals, drawMap, drawDaemons, drawHosts, drawExtents]) part(data);
+  for (const part of [drawProblems, drawTotals, drawMap, drawPointer, drawDaemons, drawHosts, drawExtents]) part(data);
   const events = eventsOf(data);
   drawTimeline(data, events);
   drawEvents(events);
@@ -252,20 +276,23 @@ function notify() {
   const waited = Date.now() - heardAt;
   const stale = waited > STALE_AFTER_MS;
   const warning = !stale ? warnings(data)
+    : Date.now() - shownAt <= STALE_AFTER_MS ? "Loading"
     : `The manager does not answer${data ? `, so this picture is ${age(waited / 1000)} old` : ""}. Try another manager.`;
   document.body.classList.toggle("stale", stale);
   Object.assign(byId("notice"), { textContent: warning || "● live", className: warning ? "" : "live" });
 }
 
 async function refresh() {
+  const askedAt = Date.now();
   try {
     if (document.hidden) return;
-    data = await (await fetch("page.json", { signal: AbortSignal.timeout(10000) })).json();
+    const answer = await (await fetch("page.json", { signal: AbortSignal.timeout(10000) })).json();
+    [earlier, data] = [data, answer];
     heardAt = Date.now();
   } catch {
     // The figures age, and notify() says so.
   } finally {
-    setTimeout(refresh, 1000);
+    setTimeout(refresh, askedAt + 1000 - Date.now());
   }
   notify();
   draw();
@@ -276,7 +303,11 @@ function highlight(head) {
   if (data) drawMap(data);
 }
 
-byId("map").onmousemove = pointAtMap;
+byId("map").onmousemove = (event) => {
+  pointer = { x: event.offsetX, y: event.offsetY };
+  drawPointer();
+};
+document.onvisibilitychange = () => (shownAt = document.hidden ? Infinity : Date.now());
 byId("hosts").onmouseover = (event) => highlight(event.target.closest("tr")?.dataset.head);
 byId("hosts").onmouseleave = () => highlight();
 byId("span").onchange = window.onresize = draw;

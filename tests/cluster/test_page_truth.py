@@ -1,0 +1,127 @@
+"""The live page blames nobody falsely, and marks whatever is partial or old."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from selenium.webdriver import ActionChains
+
+import tenure
+from harness import wait_until
+from monitoring import address, get_json, wait_ready
+from test_page import browser, shows, text  # noqa: F401
+
+# Stops the page's own requests, and draws the last answer again after arguments[0] has changed it.
+REDRAW = "refresh = () => {}; window.fetch = () => new Promise(() => {}); eval(arguments[0]); draw();"
+
+
+@pytest.fixture
+def view(configure, browser):  # noqa: F811
+    """Starts a cluster, and gives it and a browser that shows its page."""
+
+    def start(**shape):
+        cluster = configure(**shape).up()
+        cluster.tenure("silence", "10m")  # a browser may hold up everything else
+        browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+        shows(browser, "#notice", "live")
+        return cluster, browser
+
+    return start
+
+
+def point_at(page, block):
+    area = page.find_element("id", "map")
+    side = area.size["width"] / 64
+    across = (block % 64 + 0.5) * side - area.size["width"] / 2
+    down = (block // 64 + 0.5) * side - area.size["height"] / 2
+    ActionChains(page).move_to_element_with_offset(area, int(across), int(down)).perform()
+
+
+def test_a_second_viewer_gets_the_page_that_a_stalled_device_is_holding_up(configure):
+    cluster = configure(devices=2).start()
+    manager = wait_ready(address(cluster, "manager"))
+    cluster.devices[1].pause()
+
+    def two_share_a_page():
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(get_json, manager, "/page.json")
+            time.sleep(1)
+            return get_json(manager, "/page.json")["now"] == first.result()["now"]
+
+    wait_until(two_share_a_page)
+    wait_until(lambda: not get_json(manager, "/page.json")["map"]["whole"])
+
+
+def test_every_figure_that_lacks_a_device_is_marked(configure, browser):  # noqa: F811
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "10m")
+    browser.get(f"http://{wait_ready(address(cluster, 'manager'))}/")
+    worker = cluster.connect(0, name="llama")
+    claims = [worker.claim(blocks=768) for _ in range(2)]
+    cluster.devices[1].pause()
+    shows(browser, "#hosts [data-head='0']", "unknown", "llama ≥ 1.5 GiB")
+    shows(browser, "#extents", "single blocks≥ ")
+    cluster.devices[1].resume()
+    assert all(claim.release(timeout=30) for claim in claims)
+
+
+def test_an_old_or_partial_map_says_so(view):
+    _, page = view()
+    shows(page, "#totals", "Largest free extent4 GiB")
+    look = "return [byId('totals').textContent, byId('map').className];"
+    totals, style = page.execute_script(REDRAW + look, "data.map.at = data.now - 60; data.map.whole = false")
+    assert ("Largest free extent≥ 4 GiB, 60 s ago" in totals, style) == (True, "old")
+
+
+def test_a_problem_is_shown_once_it_has_lasted_and_a_tab_that_was_hidden_blames_nobody(view):
+    _, page = view()
+    look = "return byId('problems').textContent;"
+    problem = "data.problems = [{kind: 'new', subject: 'It', what: 'It is ill.', next: ''}]"
+    assert page.execute_script(REDRAW + look, f"earlier = {{...data, problems: []}}; {problem}") == ""
+    assert "It is ill" in page.execute_script(REDRAW + look, f"{problem}; earlier = data")
+    returns = "heardAt = 1; document.dispatchEvent(new Event('visibilitychange')); notify()"
+    assert page.execute_script(REDRAW + "return byId('notice').textContent;", returns) == "Loading"
+
+
+def test_the_line_under_the_map_follows_the_pool(view):
+    cluster, page = view(devices=2)
+    cluster.tenure("device", "remove", 1)
+    claim = cluster.connect(0).claim(blocks=350)
+    shows(page, "#totals", "Free1.31 GiB")  # which is 1.316
+    wait_until(lambda: text(page, "#problems") == "")
+    point_at(page, claim.blocks[0])
+    shows(page, "#map-detail", "host-0")
+    claim.release()
+    shows(page, "#map-detail", "free")
+    point_at(page, 1500)
+    shows(page, "#map-detail", "has been removed")
+
+
+def test_a_new_host_is_not_given_the_last_ones_fence_and_a_long_name_fits_a_phone(view):
+    cluster, page = view()
+    screen = {"width": 390, "height": 1500, "deviceScaleFactor": 1, "mobile": False}
+    page.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    cluster.tenure("host", "remove", 1, "--force")
+    shows(page, "#events", "fenced (key-revoked)")
+    name = "n" * 63
+    cluster.tenure("host", "add", name)
+    shows(page, "#hosts", name)
+    assert "head 1 fenced" in text(page, "#events")
+    holds = "return document.querySelector('#hosts tr').children[3].getBoundingClientRect().right"
+    assert page.execute_script(holds) <= screen["width"]
+
+
+def test_no_share_is_above_the_quota_and_a_banned_host_has_none(configure):
+    cluster = configure(hosts=3).start()
+    cluster.tenure("quota", 1, "512MiB")
+    cluster.tenure("ban", 2)
+    claim, wanting = cluster.connect(0).claim(blocks=2048), cluster.connect(1)
+
+    def shares():
+        with pytest.raises(tenure.Refused):
+            wanting.claim(blocks=1)
+        found = [host["share"] for host in cluster.json("quota")["hosts"]]
+        return found[0] and found
+
+    assert wait_until(shares)[1:] == [256, None]
+    assert claim.release()
