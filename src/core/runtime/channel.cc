@@ -306,6 +306,7 @@ void Channel::share_out(const ReplyView& reply) {
 }
 
 void Channel::on_close(Status status, FenceCause cause) {
+  overdue_.disregard();
   link_.reset();
   dial_timer_ = {};
   if (state_ == State::kOpen) greeting_.last.requests = requests_sent_ - sent_before_link_;

@@ -26,7 +26,8 @@ void OverdueDetector::hear() {
     longest_ = {Duration(), longest_[0], longest_[1]};
     period_ends_ = now + kPeriod;
   }
-  longest_[0] = std::max(longest_[0], now - std::exchange(since_, now));
+  if (std::exchange(measures_, true)) longest_[0] = std::max(longest_[0], now - since_);
+  since_ = now;
   if (std::exchange(state_, State::kWaiting) != State::kWaiting) set(runtime_, due());
 }
 

@@ -21,6 +21,8 @@ class OverdueDetector final : private Runtime::Alarm {
   void expect();
   // The device has sent a reply.
   void hear();
+  // The link has broken, so the present wait says nothing about how slow it is.
+  void disregard() { measures_ = false; }
   // No request is waiting any more.
   void stop();
 
@@ -39,6 +41,7 @@ class OverdueDetector final : private Runtime::Alarm {
   Instant since_;                      // when the wait for the next reply began
   std::array<Duration, 3> longest_{};  // the longest waits of this period and of the two before
   Instant period_ends_;
+  bool measures_ = true;  // the present wait
 };
 
 }  // namespace tenure
