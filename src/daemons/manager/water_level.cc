@@ -143,7 +143,9 @@ class Sharing {
     for (size_t step = 0; step < (record.has(kInPlace) ? 1 : pool_.devices.size()); ++step) {
       const size_t device = (raw(record.device) + step) % pool_.devices.size();
       const DeviceUse& use = pool_.devices[device];
-      if (use.counted && use.answers && use.free + use.yielding >= record.claim) return device;
+      // Blocks that were freed after `yielding` was counted are in both.
+      const BlockCount most = std::min(use.free + use.yielding, beyond(use.capacity, use.firm));
+      if (use.counted && use.answers && most >= record.claim) return device;
     }
     return std::nullopt;
   }
@@ -258,18 +260,27 @@ class Sharing {
     return ceilings;
   }
 
+  // A want of 1 may only say that a worker claimed lately. It then has its block, but not at a sibling's
+  // cost: what that gave up would be lent to another host, round after round.
   static void divide_host(const HostUse& host, BlockCount share, Figures& figures) {
     std::vector<Appetite> appetites;
-    appetites.reserve(host.workers.size());
-    for (const WorkerUse& worker : host.workers) appetites.push_back(appetite_of(worker.record));
-    const std::optional<double> level = control::fair_level(share, appetites);
+    std::vector<Appetite> in_earnest;
+    for (const WorkerUse& worker : host.workers) {
+      WorkerRecord record = worker.record;
+      appetites.push_back(appetite_of(record));
+      if (record.want == 1 && record.claim == 0 && !record.has(kActive | kPressed)) record.want = 0;
+      in_earnest.push_back(appetite_of(record));
+    }
+    const std::array levels{control::fair_level(share, appetites), control::fair_level(share, in_earnest)};
     figures.shares.fill(Figures::kNoShare);
     for (size_t index = 0; index < appetites.size(); ++index) {
       if (!host.workers[index].recorded) continue;
       const auto [most, weight, firm] = appetites[index];
-      const BlockCount part = level ? std::min(share, control::share_at(*level, weight, index)) : share;
-      figures.shares[raw(host.workers[index].slot)] =
-          std::max(part, firm * (kGentleDivisor - 1) / kGentleDivisor);
+      BlockCount part = firm * (kGentleDivisor - 1) / kGentleDivisor;
+      for (const std::optional<double> level : levels) {
+        part = std::max(part, level ? std::min(share, control::share_at(*level, weight, index)) : share);
+      }
+      figures.shares[raw(host.workers[index].slot)] = part;
     }
   }
 

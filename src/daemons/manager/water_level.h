@@ -21,6 +21,7 @@ struct DeviceUse {
   BlockCount capacity = 0;
   BlockCount free = 0;      // or about to be swept
   BlockCount yielding = 0;  // held by workers that are not firm: an estimate
+  BlockCount firm = 0;      // likewise. Both are older than `free`
 };
 
 struct WorkerUse {

@@ -260,5 +260,29 @@ TEST_F(WaterLevelTest, ASilentDeviceCountsInSharesButNotForReservesAndADrainingO
   EXPECT_EQ(std::tuple(share(0), figures[0].counted), std::tuple(2992, 1));
 }
 
+// Or the block would be lent to the firm host, which would lower the level, round after round.
+TEST_F(WaterLevelTest, ACacheGivesUpNothingForASiblingThatOnlyClaimedLately) {
+  worker(0, {.held = 5000, .want = 1, .flags = kCache | kListens | kPressed});
+  WorkerRecord& sibling = worker(0, {.want = 1, .flags = kFirm});
+  worker(1, {.held = 7000, .want = 50, .flags = kHungry | kFirm});
+  run();
+  const uint32_t beside_an_idle_one = share(0);
+  sibling.flags |= kActive;
+  run();
+  EXPECT_EQ(beside_an_idle_one, share(0) + 1);
+}
+
+TEST_F(WaterLevelTest, BlocksThatWereJustFreedDoNotMakeAHopelessClaimFit) {
+  worker(0, {.held = 400, .flags = kFirm});
+  worker(1, {.held = 11600, .want = 8, .flags = kHungry | kEvicts});
+  worker(2, {.claim = 2950, .flags = kPressed | kWaits});
+  lay_out(4);
+  for (DeviceUse& device : pool.devices) {
+    device.firm = 100;
+    device.free += 75;
+  }
+  EXPECT_GT(share_room(pool)[1].shares[0], 11000);
+}
+
 }  // namespace
 }  // namespace tenure::manager
