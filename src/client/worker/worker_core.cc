@@ -133,7 +133,11 @@ void WorkerCore::tick() {
   collect();
   refill_.tend(true);
   const bool gathers = !gathering_.expired() && runtime_.now() < gathering_until_;
-  gathers ? tick_within(hold()) : router_.send_releases();
+  for (const size_t device : members(router_.live())) {
+    Outbox& outbox = router_.tenancy(device)->outbox;
+    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged();
+    if (!outbox.held().empty()) tick_within(hold());
+  }
   ledger_.trim();
   if (refill_.active()) tick_within(Vouching::kInterval);
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "core/protocol/fair_records.h"
+
 namespace tenure::control {
 namespace {
 
@@ -11,21 +13,50 @@ using Limits = std::vector<BlockCount>;  // by device
 
 Share share_on(const Replica& copy, Head head) { return copy.ok() ? copy.records[raw(head)].share : Share(); }
 
-// Gives all that is left of the quota to a device with the `wanted` blocks free. It prefers one whose share
-// already has that room, so that the quota does not keep moving.
-void concentrate(BlockCount quota, const QuotaWant& wanted, const Copies& copies, Head head,
-                 std::vector<Stake>& stakes) {
+// Where a want should have its room. It prefers a device whose share already has that, so that the quota does
+// not keep moving.
+std::optional<size_t> place_for(const QuotaWant& want, const Copies& copies, Head head,
+                                std::span<const Stake> stakes) {
   const auto merit = [&](size_t device) {
     const Stake& stake = stakes[device];
-    return std::tuple(wanted.device == device, stake.free >= wanted.blocks,
-                      share_on(copies[device], head).limit() >= stake.held + wanted.blocks, stake.free);
+    return std::pair(share_on(copies[device], head).limit() >= stake.held + want.blocks, stake.free);
   };
-  size_t best = 0;
+  std::optional<size_t> best;
   for (size_t device = 0; device < stakes.size(); ++device) {
-    if (merit(device) > merit(best)) best = device;
-    stakes[device].part = std::min(stakes[device].part, stakes[device].held);
+    const bool would_do = want.device ? want.device == device : stakes[device].free >= want.blocks;
+    if (!would_do || !copies[device].heads.of(head).tenancy.is_live()) continue;
+    if (!best || merit(device) > merit(*best)) best = device;
   }
-  stakes[best].part = quota;
+  return best;
+}
+
+// Gives each want that fits what is `left` of the quota its room. The other devices lose only what they must,
+// and what no claim could use there.
+void serve_wants(BlockCount left, const QuotaWants& wants, const Copies& copies, Head head,
+                 std::vector<Stake>& stakes) {
+  Limits room(stakes.size());
+  std::optional<size_t> first;
+  for (auto [each, end] = wants.equal_range(head); each != end; ++each) {
+    const std::optional<size_t> device = place_for(each->second, copies, head, stakes);
+    const BlockCount more = device ? beyond(each->second.blocks, room[*device]) : 0;
+    if (!device || more > left) continue;
+    room[*device] += more;
+    left -= more;
+    first = first.value_or(*device);
+  }
+  if (!first) return;
+  Limits usable;
+  for (size_t device = 0; const Stake& stake : stakes) {
+    usable.push_back(beyond(std::min(stake.part - stake.held, stake.free), room[device++]));
+  }
+  const BlockCount to_keep = left;
+  const BlockCount all_usable = std::max({std::reduce(usable.begin(), usable.end()), left, BlockCount{1}});
+  for (size_t device = 0; device < stakes.size(); ++device) {
+    const BlockCount kept = usable[device] * to_keep / all_usable;
+    stakes[device].part = stakes[device].held + room[device] + kept;
+    left -= kept;
+  }
+  stakes[*first].part += left;
 }
 
 // A draining device gets no part of a quota, unless no other is left.
@@ -48,13 +79,19 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
   if (!policy.pool.fits(copies.size()) || !std::ranges::all_of(copies, is_known)) return std::nullopt;
   const Limits parts = split_quota(*quota, granting(sites, copies));
   std::vector<Stake> stakes;
+  BlockCount held = 0;
   for (size_t device = 0; device < copies.size(); ++device) {
     const Heads& heads = copies[device].heads;
     const HeadRecord record = heads.of(head);
-    stakes.push_back(
-        {parts[device], record.owned + record.offered, heads.room(), kept.empty() ? 0 : kept[device]});
+    const BlockCount free = record.tenancy.is_live() ? heads.room() : 0;
+    stakes.push_back({parts[device], record.owned + record.offered, free, kept.empty() ? 0 : kept[device]});
+    held += stakes.back().held;
   }
-  if (wants.contains(head)) concentrate(*quota, wants.at(head), copies, head, stakes);
+  if (held <= *quota) {
+    // A device renews nothing for a head that is above its share, so that must mean above its quota.
+    for (Stake& stake : stakes) stake.part = std::max(stake.part, stake.held);
+    serve_wants(*quota - held, wants, copies, head, stakes);
+  }
   return shares_within(*quota, stakes);
 }
 

@@ -13,19 +13,19 @@
 
 namespace tenure::control {
 
-// A claim or a hand-over that fits a head's quota, but not a device's share of it. All that is left of such a
-// quota goes to one device.
+// A claim or a hand-over that a device has refused for its share of a head's quota.
 struct QuotaWant {
   BlockCount blocks = 0;
-  std::optional<size_t> device;  // where the hand-over lies
+  std::optional<size_t> device;  // where the hand-over or the run lies
+  auto operator<=>(const QuotaWant&) const = default;
 };
-using QuotaWants = std::map<Head, QuotaWant>;
+using QuotaWants = std::multimap<Head, QuotaWant>;  // each head's in the order in which they are served
 
 // One head on one device.
 struct Stake {
   BlockCount part = 0;  // of the quota: the most that its share may be
   BlockCount held = 0;
-  BlockCount free = 0;  // on the device
+  BlockCount free = 0;  // on the device, if the head is attached there
   BlockCount kept = 0;  // a share that is in force meanwhile, so the head may be filling it
 };
 

@@ -32,7 +32,7 @@ struct WorkerRecord {
     kActive = 64,   // it has claimed since its last record
     kReserves = 128,
     kWaits = 256,      // the claim does
-    kForQuota = 512,   // the claim fits its host's quota, but no device's part of it
+    kForQuota = 512,   // the claim fits its host's quota, but no part of it that it could use
     kInPlace = 1024,   // the claim needs its room on `device`, and nowhere else
     kAgain = 2048,     // the claim is being retried, and has found no room since the last record
     kSteady = 4096,    // it has been pressed with no pause for seconds, or the claim has waited long

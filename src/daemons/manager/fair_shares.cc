@@ -25,11 +25,14 @@ FairShares::FairShares(Runtime& runtime, control::Replicas& replicas, const cont
       policy_due_(policy_due),
       task_(run().in_background()) {}
 
+// The latest come first, and of those the largest.
 control::QuotaWants FairShares::quota_wants() const {
-  control::QuotaWants wants;
-  for (const auto& [head, want] : quota_wants_) {
-    if (runtime_.now() < want.second + kQuotaStays) wants.emplace(head, want.first);
+  std::multimap<Instant, std::pair<Head, control::QuotaWant>, std::greater<>> by_age;
+  for (auto each = quota_wants_.rbegin(); each != quota_wants_.rend(); ++each) {
+    if (runtime_.now() < each->second + kQuotaStays) by_age.emplace(each->second, each->first);
   }
+  control::QuotaWants wants;
+  for (const auto& [when, want] : by_age) wants.insert(want);
   return wants;
 }
 
@@ -96,12 +99,13 @@ Task<> FairShares::play_round() {
   std::vector<Figures> all = share_room(pool);
   for (size_t index = 0; Figures & figures : all) {
     const Head head = pool.hosts[index++].head;
-    const auto [device, time] = read_from_.at(head);
-    figures.polled = time;
     figures.quota = quotas[index - 1];
     bound_ |= std::ranges::min(figures.shares) != Figures::kNoShare;
-    control::ManagerPort& port = replicas_.ports()[device];
-    std::ignore = port.reader.store(port.layout.figures.at(raw(head)), bytes_of(figures));
+    for (const auto& [device, time] : read_from_.at(head)) {
+      figures.polled = time;
+      control::ManagerPort& port = replicas_.ports()[device];
+      std::ignore = port.reader.store(port.layout.figures.at(raw(head)), bytes_of(figures));
+    }
   }
 }
 
@@ -124,10 +128,10 @@ Task<> FairShares::on_each(Task<bool> (FairShares::*read)(size_t, PoolUse&), Poo
   }
 }
 
-std::optional<size_t> FairShares::home(Head head) const {
+std::optional<size_t> FairShares::home(Head head, size_t devices) const {
   std::optional<size_t> first;
-  for (size_t step = 0; step < seen_.size(); ++step) {
-    const size_t device = (home_of(head, seen_.size()) + step) % seen_.size();
+  for (size_t step = 0; step < devices; ++step) {
+    const size_t device = (home_of(head, devices) + step) % devices;
     if (!seen_[device].answers) continue;
     if (seen_[device].heads.of(head).tenancy.is_live()) return device;
     first = first.value_or(device);
@@ -135,7 +139,16 @@ std::optional<size_t> FairShares::home(Head head) const {
   return first;
 }
 
-// Each head's slots and records are read from one device, so this grows with the workers alone.
+// A host that is not attached to the latest devices may not know of them, and then counts from another home.
+bool FairShares::may_be_home(Head head, size_t device) const {
+  for (size_t devices = seen_.size(); devices > 0; --devices) {
+    if (home(head, devices) == device) return true;
+    if (seen_[devices - 1].heads.of(head).tenancy.is_live() || replicas_.sites()[devices - 1].removed) break;
+  }
+  return false;
+}
+
+// As a rule each head's slots and records are read from one device, so this grows with the workers alone.
 Task<bool> FairShares::read_records(size_t device, PoolUse& pool) {
   control::ManagerPort& port = replicas_.ports()[device];
   struct Levels {
@@ -151,7 +164,7 @@ Task<bool> FairShares::read_records(size_t device, PoolUse& pool) {
   ranges.push_back({port.layout.backing.start, sizeof(Backing)});
   std::vector<HostUse*> homed;
   for (HostUse& host : pool.hosts) {
-    if (home(host.head) != device) continue;
+    if (!may_be_home(host.head, device)) continue;
     homed.push_back(&host);
     ranges.push_back(slots_of(port.layout, host.head));
     ranges.push_back(
@@ -165,12 +178,18 @@ Task<bool> FairShares::read_records(size_t device, PoolUse& pool) {
   seen_[device].backing = levels.backing;
   for (size_t index = 0; HostUse * host : homed) {
     const auto [slots, records] = read_as<Workers>(ByteView(reply.payload).subspan(sizeof levels), index++);
-    read_from_[host->head] = {device, reply.now};
+    read_from_[host->head][device] = reply.now;
     for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
       if (!slots[slot].tenancy.is_live()) continue;
       const bool fresh = records[slot].stored > reply.now - kFiguresLast;
-      host->workers.push_back(
-          {Slot{slot}, fresh, fresh ? records[slot] : WorkerRecord{.flags = WorkerRecord::kFirm}});
+      const WorkerUse use{Slot{slot}, fresh,
+                          fresh ? records[slot] : WorkerRecord{.flags = WorkerRecord::kFirm}};
+      const auto known = std::ranges::find(host->workers, use.slot, &WorkerUse::slot);
+      if (known == host->workers.end()) {
+        host->workers.push_back(use);
+      } else if (fresh) {
+        *known = use;
+      }
     }
   }
   co_return true;
@@ -200,7 +219,8 @@ Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
 
 DeviceUse FairShares::use_of(size_t device, const WorkerRecord& anyone) const {
   const Seen& seen = seen_[device];
-  if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.is_draining()) return {};
+  if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.admitting != ControlHeader::kServing)
+    return {};
   const BlockCount blocks = replicas_.sites()[device].blocks;
   const BlockCount free = std::min(blocks, seen.heads.header.free + seen.heads.stale());
   const auto [used, resident, budget] = seen.backing;
@@ -238,23 +258,28 @@ void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
       continue;
     }
     host.offered += record.offered;
-    pool.devices[device].yielding += record.owned * yielding / std::max<BlockCount>(held, 1);
+    const BlockCount yields = record.owned * yielding / std::max<BlockCount>(held, 1);
+    pool.devices[device].yielding += yields;
+    pool.devices[device].firm += record.owned - yields;
   }
 }
 
 void FairShares::note_quota_wants(const PoolUse& pool) {
-  control::QuotaWants largest;
-  const auto note = [&largest](Head head, const control::QuotaWant& want) {
-    if (want.blocks > 0 && want.blocks > largest[head].blocks) largest[head] = want;
+  const Instant now = runtime_.now();
+  std::erase_if(quota_wants_, [now](const auto& each) { return now >= each.second + kQuotaStays; });
+  const auto note = [&](Head head, const control::QuotaWant& want) {
+    if (want.blocks == 0) return;
+    quota_wants_[{head, want}] = now;
+    policy_due_.notify();
   };
   for (const HostUse& host : pool.hosts) {
     for (const auto& [slot, recorded, record] : host.workers) {
-      if (record.has(WorkerRecord::kForQuota)) note(host.head, {record.claim});
+      control::QuotaWant own{record.claim};
+      if (record.has(WorkerRecord::kInPlace)) own.device = raw(record.device);
+      if (record.has(WorkerRecord::kForQuota)) note(host.head, own);
       note(record.offer_to, {record.offer, raw(record.offer_on)});
     }
   }
-  for (const auto& [head, want] : largest) quota_wants_[head] = {want, runtime_.now()};
-  if (!largest.empty()) policy_due_.notify();
 }
 
 }  // namespace tenure::manager

@@ -18,7 +18,7 @@ class FairShares {
              Signal& policy_due);
 
   void set_weights(control::Weights weights) { weights_ = std::move(weights); }
-  // The heads that lately wanted their quota on one device.
+  // The heads that lately wanted more of their quota on some device.
   control::QuotaWants quota_wants() const;
 
  private:
@@ -37,7 +37,8 @@ class FairShares {
   bool is_short();
   Task<> play_round();
   Task<> on_each(Task<bool> (FairShares::*read)(size_t, PoolUse&), PoolUse& pool);
-  std::optional<size_t> home(Head head) const;
+  std::optional<size_t> home(Head head, size_t devices) const;
+  bool may_be_home(Head head, size_t device) const;
   Task<bool> read_records(size_t device, PoolUse& pool);
   Task<bool> read_slots(size_t device, PoolUse& pool);
   DeviceUse use_of(size_t device, const WorkerRecord& anyone) const;  // with all workers' flags
@@ -51,10 +52,10 @@ class FairShares {
   Signal& policy_due_;
   control::Weights weights_;
   std::deque<Seen> seen_;  // by device
-  std::map<Head, std::pair<size_t, DeviceTime>>
-      read_from_;       // in this round: where a head's records lay, and when
+  std::map<Head, std::map<size_t, DeviceTime>>
+      read_from_;       // in this round: where a head's records were read, and when
   bool bound_ = false;  // by the last round, for some worker
-  std::map<Head, std::pair<control::QuotaWant, Instant>> quota_wants_;
+  std::map<std::pair<Head, control::QuotaWant>, Instant> quota_wants_;  // and when each was last recorded
   Task<> task_;
 };
 

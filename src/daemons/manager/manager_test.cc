@@ -145,6 +145,46 @@ TEST_F(ManagerTest, AnExcessOnOneDeviceComesOffTheOthersUntilItIsReleased) {
   EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(50, 50));
 }
 
+TEST_F(ManagerTest, AHostWithinItsQuotaIsAboveNoShare) {
+  const auto manager = start(disk);
+  hold(0, 90);
+  ASSERT_TRUE(set_quota(100).complete());
+  EXPECT_EQ(std::tuple(share_on(0), share_on(1)), std::tuple(90, 10));
+}
+
+TEST_F(ManagerTest, AQuotaMovesOnlyAsFarAsAClaimThatFitsNeedsAndToWhereTheHostIsAttached) {
+  auto manager = start(disk);
+  grow(*manager);
+  pool.pass(5s);
+  hold(0, 1);
+  hold(1, 2);
+  ASSERT_TRUE(set_quota(90).complete());
+  manager.reset();
+  const auto shares_for = [this](const control::QuotaWants& wants) {
+    control::Replicas replicas(pool, {}, Head{1}, 2);
+    replicas.extend(pool.sites);
+    control::Policy policy;
+    const std::vector<control::Replica> copies = pool.run(replicas.settle(policy));
+    EXPECT_TRUE(pool.run(control::share_out(replicas, policy, copies, {kHead}, wants)));
+    return std::tuple(share_on(0), share_on(1), share_on(2));
+  };
+  EXPECT_EQ(shares_for({{kHead, {88, 1}}}), std::tuple(30, 30, 30));
+  EXPECT_EQ(shares_for({{kHead, {70}}}), std::tuple(71, 19, 0));
+  EXPECT_EQ(shares_for({{kHead, {88, 0}}, {kHead, {70, 1}}}), std::tuple(18, 72, 0));
+}
+
+TEST_F(ManagerTest, FiguresAlsoGoToTheHomeOfAHostThatLacksTheLatestDevice) {
+  auto manager = start(disk);
+  grow(*manager);
+  pool.pass(5s);
+  hold(0, 1);
+  hold(1, 1);
+  ASSERT_TRUE(set_quota(90).complete());
+  pool.pass(1s);
+  const device::Rig& home = pool.rigs[home_of(kHead, 2)];
+  EXPECT_EQ(home.manager.read<Figures>(home.layout.figures.at(raw(kHead))).quota, 90);
+}
+
 TEST_F(ManagerTest, AHostOverItsQuotaCannotClaimAgainWhatItReleases) {
   const auto manager = start(disk);
   hold(0, 99);

@@ -17,6 +17,12 @@ class Census {
 
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
+  bool is_above_share(Head head) const {
+    const BlockCount limit = get(memory_.policy(head).share).limit();
+    const HeadRecord& record = memory_.head(head);
+    return limit != Share::kNoLimit && get(record.owned) + get(record.offered) > limit;
+  }
+
   bool has_quota(const OwnerChange& transfer) const;
   // Before a transfer: counts words for its receiver, and returns how many of them its quota allows.
   // If they are wanted `whole`, that is all or none.

@@ -327,8 +327,9 @@ Status Table::judge(const Call& call, OwnerChange& transfer) const {
   }
   if (!may_transfer(call.caller, transfer)) return Status::kDenied;
   // A chain renews a block only to put it back on offer.
-  const bool grants = transfer.from == Owner() || (transfer.is_renewal() && !call.chained);
-  return grants && census_.is_draining() ? Status::kDraining : Status::kOk;
+  const bool renews = transfer.is_renewal() && !call.chained;
+  if ((renews || transfer.from == Owner()) && census_.is_draining()) return Status::kDraining;
+  return renews && census_.is_above_share(transfer.to.head()) ? Status::kQuota : Status::kOk;
 }
 
 // `index` is the run's place in its request.

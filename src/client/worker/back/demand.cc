@@ -48,7 +48,7 @@ void Demand::press() {
 }
 
 bool Demand::is_pressing() const {
-  return runtime_.now() < std::max({denied_at_ + kLately, claim_.until, offer_until_});
+  return runtime_.now() < std::max({denied_at_ + kLately, claim_.until, for_quota_.until, offer_until_});
 }
 
 bool Demand::is_steady() const {
@@ -56,8 +56,7 @@ bool Demand::is_steady() const {
 }
 
 void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
-  // One that waits for a quota's parts has its room, so no other worker need be held to a share for it.
-  flags == kForQuota ? urgent_() : press();
+  press();
   pace_.stood = true;
   unbacked_ |= (flags & kInPlace) != 0;
   const Instant now = runtime_.now();
@@ -72,6 +71,18 @@ void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
   if ((flags & kInPlace) != 0) claim_.device = device;
   claim_.flags |= flags | (now >= claim_.since + kRetriedAfter ? kAgain : 0);
   claim_.until = now + ((flags & kWaits) != 0 ? kWaitStands : kLately);
+}
+
+// It has its room, so no other worker need be held to a share for it.
+void Demand::want_quota(BlockCount blocks, std::optional<size_t> device) {
+  const Instant now = runtime_.now();
+  // Managers remember it for seconds, so the smaller ones that it hides have their turn soon.
+  if (now < for_quota_.until && blocks < for_quota_.blocks) return;
+  for_quota_ = {.blocks = blocks,
+                .flags = kForQuota | (device ? unsigned{kInPlace} : 0U),
+                .device = device.value_or(0),
+                .until = now + kWaitStands};
+  urgent_();
 }
 
 void Demand::offered(Head receiver, size_t device, BlockCount refused) {
@@ -135,10 +146,11 @@ WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowan
   record.held = held;
   record.want = std::max({now < hungry_until_ ? want_ : 0, pace.denied, claim_.stalls * claim_.blocks,
                           BlockCount{now < busy_until_ ? 1U : 0U}});
-  record.claim = claim_.blocks;
+  Standing& claim = now < for_quota_.until ? for_quota_ : claim_;
+  record.claim = claim.blocks;
   record.largest = std::min<BlockCount>(std::max(pace.largest, last_granted_), UINT16_MAX);
-  record.device = static_cast<DeviceIndex>(claim_.device);
-  record.flags = std::exchange(claim_.flags, claim_.flags & ~kAgain);
+  record.device = static_cast<DeviceIndex>(claim.device);
+  record.flags = std::exchange(claim.flags, claim.flags & ~kAgain);
   if (now >= lets_go_until_) record.flags |= kFirm;
   if (denied_at_ > before) record.flags |= kDenied;
   if (now < pressed_until_) record.flags |= kPressed;

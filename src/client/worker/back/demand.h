@@ -17,6 +17,8 @@ class Demand {
   void press();
   // This one has, and room should be made for it, on `device` if possible.
   void stand(BlockCount blocks, unsigned flags, size_t device);
+  // This one fits the host's quota, and needs more of that on some device, or on this one.
+  void want_quota(BlockCount blocks, std::optional<size_t> device);
   void offered(Head receiver, size_t device, BlockCount refused);
   // Call it with each new set of figures.
   void review_place(const Figures& figures, bool placed);
@@ -63,6 +65,7 @@ class Demand {
   BlockCount last_granted_ = 0;  // within about a second
   BlockCount peak_ = 0;          // what it held when `hungry_until_` was last set
   Standing claim_;
+  Standing for_quota_;  // a record has room for one claim, and this one goes first for a moment
   WorkerRecord offer_;
   bool unbacked_ = false;
 

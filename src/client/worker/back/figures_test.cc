@@ -254,6 +254,19 @@ TEST_F(GivenFigures, AWaitingClaimIsSteadyDemandOnlyAfterAQuarterOfASecond) {
   }
 }
 
+TEST_F(GivenFigures, SharesThatLeaveOutADeviceBindOnlyIfThatDrains) {
+  add_devices({1000, 1000});
+  figures.counted = 1;
+  figures.shares[0] = 0;
+  publish();
+  EXPECT_TRUE(claim(10));
+  const device::Rig& rig = pool.rigs[1];
+  const Address admitting = rig.layout.header.start + offsetof(ControlHeader, admitting);
+  ASSERT_EQ(rig.manager.swap(admitting, ControlHeader::kServing, ControlHeader::kDraining), Status::kOk);
+  publish(25);
+  EXPECT_FALSE(claim(10));
+}
+
 TEST_F(GivenFigures, AClaimThatWaitsForItsQuotasPartsIsMadeKnownButDoesNotPress) {
   add_devices({1000, 1000});
   for (const device::Rig& rig : pool.rigs) {

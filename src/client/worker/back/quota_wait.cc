@@ -14,7 +14,8 @@ Future<Reply> read_quota(DeviceSession& session) {
 
 }  // namespace
 
-Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
+Task<QuotaWait::Prospect> QuotaWait::look(Want want) {
+  const BlockCount blocks = want.blocks;
   // The parts move only while every device answers.
   if (router_.answering() != router_.serving()) co_return Prospect::kNone;
   looked_ = router_.runtime().now();
@@ -25,7 +26,7 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
   control::Policy policy;
   BlockCount held = 0;
   bool grants = false;
-  bool movable = false;
+  std::optional<size_t> place;
   for (auto& [tenancy, future] : readings) {
     const Reply reply = co_await future;
     if (!reply.ok()) co_return Prospect::kNone;
@@ -34,14 +35,15 @@ Task<QuotaWait::Prospect> QuotaWait::look(BlockCount blocks) {
     const BlockCount here = reading.held();
     held += here;
     if (reading.header.free < blocks || reading.header.is_draining()) continue;
+    if (want.runs_on && !(*want.runs_on)[tenancy->device]) continue;
     grants |= here + blocks <= reading.policy.share.limit();
-    movable |= reading.is_tended(reply.now);
+    if (reading.is_tended(reply.now)) place = place.value_or(tenancy->device);
   }
   quota_ = policy.limit(Head{}).value_or(0);
-  exceeded_ = held > policy.limit(Head{}).value_or(held);
   if (grants) co_return Prospect::kNow;
-  const bool fits = held + blocks <= quota_;
-  co_return (movable && fits ? Prospect::kAfterAMove : Prospect::kNone);
+  if (!place || held + blocks > quota_) co_return Prospect::kNone;
+  demand_.want_quota(blocks, want.runs_on ? place : std::nullopt);
+  co_return Prospect::kAfterAMove;
 }
 
 Task<bool> QuotaWait::may_be_above(BlockCount quota) {
@@ -53,21 +55,20 @@ Task<bool> QuotaWait::may_be_above(BlockCount quota) {
   co_return !reply.ok() || HeadReading::of(reply.payload).quota().limit(Head{}).value_or(quota + 1) > quota;
 }
 
-void QuotaWait::review() {
-  if (reviewing_.running() || router_.runtime().now() < looked_ + kReviewInterval) return;
-  reviewing_ = look(0).in_background();
+void QuotaWait::ask(BlockCount blocks) {
+  if (router_.serving().count() == 1 || asking_.running()) return;
+  if (router_.runtime().now() >= looked_ + kQuotaPatience) asking_ = look({blocks}).in_background();
 }
 
-Task<bool> QuotaWait::await(BlockCount blocks) {
+Task<bool> QuotaWait::await(Want want) {
   if (router_.serving().count() == 1) co_return false;
   Runtime& runtime = router_.runtime();
   const Instant end = runtime.now() + kQuotaPatience;
-  const bool routine = runtime.now() < refused_ + kQuotaPatience && blocks < always_waits_from(quota_);
-  for (bool again = !routine || runtime.now() >= asked_at_ + kQuotaPatience; again;) {
-    asked_at_ = runtime.now();
-    const Prospect prospect = co_await look(blocks);
+  const bool routine =
+      !want.insists && runtime.now() < refused_ + kQuotaPatience && want.blocks < always_waits_from(quota_);
+  for (bool again = !routine || runtime.now() >= looked_ + kQuotaPatience; again;) {
+    const Prospect prospect = co_await look(want);
     if (prospect == Prospect::kNow) co_return true;
-    if (prospect == Prospect::kAfterAMove) ask_(blocks);
     again = prospect == Prospect::kAfterAMove && !routine && runtime.now() < end;
     if (again) co_await sleep(runtime, kQuotaLook);
   }

@@ -1,43 +1,42 @@
 // For a claim that fits its host's quota, but no device's part of it: a manager must move the parts.
 #pragma once
 
-#include "client/worker/router.h"
+#include "client/worker/back/demand.h"
 
 namespace tenure::worker {
 
 class QuotaWait {
  public:
-  // `ask` lets the managers know of such a claim.
-  QuotaWait(const Router& router, std::function<void(BlockCount)> ask)
-      : router_(router), ask_(std::move(ask)) {}
+  struct Want {
+    BlockCount blocks = 0;
+    std::optional<DeviceSet> runs_on{};  // for a run: the devices that had one, and refused it for their part
+    bool insists = false;                // victims have ended for it
+  };
+
+  QuotaWait(const Router& router, Demand& demand) : router_(router), demand_(demand) {}
 
   // Waits under a second. True: some device would now grant the claim. A worker that is refused all the time,
   // as one that evicts is, does not wait for the sake of a small claim.
-  Task<bool> await(BlockCount blocks);
+  Task<bool> await(Want want);
   static BlockCount always_waits_from(BlockCount quota) { return quota / 16; }
+  // Asks for the move and does not wait, unless it has lately asked.
+  void ask(BlockCount blocks);
 
   // False if a device shows that the host's quota is still no more than that.
   Task<bool> may_be_above(BlockCount quota);
-  // Reads the quota again in the background, unless it has lately.
-  void review();
-  // Whether the host then held more than that. The devices refuse no renewal, so the worker must hold back.
-  bool is_exceeded() const { return exceeded_ && router_.runtime().now() < looked_ + 2 * kReviewInterval; }
 
  private:
-  static constexpr Duration kReviewInterval = 1s;
-
   enum class Prospect : uint8_t { kNone, kAfterAMove, kNow };
 
-  Task<Prospect> look(BlockCount blocks);
+  // It tells the managers if a move would help.
+  Task<Prospect> look(Want want);
 
   const Router& router_;
-  const std::function<void(BlockCount)> ask_;
+  Demand& demand_;
   BlockCount quota_ = 0;  // as last read
   Instant looked_ = Instant::min();
-  Instant asked_at_ = Instant::min();  // whether a claim would fit
   Instant refused_ = Instant::min();
-  bool exceeded_ = false;
-  Task<Prospect> reviewing_;
+  Task<Prospect> asking_;
 };
 
 }  // namespace tenure::worker

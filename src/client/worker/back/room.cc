@@ -171,7 +171,6 @@ void Room::granted(const Need& need) {
 
 void Room::refused_by(size_t device, const Need& need, Failure failure) {
   choice_.refused_by(device, need, failure);
-  if (failure == Failure::kQuota) quota_.review();
 }
 
 Error Room::refusal(const Need& need, std::optional<Failure> from_devices) {
@@ -224,15 +223,15 @@ bool Room::blames_quota(BlockCount blocks, std::optional<Failure> from_devices) 
   return from_devices == Failure::kQuota || (binds && std::cmp_less(allowance(blocks), blocks));
 }
 
-Task<bool> Room::await_quota(BlockCount blocks) {
-  if (blames_quota(blocks, std::nullopt)) {
+Task<bool> Room::await_quota(QuotaWait::Want want) {
+  if (blames_quota(want.blocks, std::nullopt)) {
     // An operator may just have raised it.
     const BlockCount reckoned = figures_->quota;
     const bool raised = co_await quota_.may_be_above(reckoned);
     if (raised) figures_.reset();
     co_return raised;
   }
-  const bool moved = co_await quota_.await(blocks);
+  const bool moved = co_await quota_.await(want);
   if (moved) choice_.forget_refusals();
   co_return moved;
 }
@@ -327,7 +326,7 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   // A manager that was paused may have stored older figures over newer ones.
   const auto fresh = read_as<Figures>(reply.payload);
   if (raw(fresh.place) >= router_.devices()) co_return;  // it has yet to hear of that device
-  if (reply.now - fresh.polled >= kFiguresLast) co_return;
+  if (reply.now - fresh.polled >= kFiguresLast || leaves_out_a_device(fresh)) co_return;
   const Instant until = sent + kFiguresLast - (reply.now - fresh.polled);
   if (figures_ && (until <= figures_until_ || fresh.polled == figures_->polled)) co_return;
   review_debt();
@@ -345,6 +344,13 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   demand_.review_place(fresh, has_placed_claim());
   if (was_ample) look_soon();
   changed_();
+}
+
+// One that grants claims. That manager cannot reach it, or has not heard of it, so its shares are too small.
+bool Room::leaves_out_a_device(const Figures& figures) {
+  const DeviceSet left_out = router_.prompt() & ~DeviceSet(figures.counted);
+  survey_.refresh(left_out, runtime_.now() - kFiguresLast);
+  return (left_out & ~survey_.draining()).any();
 }
 
 bool Room::is_overdue() const { return owes_since_ && runtime_.now() > *owes_since_ + kPatience; }

@@ -36,9 +36,7 @@ class Room {
   BlockCount most_reserved() const;
   BlockCount to_move(size_t device) const;  // for the sake of a placed claim
   // Whether its blocks there should be freed, and not renewed.
-  bool should_free(size_t device) const {
-    return to_move(device) > 0 || quota_.is_exceeded() || choice_.is_unbacked(device);
-  }
+  bool should_free(size_t device) const { return to_move(device) > 0 || choice_.is_unbacked(device); }
   // What has not been asked for yet. `idle` blocks go back with no help from the program.
   Dues take_dues(BlockCount idle);
 
@@ -58,7 +56,8 @@ class Room {
   Error refusal(const Need& need, std::optional<Failure> from_devices);
   bool blames_quota(BlockCount blocks, std::optional<Failure> from_devices) const;
   // For a claim that the quota stands in the way of. True if that has been raised, or its parts moved.
-  Task<bool> await_quota(BlockCount blocks);
+  Task<bool> await_quota(QuotaWait::Want want);
+  void ask_for_quota(BlockCount blocks) { quota_.ask(blocks); }  // for a refill, which waits for nothing
 
   // A caller's claim was refused, or waits.
   void denied(const Need& need, bool waits, Instant began);
@@ -97,6 +96,7 @@ class Room {
   void look_soon();
   void plan_look(Instant due);
   void look();
+  bool leaves_out_a_device(const Figures& figures);
   void look_at_home(const std::optional<WorkerRecord>& record);
   WorkerRecord next_record();
   Task<> look_on(size_t device, std::optional<WorkerRecord> record);
@@ -109,7 +109,7 @@ class Room {
   Survey survey_{router_};
   DeviceChoice choice_{router_};
   Demand demand_{router_, [this] { look_soon(); }};
-  QuotaWait quota_{router_, [this](BlockCount blocks) { demand_.stand(blocks, WorkerRecord::kForQuota, 0); }};
+  QuotaWait quota_{router_, demand_};
   unsigned kind_;
 
   std::optional<Figures> figures_;

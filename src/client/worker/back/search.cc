@@ -22,6 +22,7 @@ constexpr Duration kCountLasts = 5ms;  // for which it then goes by what it saw 
 constexpr uint32_t kCrowd = 32;  // hosts
 constexpr Duration kSlowTrip = 500us;
 constexpr BlockCount kSlowLastPart = 340;
+constexpr Duration kStillFor = 1s;     // a free count that has not changed for this long shows no rival
 constexpr Duration kFreedLast = 20ms;  // and two round trips
 
 }  // namespace
@@ -50,7 +51,9 @@ bool Search::settle(Gather& claim, Instant now) {
       need.outraced = saw_rival(need);
     }
     if (need.outraced) {
-      if (looked_at_ >= need.since) raced_at_ = std::max(raced_at_, looked_at_);
+      // A party that only looks is at work too, but must not keep the worker away for good.
+      if (looked_at_ >= need.since && looked_at_ < changed_at_ + kStillFor)
+        raced_at_ = std::max(raced_at_, looked_at_);
       if (looked_at_ >= need.since - (is_slow() ? kRecall : kCountLasts)) claim.failure = Failure::kFull;
       return claim.failure.has_value();
     }
@@ -93,7 +96,7 @@ void Search::missed(Need& need, BlockCount blocks) {
 }
 
 void Search::freed(std::span<const TableEntry> entries) {
-  if (free() >= session_.layout().blocks / kTight) return;
+  if (!is_tight()) return;
   // A worker that evicts runs for runs gets them back whole.
   const Instant until = session_.runtime().now() + kFreedLast + 2 * round_trip_;
   Shelf& shelf = shelves_[last_kind_];
@@ -122,11 +125,11 @@ BlockCount Search::markable(const Shelf& shelf, BlockCount wish) const {
   return most < shelf.largest ? 0 : std::clamp(wish, shelf.largest, most);
 }
 
+bool Search::is_tight() const { return free() < session_.layout().blocks / kTight; }
+
 bool Search::is_at_last_blocks() const { return free() < session_.layout().blocks / kLastPart; }
 
-bool Search::is_raced_for() const {
-  return free() < session_.layout().blocks / kTight && session_.runtime().now() < raced_at_ + kRecall;
-}
+bool Search::is_raced_for() const { return is_tight() && session_.runtime().now() < raced_at_ + kRecall; }
 
 // Where it cannot mark, a worker still loads a few small candidates. It trusts them only briefly, so they go
 // by its pace, however large one claim was.
@@ -209,7 +212,9 @@ void Search::hear(const ReplyView& reply) {
     }
     return;
   }
+  const int64_t expected = static_cast<int64_t>(room_.free) + look.change;
   room_ = read_as<tenure::Room>(reply.payload);
+  if (std::cmp_not_equal(room_.free, expected)) changed_at_ = look.sent;
   change_ -= look.change;
   looked_at_ = look.sent;
   look_took_ = session_.runtime().now() - look.sent;

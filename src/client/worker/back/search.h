@@ -59,6 +59,7 @@ class Search final : private Runtime::Alarm {
 
   // The device's free blocks, by the last look and the worker's own claims and releases since it was sent.
   BlockCount free() const { return std::max<int64_t>(static_cast<int64_t>(room_.free) + change_, 0); }
+  bool is_tight() const;
   bool is_at_last_blocks() const;
   bool is_raced_for() const;  // the device is tight, and the worker has lately lost a race there
   Instant looked_at() const { return looked_at_; }
@@ -127,6 +128,7 @@ class Search final : private Runtime::Alarm {
 
   tenure::Room room_{session_.layout().blocks, session_.layout().blocks, {}};
   Instant looked_at_ = Instant::min();
+  Instant changed_at_ = Instant::min();  // a look last showed that others had claimed or freed blocks
   std::optional<Duration> look_took_;
   Duration round_trip_{};
   Duration quickest_trip_ = Duration::max();

@@ -2,8 +2,8 @@
 
 namespace tenure::worker {
 
-void Survey::refresh(Instant since, const Runtime::Callback& heard) {
-  for (const size_t device : members(router_.answering())) {
+void Survey::refresh(DeviceSet devices, Instant since, const Runtime::Callback& heard) {
+  for (const size_t device : members(devices & router_.answering())) {
     Search& search = router_.tenancy(device)->search;
     if (search.looked_at() < since) search.probe();
     if (!has_read(device, since) && !reads_[device].running())

@@ -11,9 +11,9 @@ class Survey {
  public:
   explicit Survey(const Router& router) : router_(router) {}
 
-  // Asks the devices that have shown nothing since then. `heard` runs with each answer to that.
+  // Asks those of the devices that have shown nothing since then. `heard` runs with each answer to that.
   void refresh(
-      Instant since, const Runtime::Callback& heard = [] {});
+      DeviceSet devices, Instant since, const Runtime::Callback& heard = [] {});
   bool knows(DeviceSet devices, Instant since) const;
   DeviceSet draining() const;
 

@@ -207,7 +207,7 @@ Job Insert::wait(std::shared_ptr<Insert> /*self*/, std::shared_ptr<OpenCall<Answ
   std::map<size_t, Task<std::optional<RunMap>>> mapping;
   for (Instant now = began; decide(deadline - now) == Next::kWait; now = runtime.now()) {
     Survey& survey = core_->room().survey();
-    survey.refresh(std::max(since_.value(), now - kAskAgain));
+    survey.refresh(router().live(), std::max(since_.value(), now - kAskAgain));
     for (const size_t device : members(survey.knows(router().prompt(), *since_) ? unmapped() : DeviceSet())) {
       if (mapping.contains(device)) continue;
       mapping.emplace(device, RunMap::read(router().tenancy(device), shortest_run(open_), granted_[device]));

@@ -74,7 +74,7 @@ class Reckoning {
     Prospect& prospect = *place.prospect;
     const auto blocks = static_cast<int64_t>(request.blocks);
     if (is_run(request) && shortest_run(prospect.possible_runs, blocks) == nullptr) return std::nullopt;
-    const bool moves = prospects_.movable && blocks >= prospects_.worth_a_move;
+    const bool moves = prospects_.movable && (blocks >= prospects_.worth_a_move || prospect.part.left < 0);
     const Hope first = prospect.raced_for ? Hope::kNothing : moves ? Hope::kAMove : Hope::kFreeBlocks;
     for (const Hope hope : {Hope::kNothing, Hope::kFreeBlocks, Hope::kAMove}) {
       Means means = prospect.part;

@@ -83,7 +83,9 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
       reserve_.give_way();
     } else if (room_.blames_quota(order.blocks, open->refusal) && order.customer != Customer::kStock &&
                open->quota_moves_left > 0) {
-      const bool moved = co_await room_.await_quota(order.blocks);
+      QuotaWait::Want want{.blocks = order.blocks, .insists = order.victims_on.has_value()};
+      if (order.contiguous) want.runs_on = open->over_part;
+      const bool moved = co_await room_.await_quota(want);
       open->quota_moves_left = moved ? open->quota_moves_left - 1 : 0;
       if (!moved) refuse(open);
       if (!moved) break;
@@ -127,6 +129,12 @@ std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
   const bool uses_own = own > 0 && (may_grow + own >= blocks || open.tried_own);
   const Source source = uses_own ? most_renewable(order, router_.usable() & ~open.tried) : Source();
   if (source.renewed > 0) return source;
+  // Blocks that it freed on a tight device would go to a rival.
+  for (const size_t device : members(may_renew ? router_.prompt() & ~open.tried : DeviceSet())) {
+    if (router_.tenancy(device)->search.is_tight() &&
+        renewable(device, order.blocks, order.contiguous) == order.blocks)
+      return Source{device, order.blocks};
+  }
   const std::optional<size_t> device = room_.choose(open.need(), open.tried, may_grow >= blocks);
   return device ? std::optional(Source{*device, 0, uses_own}) : std::nullopt;
 }
@@ -201,6 +209,7 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
     open.start_over(runtime_.now());
     open.outraced = need.outraced;
   } else if (failure && !open.answered()) {
+    open.over_part[source.device] = failure == Failure::kQuota;
     open.refusal = std::max(open.refusal.value_or(*failure), *failure);
     room_.refused_by(source.device, open.need(), *failure);
   }
@@ -263,6 +272,7 @@ void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
     return end(*open, fenced(FenceCause::kBan));
   }
   const Error error = room_.refusal(open->need(), open->refusal);
+  if (order.customer == Customer::kStock && open->over_part.any()) room_.ask_for_quota(order.blocks);
   if (order.customer == Customer::kCaller) room_.denied(open->need(), order.wait, order.began);
   const auto could_hold = [&](size_t device) {
     return router_.grant().devices[device].blocks >= order.blocks;

@@ -345,6 +345,29 @@ TEST_F(FullDevice, AWorkerThatHasLostARaceLeavesTheLastBlocksUntilItsRivalStops)
   EXPECT_TRUE(other.claim(4).granted());
 }
 
+TEST_F(FullDevice, APartyThatOnlyLooksKeepsNobodyFromTheLastBlocksForLong) {
+  if (kGenerationBits < 8) GTEST_SKIP() << "the rival's turns would bring a stale word round again";
+  EXPECT_EQ(other.claim(1).refusal(), "full");
+  device::Client rival = rig.worker(2);
+  release_range(0, 4);
+  const auto claim_while = [&](const auto& work) {
+    const Outcome& outcome = other.begin({4});
+    while (!outcome.result) {
+      pool.pass(kRoundTrip / 4);
+      rival.now = device::kStart + pool.now().time_since_epoch();
+      work();
+    }
+    return outcome.granted();
+  };
+  ASSERT_FALSE(claim_while([&] {
+    rig.claim(rival, 0, 4);
+    rig.release(rival, 0, 4);
+  }));
+  const auto look = [&] { rival.load(rig.layout.free_blocks[0].start, sizeof(FreeBlock)); };
+  const Instant began = pool.now();
+  while (!claim_while(look)) ASSERT_LT(pool.now() - began, 2s);
+}
+
 TEST_F(FullDevice, AClaimThatHasWonSomeOfTheLastBlocksFinishes) {
   if (kGenerationBits < 8) GTEST_SKIP() << "the rival's turns would bring a stale word round again";
   EXPECT_EQ(other.claim(1).refusal(), "full");

@@ -49,6 +49,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
     since = now;
     tried = under_way;
     refusal.reset();
+    over_part = {};
     outraced = false;
   }
 
@@ -60,6 +61,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   Instant since = order.began;  // of this round of the devices
   DeviceSet tried;
   DeviceSet under_way;
+  DeviceSet over_part;              // they had the blocks in this round, but too little of the quota
   std::optional<Failure> refusal;   // the gravest of this round
   std::optional<Error> waited_out;  // the latest refusal of an order that waits for room
   bool outraced = false;            // in this round

@@ -34,6 +34,7 @@ void Outbox::hold(std::span<const TableEntry> entries) {
     });
   }
   held_.push(entries);
+  young_ += entries.size();
 }
 
 void Outbox::let_leave(BlockCount blocks) {
@@ -53,6 +54,11 @@ BlockCount Outbox::send(BlockCount most) {
   let_leave(blocks);
   session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
   return blocks;
+}
+
+void Outbox::send_aged() {
+  const BlockCount young = std::exchange(young_, 0);
+  send(search_.is_tight() ? held_.size() - std::min(young, held_.size()) : held_.size());
 }
 
 BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {

@@ -26,6 +26,8 @@ class Outbox {
   void hold(std::span<const TableEntry> entries);
   // Lets the oldest held blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
+  // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
+  void send_aged();
 
   // How many of that claim's blocks `take` can give.
   BlockCount renewable(BlockCount blocks, bool contiguous = false) const;
@@ -65,6 +67,7 @@ class Outbox {
   Search& search_;
   EntryQueue held_;
   EntryQueue leaving_;
+  BlockCount young_ = 0;  // held since send_aged
   BlockCount coming_ = 0;
   BlockCount in_flight_ = 0;  // the oldest of those that are leaving
   BlockCount window_ = kLargestWindow;

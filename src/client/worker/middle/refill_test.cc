@@ -103,5 +103,31 @@ TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {
   }
 }
 
+// The claim has attempts on both devices, so it is served twice over.
+TEST(Reserve, RefillsAgainAfterStallsWhileAClaimWaited) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 256));
+  const Task<> beating = keep_beating(pool, 0);
+  for (device::Rig& rig : pool.rigs) ASSERT_EQ(rig.claim(rig.worker(1), 0, 196), Status::kOk);
+  core.refill().open(16, true, 1s, [](const Result<>&) {});
+  const auto take_for = [&](Duration time) {
+    for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(1ms)) {
+      if (const Handle claim = core.take(1)) core.drop(claim);
+    }
+  };
+  for (int stall = 0; stall < 40; ++stall) {
+    pool.lag[0] = 20ms;
+    core.claim({.blocks = 64, .wait = true}, 2200ms, [](const Result<Handle>&) {});
+    take_for(200ms + stall * 5ms);
+    pool.lag[0] = 1300ms;
+    take_for(100ms);
+    pool.lag[0] = 20ms;
+    take_for(2200ms);
+    ASSERT_FALSE(core.claimer().needs_reserve()) << stall;
+  }
+  EXPECT_GT(core.refill().size(), 0);
+}
+
 }  // namespace
 }  // namespace tenure::worker

@@ -157,6 +157,38 @@ TEST_F(Renewal, ServesAClaimThatFollowsADropWithOneCasABlock) {
   expect_renewed();
 }
 
+class DropInAFullPool : public FullCache, public testing::WithParamInterface<Duration> {};
+
+// The parameter is the time between two drops. The timer for held blocks runs from the first.
+TEST_P(DropInAFullPool, IsRenewedForTheNextClaimThoughNoneWasRefusedLately) {
+  core.update(grant_on_new_devices(pool, 1, kBlocks));
+  for (const BlockCount blocks : {BlockCount{1}, BlockCount{4}, kBlocks - 5}) {
+    claim(blocks);
+    pool.pass(1s);
+  }
+  core.drop(std::exchange(held[0], {}));
+  pool.pass(GetParam());
+  core.drop(std::exchange(held[1], {}));
+  pool.pass(2ms);
+  const uint64_t cases = core.router().traffic().cases.sent;
+  claim(4);
+  pool.pass(kTrip + 1us);
+  EXPECT_EQ(held.size(), 4);
+  EXPECT_EQ(core.router().traffic().cases.sent - cases, 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Moments, DropInAFullPool, testing::Values(0ms, 4ms));
+
+TEST_F(Renewal, IsRefusedToAHostAboveItsQuota) {
+  const device::Rig& rig = pool.rigs[0];
+  const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
+  ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(kBlocks - 1).bits()), Status::kOk);
+  claim(4);
+  pool.pass(100ms);
+  EXPECT_EQ(refused, 1);
+  EXPECT_EQ(rig.record(0).owned, kBlocks - 4);
+}
+
 TEST_F(Renewal, IsSentAgainUnchangedAfterABrokenLink) {
   claim(4);
   pool.pass(kTrip / 2);
@@ -176,6 +208,26 @@ TEST_F(Renewal, ThatADrainRefusesFreesTheBlocks) {
 }
 
 TEST_F(Renewal, AsksNoVictimForAClaimThatCouldNeverFit) { EXPECT_FALSE(core.lack(kBlocks + 1, false)); }
+
+TEST_F(FullCache, FindsADeviceLateInTimeThoughThatHasBeenAwayTwice) {
+  core.update(grant_on_new_devices(pool, 1, kBlocks));
+  const auto claim_for = [this](Duration time, bool down) {
+    pool.down[0] = down;
+    for (const Instant end = pool.now() + time; pool.now() < end; pool.pass(10ms)) {
+      claim(1);
+      if (down) pool.reset_links();
+    }
+  };
+  for (int restart = 0; restart < 3; ++restart) {
+    claim_for(400ms, true);
+    claim_for(300ms, false);
+  }
+  ASSERT_FALSE(core.router().tenancy(0)->session.late());
+  pool.lag[0] = 1s;
+  claim(1);
+  pool.pass(60ms);
+  EXPECT_TRUE(core.router().tenancy(0)->session.late());
+}
 
 class SilentDevice : public FullCache, public testing::WithParamInterface<Duration> {};
 

@@ -1,0 +1,72 @@
+"""A host can claim what is left of its quota, wherever the room is."""
+
+import contextlib
+
+import pytest
+
+from harness import wait_until
+
+import tenure  # isort: skip
+
+
+def granted(worker, blocks, **how):
+    with contextlib.suppress(tenure.Refused):
+        return worker.claim(blocks, **how)
+    return None
+
+
+def test_a_larger_claim_that_is_refused_hides_no_smaller_one(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("quota", 0, "1GiB")
+    worker = cluster.connect(0)
+    wait_until(lambda: granted(worker, 800) or granted(worker, 400))
+
+
+def test_a_quota_moves_to_the_device_that_has_the_run(configure):
+    cluster = configure(devices=3, size="12GiB").start()
+    other = cluster.connect(1)
+    _full, scattered, with_run = sorted((other.claim(2048) for _ in range(3)), key=lambda each: each.blocks)
+    scattered.release_blocks(sorted(scattered.blocks)[::2])
+    with_run.release_blocks(sorted(with_run.blocks)[:600])
+    cluster.tenure("quota", 0, "1GiB")
+    worker = cluster.connect(0)
+    wait_until(lambda: granted(worker, 400, contiguous=True))
+
+
+def test_a_move_leaves_the_other_devices_what_the_claim_does_not_need(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("quota", 0, "1GiB")
+    worker = cluster.connect(0)
+    with wait_until(lambda: granted(worker, 300)) as claim:
+        device = claim.blocks[0] // 1024
+    cluster.devices[device].kill()
+    wait_until(lambda: granted(worker, 1))
+
+
+def test_a_hand_over_that_could_never_fit_moves_no_quota(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("quota", 1, "1GiB")
+    large, receiver, rounds = cluster.connect(0).claim(1024), cluster.connect(1), []
+
+    def retry():
+        with pytest.raises(tenure.Refused):
+            large.give(1, "weights")
+        rounds.append(receiver.claim(4).release())
+        return len(rounds) == 100
+
+    wait_until(retry)
+
+
+def test_a_reserve_has_its_hosts_quota_moved(configure):
+    cluster = configure(devices=4).start()
+    cluster.tenure("quota", 0, "512MiB")
+    other = cluster.connect(1)
+    _firm = [other.claim(512) for _ in range(3)]
+    reserve, held = cluster.connect(0).reserve(), []
+
+    def has_grown():
+        if claim := reserve.try_take(evict=lambda: held.pop(0) if held else None):
+            held.append(claim)
+        return len(held) > 128
+
+    wait_until(has_grown)
