@@ -37,11 +37,14 @@ TEST_F(RenewalTest, ARepeatMissesWithTheWordThatWasSentAndBlanksNothing) {
   EXPECT_EQ(alice.load(block(500), 3).text(), "new");
 }
 
-TEST_F(RenewalTest, NoQuotaRefusesIt) {
+TEST_F(RenewalTest, AQuotaRefusesItOnlyToAHeadThatIsAboveItsShare) {
   const Address share = layout.policy.at(0) + offsetof(PolicyRecord, share);
-  ASSERT_EQ(manager.swap(share, 0, Share().changed_to(1).bits()), kOk);
+  const Share all = Share().changed_to(record(0).owned);
+  ASSERT_EQ(manager.swap(share, 0, all.bits()), kOk);
   EXPECT_EQ(claim(alice, 0), kQuota);
   EXPECT_EQ(claim(alice, 500, 30), kOk);
+  ASSERT_EQ(manager.swap(share, all.bits(), all.changed_to(all.limit() - 1).bits()), kOk);
+  EXPECT_EQ(claim(alice, 500, 30), kQuota);
   EXPECT_EQ(disagreement(), "");
 }
 
