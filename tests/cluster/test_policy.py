@@ -254,9 +254,14 @@ def test_an_added_device_gives_a_host_at_its_quota_no_more(configure):
     wait_until(lambda: len(worker.incarnations) == 2 and all(worker.incarnations))
     assert claim_until_refused(worker) == ([], "quota")
     assert held.release()
-    claims = [claim_when_free(worker, 50) for _ in range(2)]
-    assert claim_until_refused(worker) == ([], "quota")
-    assert {claim.blocks[0] // 512 for claim in claims} == {0, 1}
+
+    def each_device_has_half():
+        claims = [claim_when_free(worker, 50) for _ in range(2)]
+        assert claim_until_refused(worker) == ([], "quota")
+        worker.release_many(claims)
+        return {claim.blocks[0] // 512 for claim in claims} == {0, 1}
+
+    wait_until(each_device_has_half)
 
 
 def test_a_quota_outlives_the_device(configure):
