@@ -10,11 +10,13 @@ first runs to its end or its timeout, so that the caller's buffer is never in us
 from __future__ import annotations
 
 import asyncio
+import concurrent.futures
 import contextlib
 import functools
+import threading
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
-from typing import Any, TypeAlias, cast
+from typing import Any, TypeAlias, TypeVar, cast
 
 from tenure import _native
 from tenure._native import DEFAULT_TIMEOUT, Completions
@@ -23,6 +25,7 @@ from tenure.errors import Error, Unavailable
 
 __all__ = ["Claim", "Reserve", "Worker", "connect"]
 
+_T = TypeVar("_T")
 # An ordinary function, which runs on the event loop's thread.
 _Evict: TypeAlias = "Callable[[], Claim | _native.Claim | None] | None"
 
@@ -77,6 +80,21 @@ async def _wait(calls: _Calls, serial: int, lends_buffer: bool) -> list[Any]:
             with contextlib.suppress(asyncio.CancelledError):
                 await calls.end_of(serial)
         raise
+
+
+async def _on_own_thread(call: Callable[[], _T]) -> _T:
+    """In the loop's executor it might wait behind the program's own work, past its timeout."""
+    future: concurrent.futures.Future[_T] = concurrent.futures.Future()
+    future.set_running_or_notify_cancel()  # so that it goes on if its caller is cancelled
+
+    def run() -> None:
+        try:
+            future.set_result(call())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, name="tenure").start()
+    return await asyncio.wrap_future(future)
 
 
 class _Memory:
@@ -175,7 +193,7 @@ class Reserve:
         return Claim(taken) if taken else None
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await asyncio.shield(asyncio.to_thread(self.blocking.close, timeout))
+        await _on_own_thread(lambda: self.blocking.close(timeout))
 
     async def __aenter__(self) -> Reserve:
         return self
@@ -273,7 +291,7 @@ class Worker(_Memory):
         )
 
     async def reserve(self, blocks: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> Reserve:
-        return Reserve(await asyncio.to_thread(self.blocking.reserve, blocks, timeout))
+        return Reserve(await _on_own_thread(lambda: self.blocking.reserve(blocks, timeout)))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
         accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout))
@@ -305,7 +323,7 @@ class Worker(_Memory):
         return await self._read_into(address, buffer, timeout)
 
     async def close(self, timeout: float = DEFAULT_TIMEOUT) -> None:
-        await asyncio.shield(asyncio.to_thread(self.blocking.close, timeout))
+        await _on_own_thread(lambda: self.blocking.close(timeout))
 
     async def __aenter__(self) -> Worker:
         return self
@@ -327,4 +345,4 @@ async def connect(
     join = functools.partial(
         _native.connect, directory, head, name=name, socket=socket, timeout=timeout, cache=cache
     )
-    return Worker(await asyncio.to_thread(join))
+    return Worker(await _on_own_thread(join))

@@ -1,6 +1,7 @@
 """How asyncio's calls end when a signal's handler raises, or their loop goes."""
 
 import asyncio
+import concurrent.futures
 import contextlib
 import itertools
 import sys
@@ -71,6 +72,24 @@ def test_a_loop_does_not_wait_for_a_cancelled_call(one_cluster, name):
     one_cluster.devices[0].resume()
     claim.blocking.release()
     wait_until(lambda: one_cluster.status()["owned"] == 0)
+
+
+def test_no_call_waits_for_the_loops_executor(one_cluster):
+    async def use():
+        async with await tenure.aio.connect(one_cluster.dir, 0) as worker, await worker.reserve(4) as reserve:
+            await reserve.take()
+
+    async def main():
+        over = threading.Event()
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(concurrent.futures.ThreadPoolExecutor(1))
+        loop.run_in_executor(None, over.wait)
+        try:
+            await asyncio.wait_for(use(), 30)
+        finally:
+            over.set()
+
+    asyncio.run(main())
 
 
 def test_an_awaited_worker_has_every_member_of_a_blocking_one(one_cluster):
