@@ -12,11 +12,10 @@ carries no word either, so the device let it into any block of the host.
 link has answered something. Whatever waits for a claim to drain counts those stores among the claim's accesses. A reserve's drops come with no holding, so they get one
 while such a store is under way.
 
-Sending the block's word with the store was the other way. The worker has no map from blocks to words, and keeping one would slow every claim and take. Loading the
-words first would double the cost of a raw store, and would split one that the device now judges whole.
+A worker cannot hold up a sibling's release, and the first fix left that case open. A raw store to blocks that are not all the worker's own now loads their words first, and then goes as if by permit.
+If the words show that the host does not hold them all, it goes as before, for the device to reject and log. Doing this for every raw store would have been less code, but doubles the cost of the usual one.
 
-**Cost.** One entry in a map for each own block that such a store touches. A claim leaves only after its raw stores, as it does after its writes.
+**Cost.** One entry in a map for each own block that such a store touches. A claim leaves only after its raw stores, as it does after its writes. A raw store to any other block takes a second round trip,
+and if the sibling releases one of its blocks meanwhile it may land in part.
 
-**What remains.** A worker cannot hold up a sibling's release. A raw store to a sibling's block can still land late, which is what permits are for.
-
-**Test.** `LateStore.*`, with one case for each way in which a block leaves.
+**Test.** `LateStore.*`, with one case for each way in which a block leaves, and `StoreToASibling.*`.

@@ -6,8 +6,7 @@
 
 **Cause.** No such store was ever sent twice, for fear of overwriting a later holder's data, and a failed dial counted as a first sending.
 
-**Fix.** A store is sent again if it never left, if it carries a permit's word, or if its blocks are the worker's own, which [now stay until it is over](late-raw-store-overwrites-the-next-claim.md). It costs nothing.
+**Fix.** Such a store [can no longer land in a later claim](late-raw-store-overwrites-the-next-claim.md), so it is sent again as every other access is. A first fix told "never sent" from
+"unanswered", and was no longer needed once that held for a sibling's blocks too.
 
-**What remains.** A raw store to a sibling's block still fails if the link breaks while it is on its way. Sending that again would not be safe.
-
-**Tests.** `LateStore.IsSentAgainOverANewLinkWhileItsCallLasts` and `LateStore.ToABlockThatIsNotItsOwnIsSentAgainOnlyIfItNeverLeft`.
+**Tests.** `LateStore.IsSentAgainOverANewLinkWhileItsCallLasts` and `StoreToASibling.OutlastsAnOutageAndABrokenLink`.

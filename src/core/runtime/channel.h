@@ -114,8 +114,6 @@ class Channel : private Link::Observer, private Runtime::Alarm {
   const Identity& identity() const { return credential_.identity; }
   const DeviceInfo& device() const { return device_; }  // of the latest link that opened
   uint64_t links_opened() const { return links_opened_; }
-  // If this is the same when a request is answered as when it was sent, a kBroken one never left.
-  uint64_t links_closed() const { return links_opened_ - (state_ == State::kOpen ? 1 : 0); }
   uint64_t requests_sent() const { return requests_sent_; }
   uint64_t changes_sent() const { return changes_sent_; }   // the requests that were not loads
   DeviceTime device_time() const { return device_time_; }   // in the latest reply

@@ -144,22 +144,53 @@ TEST_F(LateStore, IsSentAgainOverANewLinkWhileItsCallLasts) {
   EXPECT_TRUE(outcome && outcome->ok());
 }
 
-TEST_F(LateStore, ToABlockThatIsNotItsOwnIsSentAgainOnlyIfItNeverLeft) {
+// Two blocks side by side, of another worker of the same host.
+class StoreToASibling : public LateStore {
+ protected:
+  static constexpr uint32_t kFirst = kBlocks - 2;
+
+  void SetUp() override {
+    LateStore::SetUp();
+    const Identity& me = held->tenancy->session.identity();
+    sibling =
+        rig().join(rig().connect({.incarnation = me.incarnation, .head = me.head, .role = Role::kAgent}), 1);
+    ASSERT_EQ(rig().claim(sibling, kFirst, 2), Status::kOk);
+    address = (kFirst + 1) * kBlockBytes - 100;
+  }
+  device::Rig& rig() { return pool.rigs[0]; }
+  Bytes stored() { return copy_of(sibling.load(Address{address}, data.size()).payload()); }
+
+  device::Client sibling;
+};
+
+TEST_F(StoreToASibling, DoesNotLandInTheBlocksNextClaim) {
+  store_and_time_out();
+  ASSERT_EQ(rig().release(sibling, kFirst, 2), Status::kOk);
+  ASSERT_EQ(rig().claim(sibling, kFirst, 2), Status::kOk);
+  pool.pass(1s);
+  EXPECT_TRUE(stored() == Bytes(data.size()));
+}
+
+TEST_F(StoreToASibling, OutlastsAnOutageAndABrokenLink) {
   std::optional<Result<>> outcome;
-  const auto store = [&] {
-    core.access_raw((kBlocks - 1) * kBlockBytes, Source(data), 60s,
-                    [&outcome](Result<> result) { outcome = std::move(result); });
-  };
   pool.down[0] = true;
-  store();
+  core.access_raw(address, Source(data), 60s, [&outcome](Result<> result) { outcome = std::move(result); });
   pool.pass(10s);
   pool.down[0] = false;
-  pool.pass(10s);
-  EXPECT_TRUE(outcome && outcome->error().failure() == Failure::kNotOwner);
-  store();
-  pool.pass(20ms);
+  while (stored().front() == std::byte()) pool.pass(1ms);
   pool.reset_links();
-  EXPECT_TRUE(outcome && outcome->error().failure() == Failure::kUnavailable);
+  pool.pass(1s);
+  EXPECT_TRUE(outcome && outcome->ok());
+  EXPECT_TRUE(stored() == data);
+}
+
+TEST_F(StoreToASibling, IsRejectedWholeIfOneOfItsBlocksIsFree) {
+  ASSERT_EQ(rig().release(sibling, kFirst + 1), Status::kOk);
+  std::optional<Result<>> outcome;
+  core.access_raw(address, Source(data), 60s, [&outcome](Result<> result) { outcome = std::move(result); });
+  pool.pass(1s);
+  EXPECT_TRUE(outcome && outcome->error().failure() == Failure::kNotOwner);
+  EXPECT_EQ(read_as<uint64_t>(sibling.load(Address{address}, 8).payload()), 0);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 namespace tenure::worker {
 
 bool RawStore::enter(const Range& range) {
+  if (range.length == 0) return true;
   bool all_mine = true;
   const uint64_t start = raw(range.address);
   for (uint64_t index = start / kBlockBytes; index * kBlockBytes < start + range.length; ++index) {

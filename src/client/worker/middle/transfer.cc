@@ -18,6 +18,13 @@ uint64_t piece_at(uint64_t offset, uint64_t rest) {
   return std::min(rest, kPieceBytes - offset % kPieceBytes);
 }
 
+// The table's words for the blocks that a range of data touches.
+Range words_under(const Layout& layout, const Range& data) {
+  const uint64_t first = raw(data.address) / kBlockBytes;
+  const uint64_t last = (raw(data.address) + data.length - 1) / kBlockBytes;
+  return {layout.table.at(first), (last - first + 1) * sizeof(Word)};
+}
+
 // It lives for as long as it is in its channel's line, or the channel holds one of its handlers.
 class Transfer final : public Cancellable,
                        public std::enable_shared_from_this<Transfer>,
@@ -40,7 +47,7 @@ class Transfer final : public Cancellable,
     if (handle_) turns_before_ = handle_->begin_access();
     for (const RawRun& run : writes() ? std::span(runs_) : std::span<const RawRun>()) {
       const bool mine = raw_store_.enter(run.range);
-      repeatable_ &= mine || run.range.expect != Word();
+      needs_words_ |= !mine && run.range.expect == Word();
     }
     advance(writes() && size_ > kMostSentByCaller);
     return weak_from_this();
@@ -85,7 +92,7 @@ class Transfer final : public Cancellable,
 
   bool has_more() const {
     if (stopped()) return in_doubt_ && unanswered_ == 0 && !session().lost();
-    return sent_ < size_ && unanswered_ < kBytesAtOnce;
+    return sent_ < size_ && unanswered_ < (needs_words_ ? 1 : kBytesAtOnce);
   }
 
   void advance(bool later = false) {
@@ -120,10 +127,40 @@ class Transfer final : public Cancellable,
     advance();
   }
 
+  // This worker cannot hold up another's release, so its store goes as if by permit.
+  void load_words() {
+    const Range range = words_under(session().layout(), runs_.front().range);
+    channel().send_data(Op::kLoad, range, {}, [self = shared_from_this(), range](const ReplyView& reply) {
+      self->unanswered_ -= range.length;
+      self->needs_words_ = self->session().should_retry(reply.status, reply.cause);
+      if (reply.status == Status::kOk) self->expect_words(read_all<Word>(reply.payload));
+      self->advance();
+    });
+    unanswered_ += range.length;
+  }
+
+  // A store that the host may not make goes whole, for the device to reject and to log.
+  void expect_words(std::span<const Word> words) {
+    const Identity& me = session().identity();
+    const auto is_the_hosts = [&me](Word word) {
+      return word.owner().state() == BlockState::kOwned && word.owner().names(me.head, me.incarnation);
+    };
+    if (!std::ranges::all_of(words, is_the_hosts)) return;
+    const Address start = std::exchange(runs_, {}).front().range.address;
+    uint64_t position = 0;
+    for (const Word word : words) {
+      const Address address = start + position;
+      const uint64_t length = std::min(size_ - position, kBlockBytes - raw(address) % kBlockBytes);
+      runs_.push_back({position, {address, length, word}, position});
+      position += length;
+    }
+  }
+
   // After the call has stopped its buffer may be gone, but an unanswered store may still land. Any answer
   // on a newer connection proves that it cannot, so a small load takes the store's place.
   void send() {
     const bool stand_in = stopped();
+    if (needs_words_ && !stand_in) return load_words();
     const Piece piece =
         stand_in ? Piece{{session().layout().header.start, sizeof(uint64_t)}} : piece_after(sent_);
     const uint64_t length = piece.range.length;
@@ -135,7 +172,6 @@ class Transfer final : public Cancellable,
                           self->settle(before, reply);
                           self->advance();
                         });
-    if (unanswered_ == 0) links_closed_ = channel().links_closed();
     unanswered_ += length;
     sent_ += length;
   }
@@ -145,9 +181,6 @@ class Transfer final : public Cancellable,
     in_doubt_ = broken && writes() && (handle_ || raw_store_.keeps_blocks());
     if (broken) {
       sent_ = std::min(sent_, sent_before);
-      if (!repeatable_ && channel().links_closed() != links_closed_) {
-        answer(unavailable("the connection broke; the store may or may not have landed"));
-      }
     } else if (reply.status == Status::kNoMemory) {
       refusal_ = Error(Failure::kUnavailable, std::string(explain(reply.status)), "memory");
     } else if (reply.status != Status::kOk) {
@@ -161,23 +194,20 @@ class Transfer final : public Cancellable,
   const std::shared_ptr<DeviceTenancy> tenancy_;
   const Handle handle_;  // none for a raw access
   const uint64_t start_;
-  const RawRuns runs_;
+  RawRuns runs_;
   const uint64_t size_;
   const Buffer buffer_;
   Done<> done_;
   RawStore raw_store_{*tenancy_};
-  // Not so for a raw store to another worker's block. Nothing stops that from being released and claimed
-  // again, so a second sending could overwrite a later holder's data.
-  bool repeatable_ = true;
   std::shared_ptr<Transfer> kept_in_line_;
   Bytes gathered_;
   std::optional<Error> refusal_;  // told once no piece is under way, so that nothing lands after it
   Duration silence_{};
   uint64_t turns_before_ = 0;
-  uint64_t links_closed_ = 0;  // before the pieces that are under way
   uint64_t sent_ = 0;
-  uint64_t unanswered_ = 0;  // bytes
-  bool in_doubt_ = false;    // a store went unanswered, and nothing has been answered since
+  uint64_t unanswered_ = 0;   // bytes
+  bool in_doubt_ = false;     // a store went unanswered, and nothing has been answered since
+  bool needs_words_ = false;  // it is a raw store to blocks that are not all mine
   bool ended_ = false;
 };
 

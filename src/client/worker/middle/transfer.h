@@ -23,8 +23,8 @@ struct RawRun {
 };
 using RawRuns = absl::InlinedVector<RawRun, 1>;
 
-// The device alone judges these. A run that expects no word goes in one request, and so may have at most
-// kMaxAccessBytes. REQUIRES: there are runs, and they lie within the buffer.
+// The device alone judges these. A run that expects no word must be the only one. It may go in one request,
+// and so has at most kMaxAccessBytes. REQUIRES: there are runs, and they lie within the buffer.
 Cancel transfer_raw(std::shared_ptr<DeviceTenancy> tenancy, RawRuns runs, Buffer buffer, Deadline deadline,
                     Done<> done);
 
