@@ -157,9 +157,12 @@ scp() { local at=${2#root@}; cp -p "${at%%:*}"/${at#*:/var/lib/tenure/} "$3"; }
 
 
 def rotate_to_the_end(rack):
+    renewed = set()
+
     def is_done():
         step, names = rack.rotate()
-        rack.renew(*names)
+        rack.renew(*(name for name in names if (step, name) not in renewed))
+        renewed.update((step, name) for name in names)
         return step == 0
 
     wait_until(is_done, timeout=120)

@@ -183,12 +183,17 @@ def test_up_takes_over_on_a_full_tmpfs(tmp_path):
     run_with_own_mounts(ON_A_FULL_TMPFS, tmp_path / "pool")
 
 
-def test_up_follows_its_folder_to_another_file_system(configure, tmp_path):
+@pytest.mark.parametrize("husk_stays", [False, True])
+def test_up_follows_its_folder_to_another_file_system(configure, tmp_path, husk_stays):
     cluster = configure().up()
     claim, old = kept_claim(cluster.connect(0)), pids(cluster)
     first, cluster.dir = cluster.dir, tmp_path / "elsewhere"
     copy_without_log(first, cluster.dir)  # what `mv` does
-    shutil.rmtree(first, ignore_errors=True)
+    if husk_stays:  # as when a daemon makes a file while the rest is removed
+        (first / "cluster.toml").unlink()
+        (first / ".runtime").unlink()
+    else:
+        shutil.rmtree(first, ignore_errors=True)
     cluster.tenure("ban", 1, "--timeout", "60s")
     assert '"banned"' in (cluster.dir / "manager-0" / "policy.json").read_text()
     wait_until(lambda: not any(map(is_running, old)))

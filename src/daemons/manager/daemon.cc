@@ -39,7 +39,7 @@ class Disk : public ManagerEnvironment {
   bool save(const control::Policy& policy) override {
     try {
       // The next manager would not look at the path from which the cluster's folder was moved.
-      if (file_.native().starts_with((cluster_ / "").native()) && !exists(file_.parent_path())) {
+      if (file_.native().starts_with((cluster_ / "").native())) {
         open_file(cluster_ / cluster::kConfigFile, O_PATH);
       }
       std::filesystem::create_directories(file_.parent_path());

@@ -181,9 +181,10 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   std::string next;
   if (member.complete() && !(banned && cluster::read_pids(config.dir).supervisor()))
     next = bring_up(config, host);
-  if (banned)
+  if (banned) {
     next += fmt::format("{}Its head is still banned: `tenure unban {}` lets it in.", next.empty() ? "" : " ",
                         host.name);
+  }
   if (host.name != old.name) next += tell_managers(config);
   report(common, describe(config, host),
          fmt::format("Revoked the old key of head {}{}. {} has a new one. {}", raw(host.head),

@@ -135,17 +135,21 @@ void Supervisor::adopt_config() {
 
 void Supervisor::follow_config() {
   std::error_code gone;
-  Path dir = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", folder_.get()), gone);
-  const bool deleted = gone || !exists(dir, gone);
-  if (deleted)
-    dir = exists(config_.dir / cluster::kConfigFile, gone) ? config_.dir : cluster::home_of(default_runtime_);
+  const Path held = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", folder_.get()), gone);
+  // A move to another file system leaves the folder that is held here empty, or deletes it.
+  const auto has_config = [&gone](const Path& dir) {
+    return !dir.empty() && exists(dir / cluster::kConfigFile, gone);
+  };
+  const Path dir = has_config(held)          ? held
+                   : has_config(config_.dir) ? config_.dir
+                                             : cluster::home_of(default_runtime_);
   if (dir.empty()) return;
   const std::pair version(dir, last_write_time(dir / cluster::kConfigFile, gone));
   if (gone || std::exchange(config_seen_, version) == version) return;
   try {
     // First, or whatever stands at the old path by now could make this folder seem a copy.
     if (dir != config_.dir) cluster::tie_runtime_folder(dir, default_runtime_);
-    if (deleted) folder_ = open_file(dir, O_PATH);
+    if (dir != held) folder_ = open_file(dir, O_PATH);
     const cluster::Config before = std::exchange(config_, cluster::load_config(dir));
     adopt_config();
     // Workers could not follow sockets that have moved with the folder.
