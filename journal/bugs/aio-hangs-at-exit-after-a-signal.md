@@ -14,3 +14,5 @@ takes the task's callback from the future's `_callbacks`, which asyncio does not
 **Cost.** None. A task goes on one turn of the loop sooner. One test cancelled a task in that turn, and now finds it done.
 
 **Test.** `test_a_program_ends_wherever_a_signal_finds_its_loop` raises at each place in turn at which Python looks for signals.
+
+The first form of the fix let a cancelled accept end before its outcome was drained. An offer that it had won then stayed in the queue until the loop next ran, and a blocking accept on the loop's thread timed out. An existing test showed it.

@@ -62,23 +62,24 @@ def _current_calls() -> _Calls:
     return calls
 
 
-async def _call(start: Callable[[Completions], int | list[Any]], *, lends_buffer: bool = False) -> Any:
+async def _call(start: Callable[[Completions], int | list[Any]], *, sees_end: bool = False) -> Any:
+    """With `sees_end`, a cancelled caller goes on only once the call is over: its buffer or offer is free."""
     calls = _current_calls()
     started = start(calls.completions)
-    box = started if isinstance(started, list) else await _wait(calls, started, lends_buffer)
+    box = started if isinstance(started, list) else await _wait(calls, started, sees_end)
     if isinstance(box[0], BaseException):
         raise box.pop()  # kept in this frame, it would form a cycle that holds the caller's claims
     return box.pop()
 
 
-async def _wait(calls: _Calls, serial: int, lends_buffer: bool) -> list[Any]:
+async def _wait(calls: _Calls, serial: int, sees_end: bool) -> list[Any]:
     try:
         return await calls.end_of(serial)
     except asyncio.CancelledError:
         calls.completions.stop(serial)
-        while lends_buffer and calls.completions.is_under_way(serial):
+        while sees_end and calls.completions.is_under_way(serial):
             with contextlib.suppress(asyncio.CancelledError):
-                await calls.end_of(serial)
+                (await calls.end_of(serial)).clear()  # which puts an accepted claim back
         raise
 
 
@@ -103,7 +104,7 @@ class _Memory:
     blocking: _native.Claim | _native.Worker
 
     async def _write(self, offset: int, data: Buffer, timeout: float) -> None:
-        await _call(lambda calls: calls.write(self.blocking, offset, data, timeout), lends_buffer=True)
+        await _call(lambda calls: calls.write(self.blocking, offset, data, timeout), sees_end=True)
 
     async def _read(self, offset: int, size: int, timeout: float) -> bytes:
         data: bytes = await _call(lambda calls: calls.read(self.blocking, offset, size, timeout))
@@ -111,7 +112,7 @@ class _Memory:
 
     async def _read_into(self, offset: int, buffer: Buffer, timeout: float) -> int:
         size: int = await _call(
-            lambda calls: calls.read_into(self.blocking, offset, buffer, timeout), lends_buffer=True
+            lambda calls: calls.read_into(self.blocking, offset, buffer, timeout), sees_end=True
         )
         return size
 
@@ -279,22 +280,18 @@ class Worker(_Memory):
     async def write_many(
         self, items: Iterable[tuple[Claim, int, Buffer]], timeout: float = DEFAULT_TIMEOUT
     ) -> list[Error | None]:
-        return list(
-            await _call(lambda calls: calls.write_many(self.blocking, items, timeout), lends_buffer=True)
-        )
+        return list(await _call(lambda calls: calls.write_many(self.blocking, items, timeout), sees_end=True))
 
     async def read_many(
         self, items: Iterable[tuple[Claim, int, Buffer]], timeout: float = DEFAULT_TIMEOUT
     ) -> list[Error | None]:
-        return list(
-            await _call(lambda calls: calls.read_many(self.blocking, items, timeout), lends_buffer=True)
-        )
+        return list(await _call(lambda calls: calls.read_many(self.blocking, items, timeout), sees_end=True))
 
     async def reserve(self, blocks: int | None = None, timeout: float = DEFAULT_TIMEOUT) -> Reserve:
         return Reserve(await _on_own_thread(lambda: self.blocking.reserve(blocks, timeout)))
 
     async def accept(self, tag: str, timeout: float = DEFAULT_TIMEOUT, *, blocks: int | None = None) -> Claim:
-        accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout))
+        accepted = await _call(lambda calls: calls.accept(self.blocking, tag, blocks, timeout), sees_end=True)
         accepted._keep()
         return Claim(accepted)
 
