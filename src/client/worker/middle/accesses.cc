@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "client/worker/middle/all_of.h"
 #include "tenure/request.h"
@@ -21,6 +22,28 @@ void check_bounds(const Holding& holding, uint64_t offset, const Buffer& buffer)
 Error no_tenancy(const Ticket& ticket) {
   if (ticket.removed) return unavailable(explain(Status::kRemoved));
   return unavailable(explain(ticket.obstacle == Status::kOk ? Status::kBroken : ticket.obstacle));
+}
+
+// Whether the worker has let go of one of those permits' blocks, and the device has yet to hear of it.
+bool has_dropped(const DeviceTenancy& tenancy, const RawRuns& runs) {
+  std::map<Block, Word> mine;
+  for (const RawRun& run : runs) {
+    const Block block = Block{} + raw(run.range.address) / kBlockBytes;
+    if (run.range.length > 0 && tenancy.session.is_mine(block)) mine.emplace(block, run.range.expect);
+  }
+  return !mine.empty() && !tenancy.session.lost() && tenancy.outbox.has([&mine](const TableEntry& entry) {
+    const auto found = mine.find(entry.block);
+    return found != mine.end() && found->second == entry.word;
+  });
+}
+
+// The answer waits for the release, so that no other worker's access succeeds after this one has failed.
+Cancel fail_once_free(DeviceTenancy& tenancy, Instant deadline, Done<> done) {
+  const auto call = std::make_shared<OpenCall<>>(std::move(done));
+  tenancy.outbox.flush(deadline, [call, &session = tenancy.session](Result<bool> freed) {
+    call->answer(!freed.ok() ? freed.error() : freed.value() ? not_held() : why_lost(session));
+  });
+  return call;
 }
 
 }  // namespace
@@ -120,6 +143,8 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
   const Deadline deadline{deadline_after(timeout).at, patient ? timeout : 0s};
   const auto begin = [&](size_t index, Done<> each) {
     auto& [device, own] = by_device[index];
+    DeviceTenancy& tenancy = *router_.tenancy(device);
+    if (has_dropped(tenancy, own)) return fail_once_free(tenancy, deadline.at, std::move(each));
     return transfer_raw(router_.tenancy(device), std::move(own), buffer, deadline, std::move(each));
   };
   if (by_device.size() == 1) return begin(0, std::move(done));

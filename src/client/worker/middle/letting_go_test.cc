@@ -193,5 +193,20 @@ TEST_F(StoreToASibling, IsRejectedWholeIfOneOfItsBlocksIsFree) {
   EXPECT_EQ(read_as<uint64_t>(sibling.load(Address{address}, 8).payload()), 0);
 }
 
+TEST_F(LettingGo, ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen) {
+  Handle dropped = claim(1);
+  const auto [block, word] = dropped->entries[0];
+  const std::array runs{PermitRun{{raw(block), word.bits(), dropped->tenancy->session.era()}, 0, 1}};
+  core.drop(std::move(dropped));
+  const std::array byte{std::byte{7}};
+  std::optional<Failure> failure;
+  core.access_permitted(runs, Source(byte), 1s, [&](const Result<>& result) {
+    if (!result.ok()) failure = result.error().failure();
+    EXPECT_EQ(owned(), 0);
+  });
+  pool.pass(1s);
+  EXPECT_EQ(failure, Failure::kNotOwner);
+}
+
 }  // namespace
 }  // namespace tenure::worker

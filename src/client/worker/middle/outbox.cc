@@ -16,6 +16,20 @@ void Outbox::release(std::span<const TableEntry> entries, Instant deadline, Done
   leaving_.push(entries);
   search_.releasing(entries.size());
   session_.prefetch_mine(entries.front().block);  // the answer will clear it, and it is seldom in cache
+  send_and_answer(deadline, std::move(done));
+}
+
+void Outbox::flush(Instant deadline, Done<bool> done) {
+  if (session_.lost()) return done(false);
+  let_leave(held_.size());
+  send_and_answer(deadline, std::move(done));
+}
+
+bool Outbox::has(absl::FunctionRef<bool(const TableEntry&)> wanted) const {
+  return std::ranges::any_of(held_.all(), wanted) || std::ranges::any_of(leaving_.all(), wanted);
+}
+
+void Outbox::send_and_answer(Instant deadline, Done<bool> done) {
   // Those at the front time out first, so an outage keeps only the calls that still wait.
   while (!calls_.empty() && calls_.front().call.answered()) calls_.pop_front();
   OpenCall<bool>& call = calls_.emplace_back(resolved_ + leaving_.size(), std::move(done)).call;

@@ -24,6 +24,9 @@ class Outbox {
   // The same with nobody waiting. They leave at `send`, or ahead of the next request unless the worker has
   // lately renewed.
   void hold(std::span<const TableEntry> entries);
+  // Lets all leave. The answer comes when they are free, as for `release`. REQUIRES: there are some.
+  void flush(Instant deadline, Done<bool> done);
+  bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;  // held or leaving
   // Lets the oldest held blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
   // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
@@ -57,6 +60,7 @@ class Outbox {
 
   static constexpr BlockCount kLargestWindow = 2 * kMaxClaimBlocks;
 
+  void send_and_answer(Instant deadline, Done<bool> done);
   void let_leave(BlockCount blocks);
   bool let_held_ride();
   void fill_window();

@@ -1,0 +1,17 @@
+# A permit outlived its dropped claim
+
+**Found by** a model that followed the other testers' leads. **It is mended in part.**
+
+**How it showed.** Straight after a claim was dropped, 50 of 50 stores through its permit were acknowledged, in its own worker and in a sibling.
+
+**Cause.** A drop is released in the background, some milliseconds later, and until then the device still has the permit's word.
+
+**Fix.** An access by permit looks for its block among those that its own worker has let go. If it is there, the releases leave at once, and the access is `NotOwner` when they have been answered. So once any worker has seen the permit fail,
+it fails for all.
+
+**Cost.** An access through one of the worker's own permits scans its unanswered releases.
+
+**What remains.** Until the release or renewal has reached the device, a sibling's access still succeeds. So may the worker's own, while the block's renewal or an earlier access is under way. It reaches only the dropped claim's bytes, which are then blanked.
+Shutting a sibling out takes a round trip, and a drop must not wait for one: it runs in destructors, and during outages. `release()` does wait.
+
+**Test.** `LettingGo.ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen`.
