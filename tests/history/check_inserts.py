@@ -48,10 +48,11 @@ def all_pauses(case):
 
 
 def slow_replies(case, process, device):
-    """When something may have kept that device's replies from that worker for long."""
+    """When something may have kept that device's replies from that worker for long, on an unbroken link."""
     excuses = case.excuses
     stalls = Spans((start, end) for start, end in excuses.stalls(process) if 3 * (end - start) > OVERDUE)
-    return excuses.device_out(device) | excuses.host_hindered(process.head) | stalls
+    paused = spans(case.history.select("device", "pause", device=device))
+    return paused | excuses.host_hindered(process.head) | stalls
 
 
 def more_patience(case, call, device):

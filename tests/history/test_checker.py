@@ -1972,10 +1972,10 @@ def overdue_device_is_not_late(s, bad):
     s.a.call("late", claim=claim, value=not bad)
 
 
-def overdue_after_restarts(s, restarts, late):
+def overdue_after(s, faults, late):
     claim = s.a.claim(1)
-    for _ in range(restarts):
-        s.fault("stop", "device", 0.4, device=0)
+    for fault in faults:
+        s.fault(fault, "device", 0.4, device=0)
         s.wait(0.4)
     s.fault("pause", "device", 2, meanwhile=True, device=0)
     s.wait(0.2)
@@ -1986,12 +1986,17 @@ def overdue_after_restarts(s, restarts, late):
 
 @story("late-is-true")
 def one_slow_reply_is_no_slow_link(s, bad):
-    overdue_after_restarts(s, 1 if bad else 2, [False, False, True])
+    overdue_after(s, ["pause"] * (1 if bad else 2), [False, False, True])
+
+
+@story("late-is-true")
+def restarts_are_no_slow_link(s, bad):
+    overdue_after(s, ["stop" if bad else "pause"] * 2, [False, False, True])
 
 
 @story("late-is-true")
 def slow_link_is_late_in_half_a_second(s, bad):
-    overdue_after_restarts(s, 2, [False, False, not bad])
+    overdue_after(s, ["pause"] * 2, [False, False, not bad])
 
 
 @story("late-is-true")
