@@ -254,6 +254,16 @@ TEST_F(GivenFigures, AWaitingClaimIsSteadyDemandOnlyAfterAQuarterOfASecond) {
   }
 }
 
+TEST_F(GivenFigures, AReserveShrinksWithTheFreeBlocksUnlessItsWorkerGivesBack) {
+  add_devices({10000});
+  figures.most_reserved = 200;
+  figures.free = {100};
+  publish();
+  EXPECT_EQ(core.room().most_reserved(), 25);
+  core.lack(1, false);
+  EXPECT_EQ(core.room().most_reserved(), 200);
+}
+
 TEST_F(GivenFigures, SharesThatLeaveOutADeviceBindOnlyIfThatDrains) {
   add_devices({1000, 1000});
   figures.counted = 1;

@@ -121,9 +121,13 @@ BlockCount Room::most_reserved() const {
   const BlockCount blocks = router_.size_of(router_.answering());
   if (blocks == 0) return kMaxClaimBlocks;
   // It may have filled the pool since the figures were made.
-  if (figures()) return std::min<BlockCount>(figures_->most_reserved, std::max(free / 4, blocks / 50));
-  return std::max(std::min(free / 4, kSmallReserve),
-                  std::max(free / 4, blocks / 50) / 2 / router_.grant().hosts);
+  const BlockCount for_all = std::max(free / 4, blocks / 50);
+  if (!figures()) return std::max(std::min(free / 4, kSmallReserve), for_all / 2 / router_.grant().hosts);
+  const BlockCount most = std::min<BlockCount>(figures_->most_reserved, for_all);
+  if ((kind_ & WorkerRecord::kGivesBack) != 0) return most;
+  // Others would be refused beside its idle blocks, so all such reserves keep to a quarter of what is free.
+  const BlockCount pool_free = std::reduce(figures_->free.begin(), figures_->free.end(), BlockCount{});
+  return std::min(most, figures_->most_reserved * (pool_free / 4) / std::max<BlockCount>(blocks / 50, 1));
 }
 
 Dues Room::take_dues(BlockCount idle) {

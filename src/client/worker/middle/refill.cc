@@ -177,6 +177,10 @@ void Refill::keep(Holding& batch, const Order& order, BlockCount asked_before) {
     return;
   }
   stock_.put(batch.tenancy, batch.entries);
+  // The batch may have been late, or have been ordered in place of a late device's blocks.
+  const BlockCount most = std::reduce(open_.begin(), open_.end());
+  shrink_to(beyond(most, size()), router_.live() & ~router_.usable());
+  shrink_to(most, router_.usable());
   tenancy.vouching.ask(Vouching::kInterval / 2, changed_);
   // The takes of an outage say nothing about the next refill.
   if (tenancy.session.was_late_since(order.began)) return;

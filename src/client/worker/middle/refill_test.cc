@@ -103,6 +103,19 @@ TEST_F(ReserveOnOneDevice, LeavesNothingBehindWheneverItIsDropped) {
   }
 }
 
+TEST(Reserve, NeverHoldsMoreThanItWasOpenedWithThoughADeviceIsLate) {
+  control::TestPool pool;
+  WorkerCore core(pool);
+  core.update(grant_on_new_devices(pool, 2, 4096));
+  const Task<> beating = keep_beating(pool, 0);
+  core.refill().open(24, true, 1s, [](const Result<>&) {});
+  for (int turn = 0; turn < 4000; ++turn, pool.pass(1ms)) {
+    pool.lag[turn / 1000 % 2] = turn % 1000 < 500 ? 0ms : 300ms;
+    if (const Handle claim = turn % 10 == 0 ? core.take(1) : Handle()) core.drop(claim);
+    ASSERT_LE(core.stock().size(~DeviceSet()), 24) << turn;
+  }
+}
+
 // The claim has attempts on both devices, so it is served twice over.
 TEST(Reserve, RefillsAgainAfterStallsWhileAClaimWaited) {
   control::TestPool pool;
