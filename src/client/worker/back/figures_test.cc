@@ -97,6 +97,7 @@ TEST_F(GivenFigures, VictimsThatAReserveMayNotRenewAreFreed) {
   add_devices({10000});
   const Task<> beating = keep_beating(pool, 0);
   figures.most_reserved = 1000;
+  figures.free = {10000};
   publish();
   core.refill().open(64, true, 1s, [](const Result<>&) {});
   const auto turn_over = [this] {
