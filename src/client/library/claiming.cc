@@ -88,7 +88,10 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
   // True once every claim has its last answer.
   bool settle(Result<Insert::Answers> answers) {
     if (!answers.ok()) {
-      for (const size_t place : insert_->unanswered()) results_.value()[place] = answers.error();
+      // The insert is not asked: a step that was abandoned may still begin.
+      for (Result<Claim>& result : results_.value()) {
+        if (result.ok() && result.value().block_count() == 0) result = answers.error();
+      }
       return true;
     }
     for (auto& [place, outcome] : answers.value())

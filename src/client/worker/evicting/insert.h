@@ -32,7 +32,6 @@ class Insert : public std::enable_shared_from_this<Insert> {
 
   // These need no lock, between steps.
   bool done() const { return open_.empty(); }
-  std::span<const size_t> unanswered() const { return places_; }
   Victims& victims() { return victims_; }
 
   // How many blocks of victims should end before the next step.
