@@ -225,8 +225,10 @@ def test_sets_move_off_a_silent_device_and_its_values_come_back_as_capacity_allo
     cluster = configure(hosts=1, devices=2, size="32MiB").start()
     cache = open_cache(cluster, capacity=4 * BLOCK, timeout=1)
     assert cache.set("cold", bytes((held - 1) * BLOCK))
+    before = [device["free"] for device in cluster.status()["devices"]]
     assert cache.set("old", b"value")
-    silent = cluster.devices[[device["free"] < 8 for device in cluster.status()["devices"]].index(True)]
+    took = [device["free"] < free for device, free in zip(cluster.status()["devices"], before, strict=True)]
+    silent = cluster.devices[took.index(True)]
     silent.pause()
     try:
         wait_until(lambda: "old" not in cache)
