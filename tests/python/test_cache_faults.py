@@ -12,7 +12,6 @@ import pytest
 from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, pause, wait_until
-from tenure.cache import Cache
 
 LARGE = 12 * BLOCK  # far more than a transfer has under way at once
 ENTRIES_OFFSET = 0x1008000  # in the index, as docs/formats/cache-keeper.md says
@@ -83,16 +82,14 @@ def test_restarting_the_agent_or_the_device_costs_no_value(daemons, open_cache):
 def test_a_banned_host_misses_until_it_is_let_back(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert cache.set("key", b"value")
+    late = one_cluster.spawn_worker()  # another process, so that its cache has a slot of its own to get
     one_cluster.tenure("ban", 0)
     assert (cache.get("key"), cache.set("key", b"value")) == (None, False)
-    link = one_cluster.runtime / "again"  # under another name, so that it has a slot of its own to get
-    link.symlink_to(one_cluster.runtime)
-    late = Cache(socket=link / "host-0.sock", timeout=20)
-    assert (late.get("key"), late.set("key", b"value")) == (None, False)
+    late.execute(f"cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)")
+    assert late.execute("result = cache.get('key') is None and not cache.set('key', b'value')")
     one_cluster.tenure("unban", 0)
     recovers(cache)
-    recovers(late)
-    late.close()
+    wait_until(lambda: late.execute("result = cache.set('late', b'back') and cache.get('late') == b'back'"))
 
 
 @pytest.mark.parametrize("party", ["device", "keeper"])
