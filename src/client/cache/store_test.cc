@@ -179,13 +179,20 @@ TEST(Store, ALargeValueDoesNotEmptyACacheOfSmallOnes) {
 TEST(Store, NeverReusesBytesWhoseStoresMayYetLand) {
   TestCache cache;
   ASSERT_TRUE(cache.set("a", 100));
-  const Permit shared = cache.find("a")->runs[0].permit;
   const EntryRef abandoned = cache.reserve("b", 100);
+  const PermitRun late = cache.index->locate(abandoned)->runs[0];
   cache.store->abandon(abandoned, Store::Stores::kMayLand);
   EXPECT_FALSE(cache.index->finish(abandoned));
   ASSERT_TRUE(cache.set("c", 100));
-  EXPECT_NE(cache.find("c")->runs[0].permit.word, shared.word);
   EXPECT_EQ(cache.present("abc"), "ac");
+  for (int key = 0; key < 5000; ++key) {  // so that the cache turns over
+    ASSERT_TRUE(cache.set(std::to_string(key), key % 2 == 0 ? 100 : 20'000));
+    const Location location = *cache.find(std::to_string(key));
+    for (const PermitRun& run : location.runs) {
+      ASSERT_TRUE(run.permit.word != late.permit.word || run.offset >= late.offset + late.length ||
+                  run.offset + run.length <= late.offset);
+    }
+  }
 }
 
 TEST(Store, AValueThatCannotFitEvictsNothing) {
