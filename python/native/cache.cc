@@ -80,6 +80,7 @@ SharedCache open(const std::filesystem::path& socket, py::handle name_space, py:
       .warn = [](const std::string& text) { delete last_warning.exchange(new std::string(text)); },
       .interrupted = GilReleased::interrupted};
   if (!capacity.is_none()) options.capacity = to_unsigned(capacity, "capacity");
+  py::module_::import("logging");  // a warning may be that no file can be opened
   SharedCache cache;
   call_cache([&] {
     cache = {new Cache(options), [](Cache* dropped) {
@@ -124,8 +125,13 @@ py::list get_many(Cache& self, const py::list& keys) {
   Batch<NewBytes> values;
   Batch<std::span<std::byte>> parts(texts.size());
   Batch<CacheGet> items;
+  Batch<uint64_t> sizes;
+  // Any call may have to join the host, as in a forked child, and the thread that does so needs the GIL.
+  call_cache([&] {
+    for (const std::string& key : texts) sizes.push_back(self.size_of(key).value_or(0));
+  });
   for (size_t at = 0; at < texts.size(); ++at) {
-    parts[at] = values.emplace_back(self.size_of(texts[at]).value_or(0), PY_SSIZE_T_MAX).bytes();
+    parts[at] = values.emplace_back(sizes[at], PY_SSIZE_T_MAX).bytes();
     items.push_back({texts[at], {&parts[at], 1}, true});
   }
   call_cache([&] { self.get_many(items); });

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "client/cache/host_socket.h"
 #include "client/cache/reading.h"
 #include "client/cache/writing.h"
 
@@ -24,13 +25,8 @@ CacheOptions checked(CacheOptions options) {
         "capacity is in bytes, and must be at least one block ({}), not {}", kBlockSize, *options.capacity));
   }
   if (options.capacity) *options.capacity -= *options.capacity % kBlockSize;
-  options.socket = absolute(
+  options.socket = cache::real_socket(
       agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head}));
-  if (!is_socket(options.socket)) {
-    Error(Failure::kUnavailable, fmt::format("there is no agent at {}: start `tenure agent`, or `tenure up`",
-                                             options.socket.string()))
-        .raise();
-  }
   return options;
 }
 

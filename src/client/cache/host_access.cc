@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kJoinTimeout = 3s;
+constexpr Duration kLeaveTimeout = 1s;
 
 struct Accesses {
   Mutex mutex;
@@ -65,6 +66,7 @@ void HostAccess::join(const CacheOptions& options) {
   if (options.capacity) {
     const MutexLock lock(mutex_);
     capacities_.emplace(options.name_space, *options.capacity);
+    opened_.insert(options.name_space);
     ++capacity_changes_;
   }
   bool first = false;
@@ -75,19 +77,27 @@ void HostAccess::join(const CacheOptions& options) {
     joined_ = true;
     start_thread();
   });
-  if (first || !options.capacity) return;
-  try {
-    if (std::unique_ptr<KeeperLink> link = borrow_link()) greet(std::move(link), options.timeout);
-  } catch (const std::runtime_error& error) {
-    lose_keeper(error);
-  }
+  if (!first && options.capacity) greet(options.timeout);
 }
 
 void HostAccess::leave(const CacheOptions& options) {
   if (!options.capacity) return;
-  const MutexLock lock(mutex_);
-  capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
-  ++capacity_changes_;
+  {
+    const MutexLock lock(mutex_);
+    capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
+    ++capacity_changes_;
+  }
+  greet(std::min<Duration>(options.timeout, kLeaveTimeout));
+}
+
+HostAccess::Writing::Writing(HostAccess& host, EntryRef reserved) : host_(host), reserved_(reserved) {
+  const MutexLock lock(host_.mutex_);
+  host_.writing_.push_back(reserved_);
+}
+
+HostAccess::Writing::~Writing() {
+  const MutexLock lock(host_.mutex_);
+  host_.writing_.erase(std::ranges::find(host_.writing_, reserved_));
 }
 
 void HostAccess::start_thread() {
@@ -109,12 +119,15 @@ void HostAccess::watch() {
       const MutexLock lock(mutex_);
       if (!stopping_) mutex_.wait(changed_, Instant::clock::now() + pause);
       if (stopping_) return;
-      if (anchor_ && anchor_->is_readable()) {
+      if (anchor_ && anchor_->has_ended()) {
         anchor_.reset();
         keeper_answers_ = false;
         keeper_dead_ = true;
       }
-      in_order = keeper_answers_ && changes_stated_ == capacity_changes_ && index_ && !index_->is_retired();
+      in_order = keeper_answers_ && index_ && index_->stands();
+      for (const EntryRef reserved : writing_) {
+        if (index_) index_->touch(reserved);
+      }
     }
     report_counts();
     if (!in_order) connect(kJoinTimeout);
@@ -124,37 +137,64 @@ void HostAccess::watch() {
 
 void HostAccess::connect(Duration timeout) {
   try {
+    std::unique_ptr<KeeperLink> link =
+        KeeperLink::starting(agent_socket_, options_.keeper_command, interrupted_);
     if (view().worker == nullptr) {
       auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
                                                               .name = "cache-user",
                                                               .timeout = kJoinTimeout,
                                                               .interrupted = interrupted_}));
+      // A slot is kept only if the keeper had its own meanwhile. It may be the one that the next keeper
+      // needs.
+      if (link->has_ended()) throw NoKeeper("the keeper has gone");
       const MutexLock lock(mutex_);
       worker_ = std::move(worker);
     }
-    greet(KeeperLink::starting(agent_socket_, options_.keeper_command, interrupted_), timeout);
+    greet(timeout, std::move(link));
   } catch (const std::exception& error) {
     lose_keeper(error);
   }
 }
 
-void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
+void HostAccess::greet(Duration timeout, std::unique_ptr<KeeperLink> link) {
+  const auto is_untold = [this] {
+    const MutexLock lock(mutex_);
+    return keeper_answers_ && (changes_stated_ != capacity_changes_ || !opened_.empty());
+  };
+  if (!link && !is_untold()) return;  // without waiting behind a greeting that gets no answer
+  const std::scoped_lock greeting(greeting_);
+  try {
+    if (link) say_hello(timeout, std::move(link));
+    while (is_untold()) say_hello(timeout, nullptr);
+  } catch (const std::runtime_error& error) {
+    lose_keeper(error);
+  }
+}
+
+void HostAccess::say_hello(Duration timeout, std::shared_ptr<KeeperLink> link) {
   KeeperRequest hello{.verb = Verb::kHello};
   std::vector<StatedCapacity> stated;
+  std::optional<std::string> opened;
   uint64_t changes = 0;
+  const bool is_new = link != nullptr;
   {
     const MutexLock lock(mutex_);
+    if (!is_new) link = anchor_;
+    if (!link) throw NoKeeper("the keeper has gone");
     const std::shared_ptr<const Index> present = index();
     if (!present) throw NoKeeper("the keeper has no index");
     keeper_dead_ = false;
     hello.index = present->header().id;
     for (const auto& [name_space, bytes] : capacities_) stated.push_back({present->id_of(name_space), bytes});
     changes = capacity_changes_;
+    // Not over a new link, because what the anchor has stated still stands.
+    if (!is_new && !opened_.empty()) hello.space = present->id_of(opened.emplace(*opened_.begin()));
   }
   link->ask<CacheStats>(hello, bytes_of_all(stated), timeout, interrupted_);
   const MutexLock lock(mutex_);
-  if (changes < changes_stated_) return;
   changes_stated_ = changes;
+  if (opened && changes == capacity_changes_) opened_.erase(*opened);
+  if (!is_new) return;
   anchor_ = std::move(link);
   idle_.clear();
   keeper_answers_ = true;
@@ -175,10 +215,9 @@ void HostAccess::lose_keeper(const std::exception& why) {
 }
 
 std::shared_ptr<const Index> HostAccess::index() {
-  // Nobody can retire a dead keeper's index if its file was removed.
-  if (index_ && !index_->is_retired() && !keeper_dead_) return index_;
+  if (index_ && index_->stands()) return index_;
   index_.reset();
-  index_ = Index::open(keeper_file(agent_socket_, "index"));
+  index_ = Index::map(keeper_file(agent_socket_, "index"));
   if (index_) {
     for (const std::string& name_space : std::exchange(to_clear_, {}))
       index_->clear(index_->id_of(name_space));
@@ -187,13 +226,18 @@ std::shared_ptr<const Index> HostAccess::index() {
 }
 
 HostAccess::IndexAndWorker HostAccess::view() {
-  const MutexLock lock(mutex_);
-  if (joined_) start_thread();
-  return {keeper_dead_ || !worker_ ? nullptr : index_, worker_.get()};
+  IndexAndWorker view;
+  {
+    const MutexLock lock(mutex_);
+    if (joined_) start_thread();
+    view = {keeper_dead_ || !worker_ ? nullptr : index_, worker_.get()};
+  }
+  if (view.index && !view.index->stands()) view.index.reset();
+  return view;
 }
 
 bool HostAccess::erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase) {
-  for (std::shared_ptr<const Index> present; !present || present->is_retired(); erase(*present)) {
+  for (std::shared_ptr<const Index> present; !present || !present->stands(); erase(*present)) {
     const MutexLock lock(mutex_);
     try {
       present = index();

@@ -4,6 +4,7 @@
 // While the slot or the keeper is lacking, a thread keeps trying to get it, and no caller waits.
 #pragma once
 
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -22,6 +23,18 @@ class HostAccess {
     Worker* worker = nullptr;
   };
 
+  // While it lasts, the keeper sees from this reservation's time of use that the process is not paused.
+  class Writing {
+   public:
+    Writing(HostAccess& host, EntryRef reserved);
+    Writing(const Writing&) = delete;
+    ~Writing();
+
+   private:
+    HostAccess& host_;
+    const EntryRef reserved_;
+  };
+
   static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
                                         const CacheOptions& options);
   HostAccess(std::filesystem::path agent_socket, CacheOptions options);
@@ -33,7 +46,8 @@ class HostAccess {
   void join(const CacheOptions& options);
   void leave(const CacheOptions& options);
 
-  // It has no index while the keeper is known to be dead, since its values are then being swept.
+  // It has no index while the keeper is known to be dead, since its values are then being swept, nor
+  // once the index is no longer the host's.
   IndexAndWorker view();
   // Runs `erase` on the host's present index. False if there is none that can be opened.
   bool erase_in(const std::string& name_space, const std::function<void(const Index&)>& erase);
@@ -51,7 +65,10 @@ class HostAccess {
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void watch();
   void connect(Duration timeout);
-  void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
+  // Tells the keeper of the open caches' capacities: over `link`, which becomes the anchor, or else over the
+  // anchor, if the keeper answers.
+  void greet(Duration timeout, std::unique_ptr<KeeperLink> link = nullptr);
+  void say_hello(Duration timeout, std::shared_ptr<KeeperLink> link);
   void report_counts();
 
   const std::filesystem::path agent_socket_;
@@ -63,17 +80,20 @@ class HostAccess {
   std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
   std::atomic<uint64_t> misses_ = 0;
 
+  std::mutex greeting_;  // held throughout greet(), and taken before mutex_
   Mutex mutex_;
   std::condition_variable changed_;
   std::thread thread_ ABSL_GUARDED_BY(mutex_);
   std::unique_ptr<Worker> worker_ ABSL_GUARDED_BY(mutex_);  // set once
   std::shared_ptr<const Index> index_ ABSL_GUARDED_BY(mutex_);
   // The capacities stand while this link does.
-  std::unique_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
+  std::shared_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
   std::multiset<std::pair<std::string, uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);
   uint64_t capacity_changes_ ABSL_GUARDED_BY(mutex_) = 0;
   uint64_t changes_stated_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<std::string> opened_ ABSL_GUARDED_BY(mutex_);  // with a capacity, unknown to the keeper
+  std::vector<EntryRef> writing_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
   bool joined_ ABSL_GUARDED_BY(mutex_) = false;
   bool keeper_answers_ ABSL_GUARDED_BY(mutex_) = false;

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <future>
 
 namespace tenure::cache {
 namespace {
@@ -32,8 +33,21 @@ uint64_t size_of(const Fd& file) { return checked(lseek(file.get(), 0, SEEK_END)
 
 }  // namespace
 
-Index::Index(Fd descriptor)
-    : descriptor_(std::move(descriptor)), mapping_(descriptor_), file_(mapping_.file()) {}
+Index::Index(std::filesystem::path path, Fd descriptor)
+    : path_(std::move(path)),
+      descriptor_(std::move(descriptor)),
+      mapping_(descriptor_),
+      file_(mapping_.file()) {
+  checked(fstat(descriptor_.get(), &identity_), "cannot examine the index");
+}
+
+bool Index::stands() const {
+  if (is_retired()) return false;
+  struct stat named {};
+  // A process that has since given up its rights to the folder relies on the keeper to retire the index.
+  if (stat(path_.c_str(), &named) != 0) return errno != ENOENT;
+  return named.st_ino == identity_.st_ino && named.st_dev == identity_.st_dev;
+}
 
 std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
   Fd file = open_if_there(path);
@@ -44,20 +58,40 @@ std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
     throw OtherVersion(fmt::format("the keeper's index has version {}, and this library reads version {}",
                                    preamble.version, kVersion));
   }
-  std::unique_ptr<Index> index(new Index(std::move(file)));
+  std::unique_ptr<Index> index(new Index(path, std::move(file)));
   if (size_of(index->descriptor_) == sizeof(IndexFile)) return index;
   index->retire();
   return nullptr;
 }
 
+std::unique_ptr<const Index> Index::map(const std::filesystem::path& path) {
+  const auto open_and_close = [&] {
+    std::unique_ptr<Index> index = open(path);
+    if (index) index->descriptor_ = {};
+    return index;
+  };
+  try {
+    return open_and_close();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::too_many_files_open) throw;
+  }
+  // A thread can have an empty table of descriptors to itself, and what it maps is the whole process's.
+  const SignalsHeldOff held_off(SIGBUS);
+  auto mapped = std::async(std::launch::async, [&] {
+    checked(close_range(0, ~0U, CLOSE_RANGE_UNSHARE), "cannot open " + path.string());
+    return open_and_close();
+  });
+  return mapped.get();
+}
+
 std::unique_ptr<Index> Index::create(const std::filesystem::path& path) {
-  if (Fd old = open_if_there(path)) Index(std::move(old)).retire();
+  if (Fd old = open_if_there(path)) Index(path, std::move(old)).retire();
   std::filesystem::remove(path);
   Fd file = open_file(path, O_RDWR | O_CREAT | O_EXCL);
   checked(ftruncate(file.get(), sizeof(IndexFile)), "cannot size " + path.string());
   // Otherwise a full file system would end a user with SIGBUS.
   checked(fallocate(file.get(), 0, 0, offsetof(IndexFile, entries)), "cannot allocate " + path.string());
-  std::unique_ptr<Index> index(new Index(std::move(file)));
+  std::unique_ptr<Index> index(new Index(path, std::move(file)));
   IndexHeader& header = index->header();
   randombytes_buf(&header.id, sizeof header.id);
   randombytes_buf(header.secret.data(), header.secret.size());
@@ -118,6 +152,27 @@ std::optional<Location> Index::find(const HashedKey& name, Duration patience) co
   return std::nullopt;
 }
 
+uint32_t Index::checksum(EntryId id) const {
+  uint64_t sum = 0;
+  const auto add = [&sum](uint64_t word) {
+    sum = (sum ^ word) * 0x9e3779b97f4a7c15;
+    sum ^= sum >> 32;
+  };
+  const IndexEntry& value = entry(id);
+  for (const uint64_t word :
+       {value.hash[0].load(), value.hash[1].load(), raw(value.space.load()), value.size.load()})
+    add(word);
+  for_each_piece(value, [&](ValuePiece piece) {
+    for (const uint64_t word : {piece.place(), piece.length(), permit(piece.block()).block.load()}) add(word);
+  });
+  return static_cast<uint32_t>(sum) | 1;
+}
+
+bool Index::is_intact(EntryId id) const {
+  const uint32_t stored = stored_checksum(id);
+  return stored == 0 || stored == checksum(id);
+}
+
 std::optional<Location> Index::locate(EntryRef ref) const {
   const IndexEntry& value = entry(ref.id());
   Location location{.entry = ref, .size = value.size};
@@ -127,8 +182,9 @@ std::optional<Location> Index::locate(EntryRef ref) const {
     location.runs.push_back(
         {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
   });
+  const bool sound = whole && is_intact(ref.id());
   if (!ref.is_current(value.state)) return std::nullopt;
-  if (whole) return location;
+  if (sound) return location;
   retire();
   return std::nullopt;
 }

@@ -15,6 +15,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <memory>
@@ -41,11 +42,15 @@ class Index {
  public:
   // Nothing if there is no such file, or if it is retired. Throws OtherVersion or std::system_error.
   static std::unique_ptr<Index> open(const std::filesystem::path& path);
+  // The same for a user, which needs no descriptor to be free.
+  static std::unique_ptr<const Index> map(const std::filesystem::path& path);
   // Retires any index at `path`, of whichever version, and puts an empty one in its place.
   static std::unique_ptr<Index> create(const std::filesystem::path& path);
 
   IndexHeader& header() const { return file_.header; }
   bool is_retired() const { return header().preamble.retired != 0 || header().preamble.magic != kMagic; }
+  // Whether it is still the host's index. Nobody can find it to retire it once its file has been removed.
+  bool stands() const;
   void retire() const { header().preamble.retired = 1; }
   uint32_t entries_used() const { return std::min(header().entries_used.load(), kMaxEntries); }
   NamespaceId id_of(std::string_view name_space) const;
@@ -60,6 +65,8 @@ class Index {
   bool end_read(EntryRef ref) const;
   void count_gets(uint64_t hits, uint64_t misses) const;
 
+  // Whether the entry's key, size and pieces agree with its checksum.
+  bool is_intact(EntryId id) const;
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to
@@ -110,7 +117,7 @@ class Index {
   };
   using SeenEntries = absl::InlinedVector<SeenEntry, 2>;
 
-  explicit Index(Fd descriptor);
+  Index(std::filesystem::path path, Fd descriptor);
 
   PieceLink& link(LinkId id) const { return file_.links[raw(id) % kMaxLinks]; }
   std::atomic<EntryId>& bucket_of(const HashedKey& name) const {
@@ -120,6 +127,8 @@ class Index {
     return file_.removals[name.hash[0] % file_.removals.size()];
   }
   HashedKey name_in(EntryId id) const;
+  std::atomic<uint32_t>& stored_checksum(EntryId id) const { return link(LinkId{raw(id)}).checksum; }
+  uint32_t checksum(EntryId id) const;
 
   // The key's entries, newest first.
   SeenEntries walk(const HashedKey& name) const;
@@ -130,7 +139,9 @@ class Index {
   template <typename Change>
   bool update(EntryRef ref, Change change) const;
 
+  const std::filesystem::path path_;
   Fd descriptor_;
+  struct stat identity_ {};  // of the file
   IndexMapping mapping_;
   IndexFile& file_;
 };

@@ -40,10 +40,24 @@ std::atomic<IndexFile*>& list(IndexFile* file) {
   return added->file;
 }
 
+IndexFile* map(const Fd& file) {
+  // Without access at first, or in a process that locks its memory this would fill every hole.
+  void* const start = mmap(nullptr, sizeof(IndexFile), PROT_NONE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
+  if (start == MAP_FAILED) throw_errno("cannot map the index");
+  munlock(start, sizeof(IndexFile));
+  madvise(start, sizeof(IndexFile), MADV_DONTDUMP);  // and so would a core dump
+  if (mprotect(start, sizeof(IndexFile), PROT_READ | PROT_WRITE) == 0) return static_cast<IndexFile*>(start);
+  munmap(start, sizeof(IndexFile));
+  throw_errno("cannot map the index");
+}
+
 }  // namespace
 
-IndexMapping::IndexMapping(const Fd& file) : mapping_(file, sizeof(IndexFile)), listed_(list(&this->file())) {
-  madvise(&this->file(), sizeof(IndexFile), MADV_DONTDUMP);  // a core dump would fill every hole
+IndexMapping::IndexMapping(const Fd& file) : file_(map(file)), listed_(list(file_)) {}
+
+IndexMapping::~IndexMapping() {
+  listed_ = nullptr;
+  munmap(file_, sizeof *file_);
 }
 
 }  // namespace tenure::cache

@@ -12,12 +12,12 @@ class IndexMapping {
   // The first one installs a handler of SIGBUS, which passes every other fault on to the one before it.
   explicit IndexMapping(const Fd& file);
   IndexMapping(const IndexMapping&) = delete;
-  ~IndexMapping() { listed_ = nullptr; }
+  ~IndexMapping();
 
-  IndexFile& file() const { return *mapping_.as<IndexFile>(); }
+  IndexFile& file() const { return *file_; }
 
  private:
-  const Mapping mapping_;
+  IndexFile* const file_;
   std::atomic<IndexFile*>& listed_;
 };
 

@@ -103,7 +103,7 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
   const bool sent = net::send_message(socket_, text_of(message));
   Instant now = Instant::clock::now();
   spinner_.reset(now);
-  for (const Instant end = now + kPollFor; now < end && spinner_.allowed(now) && !is_readable();) {
+  for (const Instant end = now + kPollFor; now < end && spinner_.allowed(now) && !has(POLLIN);) {
     spinner_.pause(now);
     now = Instant::clock::now();
   }
@@ -121,9 +121,9 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
   throw std::runtime_error("the keeper has gone");
 }
 
-bool KeeperLink::is_readable() const {
-  pollfd readable{.fd = socket_.get(), .events = POLLIN};
-  return poll(&readable, 1, 0) > 0;
+bool KeeperLink::has(int16_t event) const {
+  pollfd polled{.fd = socket_.get(), .events = event};
+  return poll(&polled, 1, 0) > 0;
 }
 
 }  // namespace tenure::cache

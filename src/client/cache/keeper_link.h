@@ -1,6 +1,8 @@
 // A user's connection to the keeper, for one thread at a time. Every failure is a std::runtime_error.
 #pragma once
 
+#include <poll.h>
+
 #include <functional>
 #include <string>
 #include <vector>
@@ -38,10 +40,10 @@ class KeeperLink {
     if (reply.size() % sizeof(T) != 0) throw std::runtime_error("the keeper's reply is malformed");
     return read_all<T>(bytes_of_all(reply));
   }
-  // Between requests, that means that the keeper has gone.
-  bool is_readable() const;
+  bool has_ended() const { return has(POLLRDHUP); }
 
  private:
+  bool has(int16_t event) const;
   std::string exchange(const KeeperRequest& request, ByteView items, Duration timeout,
                        const Interrupted& interrupted);
 

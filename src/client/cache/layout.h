@@ -102,7 +102,10 @@ static_assert(sizeof(IndexEntry) == 64);
 struct PieceLink {
   std::atomic<ValuePiece> piece;
   std::atomic<LinkId> next;
+  // Not of this link, but of the entry with the same number, which has no room for it. 0 is none.
+  std::atomic<uint32_t> checksum;
 };
+static_assert(sizeof(PieceLink) == 16);
 
 struct SharedPermit {
   std::atomic<uint64_t> block;

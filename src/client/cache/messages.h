@@ -9,8 +9,11 @@ namespace tenure::cache {
 inline constexpr size_t kMaxBatch = 256;  // values in one reservation
 
 enum class Verb : uint32_t {
-  kHello = 1,  // with StatedCapacity items, which stand while the connection does; the reply is CacheStats
-  kStats,      // the reply is CacheStats
+  // With StatedCapacity items, which stand while the connection does. The request's namespace, unless it is
+  // 0,
+  // has just been opened, and shrinks to its capacity. The reply is CacheStats.
+  kHello = 1,
+  kStats,  // the reply is CacheStats
   // With Wanted items. The reply is an EntryRef for each of the first few, or one empty one if the first has
   // no room. Reservations that the connection has not finished are abandoned at its next request, or when it
   // ends.

@@ -50,6 +50,7 @@ class ValueWriter {
       if (!location) throw std::runtime_error("the keeper has gone");
       locations.push_back(std::move(*location));
     }
+    const HostAccess::Writing writing(host_, reserved[0]);
     std::vector<Storer::Value> stores;
     for (const Location& location : locations) stores.push_back({&location, items[stores.size()].parts});
     Storer::move(worker_, stores, options_.timeout);
@@ -60,11 +61,12 @@ class ValueWriter {
       const Moved outcome = stores[at].outcome;
       if (outcome != Moved::kWhole) index_.withdraw(reserved[at]);
       may_land |= outcome == Moved::kFailed;
-      items[at].stored = outcome != Moved::kFailed && index_.finish(reserved[at]) && outcome == Moved::kWhole;
+      const bool finished = outcome != Moved::kFailed && index_.finish(reserved[at]);
       if (outcome == Moved::kOutOfMemory && at < done) {
         done = at;
         out_of_memory_ = stores[at].failed_on;
       }
+      items[at].stored = finished && outcome == Moved::kWhole && at < done;  // the rest are set again
     }
     if (may_land) link_.reset();
     // The rest are set again once the keeper has freed some memory, unless that has been in vain.
@@ -101,14 +103,17 @@ void set_values(HostAccess& host, const CacheOptions& options, std::span<CacheSe
   } catch (const std::runtime_error& error) {
     host.lose_keeper(error);
   }
-  // What was stored in an index that has been retired is lost, and its successor may hold an earlier value.
-  if (view.index && view.index->is_retired()) {
+  // What was stored in an index that is no longer the host's is lost, and its successor may hold an earlier
+  // value.
+  if (view.index && !view.index->stands()) {
     for (CacheSet& item : items) item.stored = false;
   }
   if (std::ranges::all_of(items, &CacheSet::stored)) return;
   host.erase_in(options.name_space, [&](const Index& index) {
-    for (const CacheSet& item : items) {
-      if (!item.stored) index.erase(index.name_of(options.name_space, item.key));
+    std::set<std::string_view> seen;  // only a key's last item decides what it holds
+    for (const CacheSet& item : std::views::reverse(items)) {
+      if (seen.insert(item.key).second && !item.stored)
+        index.erase(index.name_of(options.name_space, item.key));
     }
   });
 }

@@ -1,0 +1,30 @@
+#include "client/cache/host_socket.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include "tenure/error.h"
+
+namespace tenure::cache {
+
+std::filesystem::path real_socket(const std::filesystem::path& path) {
+  std::error_code absent;
+  std::filesystem::path real = canonical(path, absent);
+  struct statx file {};
+  if (absent || statx(AT_FDCWD, real.c_str(), 0, STATX_TYPE | STATX_NLINK, &file) != 0 ||
+      !S_ISSOCK(file.stx_mode)) {
+    Error(Failure::kUnavailable, fmt::format("there is no agent at {}: start `tenure agent`, or `tenure up`",
+                                             absolute(path).string()))
+        .raise();
+  }
+  if (file.stx_nlink > 1 || (file.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0) {
+    throw std::invalid_argument(
+        fmt::format("{} has a hard link or is mounted by itself, so the host's cache may lie in another "
+                    "folder: mount the agent's whole folder, or use a symbolic link",
+                    real.string()));
+  }
+  return real;
+}
+
+}  // namespace tenure::cache
