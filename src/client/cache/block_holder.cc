@@ -3,6 +3,9 @@
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include <future>
+#include <thread>
+
 namespace tenure::cache {
 namespace {
 
@@ -13,7 +16,12 @@ constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
 constexpr Duration kProbeTimeout = 1s;
 // A set that finds the cache at its limit evicts, and only so often asks whether the limit has risen.
 constexpr Duration kClaimAgainAfter = 5ms;
-constexpr Duration kHandOverTimeout = 3s;  // for each give and each accept
+// While the keeper waits for a device it serves nobody, and publishes no silence.
+constexpr Duration kLongestWait = 500ms;
+constexpr Duration kGiveTimeout = 3s;  // at least
+// There is no offer if an accept has found none while its devices answered so many probes, one after another.
+constexpr int kProbesWithoutOffer = 30;
+constexpr Duration kHandOverPause = 100ms;
 // How long each of the two keepers waits for a silent device, whose values are lost otherwise.
 constexpr Duration kLongestOutage = 30s;
 
@@ -24,10 +32,16 @@ BlockHolder::BlockHolder(Worker& worker, const Index& index) : worker_(worker), 
 void BlockHolder::tend() {
   if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
   pool_blocks_ = worker_.pool_blocks();
+  longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
+}
+
+void BlockHolder::claims_work_again(Duration last_took) {
+  failing_since_.reset();
+  longest_wait_ = std::max(kLongestWait, 2 * last_took);  // or on a slow link no claim would ever succeed
 }
 
 void BlockHolder::set_patience(Duration patience, bool await_releases) {
-  patience_ = patience;
+  patience_ = std::min(patience, longest_wait_);
   await_releases_ = await_releases;
 }
 
@@ -38,9 +52,10 @@ Permit BlockHolder::hold(BlockId id, HeldBlock block) {
   return permit;
 }
 
-std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
-  if (Instant::clock::now() < refused_at_ + kClaimAgainAfter) return std::nullopt;
-  if (!claims_fail_) {
+std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
+  const Instant began = Instant::clock::now();
+  if (began < refused_at_ + kClaimAgainAfter) return Denial::kRefused;
+  if (!failing_since_) {
     try {
       // A reserve keeps itself full, so it is given up before that would take the cache past its limit.
       ++claims_this_tick_;
@@ -56,17 +71,19 @@ std::optional<Permit> BlockHolder::claim(BlockId id, BlockCount room) {
       reserve_.reset();
       claims_this_tick_ = 0;
       refused_at_ = Instant::clock::now();
-      return std::nullopt;
+      return Denial::kRefused;
     } catch (const Error& error) {
       spdlog::info("cannot grow past {} blocks: {}", held_.size(), error.what());
+      failing_since_ = began;
     }
   }
-  claims_fail_ = wishes_to_grow_ = true;
-  return std::nullopt;
+  wishes_to_grow_ = true;
+  return Denial::kUnanswered;
 }
 
 void BlockHolder::release(std::span<const BlockId> ids) {
   reserve_.reset();
+  refused_at_ = {};
   std::map<std::shared_ptr<Claim>, std::vector<uint64_t>> by_claim;
   for (const BlockId id : ids) {
     const HeldBlock block = std::move(held_.extract(id).mapped());
@@ -121,16 +138,31 @@ std::vector<std::vector<Claim>> BlockHolder::take_claims() {
   return groups;
 }
 
+void BlockHolder::give(Claim& claim, Instant end) {
+  // An offer's lifetime counts from the call, so any outage is waited out first.
+  while (Instant::clock::now() < end && is_silent(claim.permit(0)))
+    std::this_thread::sleep_for(kHandOverPause);
+  for (;; std::this_thread::sleep_for(kHandOverPause)) {
+    try {
+      const Duration left = std::max(end - Instant::clock::now(), kGiveTimeout);
+      return claim.give(worker_.head(), tag(), left, kGiveTimeout + kDefaultOfferLifetime);
+    } catch (const Refused&) {  // the host's inbox is full
+      if (Instant::clock::now() >= end) throw;
+    }
+  }
+}
+
 bool BlockHolder::hand_over() {
   std::vector<std::vector<Claim>> groups = take_claims();
-  index_.header().offers = groups.size();  // first, since a give ends the permits that gets would use
+  // First, since a give ends the permits that gets would use. Empty values need no offer, but 0 would say
+  // that a keeper serves.
+  index_.header().offers = std::max<size_t>(groups.size(), 1);
   uint32_t offers = 0;
   const Instant end = Instant::clock::now() + kLongestOutage;
   for (std::vector<Claim>& group : groups) {
     try {
       Claim joined = worker_.join(group);
-      const Duration left = std::max(end - Instant::clock::now(), kHandOverTimeout);
-      joined.give(worker_.head(), tag(), left, left + kDefaultOfferLifetime);
+      give(joined, end);
       spdlog::info("left {} blocks to the next keeper", joined.block_count());
       ++offers;
     } catch (const Error& error) {
@@ -138,7 +170,7 @@ bool BlockHolder::hand_over() {
     }
   }
   if (offers > 0) index_.header().offers = offers;
-  return offers > 0;
+  return offers > 0 || groups.empty();
 }
 
 bool BlockHolder::is_silent(const Permit& permit) const {
@@ -150,9 +182,27 @@ bool BlockHolder::is_silent(const Permit& permit) const {
   } catch (const Unavailable&) {
     return true;
   } catch (const std::exception&) {
-    // The give has ended this permit, so a device that answers rejects it.
+    // After a give, a device that answers rejects the permit.
   }
   return false;
+}
+
+// A timeout would not say whether the accept had been able to look.
+std::optional<Claim> BlockHolder::accept(std::span<const Permit> probes, Instant end) {
+  const auto answer = std::make_shared<std::promise<Result<Claim>>>();
+  std::future<Result<Claim>> accepted = answer->get_future();
+  const std::function<void()> stop = worker_.accept_async(
+      {.tag = tag()}, [answer](Result<Claim> result) { answer->set_value(std::move(result)); },
+      std::max(end - Instant::clock::now(), kGiveTimeout));
+  for (int answered = 0; accepted.wait_for(kHandOverPause) != std::future_status::ready;) {
+    const bool silent = std::ranges::any_of(probes, [this](const Permit& each) { return is_silent(each); });
+    answered = silent ? 0 : answered + 1;
+    if (answered == kProbesWithoutOffer) stop();
+  }
+  Result<Claim> result = accepted.get();
+  if (result.ok()) return std::move(result.value());
+  spdlog::warn("some of the last keeper's blocks are lost: {}", result.error().what());
+  return std::nullopt;
 }
 
 std::map<BlockId, Permit> BlockHolder::take_over() {
@@ -160,34 +210,29 @@ std::map<BlockId, Permit> BlockHolder::take_over() {
   for (BlockId id{}; raw(id) < std::min(index_.header().blocks_used, kMaxCacheBlocks); id = id + 1) {
     if (index_.permit(id).word != 0) awaited[index_.permit(id).era][index_.permit(id).block] = id;
   }
-  const auto lies_on_silent_device = [this](const auto& of_era) {
-    if (of_era.second.empty()) return false;
-    const SharedPermit& shared = index_.permit(of_era.second.begin()->second);
-    return is_silent({shared.block, shared.word, raw(of_era.first)});
-  };
   std::map<BlockId, Permit> permits;
   const Instant end = Instant::clock::now() + kLongestOutage;
   for (uint32_t left = index_.header().offers; left > 0;) {
-    const bool outage = std::ranges::any_of(awaited, lies_on_silent_device);
-    try {
-      const auto claim = std::make_shared<Claim>(worker_.accept({.tag = tag()}, kHandOverTimeout));
-      std::vector<uint64_t> unknown;
-      for (uint32_t place = 0; place < claim->block_count(); ++place) {
-        const Permit permit = claim->permit(place);
-        if (const auto known = awaited[Era{permit.era}].extract(permit.block)) {
-          permits[known.mapped()] = hold(known.mapped(), {claim, place});
-        } else {
-          unknown.push_back(permit.block);
-        }
-      }
-      if (unknown.size() < claim->block_count()) --left;
-      if (!unknown.empty()) claim->release_blocks_async(unknown, [](const Result<uint64_t>&) {});
-    } catch (const Error& error) {
-      if (Instant::clock::now() < end && (outage || std::ranges::any_of(awaited, lies_on_silent_device)))
-        continue;
-      spdlog::warn("some of the last keeper's blocks are lost: {}", error.what());
-      break;
+    std::vector<Permit> probes;
+    for (const auto& [era, blocks] : awaited) {
+      if (blocks.empty()) continue;
+      const SharedPermit& shared = index_.permit(blocks.begin()->second);
+      probes.push_back({shared.block, shared.word, raw(era)});
     }
+    std::optional<Claim> accepted = probes.empty() ? std::nullopt : accept(probes, end);
+    if (!accepted) break;
+    const auto claim = std::make_shared<Claim>(std::move(*accepted));
+    std::vector<uint64_t> unknown;
+    for (uint32_t place = 0; place < claim->block_count(); ++place) {
+      const Permit permit = claim->permit(place);
+      if (const auto known = awaited[Era{permit.era}].extract(permit.block)) {
+        permits[known.mapped()] = hold(known.mapped(), {claim, place});
+      } else {
+        unknown.push_back(permit.block);
+      }
+    }
+    if (unknown.size() < claim->block_count()) --left;
+    if (!unknown.empty()) claim->release_blocks_async(unknown, [](const Result<uint64_t>&) {});
   }
   return permits;
 }

@@ -11,7 +11,7 @@ class BlockHolder final : public BlockSupply {
  public:
   BlockHolder(Worker& worker, const Index& index);
 
-  std::optional<Permit> claim(BlockId id, BlockCount room) override;
+  std::variant<Permit, Denial> claim(BlockId id, BlockCount room) override;
   void release(std::span<const BlockId> ids) override;
   BlockCount pool_blocks() const override { return pool_blocks_; }
 
@@ -20,7 +20,9 @@ class BlockHolder final : public BlockSupply {
   // After a claim has timed out, no user waits for another. The caller tries in the background while this is
   // true.
   bool take_wish_to_grow() { return std::exchange(wishes_to_grow_, false); }
-  void claims_work_again() { claims_fail_ = false; }
+  void claims_work_again(Duration last_took);
+  // Since when claims have gone unanswered, if they do.
+  std::optional<Instant> failing_since() const { return failing_since_; }
   // To be called a few times a second.
   void tend();
 
@@ -30,7 +32,7 @@ class BlockHolder final : public BlockSupply {
   void probe(Era era, Callback<> done);
 
   // Offers every block to this host, and notes in the index how many offers that took.
-  // False if it could offer none.
+  // False if it has blocks and could offer none.
   bool hand_over();
   // Accepts what the last keeper offered, and releases what an earlier one left. Returns the blocks that came
   // back.
@@ -46,6 +48,9 @@ class BlockHolder final : public BlockSupply {
   std::string tag() const;
   std::vector<std::vector<Claim>> take_claims();
   bool is_silent(const Permit& permit) const;
+  void give(Claim& claim, Instant end);
+  // Nothing if the devices of `probes` answer and there is no offer, or at `end`.
+  std::optional<Claim> accept(std::span<const Permit> probes, Instant end);
 
   Worker& worker_;
   const Index& index_;
@@ -57,7 +62,8 @@ class BlockHolder final : public BlockSupply {
   Instant refused_at_{};
   Duration patience_{};
   bool await_releases_ = false;
-  bool claims_fail_ = false;
+  Duration longest_wait_{};
+  std::optional<Instant> failing_since_;
   bool wishes_to_grow_ = false;
 };
 

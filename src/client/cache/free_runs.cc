@@ -7,23 +7,34 @@ ValuePiece FreeRuns::run_at(uint64_t place, uint64_t length) {
 }
 
 void FreeRuns::add(BlockId block) {
-  if (raw(block) >= open_.size()) open_.resize(raw(block) + 1);
-  open_[raw(block)] = true;
+  if (raw(block) >= blocks_.size()) blocks_.resize(raw(block) + 1);
+  blocks_[raw(block)] = {.open = true};
   list({block, 0, kBlockBytes});
 }
 
-void FreeRuns::remove(BlockId block) { unlist({block, 0, kBlockBytes}); }
+void FreeRuns::remove(BlockId block) {
+  set_open(block, false);
+  for (const ValuePiece run : runs_in(block)) unlist(run);
+  empty_.erase(block);
+}
 
-void FreeRuns::set_open(BlockId block, bool open) {
-  if (open_.at(raw(block)) == open) return;
+std::vector<ValuePiece> FreeRuns::runs_in(BlockId block) const {
   std::vector<ValuePiece> runs;
   const uint64_t start = raw(block) * kBlockBytes;
   for (auto run = lengths_.lower_bound(start); run != lengths_.end() && run->first < start + kBlockBytes;
        ++run) {
     runs.push_back(run_at(run->first, run->second));
   }
+  return runs;
+}
+
+void FreeRuns::set_open(BlockId block, bool open) {
+  BlockUse& use = blocks_.at(raw(block));
+  if (use.open == open) return;
+  const std::vector<ValuePiece> runs = runs_in(block);
   for (const ValuePiece run : runs) unlist(run);
-  open_[raw(block)] = open;
+  use.open = open;
+  spoiled_bytes_ = open ? spoiled_bytes_ + use.spoiled : spoiled_bytes_ - use.spoiled;
   for (const ValuePiece run : runs) list(run);
 }
 
@@ -69,17 +80,32 @@ void FreeRuns::give_back(ValuePiece piece) {
   list(run_at(start, end - start));
 }
 
+void FreeRuns::spoil(ValuePiece piece) {
+  BlockUse& use = blocks_.at(raw(piece.block()));
+  use.spoiled += piece.length();
+  if (use.open) spoiled_bytes_ += piece.length();
+  note_if_empty(piece.block());
+}
+
+void FreeRuns::note_if_empty(BlockId block) {
+  const BlockUse& use = blocks_[raw(block)];
+  if (use.free + use.spoiled == kBlockBytes) empty_.insert(block);
+}
+
 void FreeRuns::list(ValuePiece run) {
+  BlockUse& use = blocks_.at(raw(run.block()));
   lengths_[run.place()] = run.length();
-  if (run.length() == kBlockBytes) empty_.insert(run.block());
-  if (!open_.at(raw(run.block()))) return;
+  use.free += run.length();
+  note_if_empty(run.block());
+  if (!use.open) return;
   by_length_.insert(run);
   free_bytes_ += run.length();
 }
 
 void FreeRuns::unlist(ValuePiece run) {
   lengths_.erase(run.place());
-  if (run.length() == kBlockBytes) empty_.erase(run.block());
+  blocks_.at(raw(run.block())).free -= run.length();
+  empty_.erase(run.block());
   if (by_length_.erase(run) > 0) free_bytes_ -= run.length();
 }
 

@@ -26,11 +26,24 @@ class FreeRuns {
   // REQUIRES: the piece is free.
   void occupy(ValuePiece piece);
   void give_back(ValuePiece piece);
+  // Gives the piece back, but it is not free until its block is removed.
+  void spoil(ValuePiece piece);
 
-  uint64_t free_bytes() const { return free_bytes_; }  // in open blocks
+  uint64_t free_bytes() const { return free_bytes_; }        // in open blocks
+  uint64_t spoiled_bytes() const { return spoiled_bytes_; }  // likewise
+  bool is_spoiled(BlockId block) const { return blocks_.at(raw(block)).spoiled > 0; }
+  // Those whose bytes are all free or spoiled.
   const absl::btree_set<BlockId>& empty_blocks() const { return empty_; }
 
  private:
+  struct BlockUse {
+    uint32_t free = 0;  // bytes
+    uint32_t spoiled = 0;
+    bool open = false;
+  };
+
+  std::vector<ValuePiece> runs_in(BlockId block) const;
+  void note_if_empty(BlockId block);
   void list(ValuePiece run);
   void unlist(ValuePiece run);
   static ValuePiece run_at(uint64_t place, uint64_t length);
@@ -38,8 +51,9 @@ class FreeRuns {
   absl::btree_map<uint64_t, uint32_t> lengths_;  // of all free runs, by place
   absl::btree_set<ValuePiece> by_length_;        // those in open blocks
   absl::btree_set<BlockId> empty_;
-  std::vector<bool> open_;
+  std::vector<BlockUse> blocks_;
   uint64_t free_bytes_ = 0;
+  uint64_t spoiled_bytes_ = 0;
 };
 
 }  // namespace tenure::cache

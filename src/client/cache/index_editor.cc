@@ -6,16 +6,43 @@
 #include <bit>
 
 namespace tenure::cache {
+namespace {
+
+constexpr uint32_t kStep = 4096;  // a table's places are allocated so many at a time
+
+int64_t offset_in(const IndexFile& file, const void* place) {
+  return static_cast<const std::byte*>(place) - reinterpret_cast<const std::byte*>(&file);
+}
+
+}  // namespace
 
 template <typename Table>
 bool IndexEditor::has_room(const Table& table, uint32_t used) const {
-  constexpr uint32_t kStep = 4096;
   expect_sound(used <= table.size());
   if (used % kStep != 0) return true;
   if (used == table.size()) return false;
-  const auto offset =
-      reinterpret_cast<const std::byte*>(&table[used]) - reinterpret_cast<const std::byte*>(&index_.file_);
-  return fallocate(index_.descriptor_.get(), 0, offset, kStep * sizeof table[0]) == 0;
+  return fallocate(index_.descriptor_.get(), 0, offset_in(index_.file_, &table[used]),
+                   kStep * sizeof table[0]) == 0;
+}
+
+template <typename Table>
+void IndexEditor::trim(const Table& table, uint32_t used) const {
+  const size_t kept = (size_t{used} + kStep - 1) / kStep * kStep;
+  if (kept >= table.size()) return;
+  fallocate(index_.descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+            offset_in(index_.file_, &table[kept]),
+            static_cast<int64_t>((table.size() - kept) * sizeof table[0]));
+}
+
+void IndexEditor::trim_file() {
+  struct stat file {};
+  if (fstat(index_.descriptor_.get(), &file) != 0 ||
+      std::exchange(allocated_, file.st_blocks) == file.st_blocks)
+    return;
+  const IndexHeader& header = index_.header();
+  trim(index_.file_.entries, header.entries_used);
+  trim(index_.file_.links, std::max(header.links_used.load(), header.entries_used.load()));
+  trim(index_.file_.blocks, header.blocks_used);
 }
 
 std::optional<LinkId> IndexEditor::add_link(ValuePiece piece, LinkId next) {
@@ -40,13 +67,23 @@ void IndexEditor::remove_links(LinkId first) {
   }
 }
 
+bool IndexEditor::find_unused_entry() {
+  IndexHeader& header = index_.header();
+  while (header.unused_entries == EntryId{}) {
+    // The entries' checksums lie in the table of links.
+    if (!has_room(index_.file_.entries, header.entries_used) ||
+        !has_room(index_.file_.links, header.entries_used))
+      return false;
+    header.unused_entries = EntryId{header.entries_used++};
+  }
+  return true;
+}
+
+void IndexEditor::seal(EntryId id) { index_.stored_checksum(id) = index_.checksum(id); }
+
 std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
                                          std::span<const ValuePiece> pieces) {
   IndexHeader& header = index_.header();
-  while (header.unused_entries == EntryId{}) {
-    if (!has_room(index_.file_.entries, header.entries_used)) return std::nullopt;
-    header.unused_entries = EntryId{header.entries_used++};
-  }
   LinkId more{};
   for (size_t index = pieces.size(); index-- > 1;) {
     const std::optional<LinkId> link = add_link(pieces[index], more);
@@ -66,6 +103,7 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   entry.size = size;
   entry.piece = pieces.empty() ? ValuePiece() : pieces[0];
   entry.more = more;
+  seal(id);
   entry.next = index_.bucket_of(name).load();
   // A new version, since a user may have taken a reference to the unused entry.
   const uint64_t word = state::version(entry.state) + state::kVersionStep + state::kValid + state::kWriting;
@@ -93,6 +131,7 @@ void IndexEditor::remove(EntryId id) {
   *before = entry.next.load();
   ++index_.removals_of(name);
   remove_links(entry.more);
+  index_.stored_checksum(id) = 0;
   entry.next = std::exchange(index_.header().unused_entries, id);
 }
 

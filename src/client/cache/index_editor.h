@@ -12,8 +12,13 @@ class IndexEditor {
  public:
   explicit IndexEditor(const Index& index) : index_(index) {}
 
-  // Links an entry that is valid and being written. Nothing if the index, or its file system, is full.
+  // False if every entry is in use, or the file system is full.
+  bool find_unused_entry();
+  // Links an entry that is valid and being written. Nothing if there are too few links for its pieces.
+  // REQUIRES: find_unused_entry().
   std::optional<EntryRef> add(const HashedKey& name, uint64_t size, std::span<const ValuePiece> pieces);
+  // Writes the entry's checksum.
+  void seal(EntryId id);
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.
@@ -26,6 +31,9 @@ class IndexEditor {
   // Throws as expect_sound() does if the file has been cut, retired or written over.
   void check_file() const;
 
+  // Gives back the memory of the tables' unused parts, which a user fills if it locks its memory.
+  void trim_file();
+
   // The chunks of entries in which users have erased some since the last call.
   std::vector<uint32_t> take_erased_chunks();
 
@@ -33,10 +41,13 @@ class IndexEditor {
   // Makes sure that `table[used]` has memory behind it.
   template <typename Table>
   bool has_room(const Table& table, uint32_t used) const;
+  template <typename Table>
+  void trim(const Table& table, uint32_t used) const;
   std::optional<LinkId> add_link(ValuePiece piece, LinkId next);
   void remove_links(LinkId first);
 
   const Index& index_;
+  int64_t allocated_ = 0;  // of the file, at the last trim
 };
 
 }  // namespace tenure::cache

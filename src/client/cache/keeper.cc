@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "client/cache/host_socket.h"
 #include "client/cache/sessions.h"
 #include "core/net/socket.h"
 
@@ -15,16 +16,8 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kTick = 250ms;
 constexpr Duration kLinger =
     10s;  // with no user and no value, before a keeper that was started on demand ends
-
-// Anyone may read it, whatever this user's umask is, because the next keeper may be another user's.
-Fd open_lock(const Path& path) {
-  Fd lock = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
-  fchmod(lock.get(), 0644);  // only its owner can
-  return lock;
-}
 
 // A service holds this lock from before it waits for its place until it ends.
 bool service_waits(const Fd& service_lock) {
@@ -41,6 +34,20 @@ void share_like(const Path& agent_socket, const Path& path) {
   std::ignore = chown(path.c_str(), -1, agent.st_gid);
   checked(chmod(path.c_str(), agent.st_mode & 0666), "cannot share " + path.string());
   std::ignore = chown(path.c_str(), agent.st_uid, -1);
+}
+
+// For a file that an earlier keeper, of another user, may have made.
+void share_if_own(const Path& agent_socket, const Path& path) {
+  struct stat file {};
+  if (lstat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_nlink > 1) return;
+  if (file.st_uid == geteuid() || geteuid() == 0) share_like(agent_socket, path);
+}
+
+// Whoever can read a file can lock it, and so stop the cache.
+Fd open_lock(const Path& agent_socket, const Path& path) {
+  Fd lock = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
+  share_if_own(agent_socket, path);
+  return lock;
 }
 
 // Tells whether a path still names the file that it named at first.
@@ -118,7 +125,7 @@ class Keeper {
       sessions.close();
     }
     store_.close();
-    if (!removed && holder_.hand_over()) return;
+    if (!removed && store_.values() > 0 && holder_.hand_over()) return;
     index_->retire();
     index_file_.remove();
   }
@@ -137,19 +144,18 @@ class Keeper {
 
 }  // namespace
 
-void run_keeper(const Path& agent_socket, bool on_demand) {
+void run_keeper(const Path& named_socket, bool on_demand) {
+  poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket); });  // the agent may be starting
+  const Path agent_socket = real_socket(named_socket);
   claim_keeper_stem(agent_socket);
   const Path service_path = keeper_file(agent_socket, "service");
   const Path lock_path = keeper_file(agent_socket, "lock");
-  const Fd service_lock = open_lock(service_path);
-  const Fd lock = open_lock(lock_path);
+  const Fd service_lock = open_lock(agent_socket, service_path);
+  const Fd lock = open_lock(agent_socket, lock_path);
+  const WatchedFile lock_file(lock_path);
   if (on_demand) {
     // Any user may have to start the next keeper, which writes to the same log.
-    const Path log = keeper_file(agent_socket, "log");
-    if (struct stat file{};
-        lstat(log.c_str(), &file) == 0 && S_ISREG(file.st_mode) && file.st_uid == geteuid()) {
-      share_like(agent_socket, log);
-    }
+    share_if_own(agent_socket, keeper_file(agent_socket, "log"));
     if (service_waits(service_lock) || !lock_within(0s, lock, LOCK_EX, lock_path)) return;
     // Serving stacks end their whole process tree when they stop.
     if (checked(fork(), "cannot detach") != 0) _exit(0);
@@ -165,7 +171,8 @@ void run_keeper(const Path& agent_socket, bool on_demand) {
   allow_many_files();
   net::block_stop_signals();
   Worker worker = connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
-  for (bool damaged = false;; damaged = true) {
+  // Without its lock, it is a later keeper that has retired the index.
+  for (bool damaged = false; lock_file.stands(); damaged = true) {
     try {
       Keeper(agent_socket, worker, damaged).serve(on_demand ? &service_lock : nullptr);
       break;

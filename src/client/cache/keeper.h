@@ -9,6 +9,6 @@ namespace tenure::cache {
 // Serves until SIGTERM or SIGINT, and then leaves the values to the next keeper. It also ends once its socket
 // is removed. A keeper that is started on demand detaches, ends when it is empty and unused, and makes way
 // for a service. Throws if a service runs already. REQUIRES: the process has no other thread.
-void run_keeper(const std::filesystem::path& agent_socket, bool on_demand);
+void run_keeper(const std::filesystem::path& named_socket, bool on_demand);
 
 }  // namespace tenure::cache

@@ -11,6 +11,9 @@ namespace {
 
 // Waking the keeper can take 50 microseconds, which matters when sets come less than this far apart.
 constexpr Duration kPollFor = 1ms;
+constexpr Duration kTimeToComeBack = 2s;
+// A writer that runs gives a sign of life ten times a second.
+constexpr Duration kPausedAfter = 2s;
 
 }  // namespace
 
@@ -21,7 +24,8 @@ Sessions::Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder
       index_(index),
       holder_(holder),
       store_(store),
-      upkeep_(upkeep) {
+      upkeep_(upkeep),
+      all_back_at_(Instant::clock::now() + (store.values() > 0 ? kTimeToComeBack : 0s)) {
   tend();
 }
 
@@ -32,6 +36,12 @@ void Sessions::close() {
 void Sessions::tend() {
   if (!listening_) listening_ = loop_.watch(listener_.get(), [this] { accept(); });
   settle_reservations();
+  fit_opened_namespaces();
+  std::vector<int> ended;
+  for (auto& [socket, session] : sessions_) {
+    if (session.waiting && !try_to_reserve(session)) ended.push_back(socket);
+  }
+  for (const int socket : ended) end(socket);
 }
 
 bool Sessions::polls() {
@@ -70,6 +80,9 @@ void Sessions::abandon_reservations(UserSession& session, Store::Stores stores) 
 
 void Sessions::settle_reservations() {
   for (auto& [socket, session] : sessions_) {
+    if (session.reserved.empty()) continue;
+    const Instant used{Duration(index_.entry(session.reserved.front().id()).used.load())};
+    session.last_sign_of_life = std::max(session.last_sign_of_life, used);
     std::erase_if(session.reserved, [this](EntryRef reserved) { return store_.settle(reserved); });
   }
   store_.collect_some_erased();
@@ -83,6 +96,11 @@ void Sessions::gather_capacities() {
   store_.set_capacities(std::move(largest));
 }
 
+void Sessions::fit_opened_namespaces() {
+  if (Instant::clock::now() < all_back_at_) return;
+  for (const NamespaceId space : std::exchange(opened_, {})) store_.fit_to_capacity(space);
+}
+
 bool Sessions::serve(UserSession& session) {
   const std::optional<net::Message> message = net::receive_message(session.socket);
   if (!message) return true;
@@ -94,24 +112,54 @@ bool Sessions::serve(UserSession& session) {
     return false;
   abandon_reservations(session, Store::Stores::kMayLand);
   settle_reservations();
+  session.waiting.reset();
 
-  Bytes reply;
   if (request.verb == Verb::kHello && items.size() % sizeof(StatedCapacity) == 0) {
     session.capacities = read_all<StatedCapacity>(items);
     gather_capacities();
-    for (const StatedCapacity& stated : session.capacities) store_.fit_to_capacity(stated.space);
-    reply = stats(request.space);
-  } else if (request.verb == Verb::kStats && items.empty()) {
-    store_.collect_erased();
-    reply = stats(request.space);
-  } else if (request.verb == Verb::kReserve && !items.empty() && items.size() % sizeof(Wanted) == 0) {
-    reserve(session, request, read_all<Wanted>(items));
-    reply =
-        session.reserved.empty() ? copy_of(bytes_of(EntryRef())) : copy_of(bytes_of_all(session.reserved));
+    if (request.space != NamespaceId{}) opened_.insert(request.space);
+    fit_opened_namespaces();
+    return reply(session, stats(request.space));
   }
-  if (net::send_message(session.socket, text_of(reply))) return true;
+  if (request.verb == Verb::kStats && items.empty()) {
+    store_.collect_erased();
+    return reply(session, stats(request.space));
+  }
+  if (request.verb != Verb::kReserve || items.empty() || items.size() % sizeof(Wanted) != 0) return false;
+  session.waiting = {request, read_all<Wanted>(items), Instant::clock::now()};
+  return try_to_reserve(session);
+}
+
+bool Sessions::reply(UserSession& session, ByteView bytes) {
+  if (net::send_message(session.socket, text_of(bytes))) return true;
   abandon_reservations(session, Store::Stores::kNone);
   return false;
+}
+
+bool Sessions::try_to_reserve(UserSession& session) {
+  RoomRequest wanted = *std::exchange(session.waiting, {});
+  reserve(session, wanted.request, wanted.values);
+  session.last_sign_of_life = Instant::clock::now();
+  if (!session.reserved.empty()) return reply(session, bytes_of_all(session.reserved));
+  const std::optional<Instant> failing_since = holder_.failing_since();
+  if (failing_since &&
+      Instant::clock::now() + kTick - std::min(*failing_since, wanted.since) < wanted.request.patience) {
+    wanted.request.out_of_memory = {};
+    session.waiting = std::move(wanted);
+    return true;
+  }
+  return reply(session, bytes_of(EntryRef()));
+}
+
+bool Sessions::abandon_paused_writers() {
+  bool any = false;
+  for (auto& [socket, session] : sessions_) {
+    if (session.reserved.empty() || Instant::clock::now() < session.last_sign_of_life + kPausedAfter)
+      continue;
+    abandon_reservations(session, Store::Stores::kMayLand);
+    any = true;
+  }
+  return any;
 }
 
 // It stops at the first value that finds no room, which may find some once those before it can be evicted.
@@ -127,7 +175,12 @@ void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::
   }
   holder_.set_patience(request.patience, false);
   for (const Wanted& value : values) {
-    const std::optional<EntryRef> reserved = store_.reserve({value.hash, request.space}, value.size);
+    const HashedKey name{value.hash, request.space};
+    std::optional<EntryRef> reserved = store_.reserve(name, value.size);
+    if (!reserved && session.reserved.empty() && value.size <= store_.capacity(name.space) &&
+        !holder_.failing_since() && abandon_paused_writers()) {
+      reserved = store_.reserve(name, value.size);
+    }
     if (!reserved) break;
     session.reserved.push_back(*reserved);
   }

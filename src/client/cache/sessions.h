@@ -8,6 +8,8 @@
 
 namespace tenure::cache {
 
+inline constexpr Duration kTick = 250ms;  // between two calls of tend()
+
 class Sessions {
  public:
   Sessions(net::Loop& loop, Fd listener, const Index& index, BlockHolder& holder, Store& store,
@@ -15,19 +17,25 @@ class Sessions {
 
   // Ends every session, and abandons its reservations.
   void close();
-  // To be called a few times a second.
   void tend();
   // Whether the keeper should poll instead of sleeping, because a user makes one set after another.
   bool polls();
   size_t count() const { return sessions_.size(); }
 
  private:
-  // Its reservations stand for as long as it lasts, however slow its user is.
+  struct RoomRequest {
+    KeeperRequest request;
+    std::vector<Wanted> values;
+    Instant since;
+  };
+  // Its reservations stand however slow its user is, unless that is paused and another finds no room.
   struct UserSession {
     Fd socket;
     std::unique_ptr<net::Loop::Watch> watch;
     std::vector<StatedCapacity> capacities;
     std::vector<EntryRef> reserved;
+    Instant last_sign_of_life{};
+    std::optional<RoomRequest> waiting;  // for a device to answer the keeper's claims
   };
 
   void accept();
@@ -37,7 +45,12 @@ class Sessions {
   void abandon_reservations(UserSession& session, Store::Stores stores);
   void settle_reservations();
   void gather_capacities();
+  void fit_opened_namespaces();
+  // Answers the request that waits, unless it should wait longer. False if the session must end.
+  bool try_to_reserve(UserSession& session);
   void reserve(UserSession& session, const KeeperRequest& request, std::span<const Wanted> values);
+  bool abandon_paused_writers();
+  bool reply(UserSession& session, ByteView bytes);
   Bytes stats(NamespaceId space) const;
 
   net::Loop& loop_;
@@ -50,6 +63,8 @@ class Sessions {
   net::Spinner spinner_;
   Instant last_reservation_{};
   Instant poll_until_{};
+  const Instant all_back_at_;            // when the last keeper's users have stated their capacities again
+  std::set<NamespaceId> opened_;         // and not yet fitted
   std::map<int, UserSession> sessions_;  // by socket
 };
 

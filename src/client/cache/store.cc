@@ -11,6 +11,7 @@ constexpr Duration kReaderPatience = 1s;
 // chunks.
 constexpr uint32_t kPatrolChunks = 64;
 constexpr int kChunksAtOnce = 4;
+constexpr uint64_t kMostSpoiled = 32;  // one part in so many of a full cache may stay spoiled
 
 // Without a smallest piece, values of mixed sizes would split the free space, and then every value, into tiny
 // pieces.
@@ -46,6 +47,8 @@ void Store::adopt_values() {
   index_.for_each_entry([this](EntryId id, uint64_t word) {
     if ((word & state::kStored) == 0) return;
     const IndexEntry& entry = index_.entry(id);
+    expect_sound(index_.is_intact(id));
+    editor_.seal(id);
     bool whole = true;
     expect_sound(index_.for_each_piece(entry, [&](ValuePiece piece) {
       free_.occupy(piece);
@@ -66,6 +69,7 @@ void Store::charge(NamespaceId space, uint64_t size) {
   }
   ++found->second.entries;
   found->second.bytes += size;
+  found->second.reserved_bytes += size;
 }
 
 void Store::refund(const IndexEntry& entry) {
@@ -109,6 +113,9 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
   // A namespace that is over its capacity, as when a larger one has ended, only stops growing.
   const uint64_t most_bytes =
       capacities_.contains(name.space) ? std::max(capacity(name.space), bytes_in(name.space)) : UINT64_MAX;
+  // Reservations cannot be evicted, so evicting the values beside them would be in vain.
+  const auto own = namespaces_.find(name.space);
+  if (own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes) return std::nullopt;
   absl::InlinedVector<ValuePiece, 4> pieces;
   for (uint64_t missing = size;;) {
     if (missing > 0) {
@@ -120,11 +127,13 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
       }
     } else if (bytes_in(name.space) + size > most_bytes) {
       if (!evict_oldest_in(name.space)) break;
+    } else if (!editor_.find_unused_entry()) {
+      if (!evict_oldest(order_)) break;
     } else if (const std::optional<EntryRef> added = editor_.add(name, size, pieces)) {
       charge(name.space, size);
       return added;
-    } else if (!evict_oldest(order_)) {
-      break;
+    } else {
+      break;  // for lack of links, which most values would not give back
     }
   }
   for (const ValuePiece piece : pieces) free_.give_back(piece);
@@ -140,10 +149,17 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   const bool could_fit = size <= answering_blocks() * kBlockBytes;
   if (could_fit && bytes_in(space) + size > most_bytes) return evict_oldest_in(space);
   release_empty_blocks(false);
-  if (grow(space)) return true;
+  if (const std::optional<Denial> denial = grow(space); denial != Denial::kRefused) return !denial;
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
   if (size > answering_blocks() * kBlockBytes) return false;
-  if (missing > value_bytes_ + free_.free_bytes()) return free_discarded(0s);
+  const uint64_t obtainable = value_bytes_ + free_.free_bytes();
+  if (missing > obtainable + free_.spoiled_bytes()) return free_discarded(0s);
+  if (missing > obtainable) return free_discarded(0s) || renew_spoiled_block();
+  // One block at a time, since that evicts out of order, and the pool may not grant the block again.
+  if (free_.spoiled_bytes() > std::max(block_count_ * kBlockBytes / kMostSpoiled, kBlockBytes / 2) &&
+      !std::exchange(renewed_, true) && renew_spoiled_block()) {
+    return true;
+  }
   // Much is free, but only in small gaps between small values. Evicting those in order of use would take most
   // of them before a long run came free.
   if (free_.free_bytes() > size + block_count_ * kBlockBytes / 8) {
@@ -155,22 +171,30 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   return evict_oldest(order_) || free_discarded(0s);
 }
 
-bool Store::grow(NamespaceId space) {
+bool Store::renew_spoiled_block() {
+  const std::vector<BlockId> ids =
+      coldest_blocks(1, [this](BlockId id) { return free_.is_spoiled(id) && !silent_.contains(era_of(id)); });
+  evict_blocks(ids);
+  return !ids.empty();
+}
+
+std::optional<Denial> Store::grow(NamespaceId space) {
   const BlockCount most = most_blocks(space);
-  if (answering_blocks() >= most) return false;
+  if (answering_blocks() >= most) return Denial::kRefused;
   if (unused_blocks_.empty()) {
     const std::optional<BlockId> added = editor_.add_block();
-    if (!added) return false;
+    if (!added) return Denial::kRefused;
     expect_sound(raw(*added) == blocks_.size());
     unused_blocks_.push_back(*added);
     blocks_.push_back(BlockState::kUnused);
   }
   const BlockId id = unused_blocks_.back();
-  const std::optional<Permit> permit = supply_.claim(id, most - answering_blocks());
-  if (!permit) return false;
+  const std::variant<Permit, Denial> answer = supply_.claim(id, most - answering_blocks());
+  const Permit* const permit = std::get_if<Permit>(&answer);
+  if (permit == nullptr) return std::get<Denial>(answer);
   if (silent_.contains(Era{permit->era})) {
     supply_.release({&id, 1});
-    return false;
+    return Denial::kUnanswered;
   }
   unused_blocks_.pop_back();
   editor_.set_permit(id, *permit);
@@ -178,7 +202,7 @@ bool Store::grow(NamespaceId space) {
   free_.add(id);
   ++held_by_era_[Era{permit->era}];
   ++block_count_;
-  return true;
+  return std::nullopt;
 }
 
 void Store::count_as_stored(EntryRef ref) {
@@ -187,7 +211,8 @@ void Store::count_as_stored(EntryRef ref) {
   ++values_;
   value_bytes_ += entry.size;
   order_.add(ref);
-  namespaces_.at(entry.space).order.add(ref);
+  namespace_of(entry).order.add(ref);
+  namespace_of(entry).reserved_bytes -= entry.size;
 }
 
 bool Store::settle(EntryRef reserved) {
@@ -204,13 +229,9 @@ void Store::abandon(EntryRef reserved, Stores stores) {
     return;
   }
   const IndexEntry& entry = index_.entry(reserved.id());
-  index_.for_each_piece(entry, [&](ValuePiece piece) {
-    if (stores == Stores::kNone) return;
-    free_.set_open(piece.block(), false);
-    if (is_held(piece.block())) blocks_[raw(piece.block())] = BlockState::kDraining;
-  });
+  namespace_of(entry).reserved_bytes -= entry.size;
   refund(entry);
-  free_entry(reserved.id());
+  free_entry(reserved.id(), stores);
 }
 
 bool Store::evict_oldest(EvictionOrder& order) {
@@ -226,24 +247,27 @@ bool Store::evict_oldest_in(NamespaceId space) {
 
 void Store::evict(EntryRef ref) {
   index_.header().evictions += index_.entry(ref.id()).state & state::kValid;
-  discard(ref);
+  discard(ref, false);  // room that waited for readers would have to be made again, from the next value
 }
 
-void Store::discard(EntryRef ref) {
+void Store::discard(EntryRef ref, bool spare_readers) {
   IndexEntry& entry = index_.entry(ref.id());
   index_.withdraw(ref);
   --values_;
   value_bytes_ -= entry.size;
   refund(entry);
-  if (state::has_readers(entry.state.fetch_and(~state::kStored))) {
+  if (state::has_readers(entry.state.fetch_and(~state::kStored)) && spare_readers) {
     still_read_.emplace_back(ref.id(), Instant::clock::now());
   } else {
     free_entry(ref.id());
   }
 }
 
-void Store::free_entry(EntryId id) {
-  expect_sound(index_.for_each_piece(index_.entry(id), [this](ValuePiece piece) { free_.give_back(piece); }));
+void Store::free_entry(EntryId id, Stores stores) {
+  expect_sound(index_.is_intact(id));  // or another value's bytes might be freed
+  expect_sound(index_.for_each_piece(index_.entry(id), [&](ValuePiece piece) {
+    stores == Stores::kMayLand ? free_.spoil(piece) : free_.give_back(piece);
+  }));
   editor_.remove(id);
 }
 
@@ -281,11 +305,13 @@ void Store::collect_erased() {
 
 void Store::tend() {
   editor_.check_file();
+  editor_.trim_file();
   collect_some_erased();
   const uint32_t chunks = index_.entries_used() / kChunkEntries + 1;
   for (uint32_t done = 0; done < std::min(chunks, kPatrolChunks); ++done)
     collect_chunk(next_patrol_++ % chunks);
   free_discarded(kReaderPatience);
+  renewed_ = false;
   release_empty_blocks(true);
   std::erase_if(limits_, [](const GrowthLimit& limit) { return limit.until <= Instant::clock::now(); });
 }
@@ -300,20 +326,13 @@ void Store::fit_to_capacity(NamespaceId space) {
   if (bytes_in(space) == 0) return;
   collect_erased();
   while (bytes_in(space) > capacity(space) && evict_oldest_in(space)) continue;
-  // What is left may be spread over more blocks than the capacity, but they may not be shared.
-  if (const BlockCount most = capacity(space) / kBlockBytes;
-      namespaces_.size() == 1 && bytes_in(space) > 0 && block_count_ > most) {
-    evict_blocks(coldest_blocks(block_count_ - most));
-  }
 }
 
 void Store::limit_growth(BlockCount blocks, Duration period) {
   limits_.push_back({blocks, Instant::clock::now() + period});
 }
 
-bool Store::is_held(BlockId id) const {
-  return blocks_.at(raw(id)) == BlockState::kOpen || blocks_[raw(id)] == BlockState::kDraining;
-}
+bool Store::is_held(BlockId id) const { return blocks_.at(raw(id)) == BlockState::kOpen; }
 
 bool Store::is_reachable(const IndexEntry& entry) const {
   bool reachable = true;
@@ -344,7 +363,7 @@ void Store::release(std::span<const BlockId> ids) {
 void Store::release_empty_blocks(bool open_too) {
   std::vector<BlockId> empty;
   std::ranges::copy_if(free_.empty_blocks(), std::back_inserter(empty),
-                       [&](BlockId id) { return open_too || blocks_[raw(id)] != BlockState::kOpen; });
+                       [&](BlockId id) { return open_too || !is_held(id) || free_.is_spoiled(id); });
   std::vector<BlockId> held;
   std::ranges::copy_if(empty, std::back_inserter(held), [this](BlockId id) { return is_held(id); });
   release(held);
@@ -409,8 +428,7 @@ std::vector<BlockId> Store::coldest_blocks(BlockCount count,
 void Store::set_silent(Era era, bool silent) {
   if (silent ? !silent_.insert(era).second : silent_.erase(era) == 0) return;
   order_.reset();
-  for (const BlockId id : blocks_of(era))
-    free_.set_open(id, !silent && blocks_[raw(id)] == BlockState::kOpen);
+  for (const BlockId id : blocks_of(era)) free_.set_open(id, !silent);
   if (silent) {
     blocks_before_silence_ = std::max(blocks_before_silence_, block_count_);
     return;

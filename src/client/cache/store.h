@@ -2,13 +2,14 @@
 //
 // What always holds:
 //  1. Bytes are reused only when every store to them has been answered.
-//  2. Where that is not known, they are never reused under the same claim. The block takes no new value, and
-//     is released once it is empty. From then on the device rejects every access that names the old claim.
+//  2. Where that is not known, they are never reused under the same claim. They are spoiled until their
+//     block is released. From then on the device rejects every access that names the old claim.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <set>
+#include <variant>
 
 #include "client/cache/eviction_order.h"
 #include "client/cache/free_runs.h"
@@ -16,12 +17,17 @@
 
 namespace tenure::cache {
 
+enum class Denial : uint8_t {
+  kRefused,
+  kUnanswered,  // so the pool may well have room
+};
+
 // Where the store's blocks come from.
 class BlockSupply {
  public:
   virtual ~BlockSupply() = default;
   // `room` is how many blocks the store may yet take, with this one.
-  virtual std::optional<Permit> claim(BlockId id, BlockCount room) = 0;
+  virtual std::variant<Permit, Denial> claim(BlockId id, BlockCount room) = 0;
   virtual void release(std::span<const BlockId> ids) = 0;
   virtual BlockCount pool_blocks() const = 0;
 };
@@ -34,7 +40,8 @@ class Store {
   // REQUIRES: the index is new, or its last store was closed.
   Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Permit>& held = {});
 
-  // Room for a value, which its writer fills and then finishes. Grows where it can, and otherwise evicts.
+  // Room for a value, which its writer fills and then finishes. Grows where it can, and evicts where it may
+  // not.
   std::optional<EntryRef> reserve(const HashedKey& name, uint64_t size);
   // Ends a reservation if its writer has finished, and says whether it had.
   bool settle(EntryRef reserved);
@@ -77,12 +84,12 @@ class Store {
   enum class BlockState : uint8_t {
     kUnused,
     kOpen,
-    kDraining,  // takes no new values
     kReleased,  // but some entry still names it
   };
   struct Namespace {
     uint64_t entries = 0;  // stored or reserved
     uint64_t bytes = 0;
+    uint64_t reserved_bytes = 0;  // a part of `bytes`
     EvictionOrder order;
   };
   struct GrowthLimit {
@@ -93,19 +100,22 @@ class Store {
   void adopt_values();
   void charge(NamespaceId space, uint64_t size);
   void refund(const IndexEntry& entry);
+  Namespace& namespace_of(const IndexEntry& entry) { return namespaces_.at(entry.space); }
   uint64_t bytes_in(NamespaceId space) const;
   void count_as_stored(EntryRef ref);
   bool evict_oldest(EvictionOrder& order);
   bool evict_oldest_in(NamespaceId space);
   bool make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes);
-  bool grow(NamespaceId space);
+  bool renew_spoiled_block();
+  // Nothing if it has grown by a block.
+  std::optional<Denial> grow(NamespaceId space);
   BlockCount most_blocks(NamespaceId space) const;
   BlockCount answering_blocks() const;
 
   // REQUIRES: the entry is stored.
-  void discard(EntryRef ref);
+  void discard(EntryRef ref, bool spare_readers = true);
   void evict(EntryRef ref);
-  void free_entry(EntryId id);
+  void free_entry(EntryId id, Stores stores = Stores::kNone);
   // Frees the discarded values whose readers are done, or have had `patience`. True if there were any.
   bool free_discarded(Duration patience);
   void collect_chunk(uint32_t chunk);
@@ -134,6 +144,7 @@ class Store {
   uint64_t values_ = 0;
   uint64_t value_bytes_ = 0;
   std::vector<uint32_t> erased_chunks_;  // yet to be looked through
+  bool renewed_ = false;                 // since the last tend()
   uint32_t next_patrol_ = 0;             // a chunk
 };
 

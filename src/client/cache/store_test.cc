@@ -271,5 +271,105 @@ TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {
   EXPECT_EQ(cache.present("abcdefghij", "y"), "bcdefghij");
 }
 
+TEST(Store, EvictsNothingWhileClaimsGoUnanswered) {
+  TestCache cache;
+  cache.supply.most_granted = 2;
+  cache.supply.denial = Denial::kUnanswered;
+  ASSERT_TRUE(cache.set("a", kBlockBytes) && cache.set("b", kBlockBytes));
+  EXPECT_FALSE(cache.set("c", 1));
+  EXPECT_EQ(cache.present("abc"), "ab");
+}
+
+TEST(Store, ANamespaceWithinItsCapacityLosesNothingHoweverItIsSpread) {
+  TestCache cache;
+  for (const char* key : {"a", "b", "c", "d"})
+    ASSERT_TRUE(cache.set(key, 100) && cache.set(key, kBlockBytes - 100, "other"));
+  cache.index->clear(cache.index->id_of("other"));
+  cache.store->set_capacities({{cache.index->id_of(""), kBlockBytes}});
+  cache.store->fit_to_capacity(cache.index->id_of(""));
+  EXPECT_EQ(cache.present("abcd"), "abcd");
+}
+
+TEST(Store, ValuesThatAreBeingReadAreEvictedOnlyAsFarAsNeeded) {
+  TestCache cache;
+  cache.supply.share = 4;
+  std::vector<EntryRef> read;
+  for (const char* key : {"a", "b", "c", "d"}) {
+    ASSERT_TRUE(cache.set(key, kBlockBytes) &&
+                cache.index->begin_read(read.emplace_back(cache.find(key)->entry)));
+  }
+  ASSERT_TRUE(cache.set("e", kBlockBytes));
+  EXPECT_EQ(cache.present("abcde"), "bcde");
+  EXPECT_FALSE(cache.index->end_read(read[0]));
+  EXPECT_TRUE(cache.index->end_read(read[1]));
+}
+
+TEST(Store, AbandonedPiecesInEveryBlockCostLittleAndTheirRoomComesBack) {
+  constexpr uint64_t kPage = kBlockBytes / 32;
+  TestCache cache;
+  cache.supply.share = 16;
+  for (int key = 0; key < 512; ++key) ASSERT_TRUE(cache.set(std::to_string(key), kPage));
+  for (int step = 0; step < 512; ++step)
+    cache.index->touch(cache.find(std::to_string(step * 37 % 512))->entry);
+  std::vector<EntryRef> batch(64);
+  for (EntryRef& reserved : batch) reserved = cache.reserve("batch", kPage);
+  for (const EntryRef reserved : batch) cache.store->abandon(reserved, Store::Stores::kMayLand);
+  for (int key = 512; key < 1536; ++key) {
+    ASSERT_TRUE(cache.set(std::to_string(key), kPage));
+    ASSERT_GE(cache.store->values(), 512 - 64 - 32) << key;
+    cache.store->tend();
+  }
+  EXPECT_GE(cache.store->values(), 512 - 16);
+}
+
+TEST(Store, ASetThatReservationsLeaveNoRoomForEvictsNothing) {
+  TestCache cache;
+  cache.store->set_capacities({{cache.index->id_of(""), 3 * kBlockBytes}});
+  ASSERT_TRUE(cache.set("a", 100) && cache.reserve("b", 2 * kBlockBytes));
+  EXPECT_FALSE(cache.set("c", 2 * kBlockBytes));
+  EXPECT_EQ(cache.present("a"), "a");
+}
+
+TEST(Store, ASetThatFindsNoLinkEvictsNothing) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("a", 100));
+  cache.index->header().links_used = kMaxLinks;
+  EXPECT_FALSE(cache.set("b", 2 * kBlockBytes));
+  EXPECT_EQ(cache.present("a"), "a");
+}
+
+TEST(Store, NoFlippedBitOfAValuesPlaceLeadsAReaderOrTheKeeperToOtherBytes) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("a", 4096) && cache.set("b", kBlockBytes + 4096));
+  const EntryRef ref = cache.find("b")->entry;
+  IndexEntry& entry = cache.index->entry(ref.id());
+  auto& file = reinterpret_cast<IndexFile&>(cache.index->header());
+  const std::array<void*, 4> words = {&entry.size, &entry.piece, &file.links[raw(entry.more.load())].piece,
+                                      &file.blocks[0].block};
+  for (void* word : words) {
+    for (int bit = 0; bit < 64; ++bit) {
+      *static_cast<uint64_t*>(word) ^= uint64_t{1} << bit;
+      EXPECT_FALSE(cache.find("b")) << bit;
+      *static_cast<uint64_t*>(word) ^= uint64_t{1} << bit;
+      cache.index->header().preamble.retired = 0;
+    }
+  }
+  ASSERT_TRUE(cache.find("b"));
+  cache.index->entry(cache.find("a")->entry.id()).piece = ValuePiece(BlockId{1}, 0, 4096);
+  cache.index->erase(cache.name("a"));
+  EXPECT_THROW(cache.store->collect_erased(), std::out_of_range);
+}
+
+TEST(Store, ValuesWithoutChecksumsAreServedAndGainOneFromTheNextKeeper) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("a", 100));
+  auto& checksum = reinterpret_cast<IndexFile&>(cache.index->header()).links[1].checksum;
+  const uint32_t sum = checksum.exchange(0);
+  EXPECT_EQ(cache.present("a"), "a");
+  cache.store->close();
+  cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
+  EXPECT_EQ(checksum, sum);
+}
+
 }  // namespace
 }  // namespace tenure::cache

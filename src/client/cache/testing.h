@@ -8,8 +8,8 @@ namespace tenure::cache {
 
 class CountedSupply final : public BlockSupply {
  public:
-  std::optional<Permit> claim(BlockId id, BlockCount /*room*/) override {
-    if (held.size() >= most_granted) return std::nullopt;
+  std::variant<Permit, Denial> claim(BlockId id, BlockCount /*room*/) override {
+    if (held.size() >= most_granted) return denial;
     return held[id] = {.block = raw(id), .word = ++claims, .era = raw(era)};
   }
   void release(std::span<const BlockId> ids) override {
@@ -19,6 +19,7 @@ class CountedSupply final : public BlockSupply {
 
   BlockCount share = 8;
   BlockCount most_granted = UINT32_MAX;
+  Denial denial = Denial::kRefused;
   Era era{1};  // of the next claims
   uint64_t claims = 0;
   std::map<BlockId, Permit> held;

@@ -6,7 +6,7 @@
 namespace tenure::cache {
 namespace {
 
-constexpr Duration kClaimTimeout = 1s;
+constexpr Duration kClaimTimeout = 3s;
 // How long the cache does not grow, or its next sets would take back what it gave up.
 constexpr Duration kStaySmallForOperator = 60s;
 constexpr Duration kStaySmallInShortage = 2s;
@@ -137,12 +137,12 @@ void Upkeep::try_claim() {
   claim_under_way_ = true;
   worker_.claim_async(
       {},
-      [this, inbox = inbox_](Result<Claim> result) {
+      [this, inbox = inbox_, began = Instant::clock::now()](Result<Claim> result) {
         const bool answered = result.ok() || result.error().failure() != Failure::kUnavailable;
         if (result.ok()) result.value() = {};
-        inbox->post([this, answered] {
+        inbox->post([this, answered, took = Instant::clock::now() - began] {
           claim_under_way_ = false;
-          if (answered) holder_.claims_work_again();
+          if (answered) holder_.claims_work_again(took);
         });
       },
       kClaimTimeout);

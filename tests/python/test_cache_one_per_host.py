@@ -1,0 +1,137 @@
+"""A host has one cache, however its users reach it, and no user's trouble leaves the others a stale value."""
+
+import os
+import signal
+import stat
+
+import pytest
+from values import MIB, forks, spawn_user
+
+from harness import BLOCK, is_running, pause, wait_until
+from tenure.cache import Cache
+
+
+def remove_files(cluster):
+    for path in cluster.runtime.glob("host-0.cache*"):
+        path.unlink()
+
+
+def kill(pid):
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(pid))
+
+
+def test_a_symbolic_link_to_the_socket_leads_to_the_same_cache(one_cluster, open_cache, tmp_path):
+    cache, link = open_cache(one_cluster), tmp_path / "agent.sock"
+    link.symlink_to(one_cluster.runtime / "host-0.sock")
+    assert cache.set("key", b"old")
+    one_cluster.spawn_worker().execute(
+        f"tenure.cache.Cache(socket={str(link)!r}, timeout=20).set('key', b'new')"
+    )
+    assert cache.get("key") == b"new"
+
+
+def test_a_hard_link_to_the_socket_is_refused(one_cluster):
+    os.link(one_cluster.runtime / "host-0.sock", link := one_cluster.runtime / "other.sock")
+    with pytest.raises(ValueError, match="hard link"):
+        Cache(socket=link)
+
+
+def test_an_index_whose_file_was_removed_serves_nothing(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"old")
+    pause(keeper := cache.stats().keeper_pid)
+    try:
+        remove_files(one_cluster)
+        assert (cache.get("key"), cache.exists("key")) == (None, False)
+        assert spawn_user(one_cluster).execute("result = cache.set('key', b'new')")
+        wait_until(lambda: cache.get("key") == b"new")
+    finally:
+        kill(keeper)
+
+
+def test_a_user_that_never_had_an_answer_follows_the_next_keeper(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    pause(keeper := cache.stats().keeper_pid)
+    user = spawn_user(one_cluster, timeout=0.2)
+    user.pause()
+    remove_files(one_cluster)
+    kill(keeper)
+    wait_until(lambda: cache.set("key", b"value"))
+    user.resume()
+    assert user.execute("result = cache.delete('key')")
+    assert cache.get("key") is None
+
+
+@pytest.mark.release_only  # the sanitizers need descriptors of their own
+@pytest.mark.parametrize("ending", [signal.SIGTERM, signal.SIGKILL])
+def test_a_user_out_of_descriptors_leaves_no_earlier_value(one_cluster, open_cache, ending):
+    cache, user = open_cache(one_cluster), spawn_user(one_cluster)
+    user.execute("import resource; resource.setrlimit(resource.RLIMIT_NOFILE, (3, 3))")
+    os.kill(keeper := cache.stats().keeper_pid, ending)
+    wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid != keeper)
+    assert all(cache.set_many({"set": b"old", "deleted": b"old", "kept": b"old"}))
+    assert user.execute("result = [cache.set('set', b'new'), cache.delete('deleted')]") == [False, True]
+    assert cache.get_many(["set", "deleted", "kept"]) == [None, None, b"old"]
+
+
+def test_a_failed_item_does_not_erase_a_later_one_with_its_key(one_cluster, open_cache):
+    cache, large = open_cache(one_cluster, capacity=BLOCK), bytes(2 * BLOCK)
+    stored = cache.set_many([("a", large), ("a", b"small"), ("b", b"small"), ("b", large)])
+    assert (stored, cache.get_many(["a", "b"])) == ([False, True, True, False], [b"small", None])
+
+
+def test_only_those_who_may_join_the_agent_can_open_the_keepers_locks(one_cluster, open_cache):
+    locks = [one_cluster.runtime / f"host-0.cache.{suffix}" for suffix in ["lock", "service"]]
+    locks[0].touch()
+    locks[0].chmod(0o644)  # as version 0.3.0 left it
+    open_cache(one_cluster)
+    assert [stat.S_IMODE(lock.stat().st_mode) for lock in locks] == [0o660] * 2
+
+
+@forks
+def test_a_forked_child_may_get_while_another_thread_joins(one_cluster, open_cache):
+    cache, user = open_cache(one_cluster), spawn_user(one_cluster)
+    assert cache.set("key", b"value")
+    pause(keeper := cache.stats().keeper_pid)
+    try:
+        assert user.execute(f"""
+import threading
+if os.fork() == 0:
+    signal.alarm(25)
+    threading.Timer(1, os.kill, ({keeper}, signal.SIGCONT)).start()
+    threading.Thread(target=cache.set, args=("other", b"value")).start()
+    time.sleep(0.02)
+    os._exit(cache.get("key") != b"value")
+result = os.wait()[1] == 0
+""")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+
+
+def test_a_namespace_that_is_opened_again_with_less_capacity_shrinks(one_cluster, open_cache):
+    open_cache(one_cluster, namespace="other")
+    with open_cache(one_cluster, capacity=8 * BLOCK) as cache:
+        assert all(cache.set_many((str(n), bytes(MIB)) for n in range(16)))
+    assert open_cache(one_cluster, capacity=BLOCK).stats().value_bytes == BLOCK
+
+
+@pytest.mark.release_only  # the sanitizers ignore mlockall
+@pytest.mark.skipif(os.geteuid() != 0, reason="locking that much needs root")
+def test_a_user_that_locks_its_memory_does_not_fill_the_index(one_cluster, open_cache):
+    open_cache(one_cluster)
+    user = one_cluster.spawn_worker()
+    if user.execute("import ctypes; result = ctypes.CDLL(None).mlockall(2)") != 0:  # MCL_FUTURE
+        pytest.skip("this process may not lock its memory")
+    user.execute(f"cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)")
+    assert (one_cluster.runtime / "host-0.cache.index").stat().st_blocks * 512 < 32 * MIB
+
+
+def test_the_keeper_gives_back_the_unused_parts_of_an_index_that_was_filled(one_cluster, open_cache):
+    cache, index = open_cache(one_cluster), one_cluster.runtime / "host-0.cache.index"
+    assert cache.set("key", bytes(3 * MIB))
+    with index.open("r+b") as file:
+        for table in 0x1008000, 0x41008000, 0x51008000:
+            os.posix_fallocate(file.fileno(), table, 32 * MIB)
+    wait_until(lambda: index.stat().st_blocks * 512 < 20 * MIB)
+    assert cache.get("key") == bytes(3 * MIB)
