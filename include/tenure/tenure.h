@@ -140,7 +140,7 @@ class Victim {
 
 // How a cache makes room for a claim. It is called only when the worker may not grow or a refill is late, and
 // only as often as it must be. It runs on the caller's thread, with no lock held. For an `_async` call it
-// runs inside that call, and if the devices then refuse, again as a callback does.
+// runs inside that call, and if the devices had to be asked first, again as a callback does.
 using Evict = std::function<Victim()>;
 
 // Has its argument run later, on a thread of the program's choice.
