@@ -59,12 +59,12 @@ TEST(Library, CallbacksRunOneAtATime) {
 TEST(Library, ABlockingCallLeavesCallbacksToTheLibrarysThread) {
   Worker worker = join();
   for (int round = 0; round < 50; ++round) {
-    std::promise<std::thread::id> runner;
+    const auto runner = std::make_shared<std::promise<std::thread::id>>();
     worker.claim({}, kPatient);
-    worker.claim_async({}, [&](Result<Claim> /*dropped*/) { runner.set_value(std::this_thread::get_id()); });
+    worker.claim_async(
+        {}, [runner](Result<Claim> /*dropped*/) { runner->set_value(std::this_thread::get_id()); });
     worker.claim({}, kPatient);
-    ASSERT_NE(runner.get_future().get(), std::this_thread::get_id());
-    worker.claim({}, kPatient);
+    ASSERT_NE(runner->get_future().get(), std::this_thread::get_id());
   }
 }
 
@@ -117,14 +117,14 @@ TEST(Library, AnExceptionFromEvictInACallbackEndsOnlyItsCall) {
   Claim foreign = sibling.claim({sibling.pool_blocks() - 8}, kPatient);
   for (const Evict& evict : {Evict([]() -> Victim { throw std::runtime_error("none"); }),
                              Evict([&]() -> Victim { return &foreign; })}) {
-    std::promise<bool> granted;
+    const auto granted = std::make_shared<std::promise<bool>>();
     try {
       worker.claim_async(
-          {4}, evict, [&](Result<Claim> claim) { granted.set_value(claim.ok()); }, kPatient);
+          {4}, evict, [granted](Result<Claim> claim) { granted->set_value(claim.ok()); }, kPatient);
     } catch (const std::exception&) {
-      granted.set_value(false);  // it knew by now
+      granted->set_value(false);  // it knew by now
     }
-    EXPECT_FALSE(granted.get_future().get());
+    EXPECT_FALSE(granted->get_future().get());
   }
 }
 
