@@ -19,7 +19,10 @@ FenceCause cause_of_change(const Identity& before, const Identity& now, FenceCau
 void Router::update(const Grant& grant) {
   std::erase_if(retired_, [](const auto& tenancy) { return tenancy.use_count() == 1; });
   tenancies_.resize(std::max(tenancies_.size(), grant.devices.size()));
-  grant_ = grant;
+  // An agent with an older file may know fewer devices. The others keep their tenancies, and so their
+  // tickets.
+  const std::vector<Ticket> before = std::exchange(grant_, grant).devices;
+  while (grant_.devices.size() < before.size()) grant_.devices.push_back(before[grant_.devices.size()]);
   const auto blocked = std::ranges::find_if(
       grant.devices, [](auto& each) { return !each.removed && each.obstacle != Status::kOk; });
   obstacle_ = blocked == grant.devices.end() ? Status::kBroken : blocked->obstacle;
