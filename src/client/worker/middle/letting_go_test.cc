@@ -177,7 +177,7 @@ TEST_F(StoreToASibling, OutlastsAnOutageAndABrokenLink) {
   core.access_raw(address, Source(data), 60s, [&outcome](Result<> result) { outcome = std::move(result); });
   pool.pass(10s);
   pool.down[0] = false;
-  while (stored().front() == std::byte()) pool.pass(1ms);
+  while (!outcome && stored().front() == std::byte()) pool.pass(1ms);
   pool.reset_links();
   pool.pass(1s);
   EXPECT_TRUE(outcome && outcome->ok());
