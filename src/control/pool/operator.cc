@@ -116,7 +116,8 @@ std::string ChangeOutcome::shortfall() const {
   if (in_doubt) {
     text +=
         "A device has restarted, and neither an agent nor every manager has shown that its policy is the "
-        "latest, so the change could be undone; start every manager, and run the command again. ";
+        "latest, so the change could be undone; start every manager, upgrade any of 0.3.0, and run the "
+        "command again. ";
   }
   if (!text.empty()) text.pop_back();
   return text;

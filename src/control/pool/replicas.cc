@@ -26,8 +26,10 @@ std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const 
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    // A disk that returns can bring an order from before this memory had hosts.
-    const bool is_old = wanted.fence.counter() <= ManagersBoard::of(copy.heads.header).born;
+    // A disk that returns can bring an order from before this memory had hosts. But a key that was revoked
+    // then may have attached since.
+    const bool is_old =
+        wanted.fence.counter() <= ManagersBoard::of(copy.heads.header).born && wanted.key_floor == Setting();
     const auto incarnation = is_old ? 0 : static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), wanted.fence.author(), incarnation});

@@ -132,6 +132,20 @@ TEST_F(Settling, NorDoesThatDiskRepeatAFence) {
   EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
 }
 
+TEST_F(Settling, ButItsRevocationFencesAKeyThatHasAttachedSince) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
+  KeptDisk backup = disk;
+  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
+  manager.reset();
+  manager = start_cold(backup);
+  pool.rigs[0].attach(raw(kHead));
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+}
+
 TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
   auto manager = start_cold(disk);
   ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());

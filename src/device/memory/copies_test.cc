@@ -158,6 +158,44 @@ TEST_F(Copies, MemoryFromBeforeTheFirstBeatIsInDoubtTooButHoldsUpNoWorker) {
   EXPECT_EQ(dial(worker_), Status::kOk);
 }
 
+TEST_F(Copies, AnAgentThatHadLongStoppedBeatingEndsNoDoubt) {
+  Party other{rig_.attach(1).identity()};
+  other.identity.purpose = Purpose::kWatch;
+  dial(other);
+  dial(agent_);
+  agent_.beat(rig_, later());
+  now_ += 1s;
+  other.beat(rig_, later());
+  rig_.open(later());
+  ASSERT_EQ(dial(agent_), Status::kOk);
+  EXPECT_NE(rig_.header().in_doubt_until, DeviceTime());
+  ASSERT_EQ(dial(other), Status::kOk);
+  EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
+}
+
+TEST_F(Copies, TheDoubtEndsOnceMostOfTheAgentsThatWereBeatingHaveShownAMark) {
+  std::array agents{agent_, Party{rig_.attach(1).identity()}, Party{rig_.attach(2).identity()}};
+  for (Party& agent : agents) {
+    agent.identity.purpose = Purpose::kWatch;
+    dial(agent);
+    agent.beat(rig_, later());
+  }
+  rig_.open(later());
+  dial(agents[0]);
+  EXPECT_NE(rig_.header().in_doubt_until, DeviceTime());
+  dial(agents[2]);
+  EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
+}
+
+TEST_F(Copies, AMarkFromBeforeAChangeOfKeysEndsTheDoubt) {
+  dial(agent_);
+  agent_.beat(rig_, later());
+  rig_.options.mark_key.fill(7);
+  rig_.open(later());
+  ASSERT_EQ(dial(agent_), Status::kOk);
+  EXPECT_EQ(rig_.header().in_doubt_until, DeviceTime());
+}
+
 TEST_F(Copies, TheWaitForAMarkBeginsWithTheFirstConnection) {
   dial(agent_);
   agent_.beat(rig_, later());

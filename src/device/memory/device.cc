@@ -209,7 +209,8 @@ const DeviceInfo& Device::info() const { return parts_->memory.superblock().info
 Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, const Hail& hail) {
   Parts& parts = *parts_;
   parts.progress.begin_wait(now);
-  parts.progress.judge(hail.greeting.mark, identity.role == Role::kAgent && hail.greeting.exclusive != 0);
+  const bool beats = identity.role == Role::kAgent && hail.greeting.exclusive != 0 && is_in_range(identity);
+  parts.progress.judge(hail.greeting.mark, beats ? std::optional(identity.head) : std::nullopt);
   const bool uses_blocks = identity.role == Role::kWorker && identity.purpose <= Purpose::kBulk;
   // A command names the memory only when it means to change it. Its change could lose to one in the lost
   // past.

@@ -6,6 +6,19 @@ namespace tenure::device {
 namespace {
 
 constexpr Duration kLongestDoubt = 1s;
+constexpr Duration kLongestBeatGap = 500ms;
+
+// The heads that were beating when the memory ends. An agent that had stopped cannot tell what came after.
+std::bitset<kMaxHeads> witnesses_in(const Memory& memory) {
+  std::bitset<kMaxHeads> witnesses;
+  const std::span heads(&memory.head(Head{}), memory.header().heads_seen);
+  if (heads.empty()) return witnesses;
+  const DeviceTime last_beat = std::ranges::max(heads, {}, &HeadRecord::heard_at).heard_at;
+  for (size_t head = 0; head < heads.size(); ++head) {
+    witnesses[head] = heads[head].tenancy.is_live() && heads[head].heard_at + kLongestBeatGap >= last_beat;
+  }
+  return witnesses;
+}
 
 }  // namespace
 
@@ -16,7 +29,8 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
       id_(superblock_.info.id),
       started_(now),
       is_new_(memory.is_new()),
-      in_doubt_until_(memory.header().in_doubt_until) {
+      in_doubt_until_(memory.header().in_doubt_until),
+      unheard_(witnesses_in(memory)) {
   Pause& pause = superblock_.pauses[superblock_.starts % superblock_.pauses.size()];
   put(pause.before, {});
   put(pause.after, superblock_.marked);
@@ -47,13 +61,19 @@ ProgressMark Progress::mark_beat(DeviceTime now) {
   return mark(now);
 }
 
-void Progress::judge(const ProgressMark& shown, bool of_a_beat) {
-  if (crypto_verify_16(shown.signature.data(), sign(shown.at).signature.data()) != 0) return;
+// Only the loss of the memory needs a signature. A mark that the last root key signed must still end the
+// doubt.
+void Progress::judge(const ProgressMark& shown, std::optional<Head> beating) {
+  if (shown.device != id_) return;
   const auto has_it = [&](const Pause& pause) { return pause.after < shown.at && shown.at < pause.before; };
   if (shown.at > get(superblock_.marked) || std::ranges::any_of(superblock_.pauses, has_it)) {
+    if (crypto_verify_16(shown.signature.data(), sign(shown.at).signature.data()) != 0) return;
     put(superblock_.info.id, DeviceId{}, std::memory_order_seq_cst);
-  } else if (of_a_beat && shown.at < started_) {
-    put(in_doubt_until_, {});
+  } else if (beating && shown.at < started_) {
+    // It takes most of them, since an agent that stopped just as a copy was made has no later mark either.
+    const std::lock_guard lock(counting_);
+    unheard_.reset(raw(*beating));
+    if (2 * unheard_.count() < witnesses_) put(in_doubt_until_, {});
   }
 }
 

@@ -20,8 +20,9 @@ class Progress {
   // The first call begins the wait for a mark. However long the start took, no agent could show one before.
   void begin_wait(DeviceTime now);
   // If the device is behind the mark, its memory loses its identity, and nothing more is served from it.
-  void judge(const ProgressMark& shown, bool of_a_beat);
-  // Whether the device has only just started, and no agent has yet shown a mark.
+  // `beating`: the head whose agent shows it, on its connection for beats.
+  void judge(const ProgressMark& shown, std::optional<Head> beating);
+  // Whether the device has only just started, and too few agents have yet shown a mark.
   bool is_in_doubt(DeviceTime now) const { return now < get(in_doubt_until_); }
   // Workers do not wait where no agent has had a mark, as when all are of version 0.2.0.
   bool holds_up_workers(DeviceTime now) const { return had_marked_beats_ && is_in_doubt(now); }
@@ -37,6 +38,9 @@ class Progress {
   const bool is_new_;
   DeviceTime& in_doubt_until_;
   std::once_flag wait_began_;
+  std::mutex counting_;
+  std::bitset<kMaxHeads> unheard_;  // the witnesses that have shown no mark yet
+  const size_t witnesses_ = unheard_.count();
 };
 
 }  // namespace tenure::device
