@@ -89,12 +89,14 @@ def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(t
     cache = open_cache(cluster)
     assert cache.set("key", b"value")
     stop_keeper(cache)()
-    trap = tap.trap("worker", "cas")
+    trap = tap.trap("worker", "load", skip=2)  # its first probe has been answered
     keeper = subprocess.Popen([TENURE, "cache", "--dir", cluster.dir, "--head", "0"])
     try:
         trap.wait()
-        time.sleep(3.5)
+        cluster.devices[0].pause()
         trap.let_go()
+        time.sleep(3.5)
+        cluster.devices[0].resume()
         assert open_cache(cluster).get("key") == b"value"
     finally:
         keeper.kill()
