@@ -354,9 +354,9 @@ class Worker {
   void load(std::span<const PermitRun> runs, std::span<const std::span<std::byte>> into,
             Timeout timeout = kDefaultTimeout);
   void store_async(std::span<const PermitRun> runs, std::span<const std::span<const std::byte>> data,
-                   Callback<> done, Timeout timeout = kDefaultTimeout);
+                   Callback<> done, Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr);
   void load_async(std::span<const PermitRun> runs, std::span<const std::span<std::byte>> into,
-                  Callback<> done, Timeout timeout = kDefaultTimeout);
+                  Callback<> done, Timeout timeout = kDefaultTimeout, std::function<void()>* stop = nullptr);
 
   // For a worker with no background thread: sends the calls made since the last poll, waits until there is
   // an answer or until `until`, and runs the callbacks that are due.

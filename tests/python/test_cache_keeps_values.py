@@ -103,6 +103,7 @@ def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(t
         keeper.wait()
 
 
+@pytest.mark.release_only
 def test_a_user_takes_no_slot_until_the_keeper_has_one(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert cache.set("key", b"value")
@@ -119,3 +120,26 @@ def test_a_user_takes_no_slot_until_the_keeper_has_one(one_cluster, open_cache):
     user.finish()
     wait_until(lambda: user.execute("result = cache.get('key') == b'value'"))
     open_cache(one_cluster)  # which ends the keeper afterwards
+
+
+@pytest.mark.parametrize("call", ["get_many(['a', 'b'])", "set_many(dict.fromkeys('ab', b'new'))"])
+def test_ctrl_c_ends_a_batch_that_waits_for_a_device(daemons, open_cache, call):
+    cache, user = open_cache(daemons), spawn_user(daemons, timeout=600)
+    assert all(cache.set_many(dict.fromkeys("abc", b"old")))
+    daemons.devices[0].pause()
+    try:
+        user.begin(f"""
+signal.signal(signal.SIGALRM, signal.default_int_handler)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+    cache.{call}
+    result = False
+except KeyboardInterrupt:
+    result = True
+open({str(daemons.dir / "ended")!r}, "w").close()
+""")
+        wait_until((daemons.dir / "ended").exists)
+    finally:
+        daemons.devices[0].resume()
+    assert user.finish()
+    wait_until(lambda: cache.get("c") == b"old")

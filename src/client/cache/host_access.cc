@@ -166,7 +166,7 @@ void HostAccess::greet(Duration timeout, std::unique_ptr<KeeperLink> link) {
   try {
     if (link) say_hello(timeout, std::move(link));
     while (is_untold()) say_hello(timeout, nullptr);
-  } catch (const std::runtime_error& error) {
+  } catch (const std::exception& error) {
     lose_keeper(error);
   }
 }

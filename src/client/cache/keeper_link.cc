@@ -19,7 +19,6 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
-constexpr Duration kInterruptCheck = 100ms;
 constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
 
 // A forked child closes every link, or it would keep the reservations and capacities of a parent that has

@@ -20,6 +20,7 @@ class NoKeeper : public std::runtime_error {
 };
 
 using Interrupted = std::function<bool()>;
+inline constexpr Duration kInterruptCheck = 100ms;
 
 class KeeperLink {
  public:

@@ -17,7 +17,7 @@ bool fits(const CacheGet& item, uint64_t size) {
 
 // Returns the items that are worth another attempt.
 absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, const CacheOptions& options,
-                                          std::span<CacheGet* const> items) {
+                                          const Interrupted& interrupted, std::span<CacheGet* const> items) {
   absl::InlinedVector<CacheGet*, 1> again;
   absl::InlinedVector<std::pair<CacheGet*, Location>, 1> found;
   for (CacheGet* item : items) {
@@ -35,7 +35,7 @@ absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, co
   }
   absl::InlinedVector<Loader::Value, 1> loads;
   for (const auto& [item, location] : found) loads.push_back({&location, item->parts});
-  Loader::move(worker, loads, options.timeout);
+  Loader::move(worker, loads, options.timeout, interrupted);
   for (size_t at = 0; at < found.size(); ++at) {
     const auto& [item, location] = found[at];
     if (!index.end_read(location.entry)) {
@@ -59,7 +59,7 @@ void get_values(HostAccess& host, const CacheOptions& options, std::span<CacheGe
   }
   const HostAccess::IndexAndWorker view = host.view();
   for (int attempts = 0; attempts < kAttempts && !left.empty() && view.index; ++attempts) {
-    left = attempt(*view.index, *view.worker, options, left);
+    left = attempt(*view.index, *view.worker, options, host.interrupted(), left);
   }
   const uint64_t hits = std::ranges::count(items, true, &CacheGet::loaded);
   host.count_gets(view.index.get(), hits, items.size() - hits);

@@ -26,8 +26,26 @@ template <typename Byte>
 void ValueMover<Byte>::run(std::span<Value> values) {
   for (const Value& value : values) unstarted_ += value.location->size;
   for (Value& value : values) start_value(value);
-  const MutexLock lock(mutex_);
-  while (under_way_ > 0) mutex_.wait(changed_);
+  wait_for_less_than(1);
+}
+
+template <typename Byte>
+void ValueMover<Byte>::wait_for_less_than(uint64_t bytes) {
+  while (true) {
+    {
+      const MutexLock lock(mutex_);
+      if (under_way_ < bytes) return;
+      const Instant end = Instant::clock::now() + kInterruptCheck;
+      while (under_way_ >= bytes && Instant::clock::now() < end) mutex_.wait(changed_, end);
+      if (under_way_ < bytes) return;
+    }
+    try {
+      if (!interrupted_()) continue;
+    } catch (const std::exception&) {
+      // It must not unwind past the accesses under way, and counts as true.
+    }
+    for (const std::function<void()>& stop : std::exchange(stops_, {})) stop();
+  }
 }
 
 // One access for each stretch of the value that lies on one device.
@@ -48,8 +66,8 @@ void ValueMover<Byte>::start_value(Value& value) {
 
 template <typename Byte>
 bool ValueMover<Byte>::admit(Value& value, uint64_t length) {
+  wait_for_less_than(kWindow);
   const MutexLock lock(mutex_);
-  while (under_way_ >= kWindow) mutex_.wait(changed_);
   if (stalled_) value.outcome = std::max(value.outcome, Moved::kSkipped);
   if (value.outcome != Moved::kWhole) return false;
   under_way_ += length;
@@ -66,10 +84,10 @@ void ValueMover<Byte>::start(Value& value, std::span<const PermitRun> runs, Part
   const bool blocks = unstarted_ == 0 || length >= kWindow;
   try {
     if constexpr (std::is_const_v<Byte>) {
-      if (!blocks) return worker_.store_async(runs, parts, done, timeout_);
+      if (!blocks) return worker_.store_async(runs, parts, done, timeout_, &stops_.emplace_back([] {}));
       worker_.store(runs, parts, timeout_);
     } else {
-      if (!blocks) return worker_.load_async(runs, parts, done, timeout_);
+      if (!blocks) return worker_.load_async(runs, parts, done, timeout_, &stops_.emplace_back([] {}));
       worker_.load(runs, parts, timeout_);
     }
     done(std::monostate());

@@ -4,6 +4,7 @@
 #include <condition_variable>
 
 #include "client/cache/index.h"
+#include "client/cache/keeper_link.h"
 #include "core/base/mutex.h"
 
 namespace tenure::cache {
@@ -34,15 +35,18 @@ class ValueMover {
     Era failed_on{};
   };
 
-  static void move(Worker& worker, std::span<Value> values, Timeout timeout) {
-    ValueMover(worker, timeout).run(values);
+  static void move(Worker& worker, std::span<Value> values, Timeout timeout, const Interrupted& interrupted) {
+    ValueMover(worker, timeout, interrupted).run(values);
   }
 
  private:
-  ValueMover(Worker& worker, Timeout timeout) : worker_(worker), timeout_(timeout) {}
+  ValueMover(Worker& worker, Timeout timeout, const Interrupted& interrupted)
+      : worker_(worker), timeout_(timeout), interrupted_(interrupted) {}
 
   void run(std::span<Value> values);
   void start_value(Value& value);
+  // Ends the accesses under way if the caller is interrupted meanwhile.
+  void wait_for_less_than(uint64_t bytes);
   // Waits for room in the window. False if the value has failed.
   bool admit(Value& value, uint64_t length);
   void start(Value& value, std::span<const PermitRun> runs, Parts parts, uint64_t length);
@@ -50,6 +54,8 @@ class ValueMover {
 
   Worker& worker_;
   const Timeout timeout_;
+  const Interrupted& interrupted_;
+  std::vector<std::function<void()>> stops_;
   uint64_t unstarted_ = 0;  // bytes
   Mutex mutex_;             // also guards the values' outcomes
   std::condition_variable changed_;

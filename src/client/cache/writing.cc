@@ -53,7 +53,7 @@ class ValueWriter {
     const HostAccess::Writing writing(host_, reserved[0]);
     std::vector<Storer::Value> stores;
     for (const Location& location : locations) stores.push_back({&location, items[stores.size()].parts});
-    Storer::move(worker_, stores, options_.timeout);
+    Storer::move(worker_, stores, options_.timeout, host_.interrupted());
 
     size_t done = stores.size();
     bool may_land = false;

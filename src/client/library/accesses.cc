@@ -107,12 +107,18 @@ void Worker::load(std::span<const PermitRun> runs, Targets into, Timeout timeout
   engine_->block<std::monostate>(timeout, accessing(runs, into)).value();
 }
 
-void Worker::store_async(std::span<const PermitRun> runs, Sources data, Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(runs, data), std::move(done));
+void Worker::store_async(std::span<const PermitRun> runs, Sources data, Callback<> done, Timeout timeout,
+                         std::function<void()>* stop) {
+  const worker::Cancel cancel =
+      engine_->start<std::monostate>(timeout, accessing(runs, data), std::move(done));
+  if (stop != nullptr) *stop = engine_->stopping(cancel);
 }
 
-void Worker::load_async(std::span<const PermitRun> runs, Targets into, Callback<> done, Timeout timeout) {
-  engine_->start<std::monostate>(timeout, accessing(runs, into), std::move(done));
+void Worker::load_async(std::span<const PermitRun> runs, Targets into, Callback<> done, Timeout timeout,
+                        std::function<void()>* stop) {
+  const worker::Cancel cancel =
+      engine_->start<std::monostate>(timeout, accessing(runs, into), std::move(done));
+  if (stop != nullptr) *stop = engine_->stopping(cancel);
 }
 
 }  // namespace tenure
