@@ -143,3 +143,11 @@ open({str(daemons.dir / "ended")!r}, "w").close()
         daemons.devices[0].resume()
     assert user.finish()
     wait_until(lambda: cache.get("c") == b"old")
+
+
+def test_a_patient_set_on_a_banned_host_does_not_wait(one_cluster, open_cache):
+    cache = open_cache(one_cluster, timeout=200)
+    one_cluster.tenure("ban", 0)
+    began = time.monotonic()
+    assert not cache.set("key", b"value")
+    assert time.monotonic() - began < 60  # not half of its timeout

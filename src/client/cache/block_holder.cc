@@ -36,7 +36,8 @@ void BlockHolder::tend() {
 }
 
 void BlockHolder::claims_work_again(Duration last_took) {
-  failing_since_.reset();
+  claims_fail_ = false;
+  unanswered_since_.reset();
   longest_wait_ = std::max(kLongestWait, 2 * last_took);  // or on a slow link no claim would ever succeed
 }
 
@@ -55,7 +56,7 @@ Permit BlockHolder::hold(BlockId id, HeldBlock block) {
 std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
   const Instant began = Instant::clock::now();
   if (began < refused_at_ + kClaimAgainAfter) return Denial::kRefused;
-  if (!failing_since_) {
+  if (!claims_fail_) {
     try {
       // A reserve keeps itself full, so it is given up before that would take the cache past its limit.
       ++claims_this_tick_;
@@ -74,10 +75,11 @@ std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
       return Denial::kRefused;
     } catch (const Error& error) {
       spdlog::info("cannot grow past {} blocks: {}", held_.size(), error.what());
-      failing_since_ = began;
+      // One that failed early, as under a ban, is not worth waiting for.
+      if (Instant::clock::now() - began >= patience_ / 2) unanswered_since_ = began;
     }
   }
-  wishes_to_grow_ = true;
+  claims_fail_ = wishes_to_grow_ = true;
   return Denial::kUnanswered;
 }
 

@@ -22,7 +22,7 @@ class BlockHolder final : public BlockSupply {
   bool take_wish_to_grow() { return std::exchange(wishes_to_grow_, false); }
   void claims_work_again(Duration last_took);
   // Since when claims have gone unanswered, if they do.
-  std::optional<Instant> failing_since() const { return failing_since_; }
+  std::optional<Instant> unanswered_since() const { return unanswered_since_; }
   // To be called a few times a second.
   void tend();
 
@@ -63,7 +63,8 @@ class BlockHolder final : public BlockSupply {
   Duration patience_{};
   bool await_releases_ = false;
   Duration longest_wait_{};
-  std::optional<Instant> failing_since_;
+  bool claims_fail_ = false;
+  std::optional<Instant> unanswered_since_;
   bool wishes_to_grow_ = false;
 };
 

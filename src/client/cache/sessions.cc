@@ -141,9 +141,9 @@ bool Sessions::try_to_reserve(UserSession& session) {
   reserve(session, wanted.request, wanted.values);
   session.last_sign_of_life = Instant::clock::now();
   if (!session.reserved.empty()) return reply(session, bytes_of_all(session.reserved));
-  const std::optional<Instant> failing_since = holder_.failing_since();
-  if (failing_since &&
-      Instant::clock::now() + kTick - std::min(*failing_since, wanted.since) < wanted.request.patience) {
+  const std::optional<Instant> unanswered_since = holder_.unanswered_since();
+  if (unanswered_since &&
+      Instant::clock::now() + kTick - std::min(*unanswered_since, wanted.since) < wanted.request.patience) {
     wanted.request.out_of_memory = {};
     session.waiting = std::move(wanted);
     return true;
@@ -178,7 +178,7 @@ void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::
     const HashedKey name{value.hash, request.space};
     std::optional<EntryRef> reserved = store_.reserve(name, value.size);
     if (!reserved && session.reserved.empty() && value.size <= store_.capacity(name.space) &&
-        !holder_.failing_since() && abandon_paused_writers()) {
+        !holder_.unanswered_since() && abandon_paused_writers()) {
       reserved = store_.reserve(name, value.size);
     }
     if (!reserved) break;
