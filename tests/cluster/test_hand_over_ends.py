@@ -19,15 +19,11 @@ def given(giver, tag="kv"):
     claim.give(1, tag)
 
 
-async def won_but_not_delivered(cluster, worker, size, **options):
+async def won_but_not_delivered(cluster, worker, **options):
     """An accept whose offer the library has taken, while the event loop has not run."""
     task = asyncio.ensure_future(worker.accept("kv", **options))
     await asyncio.sleep(0)
-    wait_until(
-        lambda: any(
-            each.accepted and each.blocks == size for each in tenure.Fabric(cluster.dir).list().extents
-        )
-    )
+    wait_until(lambda: cluster.status()["offered"] == 0)
     return task
 
 
@@ -37,7 +33,7 @@ def test_a_close_puts_back_a_hand_over_that_the_program_never_got(cluster, cance
 
     async def run():
         worker = await tenure.aio.connect(cluster.dir, 1)
-        task = await won_but_not_delivered(cluster, worker, 4)
+        task = await won_but_not_delivered(cluster, worker)
         if cancels:
             task.cancel()
         worker.blocking.close()
@@ -58,7 +54,7 @@ def test_a_cancelled_accept_has_room_to_put_back_however_the_inbox_has_filled(cl
 
     async def run():
         async with await tenure.aio.connect(cluster.dir, 1) as worker:
-            task = await won_but_not_delivered(cluster, worker, 4)
+            task = await won_but_not_delivered(cluster, worker)
             with pytest.raises(tenure.Refused, match="256 offers"):
                 fill_inbox()
             task.cancel()
@@ -74,7 +70,7 @@ def test_a_cancelled_accept_of_part_of_an_extent_puts_back_the_whole(cluster, bl
 
     async def run():
         async with await tenure.aio.connect(cluster.dir, 1) as worker:
-            task = await won_but_not_delivered(cluster, worker, 8, blocks=blocks)
+            task = await won_but_not_delivered(cluster, worker, blocks=blocks)
             task.cancel()
             await asyncio.wait([task])
             assert len((await worker.accept("kv")).blocks) == 8
