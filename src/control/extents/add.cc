@@ -106,6 +106,12 @@ std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const con
 // Returns nothing if it lost a race, and may be tried again.
 Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict) {
   const control::PoolStatus status = co_await pool_.status();
+  // An earlier add may lie on a device that this folder does not know of.
+  if (const auto unlisted = status.policy.unlisted(devices_); strict && !unlisted.empty()) {
+    unavailable(fmt::format("an add with an id needs every device, and this cluster.toml lacks device {}",
+                            raw(unlisted.front())))
+        .raise();
+  }
   std::optional<Error> error;
   for (const size_t device : devices_for(order, status)) {
     const control::Site& site = port(device).site;

@@ -60,7 +60,10 @@ class ExtentOperator {
   // Nothing if its record ended meanwhile.
   Task<std::optional<Extent>> describe(Head head, Found found);
   Task<BlockCount> left_of(Head head, DeviceIndex device, offers::Request request);
-  Task<> list_device(DeviceIndex device, control::Heads heads, Listing& listing);
+  Task<BlockCount> amount_left(Head head, DeviceIndex device, offers::Request request);
+  // `orders` has the requests by size that are listed already. It is null if a device is away, since what is
+  // left of them is then unknown.
+  Task<> list_device(DeviceIndex device, control::Heads heads, std::set<uint32_t>* orders, Listing& listing);
 
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
   Task<bool> is_only_add(Head head, std::string id);

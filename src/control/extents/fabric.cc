@@ -19,9 +19,11 @@ Task<bool> done(Task<T> task) {
   co_return true;
 }
 
-// One call's way to the pool.
+// One call's way to the pool. It dials afresh, since nothing watches a link between calls.
 struct Call {
-  explicit Call(control::PoolClient& client) : view(client.view()) {}
+  explicit Call(control::PoolClient& client) : Call(*client.view()) {}
+  explicit Call(control::PoolView& latest)
+      : view(std::make_shared<control::PoolView>(latest.pool.runtime(), latest.config, latest.key)) {}
   Head head(const std::string& host) const { return view->config.host(host).head; }
 
   const std::shared_ptr<control::PoolView> view;

@@ -59,7 +59,8 @@ Task<std::optional<Extent>> ExtentOperator::describe(Head head, Found found) {
   co_return extent;
 }
 
-Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, Listing& listing) {
+Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, std::set<uint32_t>* orders,
+                                   Listing& listing) {
   control::ManagerPort& on = pool_.port(device);
   for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
     const Tenancy<Incarnation> tenancy = heads.records[raw(head)].tenancy;
@@ -76,8 +77,10 @@ Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, Lis
     auto requests = co_await asking;
     const std::vector<offers::Request> standing = reached(std::move(requests), raw(device));
     for (const offers::Request& request : standing) {
+      if (request.order != 0 && (orders == nullptr || orders->contains(request.order))) continue;
       const BlockCount left = co_await left_of(head, device, request);
       if (left == 0) continue;
+      if (request.order != 0) orders->insert(request.order);
       const BlockRange range{request.count > 0 ? on.site.first_block + raw(request.first) : 0, request.count};
       listing.releases.push_back({raw(head), raw(device), name_of(request.wish),
                                   std::string(request.tag.view()), range, left, request.until - inbox.now});
@@ -88,15 +91,18 @@ Task<> ExtentOperator::list_device(DeviceIndex device, control::Heads heads, Lis
 Task<Listing> ExtentOperator::list() {
   const control::PoolStatus status = co_await pool_.status();
   Listing listing;
+  std::set<uint32_t> orders;
   for (size_t device = 0; device < devices_; ++device) {
     if (port(device).site.removed) continue;
     try {
       if (!status.devices[device].heads.ok()) unreachable(device);
-      co_await list_device(static_cast<DeviceIndex>(device), status.devices[device].heads, listing);
+      co_await list_device(static_cast<DeviceIndex>(device), status.devices[device].heads,
+                           status.unreached.empty() ? &orders : nullptr, listing);
     } catch (const Unavailable&) {
       listing.unreached.push_back(device);
     }
   }
+  for (const DeviceIndex device : status.policy.unlisted(devices_)) listing.unreached.push_back(raw(device));
   co_return listing;
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bitset>
 
 #include "control/extents/extent_operator.h"
 #include "control/pool/sweep.h"
@@ -22,7 +23,7 @@ constexpr Duration kListingTime = 50ms;
 constexpr Duration kSettlingTime = 5s;
 
 // Asks each slot for a part in proportion to what it holds.
-void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
+void share_out(BlockCount wanted, uint32_t order, Head head, const control::PoolStatus& status,
                std::vector<Request>& by_device) {
   std::vector<std::pair<size_t, control::WorkerStatus>> holders;
   BlockCount held = 0;
@@ -37,13 +38,24 @@ void share_out(BlockCount wanted, Head head, const control::PoolStatus& status,
   if (wanted > held) {
     throw std::invalid_argument(fmt::format("head {} holds only {} blocks, not {}", raw(head), held, wanted));
   }
+  std::array<BlockCount, kMaxSlots> kept{};
+  std::bitset<kMaxSlots> asked;
   for (const auto& [device, worker] : holders) {
     const BlockCount part = wanted * worker.record.owned / held;
     wanted -= part;
     held -= worker.record.owned;
+    kept[raw(worker.slot)] += worker.record.owned - part;
     if (part == 0) continue;
+    asked.set(raw(worker.slot));
     by_device[device].wish = Wish::kAmount;
+    by_device[device].order = order;
     by_device[device].keep[raw(worker.slot)] = worker.record.owned - part;
+  }
+  for (size_t device = 0; device < by_device.size(); ++device) {
+    for (const control::WorkerStatus& worker : status.devices[device].workers) {
+      if (worker.head != head || !asked[raw(worker.slot)]) continue;
+      by_device[device].keep_in_all(worker.slot, worker.record.tenancy.number(), kept[raw(worker.slot)]);
+    }
   }
 }
 
@@ -103,7 +115,7 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::plan_release(Head head
   const control::PoolStatus status = co_await pool_.status();
   if (!status.unreached.empty()) unreachable(raw(status.unreached.front().device));
   std::vector<Request> by_device(devices_);
-  if (order.blocks > 0) share_out(order.blocks, head, status, by_device);
+  if (order.blocks > 0) share_out(order.blocks, runtime_.random() >> 32 | 1, head, status, by_device);
   for (size_t device = 0; device < devices_ && !order.tag.empty(); ++device) {
     const offers::Tag tag = offers::Tag::of(order.tag, "a tag");
     const HeadRecord record = status.devices[device].heads.of(head);
@@ -180,9 +192,30 @@ Task<BlockCount> ExtentOperator::outstanding(Head head, std::vector<Posted> post
       co_await offers::retract_request(pool_.port(device).reader, pool_.port(device).layout, head,
                                        request.until);
     }
-    total += left;
+    total = request.order != 0 ? std::max(total, left) : total + left;
   }
   co_return total;
+}
+
+Task<BlockCount> ExtentOperator::amount_left(Head head, DeviceIndex device, Request request) {
+  std::array<BlockCount, kMaxSlots> owned{};
+  std::array<BlockCount, kMaxSlots> kept{};
+  for (size_t each = 0; each < devices_; ++each) {
+    if (each != raw(device) && (request.order == 0 || port(each).site.removed)) continue;
+    const auto slots = co_await control::read_region(port(each).reader, port(each).layout.slots, kMaxSlots,
+                                                     Layout::slot_index(head, Slot{}));
+    if (!slots.ok()) unreachable(each);
+    for (uint8_t slot = 0; slot < kMaxSlots; ++slot) {
+      owned[slot] += slots.records[slot].owned;
+      if (each != raw(device)) continue;
+      const Epoch epoch = slots.records[slot].tenancy.number();
+      kept[slot] = request.order == 0 ? request.keep[slot]
+                                      : request.kept_in_all(Slot{slot}, epoch).value_or(kMaxPoolBlocks);
+    }
+  }
+  BlockCount left = 0;
+  for (size_t slot = 0; slot < kMaxSlots; ++slot) left += beyond(owned[slot], kept[slot]);
+  co_return left;
 }
 
 Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request request) {
@@ -212,12 +245,7 @@ Task<BlockCount> ExtentOperator::left_of(Head head, DeviceIndex device, Request 
       left += reached(held, raw(device));
     }
   } else if (request.wish == Wish::kAmount) {
-    const auto slots = co_await control::read_region(on.reader, on.layout.slots, kMaxSlots,
-                                                     Layout::slot_index(head, Slot{}));
-    if (!slots.ok()) unreachable(raw(device));
-    for (size_t slot = 0; slot < kMaxSlots; ++slot) {
-      left += slots.records[slot].owned - std::min<BlockCount>(slots.records[slot].owned, request.keep[slot]);
-    }
+    left = co_await amount_left(head, device, request);
   } else {
     const auto words =
         co_await control::read_region(on.reader, on.layout.table, request.count, raw(request.first));

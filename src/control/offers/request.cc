@@ -20,7 +20,27 @@ Future<Reply> load_places(Channel& channel, const Layout& layout, Head head, siz
 
 uint64_t bits_of(DeviceTime time) { return time.time_since_epoch().count(); }
 
+// A worker's word has one more than its blocks above the low bits of its epoch. The words lie in the fields
+// that kAmount has no other use for.
+constexpr uint32_t kEpochs = 32;
+static_assert((kMaxPoolBlocks + 2) * kEpochs <= UINT32_MAX);
+size_t word_of(Slot slot) {
+  if (raw(slot) == kMaxSlots - 1) return offsetof(Request, first);
+  return offsetof(Request, tag) + offsetof(Tag, bytes) + raw(slot) * sizeof(uint32_t);
+}
+
 }  // namespace
+
+std::optional<BlockCount> Request::kept_in_all(Slot slot, Epoch epoch) const {
+  const auto word = read_as<uint32_t>(bytes_of(*this).subspan(word_of(slot)));
+  if (word == 0 || word % kEpochs != raw(epoch) % kEpochs) return std::nullopt;
+  return word / kEpochs - 1;
+}
+
+void Request::keep_in_all(Slot slot, Epoch epoch, BlockCount blocks) {
+  const auto word = static_cast<uint32_t>((blocks + 1) * kEpochs + raw(epoch) % kEpochs);
+  std::ranges::copy(bytes_of(word), room_of(*this).subspan(word_of(slot)).begin());
+}
 
 Address answer_of(const Layout& layout, Head head, Slot slot) {
   return layout.requests.at(raw(head)) + (kRequestAreaBytes - kOldWantsBytes + raw(slot) * sizeof(Answer));
@@ -78,8 +98,11 @@ Task<Status> post_request(Channel& channel, const Layout& layout, Head head, Req
   if (!places.ok()) co_return places.status;
   request.written = request.until = places.now + lifetime;
   for (size_t index = 0; index < kRequestsPerHead; ++index) {
-    const DeviceTime old = read_as<Request>(places.payload, index).until;
-    if (old > places.now) continue;
+    const auto other = read_as<Request>(places.payload, index);
+    const DeviceTime old = other.until;
+    const bool is_fenced =
+        other.written == old && other.incarnation != Incarnation{} && other.incarnation < request.incarnation;
+    if (old > places.now && !is_fenced) continue;
     const Address place = place_of(layout, head, index);
     const Reply taken = co_await channel.cas(place, bits_of(old), bits_of(request.until));
     if (!taken.ok()) co_return taken.status;

@@ -13,12 +13,20 @@ struct Request {
   Block first{};  // with `count`, for kRange and kDefragment
   uint32_t count = 0;
   Wish wish{};
-  std::array<uint8_t, 7> zero{};
+  std::array<uint8_t, 3> zero{};
+  // For kAmount, unless a command of 0.3.0 made it: the same in each device's copy. The copies are one
+  // request, which goes by kept_in_all(), since a worker may give back blocks of any device.
+  uint32_t order = 0;
   Tag tag;
-  std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding
+  std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding here
   DeviceTime written{};                    // equal to `until` once the rest is stored
 
   bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
+
+  // For an `order`: what a slot's worker may go on holding on all devices together. Nothing, if it is not
+  // asked.
+  std::optional<BlockCount> kept_in_all(Slot slot, Epoch epoch) const;
+  void keep_in_all(Slot slot, Epoch epoch, BlockCount blocks);
 };
 inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kOldWantsBytes) / sizeof(Request);
 

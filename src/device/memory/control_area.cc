@@ -1,5 +1,7 @@
 #include "device/memory/control_area.h"
 
+#include "core/protocol/grace.h"
+
 namespace tenure::device {
 namespace {
 
@@ -91,6 +93,10 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
     put(memory_.head(call.caller.head).heard_at, call.now);
   }
+  if (memory_.layout().heads.contains(range.address)) {
+    DeviceTime& grace_until = memory_.head(call.caller.head).grace_until;
+    if (get(grace_until) > call.now + kGrace) put(grace_until, call.now + kGrace);
+  }
   if (memory_.layout().records.contains(range.address)) {
     const Address record =
         memory_.layout().records.at(Layout::slot_index(call.caller.head, call.caller.slot));
@@ -152,6 +158,12 @@ Status ControlArea::judge(const Call& call, const Cas& cas, uint64_t seen) {
         get(memory_.at(layout.heads, layout.heads.index_of(cas.address)).tenancy).fenced_through();
   }
   if (!may_swap(call.caller, layout, cas.address, seen, cas.desired, fenced_through)) return Status::kDenied;
+  // Nobody would clear up an offer to a head that has never attached.
+  if (layout.offers.contains(cas.address) && OfferState(cas.desired).stage() == OfferStage::kWriting &&
+      !get(memory_.at(layout.heads, layout.offers.index_of(cas.address) / kOffersPerHead).tenancy)
+           .is_live()) {
+    return Status::kDenied;
+  }
   return memory_.back(cas.address, kWordBytes) ? Status::kOk : Status::kNoMemory;
 }
 

@@ -63,11 +63,15 @@ class DeviceConsole {
   }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
+  // Asks each incarnation once. One that is only offered blocks so far hears the request when it accepts
+  // them.
   void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
     control::ManagerPort& port = console_.pool.port(index_);
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
-      if (heads.of(head).owned == 0) continue;
-      offers::Request request{.incarnation = heads.of(head).tenancy.number(),
+      const HeadRecord record = heads.of(head);
+      if (record.owned + record.offered == 0 || !asked_.emplace(head, record.tenancy.number()).second)
+        continue;
+      offers::Request request{.incarnation = record.tenancy.number(),
                               .count = static_cast<uint32_t>(blocks_),
                               .wish = offers::Wish::kRange};
       const Status status =
@@ -114,6 +118,7 @@ class DeviceConsole {
   Console console_;
   const DeviceIndex index_;
   const BlockCount blocks_;
+  std::set<std::pair<Head, Incarnation>> asked_;
 };
 
 int drain(const Common& common, const DeviceFlags& flags) {
@@ -127,11 +132,11 @@ int drain(const Common& common, const DeviceFlags& flags) {
                     "gone for good, run `tenure device remove {0} --force`",
                     device.index()));
   }
-  control::Heads heads = device.look();
+  control::Heads heads;
   device.stop_asking();  // a head has room for only a few requests
-  device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));
   const bool is_empty = poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
+    device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
     return heads.ok() && heads.held() == 0;
   });
   if (!heads.ok())

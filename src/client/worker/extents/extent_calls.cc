@@ -104,7 +104,7 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
   keep(handle);
   ledger_.remove(*handle);
   handle->need_extras().let_go_twice = false;
-  device_of(*handle).transit.giving.emplace(handle->id, handle);
+  askable_.giving.emplace(handle->id, handle);
 
   const Instant end = runtime_.now() + timeout;
   const Runtime::Timer deadline = runtime_.after(timeout, [&] { giving->call_off("timed out"); });
@@ -123,7 +123,7 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
                 outcome == Published::kQuota ? blocks : 0);
   if (call.answered() && !giving->committing) co_return;  // the claim is the caller's again
 
-  device_of(*handle).transit.giving.erase(handle->id);
+  askable_.giving.erase(handle->id);
   if (leaves_blocks(outcome)) take_back(handle);
   if (outcome == Published::kReady) call.answer(std::monostate());
   if (session.lost()) call.answer(why_lost(session));
@@ -134,7 +134,7 @@ Job ExtentCalls::hand_over(std::shared_ptr<Giving> giving, Proposal proposal, Du
 }
 
 void ExtentCalls::take_back(const Handle& handle) {
-  device_of(*handle).transit.giving.erase(handle->id);
+  askable_.giving.erase(handle->id);
   if (closed_ || handle->extras->let_go_twice) {
     discard(handle);
   } else {
@@ -198,7 +198,7 @@ Job ExtentCalls::offer_again(Handle handle) {
     proposal.gaps = gaps_of(*handle);
     proposal.replaces = old;
   }
-  std::multiset<std::string>& returning = device_of(*handle).transit.returning;
+  std::multiset<std::string>& returning = device_of(*handle).returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
   Taken taken{handle->held(), proposal.gaps};
@@ -313,7 +313,7 @@ Job ExtentCalls::read_device(size_t device) {
     // Where it holds nothing, nothing can be asked of it.
     const bool may_be_asked = reads_requests() && router_.held(device) > 0;
     Task<> asking =
-        may_be_asked ? here.requests.read(tenancy, ledger_, here.transit, watchers_, listener_) : Task<>();
+        may_be_asked ? here.requests.read(tenancy, askable_, here.returning, watchers_, listener_) : Task<>();
     if (!accepting_.empty()) co_await read_offers(tenancy, here.ready);
     if (may_be_asked) co_await asking;
   }
@@ -336,8 +336,10 @@ Task<> ExtentCalls::read_offers(std::shared_ptr<DeviceTenancy> tenancy, ReadyOff
     fresh.device_time = std::max(fresh.device_time, ready.device_time + since - since / kClockDrift);
   }
   if (inbox) fresh.offers = std::move(inbox->offers);
-  std::erase_if(fresh.offers,
-                [](const offers::Offer& offer) { return offer.state.stage() != OfferStage::kReady; });
+  const Owner me = Owner::offeree(session.identity().head, session.identity().incarnation);
+  std::erase_if(fresh.offers, [me](const offers::Offer& offer) {
+    return offer.state.stage() != OfferStage::kReady || offer.terms.offeree != me;
+  });
   std::ranges::stable_sort(fresh.offers, {}, [](const offers::Offer& offer) { return offer.terms.deadline; });
   ready = std::move(fresh);
   match_offers();
@@ -361,7 +363,7 @@ bool ExtentCalls::match(const std::shared_ptr<Accepting>& accepting) {
   for (size_t device = 0; device < router_.devices(); ++device) {
     if (!router_.answers(device)) continue;
     const ReadyOffers& ready = devices_[device].ready;
-    if (devices_[device].transit.returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
+    if (devices_[device].returning.contains(accepting->tag) || ready.accepts < accepting->serial ||
         ready.reader.lock() != router_.tenancy(device)) {
       all_read = false;
       continue;

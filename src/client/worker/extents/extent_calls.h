@@ -98,7 +98,7 @@ class ExtentCalls {
     bool reading = false;
     bool taking = false;  // one offer at a time, or two accepts could go for the same
     ReadyOffers ready;
-    InTransit transit;
+    std::multiset<std::string> returning;  // the tags of the offers that are being put back
     RequestReader requests;
     Runtime::Timer poll;
   };
@@ -127,6 +127,7 @@ class ExtentCalls {
   Room& room_;
   HoldingLedger& ledger_;
   Jobs& jobs_;
+  Askable askable_{ledger_};
   std::list<std::shared_ptr<Accepting>> accepting_;
   uint64_t accepts_ = 0;
   Runtime::Timer next_match_;

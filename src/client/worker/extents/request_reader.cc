@@ -10,6 +10,8 @@ namespace {
 using offers::Request;
 using offers::Wish;
 
+constexpr Duration kCopiesDiffer = 10s;
+
 // Visits each entry that is held and came under that tag, with its part of the claim.
 template <typename Visit>
 void for_each_under(const offers::Tag& tag, const Holding& holding, Visit visit) {
@@ -22,21 +24,30 @@ void for_each_under(const offers::Tag& tag, const Holding& holding, Visit visit)
   }
 }
 
-// Visits the worker's claims on that device, and those that it may get back from a give.
+// Visits the worker's claims on that device, or with none on all, and those that it may get back from a give.
 template <typename Visit>
-void for_each_claim(const DeviceTenancy& tenancy, const HoldingLedger& ledger, const InTransit& transit,
-                    Visit visit) {
-  for (const Handle& handle : ledger.handles()) {
-    if (handle->tenancy.get() == &tenancy) visit(handle);
+void for_each_claim(const DeviceTenancy* tenancy, const Askable& worker, Visit visit) {
+  const auto is_there = [tenancy](const Handle& handle) {
+    return tenancy != nullptr ? handle->tenancy.get() == tenancy : !handle->tenancy->session.lost();
+  };
+  for (const Handle& handle : worker.ledger.handles()) {
+    if (is_there(handle)) visit(handle);
   }
-  for (const auto& [id, handle] : transit.giving) {
-    if (handle->tenancy.get() == &tenancy && !handle->extras->let_go_twice) visit(handle);
+  for (const auto& [id, handle] : worker.giving) {
+    if (is_there(handle) && !handle->extras->let_go_twice) visit(handle);
   }
 }
 
+// How much a request by size lets the worker keep. Nothing, if it is not asked.
+std::optional<BlockCount> allowance(const Request& request, const Identity& worker) {
+  if (request.order != 0) return request.kept_in_all(worker.slot, worker.epoch);
+  const uint32_t kept = request.keep[raw(worker.slot)];
+  return kept == UINT32_MAX ? std::nullopt : std::optional<BlockCount>(kept);
+}
+
 // What the request asks of the claims whose ids are above `newest`, which it then raises.
-ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, const HoldingLedger& ledger,
-                         const InTransit& transit, uint64_t& newest) {
+ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, const Askable& worker,
+                         uint64_t& newest) {
   const bool by_place = request.wish == Wish::kRange || request.wish == Wish::kDefragment;
   const auto in_range = [&](Block block) { return raw(block) - raw(request.first) < request.count; };
   ReleaseRequest asked{.tag = std::string(request.tag.view()),
@@ -47,7 +58,7 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
   const uint64_t told = newest;
   BlockCount held = 0;
   BlockCount untold = 0;
-  for_each_claim(tenancy, ledger, transit, [&](const Handle& handle) {
+  for_each_claim(request.order != 0 ? nullptr : &tenancy, worker, [&](const Handle& handle) {
     newest = std::max(newest, handle->id);
     const size_t before = asked.blocks.size();
     handle->for_each_held([&](const TableEntry& entry) {
@@ -59,8 +70,7 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
     if (request.wish == Wish::kTag && handle->id > told) for_each_under(request.tag, *handle, ask_for);
     if (asked.blocks.size() > before) asked.claims.push_back(handle->id);
   });
-  const BlockCount excess =
-      held - std::min<BlockCount>(held, request.keep[raw(tenancy.session.identity().slot)]);
+  const BlockCount excess = beyond(held, allowance(request, tenancy.session.identity()).value_or(held));
   asked.amount = request.wish == Wish::kAmount ? std::min(excess, untold) : asked.blocks.size();
   return asked;
 }
@@ -68,18 +78,16 @@ ReleaseRequest interpret(const Request& request, const DeviceTenancy& tenancy, c
 // An accepted hand-over keeps no record, since a host may hold more of them than its inbox has. So when it is
 // asked for by its tag, the worker writes one, from which the operator learns what is outstanding.
 // False if some are not listed.
-Task<bool> list_hand_overs(DeviceTenancy& tenancy, const HoldingLedger& ledger, const InTransit& transit,
-                           Request request) {
+Task<bool> list_hand_overs(DeviceTenancy& tenancy, const Askable& worker, Request request) {
   Entries entries;
   std::set<std::shared_ptr<Origin::Part>> parts;
-  for_each_claim(tenancy, ledger, transit, [&](const Handle& handle) {
+  for_each_claim(&tenancy, worker, [&](const Handle& handle) {
     for_each_under(request.tag, *handle, [&](const TableEntry& entry, Origin::Part& part) {
       if (part.listed) return;
       entries.push_back(entry);
       parts.emplace(handle->extras->origin, &part);
     });
   });
-  const bool whole = !transit.returning.contains(std::string(request.tag.view()));
   const Proposal proposal{
       .to = tenancy.session.identity().head, .tag = request.tag, .deadline = request.until};
   for (size_t first = 0; first < entries.size(); first += kMaxClaimBlocks) {
@@ -89,7 +97,7 @@ Task<bool> list_hand_overs(DeviceTenancy& tenancy, const HoldingLedger& ledger, 
     if (outcome != Published::kReady) co_return false;
   }
   for (const auto& part : parts) part->listed = true;
-  co_return whole;
+  co_return true;
 }
 
 }  // namespace
@@ -110,8 +118,8 @@ Task<> RequestReader::promise_answers(std::shared_ptr<DeviceTenancy> tenancy) {
   if (answering_.lock() != tenancy) co_await answer(tenancy, 0);
 }
 
-Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, const HoldingLedger& ledger,
-                           const InTransit& transit, const Watchers& watchers,
+Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, Askable& worker,
+                           const std::multiset<std::string>& returning, const Watchers& watchers,
                            const std::function<void(ReleaseRequest)>& listener) {
   DeviceSession& session = tenancy->session;
   std::optional<offers::Postings> postings =
@@ -127,16 +135,22 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, const Holding
   std::erase_if(told_, [&](const auto& told) {
     return std::ranges::find(requests, told.first, &Request::until) == requests.end();
   });
+  // A device that was slow to get its copy of an order keeps that for longer.
+  std::erase_if(worker.orders, [&](const auto& order) {
+    return order.second.until + kCopiesDiffer < session.runtime().now();
+  });
   bool all_listed = true;
   for (const Request& request : requests) {
-    if (request.wish == Wish::kAmount && request.keep[raw(session.identity().slot)] == UINT32_MAX) continue;
+    if (request.wish == Wish::kAmount && !allowance(request, session.identity())) continue;
     const auto [place, is_new] = told_.try_emplace(request.until);
     Told& told = place->second;
     // Each look goes through every claim. A request to defragment lapses before a second one could help.
     const Instant now = session.runtime().now();
     const bool waits = request.wish == Wish::kDefragment || now - told.at < offers::kRequestPoll / 2;
     if (request.wish == Wish::kTag && (!told.listed || !waits)) {
-      told.listed = co_await list_hand_overs(*tenancy, ledger, transit, request);
+      const bool none_returning = !returning.contains(std::string(request.tag.view()));
+      const bool listed = co_await list_hand_overs(*tenancy, worker, request);
+      told.listed = listed && none_returning;
       all_listed &= told.listed;
     }
     if (!is_new && waits) continue;
@@ -147,8 +161,15 @@ Task<> RequestReader::read(std::shared_ptr<DeviceTenancy> tenancy, const Holding
       told_.erase(place);  // so that a listener which comes late hears it at once
       continue;
     }
-    ReleaseRequest asked = interpret(request, *tenancy, ledger, transit, told.newest_claim);
-    tenancy->search.avoid(asked.blocks, now + (request.until - session.claims().device_time()));
+    const Instant until = now + (request.until - session.claims().device_time());
+    uint64_t* newest = &told.newest_claim;
+    if (request.order != 0) {
+      Askable::Order& order = worker.orders[request.order];
+      order.until = until;
+      newest = &order.newest_claim;
+    }
+    ReleaseRequest asked = interpret(request, *tenancy, worker, *newest);
+    tenancy->search.avoid(asked.blocks, until);
     if (asked.amount > 0) listener(std::move(asked));
   }
   if (all_listed && !tags_asked_for_.empty() && answering_.lock() == tenancy && answered_ != postings->asked)

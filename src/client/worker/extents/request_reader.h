@@ -10,10 +10,17 @@
 
 namespace tenure::worker {
 
-// What a worker has on one device that is not in its ledger just now.
-struct InTransit {
-  std::map<uint64_t, Handle> giving;     // by id. Each comes back if its give is refused
-  std::multiset<std::string> returning;  // the tags of the offers that are being put back
+// What the readers of all of a worker's devices share.
+struct Askable {
+  struct Order {
+    uint64_t newest_claim = 0;  // the highest id that the worker held when it was last told
+    Instant until;
+  };
+
+  const HoldingLedger& ledger;
+  std::map<uint64_t, Handle>
+      giving{};  // by id. Each is out of the ledger, and comes back if its give is refused
+  std::map<uint32_t, Order> orders{};  // by Request::order
 };
 
 class RequestReader {
@@ -23,8 +30,10 @@ class RequestReader {
   using Watchers = std::list<Watcher>;
 
   // Tells `listener`, if there is one, of each request once, and again if it concerns claims made since.
-  Task<> read(std::shared_ptr<DeviceTenancy> tenancy, const HoldingLedger& ledger, const InTransit& transit,
-              const Watchers& watchers, const std::function<void(ReleaseRequest)>& listener);
+  // `returning` has the tags of the offers that are being put back on this device.
+  Task<> read(std::shared_ptr<DeviceTenancy> tenancy, Askable& worker,
+              const std::multiset<std::string>& returning, const Watchers& watchers,
+              const std::function<void(ReleaseRequest)>& listener);
 
   // Before a hand-over is accepted: from now on a release by tag waits for this worker's answer.
   Task<> promise_answers(std::shared_ptr<DeviceTenancy> tenancy);
