@@ -67,9 +67,10 @@ TEST_F(SweepTest, MoreSweepersLoadNoMore) {
     pool.bytes_loaded = 0;
     std::deque<Channel> channels;
     std::vector<Task<Swept>> under_way;
-    while (channels.size() < sweepers)
+    while (channels.size() < sweepers) {
       under_way.push_back(
           sweep(channels.emplace_back(pool, pool.sites[0].endpoint, Credential{rig.manager.identity()})));
+    }
     BlockCount freed = 0;
     for (Task<Swept>& each : under_way) freed += pool.run(std::move(each)).freed;
     EXPECT_EQ(freed, (kSegments - 1) * 200);

@@ -152,9 +152,8 @@ void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
     under_way -= order.blocks;
     batch_is_late_ &= claiming_ > 0;
     if (batch.ok()) keep(*batch.value(), order, asked);
-    if (!batch.ok())
-      room_.survey().refresh(router_.live(), runtime_.now() - Vouching::kInterval,
-                             changed_);  // a device may drain
+    // A device may drain.
+    if (!batch.ok()) room_.survey().refresh(router_.live(), runtime_.now() - Vouching::kInterval, changed_);
     // Victims that stayed would be ordered again at once, and the worker would do nothing else.
     if (!batch.ok() && order.renews_on && router_.is_live(*order.renews_on)) {
       router_.tenancy(*order.renews_on)->outbox.send();
