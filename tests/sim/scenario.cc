@@ -116,13 +116,16 @@ class Scenario : Stage {
     if (world.trading) clear_offers();
     const bool offers_were_left = on_offer();
     scheduler.run_until(world.now() + kSettling);
-    if (world.trading && on_offer() &&
-        !offers_were_left) {  // a give that was still under way has gone through
-      clear_offers();
-      scheduler.run_until(world.now() + kSettling);
-    }
     for (const User* user : users()) {
       if (user->calls_open() > 0) scheduler.fail("a call of {} was never answered", user->process.name);
+    }
+    // A give that was still under way has gone through. Only its blocks get more time.
+    if (world.trading && on_offer() && !offers_were_left) {
+      for (const Server* server : world.in_pool()) {
+        if (server->witness.first_leak(true)) census(5);
+      }
+      clear_offers();
+      scheduler.run_until(world.now() + kSettling);
     }
     census(5);
     for (User* user : users()) user->read_every_claim();
@@ -208,10 +211,10 @@ class Scenario : Stage {
       cast.admin.fence(host.head);
     }
     await_fence(host.head, orderly ? kShutdown : kSilence);
-    // A host that is banned counts as fenced at once, and must not lose its workers in the next act.
-    scheduler.run_until(world.now() + kGrace, [&] { return !host.on(); });
     await_reclaim(kSettling);
     census(4);
+    // A host that is banned counts as fenced at once, and must not lose its workers in the next act.
+    scheduler.run_until(world.now() + kGrace, [&] { return !host.on(); });
   }
 
   // The largest claim that fits the quota and some device must be granted.
@@ -247,7 +250,8 @@ class Scenario : Stage {
   // Whether an agent that was stopped has asked for time.
   bool in_grace(Head head) {
     return std::ranges::any_of(world.in_pool(), [head](Server* server) {
-      return server->load(server->layout.heads, raw(head) + 1).back().grace_until != DeviceTime();
+      return server->running() &&
+             server->load(server->layout.heads, raw(head) + 1).back().grace_until != DeviceTime();
     });
   }
 

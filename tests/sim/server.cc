@@ -103,7 +103,7 @@ device::Admission Server::admit(const Credential& credential, const device::Hail
   }
   if (++undrained_ > kMostUndrained) drain();
   device::Admission admission = device_->admit(kLane, credential.identity, clock(), hail);
-  if (admission.status == Status::kFenced) witness.found_twin(credential.identity);
+  if (admission.status == Status::kFenced) witness.fenced_at_the_gate(credential.identity, admission.cause);
   judge_marks(credential.identity, hail, admission);
   return admission;
 }

@@ -350,9 +350,10 @@ bool Witness::any_offered() const {
       table_, [](const Cell& cell) { return cell.word.owner().state() == BlockState::kOffered; });
 }
 
-std::optional<Block> Witness::first_leak() const {
+std::optional<Block> Witness::first_leak(bool but_for_offers) const {
   for (uint32_t block = 0; block < table_.size(); ++block) {
     const Cell& cell = table_[block];
+    if (but_for_offers && cell.word.owner().state() == BlockState::kOffered) continue;
     if (!cell.word.is_free() && (!cell.holder || is_fenced(*cell.holder))) return Block{block};
   }
   return std::nullopt;

@@ -37,7 +37,7 @@ class Witness {
   void observe(const Caller& caller, Op op, ByteView request, const ReplyView& reply);
 
   // The device has turned this party away as a twin, which fences its incarnation.
-  void found_twin(const Identity& who) { fence(who.head, who.incarnation, FenceCause::kCopied); }
+  void fenced_at_the_gate(const Identity& who, FenceCause cause) { fence(who.head, who.incarnation, cause); }
 
   // A worker was told that it holds the block. Each win backs one claim.
   std::optional<Win> acknowledge(const Caller& worker, Block block);
@@ -66,7 +66,7 @@ class Witness {
   uint64_t value_at(Address address) const;
   Word word(Block block) const { return table_[raw(block)].word; }
   // The first block that is neither free nor known to a live worker as its own.
-  std::optional<Block> first_leak() const;
+  std::optional<Block> first_leak(bool but_for_offers = false) const;
   uint64_t last_change(Block block) const { return table_[raw(block)].serial; }
   // The largest claim that the blocks could serve which have been free since before then.
   BlockCount room(bool contiguous, Time since = Time::max()) const;
