@@ -273,3 +273,18 @@ def test_garbage_in_the_placement_hints_costs_no_extent(configure, transport, ga
     worker = cluster.connect(0)
     claims = measure("every extent is claimed", lambda: [worker.claim(512, True) for _ in range(extents)])
     assert sorted(claim.blocks[0] for claim in claims) == list(range(0, extents * 512, 512))
+
+
+def test_data_leaves_room_on_a_tmpfs_for_hand_overs(configure, tmp_path):
+    with small_disk(tmp_path / "small", "128m") as disk:
+        cluster = configure(size="1GiB", transport="tcp")
+        cluster.set_config("device", 0, memory=str(disk / "memory"))
+        worker = cluster.start().connect(0)
+        gift, filler = worker.claim(1), worker.claim(200)
+        with pytest.raises(tenure.Unavailable, match="memory"):
+            for block in range(200):
+                filler.write(block * (2 << 20), b"x" * (2 << 20))
+        for tag in range(64):
+            worker.claim(1).give(1, str(tag))
+        gift.give(1, "last")
+        assert cluster.connect(1).accept("last").release()

@@ -10,10 +10,11 @@ from contextlib import ExitStack
 
 import pytest
 
-from faults import SILENCE, paused
+from faults import SILENCE, paused, settles_at
 from harness import TENURE, run, wait_until
+from remote import RemoteWorker
 from test_agent import dial, query
-from test_copies import complaints, edit_config
+from test_copies import complaints, edit_config, second_machine
 
 GRACE_STEP = 5
 
@@ -154,3 +155,56 @@ def test_wrong_block_numbers_for_a_while_cost_no_claim(configure, tmp_path):
         edit_config(cluster, lambda _: right)
     assert hosts[0]["silent_s"] < SILENCE
     assert claim.release(timeout=30)
+
+
+def test_a_host_with_a_wrong_address_is_named_and_loses_only_its_dead_workers_blocks(configure, tmp_path):
+    cluster = configure(transport="tcp").start()
+    cluster.agents[0].kill()
+    with second_machine(cluster, tmp_path / "astray") as agent, socket.socket() as nobody:
+        agent.start()
+        worker = RemoteWorker(tmp_path / "astray", 0)
+        cluster.workers.append(worker)
+        worker.connect(timeout=30)
+        worker.claim(100)
+        nobody.bind(("127.0.0.1", 0))
+        file, right = tmp_path / "astray" / "cluster.toml", cluster.config["device"][0]["address"]
+        file.write_text(file.read_text().replace(right, f"127.0.0.1:{nobody.getsockname()[1]}"))
+        wait_until(lambda: "wrong address" in complaints(cluster))
+        assert cluster.host(0)["blocks"] == 100
+        worker.kill()
+        settles_at(cluster, 0)
+
+
+def test_a_new_file_is_taken_up_though_it_has_the_old_ones_time(configure):
+    cluster = configure().start()
+    file = cluster.dir / "cluster.toml"
+    time.sleep(1)  # for the first look, which always loads it
+    before = file.stat()
+    draft = cluster.dir / "cluster.new"
+    draft.write_text(file.read_text().replace("head = 0\n", "head = 0\nweight = nonsense\n"))
+    os.utime(draft, ns=(before.st_atime_ns, before.st_mtime_ns))
+    right = file.read_text()
+    draft.replace(file)
+    try:
+        wait_until(lambda: "keeping the configuration" in cluster.managers[0].said(), timeout=10)
+    finally:
+        file.write_text(right)
+
+
+def test_a_ban_with_no_manager_frees_the_only_hosts_blocks(configure):
+    cluster = configure(hosts=1).start()
+    claim = cluster.connect(0).claim(8)
+    cluster.managers[0].kill()
+    assert cluster.json("ban", 0, "--timeout", "2s", check=False)["recorded"]
+    settles_at(cluster, 0)
+    assert not claim.release()
+
+
+def test_silent_connections_do_not_shut_a_device(configure):
+    cluster = configure(transport="tcp")
+    cluster.devices[0].argv[:0] = ["prlimit", "--nofile=256:256"]
+    host, port = cluster.start().config["device"][0]["address"].split(":")
+    with ExitStack() as stack:
+        for _ in range(400):
+            stack.enter_context(socket.create_connection((host, int(port))))
+        assert cluster.connect(0, timeout=3).claim(1, timeout=3).release()

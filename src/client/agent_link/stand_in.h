@@ -15,8 +15,6 @@ namespace tenure::agent {
 
 // Four beats fit the shortest silence timeout. More would be most of the work of an idle pool.
 inline constexpr Duration kBeatInterval = 250ms;
-// How much of kGrace is asked of a device at a time, when workers stand in.
-inline constexpr Duration kGraceStep = 5s;
 
 class StandIn {
  public:

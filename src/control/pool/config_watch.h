@@ -4,33 +4,56 @@
 #include <spdlog/spdlog.h>
 
 #include "core/config/config.h"
-#include "core/runtime/every.h"
+#include "core/config/config_file.h"
+#include "core/net/side_thread.h"
 
 namespace tenure::control {
 
 class ConfigWatch {
  public:
-  ConfigWatch(Runtime& runtime, cluster::Path dir, std::function<void(const cluster::Config&)> changed)
+  ConfigWatch(net::Loop& loop, cluster::Path dir, std::function<void(const cluster::Config&)> changed)
       : dir_(std::move(dir)),
         changed_(std::move(changed)),
-        looking_(every(runtime, 500ms, [this] { look(); })) {}
+        disk_(loop),
+        looking_(look(loop).in_background()) {}
 
  private:
-  // The first look always loads, since the file may have changed while the daemon was starting.
-  void look() {
-    std::error_code missing;
-    const auto written = std::filesystem::last_write_time(dir_ / cluster::kConfigFile, missing);
-    if (std::exchange(written_, written) == written) return;
-    try {
-      changed_(cluster::load_config(dir_));
-    } catch (const std::exception& error) {
-      spdlog::warn("keeping the configuration as it was: {}", error.what());
+  Task<> look(net::Loop& loop) {
+    for (;;) {
+      co_await sleep(loop, 500ms);
+      Task<std::optional<cluster::Config>> reading = disk_.run([this] { return read_if_changed(); });
+      const std::optional<cluster::Config> config = co_await reading;
+      try {
+        if (config) changed_(*config);
+      } catch (const std::exception& error) {
+        warn(error.what());
+      }
     }
   }
 
+  // It goes by the text, since a new file may have the old one's time. The first look always loads, since the
+  // file may have changed while the daemon was starting.
+  std::optional<cluster::Config> read_if_changed() {
+    try {
+      std::string text = read_file(dir_ / cluster::kConfigFile);
+      std::optional<cluster::Config> config;
+      if (text != text_) config = cluster::parse_config(dir_, text);
+      text_ = std::move(text);
+      failure_.clear();
+      return config;
+    } catch (const std::exception& error) {
+      if (std::exchange(failure_, error.what()) != error.what()) warn(failure_);
+      return std::nullopt;
+    }
+  }
+
+  static void warn(const std::string& why) { spdlog::warn("keeping the configuration as it was: {}", why); }
+
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
-  std::optional<std::filesystem::file_time_type> written_;
+  std::optional<std::string> text_;  // these two are the side thread's
+  std::string failure_;
+  net::SideThread disk_;
   Task<> looking_;
 };
 

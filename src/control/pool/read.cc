@@ -17,7 +17,9 @@ BlockCount Heads::held() const {
 }
 
 DeviceTime end_of_grace(const HeadRecord& record) {
-  if (record.offered == 0 || record.grace_until == DeviceTime()) return record.grace_until;
+  const bool is_stopped =
+      record.grace_until != DeviceTime() && record.heard_at < record.grace_until + kGraceStep;
+  if (record.offered == 0 || !is_stopped) return record.grace_until;
   return std::max(record.grace_until, record.heard_at + kGrace);
 }
 

@@ -111,7 +111,7 @@ struct HeadRecord {
   uint64_t fences;          // device: how many there have been
   uint64_t offers_expired;  // device: how many offers to this head have
   DeviceTime wanted_at;     // its live workers store: when one of them was last refused
-  DeviceTime heard_at;      // device: when its agent last stored `beat`, for operators; no rule depends on it
+  DeviceTime heard_at;      // device: when it attached, or `beat` was last stored
 };
 
 // The device writes these. Attach makes all of a head's slots vacant.

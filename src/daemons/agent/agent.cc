@@ -65,6 +65,15 @@ std::vector<control::Site> Agent::with_seated(std::vector<control::Site> devices
   return devices;
 }
 
+std::vector<control::Site> Agent::sites() const {
+  std::vector<control::Site> sites;
+  for (const auto& device : devices_) {
+    const std::optional<control::Site>& last = state().attachments.at(DeviceIndex{} + sites.size()).site;
+    sites.push_back(device->is_astray() && last ? *last : device->site());
+  }
+  return sites;
+}
+
 void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
   listed_ = devices.size();
   context_->options.hosts = hosts;

@@ -75,6 +75,8 @@ class Agent {
   // By device: kOk if it is attached and its beats are answered, and otherwise why not.
   std::vector<Status> standings() const;
   std::vector<Foothold> footholds() const;
+  // Each device where it answers, which may not be where the latest list has it.
+  std::vector<control::Site> sites() const;
   // The first device in use that the latest list lacks, or has where it does not answer.
   std::optional<DeviceIndex> mislisted() const;
 

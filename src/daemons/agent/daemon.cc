@@ -80,6 +80,7 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
       tending_(every(loop, kBeatInterval,
                      [this] {
                        pacemaker_.pulse(agent_.footholds());
+                       services_.extend(agent_.sites());  // or a wrong address would swallow the notice of it
                        restore_files();
                      })),
       ringing_(pass_on_rings().in_background()) {
@@ -87,8 +88,8 @@ Daemon::Daemon(net::Loop& loop, AgentOptions options, const cluster::Config& con
 }
 
 void Daemon::extend(const cluster::Config& config) {
-  services_.extend(control::sites_of(config));
   agent_.extend(control::sites_of(config), config.hosts.size());
+  services_.extend(agent_.sites());
 }
 
 std::string Daemon::problem() const {

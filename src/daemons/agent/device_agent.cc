@@ -142,7 +142,9 @@ Task<> DeviceAgent::beat_at(control::Site site, Attachment attachment) {
   for (;;) {
     co_await sleep(context_.runtime, kBeatInterval);
     const Reply reply = co_await channel.load(record, sizeof(HeadRecord));
-    is_astray_ = reply.ok() && is_ours(read_as<HeadRecord>(reply.payload), attachment);
+    // With no worker left there is no claim to keep, and only a fence can free what the dead ones held.
+    is_astray_ = reply.ok() && is_ours(read_as<HeadRecord>(reply.payload), attachment) &&
+                 !context_.state.members.empty();
     const uint64_t beat = context_.runtime.random();
     if (is_astray_) {
       co_await channel.store(record + offsetof(HeadRecord, beat), bytes_of(beat));

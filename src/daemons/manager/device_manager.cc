@@ -52,6 +52,11 @@ Task<> DeviceManager::watch() {
     const bool suspected = silence_.suspects_network();
     const bool congested = silence_.suspects_congestion();
     const std::vector<Fence> fences = silence_.observe(latest_);
+    if (const std::optional<Silence::Vigil> news = silence_.news()) {
+      std::ignore =
+          polls_.store(control::ManagersBoard::at(port_.layout, offsetof(control::ManagersBoard, watched)),
+                       bytes_of(*news));
+    }
     if (silence_.suspects_network() && !suspected) {
       report("most hosts fell silent together; suspecting the network");
     }

@@ -1,5 +1,7 @@
 #include "daemons/manager/silence.h"
 
+#include "core/protocol/grace.h"
+
 namespace tenure::manager {
 namespace {
 
@@ -12,7 +14,18 @@ constexpr int64_t kLateMemory = 5s / kPollInterval;
 constexpr int64_t kMostLateness = 3 * kLateMemory;
 constexpr size_t kCongestedPart = 8;  // of the hosts, whose lateness speaks for the rest too
 
+Silence::Vigil vigil_of(int64_t polls, DeviceTime since) {
+  constexpr int64_t kMostPolls = control::kLongestSilence / kPollInterval;
+  return {static_cast<uint64_t>(std::min(polls, kMostPolls)),
+          static_cast<uint64_t>(since.time_since_epoch() / 1ms + 1)};
+}
+
 }  // namespace
+
+int64_t Silence::Vigil::polls_since(DeviceTime time) const {
+  const Duration later = std::max<Duration>(time - DeviceTime(static_cast<int64_t>(since_ms) * 1ms), 0s);
+  return std::max<int64_t>(static_cast<int64_t>(polls) - (later + kPollInterval - 1ns) / kPollInterval, 0);
+}
 
 void Silence::start_over() {
   for (Watched& watched : heads_) watched.quiet = 0;
@@ -20,22 +33,34 @@ void Silence::start_over() {
 }
 
 std::vector<Fence> Silence::observe(const control::Heads& poll) {
-  const control::Policy stored = control::ManagersBoard::of(poll.header).pool_policy();
+  const auto board = control::ManagersBoard::of(poll.header);
+  const control::Policy stored = board.pool_policy();
   const control::PoolPolicy& policy = stored.pool;
-  if (std::exchange(device_, poll.id) != poll.id || poll.now < stored.suspension_end(raw(index_)))
-    heads_.clear();
+  const DeviceTime suspended_until = stored.suspension_end(raw(index_));
+  if (std::exchange(device_, poll.id) != poll.id || poll.now < suspended_until) heads_.clear();
+  const Duration most = std::max(policy.silence(), kMostSilence);
+  const auto vigil = std::bit_cast<Vigil>(board.watched);
+  news_.reset();
   const bool counts = !std::exchange(interrupted_, false);
 
   heads_.resize(poll.records.size());
   size_t live = 0;
   size_t suspects = 0;
+  size_t away = 0;  // by leave, so their silence says nothing about the network
   size_t late = 0;
+  int64_t longest = 0;
   for (size_t head = 0; head < heads_.size(); ++head) {
     const HeadRecord& record = poll.records[head];
     Watched& watched = heads_[head];
+    const DeviceTime silent_since = std::max(record.heard_at, suspended_until);
+    const DeviceTime graced_until = control::end_of_grace(record);
     watched.lateness = std::max<int64_t>(watched.lateness - 1, 0);
     if (!record.tenancy.is_live() || record.tenancy != watched.tenancy) {
       watched = {record.tenancy, record.beat};
+      // It leaves a few polls for this manager to see for itself.
+      if (record.tenancy.is_live() && poll.now >= suspended_until)
+        watched.quiet_in_all =
+            std::min(vigil.polls_since(silent_since), most / kPollInterval - kSuspectPolls);
     } else if (record.beat != watched.beat) {
       const int64_t lateness = watched.lateness + (watched.quiet >= kSuspectPolls ? kLateMemory : 0);
       watched = {record.tenancy, record.beat, std::min(lateness, kMostLateness)};
@@ -45,18 +70,23 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     }
     late += watched.lateness > kLateMemory ? 1 : 0;
     live += record.tenancy.is_live() ? 1 : 0;
-    suspects += watched.quiet >= kSuspectPolls && poll.now >= control::end_of_grace(record) ? 1 : 0;
+    // A short grace is that of workers who stand in, and should be beating.
+    if (watched.quiet >= kSuspectPolls) ++(graced_until > poll.now + kGraceStep ? away : suspects);
+    if (watched.quiet >= kSuspectPolls && graced_until <= poll.now && watched.quiet_in_all > longest) {
+      longest = watched.quiet_in_all;
+      news_ = vigil_of(longest, silent_since);
+      if (longest <= vigil.polls_since(silent_since)) news_.reset();
+    }
   }
 
   // Hosts do not all come back in the same poll, so the stragglers get a whole timeout.
-  const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live);
+  const bool was_mass = std::exchange(mass_, live >= kFewestForMass && suspects * 2 > live - away);
   if (was_mass && !mass_) {
     for (Watched& watched : heads_) watched.quiet = -1;  // it begins with the next poll
   }
 
   congested_ = live >= kFewestForMass && late * kCongestedPart > live;
 
-  const Duration most = std::max(policy.silence(), kMostSilence);
   std::vector<Fence> fences;
   for (size_t head = 0; head < heads_.size(); ++head) {
     const Watched& watched = heads_[head];

@@ -11,6 +11,16 @@ inline constexpr Duration kPollInterval = 100ms;
 
 class Silence {
  public:
+  // That managers have made so many polls, each a full interval after the last, since some time. One that
+  // starts carries on from this, so a dead host is fenced however often they restart.
+  struct Vigil {
+    uint64_t polls : 20;
+    uint64_t since_ms : 44;
+
+    // How many of them, at least, came after `time`.
+    int64_t polls_since(DeviceTime time) const;
+  };
+
   explicit Silence(DeviceIndex index = {}) : index_(index) {}
 
   // Returns the fences that are due. REQUIRES: `poll` was sent a full interval after the last one's reply.
@@ -19,6 +29,10 @@ class Silence {
   // After a reconnect, hosts may have been cut off as well, and get a new timeout. Their silence in all is
   // still bounded, or a dead host would live for as long as links kept breaking.
   void start_over();
+
+  // What to store on the device after the last poll, if this manager knows of a longer silence than that
+  // shows.
+  std::optional<Vigil> news() const { return news_; }
 
   bool suspects_network() const { return mass_; }
   bool suspects_congestion() const { return congested_; }
@@ -36,6 +50,7 @@ class Silence {
   DeviceId device_{};
   std::vector<Watched> heads_;
   bool interrupted_ = false;  // the next poll may not come a full interval after the last
+  std::optional<Vigil> news_;
   bool mass_ = false;
   bool congested_ = false;
 };

@@ -15,8 +15,14 @@ class SilenceTest : public testing::Test {
   int polls_to_fence(size_t first_beating, int most) {
     for (int polls = 1; polls <= most; ++polls) {
       poll.now += kPollInterval;
-      for (HeadRecord& record : std::span(poll.records).subspan(first_beating)) ++record.beat;
+      for (HeadRecord& record : std::span(poll.records).subspan(first_beating)) {
+        ++record.beat;
+        record.heard_at = poll.now;
+      }
       fences = silence.observe(poll);
+      if (const auto news = silence.news())
+        poll.header.managers[offsetof(control::ManagersBoard, watched) / sizeof(uint64_t)] =
+            std::bit_cast<uint64_t>(*news);
       if (!fences.empty()) return polls;
     }
     return 0;
@@ -69,6 +75,35 @@ TEST_F(SilenceTest, MoreThanHalfOfEightGetThirtySeconds) {
   attach(8);
   EXPECT_EQ(polls_to_fence(5, 1000), 300);
   EXPECT_EQ(fences.size(), 5);
+}
+
+TEST_F(SilenceTest, AHostWhoseWorkersStandInCountsTowardsAMassSilence) {
+  attach(8);
+  poll.records[0].grace_until = poll.now + 5s;
+  EXPECT_EQ(polls_to_fence(5, 1000), 300);
+}
+
+TEST_F(SilenceTest, HostsThatAreAwayByLeaveCountNeitherWay) {
+  for (const auto& [silent, expected] : {std::pair(6, 30), std::pair(7, 300)}) {
+    silence = Silence();
+    poll.header = {};
+    attach(8);
+    for (HeadRecord& record : std::span(poll.records).first(4)) record.grace_until = poll.now + 60s;
+    EXPECT_EQ(polls_to_fence(silent, 1000), expected);
+  }
+}
+
+TEST_F(SilenceTest, ADeadHostHasThirtySecondsInAllThoughManagersKeepRestarting) {
+  attach(3);
+  ASSERT_EQ(polls_to_fence(0, 1), 0);
+  for (int run = 0; run < 14; ++run) {
+    ASSERT_EQ(polls_to_fence(run < 7 ? 1 : 2, 21), 0);
+    silence = Silence();
+    silence.observe(poll);
+  }
+  EXPECT_EQ(polls_to_fence(2, 21), 6);
+  ASSERT_EQ(fences.size(), 1);
+  EXPECT_EQ(fences[0].head, Head{0});
 }
 
 TEST_F(SilenceTest, StragglersAfterAMassSilenceGetAWholeTimeout) {

@@ -240,6 +240,7 @@ bool Arena::grow_for(Kind kind) {
 }
 
 bool Arena::grow() {
+  if (limits_.is_for_data && memory_.room_for_data() < kChunkBytes) return false;
   Chunk chunk{};
   {
     const MutexLock vacancy(vacancy_lock_);

@@ -30,6 +30,7 @@ class Arena {
     uint64_t* extent = nullptr;         // where the next server finds how many chunks it reaches
     Backing last{};                     // the last server's figures, which stand until the count ends
     bool unmaps = true;
+    bool is_for_data = false;  // so it stops short of filling the file system
   };
 
   Arena(const Memory& memory, FileRange range, Limits limits);

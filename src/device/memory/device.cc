@@ -2,6 +2,7 @@
 
 #include "device/memory/latency.h"
 #include "device/memory/mailbox.h"
+#include "device/memory/move.h"
 #include "device/memory/progress.h"
 #include "device/memory/request.h"
 #include "device/memory/table.h"
@@ -34,7 +35,8 @@ struct Device::Parts {
               .count_first = options.count_first,
               .extent = &memory.superblock().arena_extent,
               .last = memory.at(memory.layout().backing, 0),
-              .unmaps = options.unmaps},
+              .unmaps = options.unmaps,
+              .is_for_data = true},
              options.chunk_from),
         bodies(memory, Data::bodies_of(memory)),
         control(memory, staging, census, bodies),
@@ -196,8 +198,8 @@ void Device::Parts::fence_host(Lane lane, const Identity& who, FenceCause cause,
   mailbox.run({lane, Caller::of(agent.identity), now}, agent, Op::kFence, bytes_of(fence), none);
 }
 
-Device::Device(DeviceOptions options, DeviceTime now)
-    : parts_(std::make_unique<Parts>(std::move(options), now)) {
+Device::Device(const DeviceOptions& options, DeviceTime now) : parts_(std::make_unique<Parts>(options, now)) {
+  note_address(parts_->memory, options.address, now);
   if (!parts_->memory.is_new()) parts_->recover(now);
   parts_->publish_backing();
 }
@@ -218,6 +220,8 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
       identity.role == Role::kManager && identity.head == kOperator && identity.device != DeviceId{};
   if (uses_blocks && parts.progress.holds_up_workers(now)) return {Status::kBroken};
   if (gives_orders && parts.progress.is_in_doubt(now)) return {Status::kBroken};
+  if (identity.role == Role::kManager && identity.head != kOperator)
+    excuse_hosts_left_behind(parts.memory, now);
   Admission admission = parts.gate.admit(identity, hail);
   if (admission.status == Status::kFenced) parts.fence_host(lane, identity, admission.cause, now);
   if (admission.status == Status::kOk) admission.welcome.mark = parts.progress.mark(now);

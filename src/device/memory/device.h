@@ -33,6 +33,7 @@ struct DeviceOptions {
   // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
   DeviceTime logged_through{};
   DeviceTime clock_origin{};  // the memory keeps it for the next server
+  uint64_t address = 0;       // a hash of where hosts are told that it is; 0 if unknown
   // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
   std::function<void(std::optional<Head>)> ring;
   // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.
@@ -80,7 +81,7 @@ class ReplyBuffer {
 class Device {
  public:
   // Opens or makes the memory, and finishes whatever a killed server left half done. Throws if it cannot.
-  Device(DeviceOptions options, DeviceTime now);
+  Device(const DeviceOptions& options, DeviceTime now);
   ~Device();
 
   const DeviceInfo& info() const;

@@ -125,6 +125,7 @@ Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& co
   for (uint8_t slot = 0; slot < kMaxSlots; ++slot) put(memory_.slot(head, Slot{slot}).tenancy, {});
   put(record.nonce, command.nonce);
   put(record.grace_until, {});
+  put(record.heard_at, call.now);
   raise_to(memory_.header().heads_seen, raw(head) + 1);
   commit(call, entry, record.tenancy, Standing::kLive);
   answer.append(get(record.tenancy));

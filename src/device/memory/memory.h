@@ -53,6 +53,8 @@ struct Superblock {
   uint64_t has_marked_beats = 0;
   uint64_t starts = 0;
   std::array<Pause, 64> pauses{};  // the latest, by the number of the start that ended each
+  uint64_t address = 0;            // see move.h
+  DeviceTime moved_at{};           // not 0: no manager has connected since
 };
 
 // What only the device knows of a head.
@@ -87,7 +89,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 1208 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 1224 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);
@@ -177,6 +179,8 @@ class Memory {
 
   Mapping map(FileRange range) const { return {file_, range.bytes, range.offset}; }
   void discard(FileRange range) const;
+  // What the file system has left for blocks' data. A part is kept back for everything else.
+  uint64_t room_for_data() const;
   // The most that an arena which holds so many bytes could hold, with what the file system has left.
   uint64_t room(uint64_t held) const;
 

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "core/net/socket.h"
 
@@ -16,6 +17,8 @@ constexpr Duration kTidyInterval = 100ms;
 size_t ring_capacity(Purpose purpose) { return purpose == Purpose::kBulk ? 256 << 10 : 32 << 10; }
 
 }  // namespace
+
+size_t most_callers() { return std::clamp<size_t>(sysconf(_SC_OPEN_MAX) / 8, 1, 4096); }
 
 Acceptor::Caller::Caller(Fd accepted, const ServerOptions& options, bool wants_ring)
     : socket(std::move(accepted)),
@@ -105,7 +108,7 @@ void Acceptor::accept(Listener& listener) {
     for (unsigned i = 0; i < kAcceptsPerRound; ++i) {
       Fd socket = net::accept_from(listener.socket);
       if (!socket) return;
-      if (callers_.size() == kMaxCallers) {
+      if (callers_.size() >= most_callers_) {
         ++failures_;
         callers_.pop_front();
       }

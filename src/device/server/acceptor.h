@@ -10,7 +10,7 @@ namespace tenure::server {
 
 // Past this many handshakes the oldest is dropped, so that strangers can neither use up the descriptors nor,
 // by holding every place, keep hosts out.
-inline constexpr size_t kMaxCallers = 4096;
+size_t most_callers();
 
 class Acceptor {
  public:
@@ -59,6 +59,7 @@ class Acceptor {
   Count& failures_;
   const Admitted admitted_;
 
+  const size_t most_callers_ = most_callers();
   net::Poller poller_;
   Listener tcp_;
   Listener rings_;

@@ -23,7 +23,8 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
                      .latency = config.latency,
                      .memory_budget = device.memory_budget != 0
                                           ? device.memory_budget
-                                          : device::default_budget(device.blocks, neighbours)},
+                                          : device::default_budget(device.blocks, neighbours),
+                     .address = std::hash<std::string>()(device.address) | 1},
           .log = device.log,
           .log_bytes = device.log_bytes};
 }

@@ -130,6 +130,10 @@ std::string Pool::problem() const {
         "in its place",
         ring_path_.string());
   }
+  if (server_.is_crowded()) {
+    return "it has more connections than it can keep, so workers' calls are slow; raise its limit on open "
+           "files";
+  }
   if (device_now() >= tells_of_rollback_until_) return "";
   return "its memory had been put back to an older state, so it started again empty; never restore a device "
          "from a snapshot. This notice lapses after 10 minutes";

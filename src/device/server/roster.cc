@@ -5,24 +5,38 @@
 #include <algorithm>
 
 namespace tenure::server {
+namespace {
+
+// How many connections of that slot and purpose it may take to beat, poll, fence and sweep.
+int vital(const Identity& who) {
+  constexpr int kAgentsWatches = 3;  // for beats, for commands, and its pacemaker's
+  if (who.role == Role::kManager) return INT16_MAX;
+  if (who.purpose == Purpose::kWatch) return who.role == Role::kAgent ? kAgentsWatches : 1;
+  return who.role == Role::kAgent && who.purpose == Purpose::kBulk ? 1 : 0;
+}
+
+}  // namespace
 
 Roster::Entry::Entry(Roster& roster, const Identity& who, const Fd& socket)
     : roster_(roster), who_(who), socket_(socket.get()) {
   const MutexLock lock(roster.mutex_);
-  Entries& own = roster.accounts_[Account::of(who)];
-  own.push_back(this);
+  Holder& own = roster.accounts_[Account::of(who)];
+  own.entries.push_back(this);
+  own.spare += ++own.uses[use()] > vital(who) ? 1 : 0;
   ++roster.count_;
-  if (own.size() > roster.most_each_) {
+  if (own.entries.size() > roster.most_each_) {
     roster.evict_from(own);
   } else if (roster.count_ > roster.most_) {
-    const auto size = [](const auto& account) { return account.second.size(); };
-    roster.evict_from(std::ranges::max_element(roster.accounts_, {}, size)->second);
+    roster.full_at_ = Instant::clock::now();
+    const auto spare = [](const auto& account) { return account.second.spare; };
+    Holder& greediest = std::ranges::max_element(roster.accounts_, {}, spare)->second;
+    if (greediest.spare > 0) roster.evict_from(greediest);
   }
 }
 
 Roster::Entry::~Entry() {
   const MutexLock lock(roster_.mutex_);
-  roster_.count_ -= std::erase(roster_.accounts_[Account::of(who_)], this);
+  roster_.remove(roster_.accounts_[Account::of(who_)], this);
 }
 
 uint64_t Roster::evictions() const {
@@ -30,18 +44,26 @@ uint64_t Roster::evictions() const {
   return evictions_;
 }
 
-// A worker needs one connection for each purpose. So the victim is of the slot and purpose that has the most,
-// and among those the one that was superseded first. Its lane sees the shutdown and drops it.
-void Roster::evict_from(Entries& entries) {
-  const auto use_of = [](const Entry* entry) { return std::pair(entry->who_.slot, entry->who_.purpose); };
-  std::map<std::pair<Slot, Purpose>, int> uses;
-  for (const Entry* entry : entries) ++uses[use_of(entry)];
-  const auto victim = std::ranges::min_element(entries, {}, [&](const Entry* entry) {
-    return std::tuple(-uses[use_of(entry)], entry->who_.incarnation, entry->who_.epoch);
-  });
-  shutdown((*victim)->socket_, SHUT_RDWR);
-  entries.erase(victim);
+bool Roster::was_full_within(Duration time) const {
+  const MutexLock lock(mutex_);
+  return full_at_ > Instant::clock::now() - time;
+}
+
+void Roster::remove(Holder& holder, const Entry* entry) {
+  if (std::erase(holder.entries, entry) == 0) return;
+  holder.spare -= holder.uses[entry->use()]-- > vital(entry->who_) ? 1 : 0;
   --count_;
+}
+
+// The victim is of the slot and purpose that has the most to spare, and among those the one that was
+// superseded first. Its lane sees the shutdown and drops it.
+void Roster::evict_from(Holder& holder) {
+  const Entry* victim = std::ranges::min(holder.entries, {}, [&](const Entry* entry) {
+    return std::tuple(vital(entry->who_) - holder.uses[entry->use()], entry->who_.incarnation,
+                      entry->who_.epoch);
+  });
+  shutdown(victim->socket_, SHUT_RDWR);
+  remove(holder, victim);
   ++evictions_;
 }
 

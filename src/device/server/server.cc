@@ -17,9 +17,10 @@ constexpr auto kThreadNames = std::to_array({"claims", "bulk", "watch", "service
 
 // Leaves descriptors for handshakes and files, so that a manager can always connect.
 size_t most_connections(const Limits& limits) {
-  constexpr size_t kSpare = kMaxCallers + 512;
+  constexpr size_t kMostForFiles = 512;
   const size_t descriptors = sysconf(_SC_OPEN_MAX);
-  return std::min(limits.connections, descriptors - std::min(kSpare, descriptors / 4));
+  return std::min(limits.connections,
+                  descriptors - most_callers() - std::min(kMostForFiles, descriptors / 8));
 }
 
 }  // namespace
@@ -106,6 +107,8 @@ Endpoint Server::endpoint() const {
 }
 
 void Server::ring(std::optional<Head> head) { parts_->lanes.front().ring(head); }
+
+bool Server::is_crowded() const { return parts_->roster.was_full_within(10s); }
 
 ServerCounters Server::counters() const {
   ServerCounters counters{.failed_handshakes = parts_->failed_handshakes.get(),

@@ -60,6 +60,8 @@ class Server {
   // These two are safe from any thread.
   void ring(std::optional<Head> head);  // sends kRung to that head's agent, or with no head to the managers
   ServerCounters counters() const;
+  // Whether it has lately had more connections than it can keep. Safe from any thread.
+  bool is_crowded() const;
 
  private:
   struct Parts;

@@ -575,6 +575,23 @@ TEST_P(LimitsTest, AFullDeviceTakesAConnectionFromTheHostWithTheMost) {
   EXPECT_TRUE(modest.next_reply());
 }
 
+TEST_P(LimitsTest, AFullDeviceKeepsTheConnectionsThatBeatPollAndSweep) {
+  std::list<RawClient> vital;
+  for (const Role role : {Role::kManager, Role::kAgent}) {
+    for (const Purpose purpose : {Purpose::kWatch, Purpose::kWatch, Purpose::kBulk})
+      vital.emplace_back(server_->endpoint(), credential({.role = role, .purpose = purpose}));
+  }
+  EXPECT_FALSE(server_->is_crowded());
+  std::list<RawClient> many;
+  for (unsigned head = 1; head <= 40; ++head)
+    many.emplace_back(server_->endpoint(), credential(worker(head)));
+  EXPECT_TRUE(server_->is_crowded());
+  for (RawClient& client : vital) {
+    client.send(request({}));
+    EXPECT_TRUE(client.next_reply());
+  }
+}
+
 class TcpServerTest : public ServerTest {};
 INSTANTIATE_TEST_SUITE_P(, TcpServerTest, testing::Values(Via::kTcp, Via::kEncrypted),
                          testing::PrintToStringParamName());

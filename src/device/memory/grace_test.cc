@@ -1,0 +1,40 @@
+#include "core/protocol/grace.h"
+
+#include <gtest/gtest.h>
+
+#include "device/memory/testing.h"
+
+namespace tenure::device {
+namespace {
+
+TEST(Grace, IsCutToItsLimitHoweverMuchIsAskedFor) {
+  Rig rig;
+  const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
+  ASSERT_EQ(rig.attach(0).send_store(grace, bytes_of(kStart + 24h)).status(), Status::kOk);
+  EXPECT_EQ(rig.record(0).grace_until, kStart + kGrace);
+}
+
+TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
+  Rig rig({.address = 1});
+  rig.attach(0);
+  const Identity follower = rig.attach(1).identity();
+  rig.open(kStart + 1s);
+  EXPECT_EQ(rig.record(0).grace_until, DeviceTime());
+
+  rig.options.address = 2;
+  rig.device.reset();
+  rig.device.emplace(rig.options, kStart + 2s);
+  Client agent = rig.connect(follower);
+  agent.now = kStart + 3s;
+  ASSERT_EQ(
+      agent.send_store(rig.layout.heads.at(1) + offsetof(HeadRecord, beat), bytes_of(uint64_t{1})).status(),
+      Status::kOk);
+  for (const Duration start : {100s, 110s}) {
+    rig.open(kStart + start);
+    EXPECT_EQ(rig.record(0).grace_until, kStart + 100s + kGrace);
+    EXPECT_EQ(rig.record(1).grace_until, DeviceTime());
+  }
+}
+
+}  // namespace
+}  // namespace tenure::device

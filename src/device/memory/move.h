@@ -1,0 +1,15 @@
+// Spares hosts the fence for silence when their device has a new address, which they may not have heard of
+// yet.
+#pragma once
+
+#include "device/memory/memory.h"
+
+namespace tenure::device {
+
+// Call at each start, with a hash of the address that hosts are told, or 0 if that is unknown.
+void note_address(const Memory& memory, uint64_t address, DeviceTime now);
+
+// Call before a manager is admitted. Only from then on could a host be fenced, so its grace begins then.
+void excuse_hosts_left_behind(const Memory& memory, DeviceTime now);
+
+}  // namespace tenure::device
