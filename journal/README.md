@@ -2,7 +2,7 @@
 
 Why Tenure is built as it is. Each page has one decision: the problem, the options with their numbers, and the wrong guesses.
 Figures are those of the day, often from a busy machine; current ones are in [the performance page](../docs/performance.md).
-A folder beside a page has the code that lost. `performance/` has the runs behind the published figures.
+`bugs/` has a page for each bug: who found it, its cause, its fix and what that cost. A folder beside a page has the code that lost. `performance/` has the runs behind the published figures.
 
 | Part | Pages |
 |---|---|
