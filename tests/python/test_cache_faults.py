@@ -120,6 +120,22 @@ def keeper_paused(cache):
         os.kill(pid, signal.SIGCONT)
 
 
+def test_a_keeper_does_not_take_its_own_pause_for_its_devices_silence(one_cluster, open_cache):
+    cache, hasty = open_cache(one_cluster), spawn_user(one_cluster, timeout=1)
+    assert cache.set("key", b"old") and hasty.execute("result = cache.set('other', b'old')")
+    keeper, device = cache.stats().keeper_pid, one_cluster.devices[0]
+    device.pause()
+    time.sleep(0.3)  # so that a probe is under way
+    pause(keeper)
+    try:
+        device.restart()
+        assert not hasty.execute("result = cache.set('other', b'late')")  # the keeper finds this on waking
+        time.sleep(1)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert cache.set("key", b"new")
+
+
 def test_with_the_keeper_paused_no_process_gets_a_value_that_was_replaced_or_deleted(one_cluster, open_cache):
     cache, apart = open_cache(one_cluster), open_cache(one_cluster, namespace="apart")
     writer, reader = spawn_user(one_cluster, timeout=1), spawn_user(one_cluster)

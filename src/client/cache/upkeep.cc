@@ -11,6 +11,7 @@ constexpr Duration kClaimTimeout = 3s;
 constexpr Duration kStaySmallForOperator = 60s;
 constexpr Duration kStaySmallInShortage = 2s;
 constexpr Duration kStaySmallOutOfMemory = 10s;
+constexpr Duration kShortestPause = 750ms;  // more than a tick and a slow claim
 
 }  // namespace
 
@@ -44,7 +45,18 @@ void Upkeep::run_posted_work() {
   for (const std::function<void()>& work : posted) work();
 }
 
+// An answer may have waited for as long as the keeper did not run.
+void Upkeep::discount_own_pause() {
+  const Instant now = Instant::clock::now();
+  const Duration gap = now - std::exchange(awake_at_, now);
+  if (gap < kShortestPause) return;
+  for (auto& [era, probe] : probes_) {
+    if (probe.unanswered_since) probe.unanswered_since = std::min(*probe.unanswered_since + gap, now);
+  }
+}
+
 void Upkeep::tend() {
+  discount_own_pause();
   worker_.count("cache_evictions", index_.header().evictions - evictions_counted_);
   evictions_counted_ = index_.header().evictions;
   const std::vector<Era> eras = holder_.eras();
@@ -117,6 +129,7 @@ std::vector<Era> Upkeep::silent_for(Duration time) const {
 }
 
 void Upkeep::avoid_silent_devices(Duration patience) {
+  discount_own_pause();
   for (const Era era : silent_for(patience)) store_.set_silent(era, true);
 }
 

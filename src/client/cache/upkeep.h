@@ -38,6 +38,7 @@ class Upkeep {
   void answer(const ReleaseRequest& request);
   void probe(Era era);
   void probed(Era era, const Result<>& result);
+  void discount_own_pause();
   void try_claim();
   void publish_silences();
   std::vector<Era> silent_for(Duration time) const;
@@ -49,6 +50,7 @@ class Upkeep {
   std::shared_ptr<PostedWork> inbox_ = std::make_shared<PostedWork>();
   std::unique_ptr<net::Loop::Watch> watch_;
   std::map<Era, DeviceProbe> probes_;
+  Instant awake_at_ = Instant::clock::now();
   bool claim_under_way_ = false;
   uint64_t evictions_counted_;
 };
