@@ -13,7 +13,7 @@ constexpr Duration kBulkPatience = 3s;
 DeviceSession::DeviceSession(Runtime& runtime, const Ticket& ticket)
     : TableSession(runtime, ticket),
       bulk_(runtime, ticket.endpoint, credential().for_purpose(Purpose::kBulk), kBulkPatience),
-      mine_(ticket.blocks / 8 + 1) {
+      mine_(ticket.blocks / 8 + sizeof(uint64_t)) {
   claims().pair_with(bulk_);
   for (Channel* channel : {&claims(), &bulk_}) channel->on_break([this] { bear_witness(); });
 }

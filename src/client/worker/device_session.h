@@ -8,6 +8,8 @@
 //  3. Once lost, a session stays lost. Its blocks are the sweep's business.
 #pragma once
 
+#include <bit>
+
 #include "control/offers/table_session.h"
 #include "core/base/system.h"
 
@@ -64,6 +66,16 @@ class DeviceSession : public offers::TableSession {
   bool closed() const { return closed_; }
 
   bool is_mine(Block block) const { return (mine_.as<uint8_t>()[raw(block) / 8] >> raw(block) % 8 & 1) != 0; }
+  // In order, and by words, since a device has millions of blocks.
+  template <typename Visit>
+  void for_each_mine(uint32_t first, uint32_t end, Visit visit) const {
+    for (uint32_t base = first / 64 * 64; base < end; base += 64) {
+      for (uint64_t bits = mine_.as<uint64_t>()[base / 64]; bits != 0; bits &= bits - 1) {
+        const uint32_t block = base + std::countr_zero(bits);
+        if (first <= block && block < end) visit(Block{block});
+      }
+    }
+  }
   void prefetch_mine(Block block) const { __builtin_prefetch(mine_.as<uint8_t>() + raw(block) / 8, 1); }
   BlockCount mine() const { return mine_count_; }
   void set_mine(Block block, bool mine) {

@@ -1,5 +1,7 @@
 #include "client/worker/evicting/run_map.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "control/pool/table_scan.h"
 
 namespace tenure::worker {
@@ -49,14 +51,14 @@ Task<std::optional<RunMap>> RunMap::read(std::shared_ptr<DeviceTenancy> tenancy,
 std::vector<int64_t> RunMap::possible() const { return lengths_of(stretches_); }
 
 std::vector<int64_t> RunMap::ready(const DeviceTenancy& tenancy) const {
-  std::vector<bool> given_up(tenancy.session.layout().blocks);
-  for (const TableEntry& entry : tenancy.outbox.held()) given_up[raw(entry.block)] = true;
+  absl::flat_hash_set<Block> given_up;
+  for (const TableEntry& entry : tenancy.outbox.held()) given_up.insert(entry.block);
   Between between{shortest_};
   for (const auto [first, blocks] : stretches_) {
     between.first = first;
-    for (uint32_t block = first; block < first + blocks; ++block) {
-      if (tenancy.session.is_mine(Block{block}) && !given_up[block]) between.pass(block);
-    }
+    tenancy.session.for_each_mine(first, first + blocks, [&](Block block) {
+      if (!given_up.contains(block)) between.pass(raw(block));
+    });
     between.pass(first + blocks);
   }
   return lengths_of(between.found);
