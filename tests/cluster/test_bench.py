@@ -230,7 +230,8 @@ def test_it_cleans_up_however_it_is_stopped(launch, workload, number, tmp_path):
     assert process.wait(timeout=60) in (128 + number, -signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, pids)))
     assert not runtime.exists()
-    assert not list((tmp_path / "scratch").iterdir())
+    # ThreadSanitizer leaves this file if a process is killed just as it starts.
+    assert not [file for file in (tmp_path / "scratch").iterdir() if not file.name.startswith("tsan.rodata.")]
 
 
 def test_a_process_that_ends_by_itself_fails_the_run(launch, workload):

@@ -8,6 +8,7 @@ import pytest
 from test_binding import script
 
 import tenure
+from faults import paused
 from harness import wait_until
 
 
@@ -31,11 +32,12 @@ def test_a_worker_that_has_lost_its_lock_joins_again(one_cluster):
     worker = one_cluster.connect()
     claim = worker.claim()
     (file,) = one_cluster.runtime.rglob("worker-*")
-    with open(os.devnull) as nothing:
+    with paused(one_cluster.agents[0]), open(os.devnull) as nothing:
         for descriptor in Path("/proc/self/fd").iterdir():
             with contextlib.suppress(FileNotFoundError):
                 if descriptor.samefile(file):
                     os.dup2(nothing.fileno(), int(descriptor.name), inheritable=False)
+        claim.read(0, 1)  # which orders that before whatever the library does next with the descriptor
     wait_until(lambda: one_cluster.status()["owned"] == 0)
     with pytest.raises(tenure.Fenced):
         claim.read(0, 1)
