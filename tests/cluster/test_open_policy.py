@@ -1,0 +1,114 @@
+"""Open bugs in fences and bans. Each test asks for the right behaviour, and so fails."""
+
+import contextlib
+import json
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from faults import SILENCE, dead, paused
+from harness import wait_until
+from snapshots import Snapshot
+
+pytestmark = pytest.mark.release_only
+
+
+def watch(condition, seconds):
+    """Whether the condition comes true in that time."""
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return met
+
+
+def have_one_policy(managers):
+    files = [manager.disk / "policy.json" for manager in managers]
+    return len({file.exists() and file.read_text() for file in files}) == 1
+
+
+def is_live(cluster, head):
+    done = cluster.tenure("status", "--json", check=False)
+    return done.returncode == 0 and json.loads(done.stdout)["hosts"][head]["state"] == "live"
+
+
+@pytest.mark.xfail(reason="a manager saves on the thread that watches the beats", raises=AssertionError)
+def test_a_dead_host_is_fenced_while_every_managers_disk_hangs(configure):
+    cluster = configure().start()
+    manager = cluster.managers[0]
+    cluster.tenure("quota", 0, "2GiB", "--timeout", "60s")
+    for thread in Path(f"/proc/{manager.pid}/task").iterdir():
+        os.mkfifo(manager.disk / f"policy.json.{thread.name}.new")  # opening the draft now blocks
+    try:
+        assert cluster.tenure("quota", 0, "1GiB", "--timeout", "2s", check=False).returncode == 1
+        cluster.agents[1].kill()
+        assert watch(lambda: cluster.host(1)["last_fence"], 3 * SILENCE), "the dead host was not fenced"
+    finally:
+        manager.kill()
+
+
+@pytest.mark.xfail(reason="agents that stopped just before the copy vouch for it", raises=AssertionError)
+def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(configure, tmp_path):
+    cluster = configure(hosts=3, size="16MiB", managers=2)
+    cluster.set_config("device", 0, log_size="4MiB")
+    cluster.start().tenure("silence", "60s")
+    device, restored, away = cluster.devices[0], cluster.managers[0], cluster.managers[1]
+    time.sleep(1)  # so that each agent has a mark
+    with contextlib.ExitStack() as out_of_reach:
+        with paused(*cluster.agents[1:]):
+            with paused(device, restored):
+                snapshot = Snapshot(device)
+                shutil.copytree(restored.disk, tmp_path / "manager")
+            for command in ("ban", "unban") * 2:
+                cluster.tenure(command, 0, "--timeout", "60s")
+            wait_until(lambda: have_one_policy(cluster.managers))
+            out_of_reach.enter_context(paused(away, cluster.agents[0]))
+            with dead(device, restored):
+                snapshot.put_back()
+                restored.wipe_disk()
+                shutil.copytree(tmp_path / "manager", restored.disk)
+        wait_until(lambda: cluster.tenure("status", check=False).returncode == 0)
+        ban = cluster.tenure("ban", 0, "--timeout", "5s", check=False)
+    lifted = watch(lambda: is_live(cluster, 0), 8)
+    assert not (ban.returncode == 0 and lifted), "a complete ban was lost"
+
+
+@pytest.mark.xfail(reason="a device that missed its removal counts as a survivor", raises=AssertionError)
+def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack):
+    rack = start_rack(hosts=2, devices=2, managers=2)
+    rack.daemons["m1"].kill()  # so it misses the new cluster.toml
+    for name in ("m0", "h0", "h1"):  # so that no request of theirs waits at the paused device
+        rack.daemons[name].stop()
+    with paused(rack.daemons["d1"]):
+        for name in ("m0", "h0", "h1"):
+            rack.start(name)
+        rack.tenure("device", "remove", 1, "--force")
+        for name in ("d0", "m0", "h0", "h1"):
+            rack.install(name)
+        rack.tenure("ban", "h1", "--timeout", "60s")
+        rack.daemons["m0"].kill()
+        rack.power_off("d0")
+    rack.start("d0")
+    rack.start("m1")
+    assert not watch(lambda: rack.state_of(1) == "live", 8), "the banned host was admitted"
+
+
+@pytest.mark.xfail(reason="counters leap by only 256 for a device with new memory", raises=AssertionError)
+def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure):
+    cluster = configure(devices=2, managers=2).start()
+    away, file = cluster.managers[1], cluster.managers[1].disk / "policy.json"
+    for command in ("ban", "unban"):
+        cluster.tenure(command, 1, "--timeout", "60s")
+    wait_until(lambda: have_one_policy(cluster.managers))
+    with dead(away):
+        # As 150 more bans and unbans would leave it, had they reached only device 0 and this manager.
+        policy = json.loads(file.read_text())
+        policy["heads"][0]["banned"]["counter"] += 300
+        file.write_text(json.dumps(policy))
+        with dead(cluster.devices[0]):
+            cluster.devices[0].wipe_memory()
+        cluster.wait_attached()
+        cluster.tenure("ban", 1, "--timeout", "60s")
+    assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"

@@ -1,0 +1,66 @@
+"""Open bugs of the cache. Each test asks for the right behaviour, and so fails."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+from test_cache_upkeep import ENTRY, stop_keeper
+
+from harness import TENURE
+from remote import pause
+from wiretap import *  # noqa: F403
+
+pytestmark = pytest.mark.release_only
+
+MIB = 1 << 20
+
+
+@pytest.mark.xfail(reason="only the store shows that memory is lacking", raises=AssertionError)
+def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache):
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="64MiB")
+    cache = open_cache(cluster.start(), capacity=80 * MIB)
+    keys = [f"page-{number}" for number in range(40)]
+    assert all(cache.set_many((key, b"x" * MIB) for key in keys))
+    assert not cache.set("large", b"x" * (72 * MIB))
+    assert sum(cache.exists_many(keys)) == len(keys)
+
+
+@pytest.mark.xfail(reason="an entry's checksum does not cover its state", raises=AssertionError)
+def test_a_flipped_bit_in_an_entrys_state_brings_back_no_earlier_value(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"earlier")
+    keeper = cache.stats().keeper_pid
+    pause(keeper)  # or it would soon unlink the entry
+    try:
+        assert cache.delete("key")
+        assert cache.get("key") is None
+        with (one_cluster.runtime / "host-0.cache.index").open("r+b") as index:
+            (state,) = os.pread(index.fileno(), 1, ENTRY)
+            os.pwrite(index.fileno(), bytes([state ^ 1]), ENTRY)
+        found = cache.get("key")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert found is None
+
+
+@pytest.mark.xfail(reason="a keeper waits only 30 s for the last one's blocks", raises=AssertionError)
+def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cache):
+    cluster, tap = tapped()
+    cache = open_cache(cluster)
+    assert cache.set("key", b"value")
+    stop_keeper(cache)()
+    trap = tap.trap("worker", "load", skip=2)  # its first probe has been answered
+    keeper = subprocess.Popen([TENURE, "cache", "--dir", cluster.dir, "--head", "0"])
+    try:
+        trap.wait()
+        cluster.devices[0].pause()
+        trap.let_go()
+        time.sleep(32)
+        cluster.devices[0].resume()
+        assert open_cache(cluster).get("key") == b"value"
+    finally:
+        keeper.kill()
+        keeper.wait()
