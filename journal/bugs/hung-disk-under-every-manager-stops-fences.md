@@ -1,6 +1,8 @@
-# A hung disk under every manager stops fences for silence
+# A hung disk under every manager stopped fences for silence
 
-- **Found by** a model that tested the pool under stress. **It is open.**
-- **How it shows.** Once each manager is stuck in saving a change, a dead host is not fenced. One manager with a working disk is enough.
-- **Cause.** A manager saves the policy on the thread that watches the beats.
-- **Test,** expected to fail: `tests/cluster/test_open_policy.py`, `test_a_dead_host_is_fenced_while_every_managers_disk_hangs`.
+- **Found by** a model that tested the pool under stress.
+- **How it showed.** Once each manager was stuck in saving a change, a dead host was not fenced.
+- **Cause.** A manager saved the policy on the thread that watches the beats.
+- **Fix.** It uses its file on a thread of its own, and `health` names a disk that has hung for 10 s.
+- **Cost.** A thread in each manager.
+- **Test.** `tests/cluster/test_fault_managers.py`, `every_managers_disk_hangs`.

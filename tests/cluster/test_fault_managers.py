@@ -1,10 +1,12 @@
 """Managers that die or stall, at each step of a fence and a sweep."""
 
+import os
 import time
+from pathlib import Path
 
 import pytest
 
-from faults import STALLS, Load, claim_when_free, dead, is_swept, measure, paused
+from faults import SILENCE, STALLS, Load, claim_when_free, dead, is_swept, measure, paused
 from harness import wait_until
 from wiretap import *  # noqa: F403
 
@@ -86,3 +88,17 @@ def test_waking_from_a_stall_fences_nobody(configure, transport, who, stall):
             load.goes_on()
     time.sleep(0.5)
     load.finish_unharmed()
+
+
+def test_a_dead_host_is_fenced_while_every_managers_disk_hangs(configure):
+    cluster = configure().start()
+    manager = cluster.managers[0]
+    cluster.tenure("quota", 0, "2GiB", "--timeout", "60s")
+    for thread in Path(f"/proc/{manager.pid}/task").iterdir():
+        os.mkfifo(manager.disk / f"policy.json.{thread.name}.new")  # opening the draft now blocks
+    try:
+        assert cluster.tenure("quota", 0, "1GiB", "--timeout", "2s", check=False).returncode == 1
+        cluster.agents[1].kill()
+        wait_until(lambda: cluster.host(1)["last_fence"], timeout=3 * SILENCE)
+    finally:
+        manager.kill()

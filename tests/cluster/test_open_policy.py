@@ -2,14 +2,12 @@
 
 import contextlib
 import json
-import os
 import shutil
 import time
-from pathlib import Path
 
 import pytest
 
-from faults import SILENCE, dead, paused
+from faults import dead, paused
 from harness import wait_until
 from snapshots import Snapshot
 
@@ -32,21 +30,6 @@ def have_one_policy(managers):
 def is_live(cluster, head):
     done = cluster.tenure("status", "--json", check=False)
     return done.returncode == 0 and json.loads(done.stdout)["hosts"][head]["state"] == "live"
-
-
-@pytest.mark.xfail(reason="a manager saves on the thread that watches the beats", raises=AssertionError)
-def test_a_dead_host_is_fenced_while_every_managers_disk_hangs(configure):
-    cluster = configure().start()
-    manager = cluster.managers[0]
-    cluster.tenure("quota", 0, "2GiB", "--timeout", "60s")
-    for thread in Path(f"/proc/{manager.pid}/task").iterdir():
-        os.mkfifo(manager.disk / f"policy.json.{thread.name}.new")  # opening the draft now blocks
-    try:
-        assert cluster.tenure("quota", 0, "1GiB", "--timeout", "2s", check=False).returncode == 1
-        cluster.agents[1].kill()
-        assert watch(lambda: cluster.host(1)["last_fence"], 3 * SILENCE), "the dead host was not fenced"
-    finally:
-        manager.kill()
 
 
 @pytest.mark.xfail(reason="agents that stopped just before the copy vouch for it", raises=AssertionError)

@@ -243,7 +243,7 @@ Task<> beat(Run& run) {
 }
 
 struct NoDisk : manager::ManagerEnvironment {
-  bool save(const control::Policy& /*policy*/) override { return true; }
+  Task<bool> save(const control::Policy& /*policy*/) override { co_return true; }
 };
 
 worker::Traffic traffic_of(const std::deque<Player>& players) {

@@ -34,10 +34,10 @@ void ManagerHost::reconfigure(Duration delay) {
   if (process_) process_->post(delay, [this] { manager_->extend(world_.sites); });
 }
 
-bool ManagerHost::save(const control::Policy& policy) {
-  if (world_.now() < saves_fail_until_) return false;
+Task<bool> ManagerHost::save(const control::Policy& policy) {
+  if (world_.now() < saves_fail_until_) co_return false;
   disks_.push_back(policy);
-  return true;
+  co_return true;
 }
 
 void ManagerHost::report(const std::string& event) {

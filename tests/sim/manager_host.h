@@ -25,7 +25,7 @@ class ManagerHost final : private manager::ManagerEnvironment {
   const control::Policy& disk() const { return disks_.back(); }
 
  private:
-  bool save(const control::Policy& policy) override;
+  Task<bool> save(const control::Policy& policy) override;
   void report(const std::string& event) override;
   void start();
 

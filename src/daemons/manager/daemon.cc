@@ -6,15 +6,15 @@
 #include "control/pool/config_watch.h"
 #include "control/pool/service_links.h"
 #include "core/net/loop.h"
-#include "core/runtime/every.h"
+#include "core/net/side_thread.h"
 #include "daemons/manager/manager.h"
 
 namespace tenure::manager {
 namespace {
 
-class Disk : public ManagerEnvironment {
+class PolicyFile {
  public:
-  Disk(const cluster::Path& cluster, const cluster::Path& folder, uint32_t pool_name)
+  PolicyFile(const cluster::Path& cluster, const cluster::Path& folder, uint32_t pool_name)
       : cluster_(cluster),
         file_(folder / "policy.json"),
         foreign_(folder / "policy.of-another-pool.json"),
@@ -31,12 +31,12 @@ class Disk : public ManagerEnvironment {
     const bool unstamped = stored.pool_name == 0;
     policy_.merge(stored);
     has_file_ = true;
-    if (unstamped) Disk::save(policy_);
+    if (unstamped) save(policy_);
   }
 
   const control::Policy& policy() const { return policy_; }
 
-  bool save(const control::Policy& policy) override {
+  bool save(const control::Policy& policy) {
     try {
       // The next manager would not look at the path from which the cluster's folder was moved.
       if (file_.native().starts_with((cluster_ / "").native())) {
@@ -74,8 +74,6 @@ class Disk : public ManagerEnvironment {
         foreign_.string());
   }
 
-  void report(const std::string& event) override { spdlog::info("{}", event); }
-
  private:
   static control::Policy load(const cluster::Path& file) {
     try {
@@ -93,6 +91,53 @@ class Disk : public ManagerEnvironment {
   control::Policy policy_;
   bool has_file_ = false;
   std::string problem_;
+};
+
+// Uses the file on a thread of its own, so that a disk which hangs delays no poll or fence.
+class Disk : public ManagerEnvironment {
+ public:
+  Disk(net::Loop& loop, PolicyFile file)
+      : file_(std::move(file)), aside_(loop), tending_(tend(loop).in_background()) {}
+
+  const control::Policy& policy() const { return policy_; }
+
+  Task<bool> save(const control::Policy& policy) override {
+    auto work = [this, policy] {
+      const bool saved = file_.save(policy);
+      return std::pair(saved, file_.problem());
+    };
+    Task<std::pair<bool, std::string>> saving = aside_.run(std::move(work));
+    const std::pair<bool, std::string> outcome = co_await saving;
+    if (outcome.first) policy_ = policy;
+    problem_ = outcome.second;
+    co_return outcome.first;
+  }
+
+  std::string problem() const {
+    constexpr Duration kHung = 10s;
+    return aside_.busy_for() > kHung ? "its disk hangs, so it saves no change of policy; mend its disk"
+                                     : problem_;
+  }
+
+  void report(const std::string& event) override { spdlog::info("{}", event); }
+
+ private:
+  Task<> tend(net::Loop& loop) {
+    for (;;) {
+      co_await sleep(loop, 1s);
+      Task<std::string> restoring = aside_.run([this] {
+        file_.restore();
+        return file_.problem();
+      });
+      problem_ = co_await restoring;
+    }
+  }
+
+  PolicyFile file_;
+  control::Policy policy_ = file_.policy();
+  std::string problem_ = file_.problem();
+  net::SideThread aside_;
+  Task<> tending_;
 };
 
 // A manager and its notices, for one list of devices and managers.
@@ -145,8 +190,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   cluster::make_runtime_folder(config);
   net::Loop loop;
   const Key key = config.managers_key();
-  Disk disk(config.dir, config.managers[index].state, config.pool_name());
-  const Task<> keeping = every(loop, 1s, [&disk] { disk.restore(); });
+  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);

@@ -63,7 +63,9 @@ Task<> Manager::keep_policy() {
     Task<bool> sharing = control::share_out(replicas_, policy_, copies,
                                             control::shares_due(replicas_, policy_, copies, wants), wants);
     shared = co_await sharing;
-    if (policy_ != on_disk_ && !environment_.save(policy_)) {
+    bool is_saved = policy_ == on_disk_;
+    if (!is_saved) is_saved = co_await environment_.save(policy_);
+    if (!is_saved) {
       co_await sleep(runtime_, kSettleInterval);
       continue;
     }

@@ -20,7 +20,7 @@ class ManagerEnvironment {
  public:
   virtual ~ManagerEnvironment() = default;
   // Returns whether the policy will now outlive a power loss.
-  virtual bool save(const control::Policy& policy) = 0;
+  virtual Task<bool> save(const control::Policy& policy) = 0;
   virtual void report(const std::string& /*event*/) {}
 };
 

@@ -14,9 +14,9 @@ namespace {
 constexpr Head kHead{5};
 
 struct FakeDisk : ManagerEnvironment {
-  bool save(const control::Policy& saved) override {
+  Task<bool> save(const control::Policy& saved) override {
     if (!full) policy = saved;
-    return !full;
+    co_return !full;
   }
   control::Policy policy;
   bool full = false;

@@ -13,9 +13,9 @@ using control::Duty;
 constexpr Head kHead{5};
 
 struct KeptDisk : ManagerEnvironment {
-  bool save(const control::Policy& saved) override {
+  Task<bool> save(const control::Policy& saved) override {
     policy = saved;
-    return true;
+    co_return true;
   }
   control::Policy policy;
 };

@@ -58,9 +58,10 @@ std::vector<Fence> Silence::observe(const control::Heads& poll) {
     if (!record.tenancy.is_live() || record.tenancy != watched.tenancy) {
       watched = {record.tenancy, record.beat};
       // It leaves a few polls for this manager to see for itself.
-      if (record.tenancy.is_live() && poll.now >= suspended_until)
+      if (record.tenancy.is_live() && poll.now >= suspended_until) {
         watched.quiet_in_all =
             std::min(vigil.polls_since(silent_since), most / kPollInterval - kSuspectPolls);
+      }
     } else if (record.beat != watched.beat) {
       const int64_t lateness = watched.lateness + (watched.quiet >= kSuspectPolls ? kLateMemory : 0);
       watched = {record.tenancy, record.beat, std::min(lateness, kMostLateness)};

@@ -20,9 +20,10 @@ class SilenceTest : public testing::Test {
         record.heard_at = poll.now;
       }
       fences = silence.observe(poll);
-      if (const auto news = silence.news())
+      if (const auto news = silence.news()) {
         poll.header.managers[offsetof(control::ManagersBoard, watched) / sizeof(uint64_t)] =
             std::bit_cast<uint64_t>(*news);
+      }
       if (!fences.empty()) return polls;
     }
     return 0;
