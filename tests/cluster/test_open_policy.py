@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from faults import dead, paused
+from faults import SILENCE, dead, paused
 from harness import wait_until
 from snapshots import Snapshot
 
@@ -95,3 +95,36 @@ def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(conf
         cluster.wait_attached()
         cluster.tenure("ban", 1, "--timeout", "60s")
     assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
+
+
+@pytest.mark.xfail(reason="an agent with no worker waits only 1 s for a device", raises=AssertionError)
+def test_a_hand_over_waits_for_an_agent_that_was_stopped_while_its_device_stalled(configure):
+    cluster = configure().start()
+    cluster.connect(0).claim(4).give(1, "weights", lifetime=600)
+    with paused(cluster.devices[0]):
+        cluster.agents[1].process.terminate()
+        time.sleep(2.5)
+    cluster.agents[1].stop()
+    assert not watch(lambda: cluster.host(1)["last_fence"], 2 * SILENCE), "the hand-over was destroyed"
+
+
+@pytest.mark.xfail(reason="no order is too old for a head with a revoked key", raises=AssertionError)
+def test_a_returning_disk_repeats_no_fence_of_a_host_that_was_once_replaced(configure, tmp_path):
+    cluster = configure().start()
+    device, manager = cluster.devices[0], cluster.managers[0]
+    with dead(cluster.agents[0]):
+        cluster.tenure("host", "replace", 0)
+    cluster.wait_attached()
+    with dead(manager):
+        shutil.copytree(manager.disk, tmp_path / "backup")
+    cluster.tenure("fence", 0)
+    cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
+    with dead(manager, device):
+        device.wipe_memory()
+        shutil.move(manager.disk, tmp_path / "real")
+        shutil.move(tmp_path / "backup", manager.disk)
+    cluster.wait_attached()
+    with dead(manager):
+        manager.wipe_disk()
+        shutil.move(tmp_path / "real", manager.disk)
+    assert not watch(lambda: cluster.host(0)["last_fence"], 3), "a healthy host was fenced"
