@@ -70,6 +70,7 @@ def test_a_ban_that_succeeds_on_a_restored_device_holds(configure, tmp_path):
     cluster.set_config("device", 0, log_size="4MiB")
     cluster.start().tenure("silence", "60s")
     device, restored, away = cluster.devices[0], cluster.managers[0], cluster.managers[1]
+    wait_until((restored.disk / "policy.json").exists)  # the command waited for either manager's disk
     with dead(device, restored):
         snapshot = Snapshot(device)
         shutil.copytree(restored.disk, tmp_path / "manager")
