@@ -46,11 +46,15 @@ class Inquiry {
         old_root_(cluster::fingerprint(rotation.old_root())),
         new_root_(cluster::fingerprint(rotation.new_root())),
         stage_(rotation.stage()) {
-    for (const unsigned index : in_pool(config.devices)) devices_[index] = {};
     for (unsigned i = 0; i < config.managers.size(); ++i) members_.insert({Kind::kManager, i});
     for (const cluster::HostConfig& host : config.hosts) members_.insert({Kind::kAgent, raw(host.head)});
-    ask_under(rotation.new_root());
-    if (new_root_ != old_root_ && !unreached().empty()) ask_under(rotation.old_root());
+    devices_ = ask_under(rotation.new_root());
+    if (new_root_ != old_root_ && !unreached().empty()) {
+      for (const auto& [index, device] : ask_under(rotation.old_root())) {
+        // One that was restarting a moment ago may have dropped the old root, as it should.
+        if (!devices_[index].answered() && device.heads.status != Status::kBadKey) devices_[index] = device;
+      }
+    }
     check_folder();
   }
 
@@ -86,15 +90,17 @@ class Inquiry {
   }
 
  private:
-  void ask_under(const Key& root) {
+  std::map<unsigned, DeviceKeys> ask_under(const Key& root) {
     net::Loop loop;
     control::PoolView view(loop, config_, managers_key(root));
     const control::PoolStatus status = loop.run(view.pool.status());
     const std::vector<control::DeviceReport> reports = loop.run(control::read_reports(view.services));
     policy_.merge(status.policy);
-    for (auto& [index, device] : devices_) {
-      if (!device.answered()) device = {status.devices[index].heads, reports[index]};
+    std::map<unsigned, DeviceKeys> devices;
+    for (const unsigned index : in_pool(config_.devices)) {
+      devices[index] = {status.devices[index].heads, reports[index]};
     }
+    return devices;
   }
 
   std::vector<unsigned> unreached() const {
