@@ -94,11 +94,38 @@ def test_a_dead_host_is_fenced_while_every_managers_disk_hangs(configure):
     cluster = configure().start()
     manager = cluster.managers[0]
     cluster.tenure("quota", 0, "2GiB", "--timeout", "60s")
-    for thread in Path(f"/proc/{manager.pid}/task").iterdir():
-        os.mkfifo(manager.disk / f"policy.json.{thread.name}.new")  # opening the draft now blocks
+    hang_disk(manager)
     try:
         assert cluster.tenure("quota", 0, "1GiB", "--timeout", "2s", check=False).returncode == 1
         cluster.agents[1].kill()
         wait_until(lambda: cluster.host(1)["last_fence"], timeout=3 * SILENCE)
     finally:
         manager.kill()
+
+
+def hang_disk(manager):
+    """Opening the draft of the policy now blocks, whichever thread does it."""
+    for thread in Path(f"/proc/{manager.pid}/task").iterdir():
+        os.mkfifo(manager.disk / f"policy.json.{thread.name}.new")
+
+
+def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
+    cluster = configure(size="8GiB", managers=2).start()
+    hung = cluster.managers[0]
+    cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
+    wait_until((hung.disk / "policy.json").exists)
+    time.sleep(1.5)
+    hang_disk(hung)
+    try:
+        cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
+        time.sleep(1.5)
+        cluster.tenure("quota", 0, "4GiB", "--timeout", "60s")
+        time.sleep(2)
+        worker = cluster.connect(0)
+        cache = [worker.claim(1) for _ in range(1000)]
+        for _ in range(200):
+            cache.append(worker.claim(1, evict=lambda: cache.pop(0)))
+            time.sleep(0.02)
+        assert len(cache) == 1200
+    finally:
+        hung.kill()

@@ -25,9 +25,11 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
       on_disk_(std::move(saved)),
       replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
       policy_due_(runtime),
+      save_due_(runtime),
       fair_shares_(
           runtime, replicas_, policy_, [this] { return polls(); }, policy_due_) {
   extend(options.devices);
+  save_task_ = save_policy().in_background();
   policy_task_ = keep_policy().in_background();
 }
 
@@ -63,13 +65,25 @@ Task<> Manager::keep_policy() {
     Task<bool> sharing = control::share_out(replicas_, policy_, copies,
                                             control::shares_due(replicas_, policy_, copies, wants), wants);
     shared = co_await sharing;
-    bool is_saved = policy_ == on_disk_;
-    if (!is_saved) is_saved = co_await environment_.save(policy_);
+    to_save_ = {policy_, questions, copies};
+    save_due_.notify();
+  }
+}
+
+// Apart from keep_policy(), so that a manager whose disk hangs does not act on an old policy.
+Task<> Manager::save_policy() {
+  for (;;) {
+    while (!to_save_) co_await save_due_.wait(kSettleInterval);
+    const Settled settled = *std::exchange(to_save_, std::nullopt);
+    const std::vector<control::Heads>& questions = settled.questions;
+    const std::vector<control::Replica>& copies = settled.copies;
+    bool is_saved = settled.policy == on_disk_;
+    if (!is_saved) is_saved = co_await environment_.save(settled.policy);
     if (!is_saved) {
       co_await sleep(runtime_, kSettleInterval);
       continue;
     }
-    on_disk_ = policy_;
+    on_disk_ = settled.policy;
     for (size_t device = 0; device < questions.size(); ++device) {
       const control::ManagersBoard board = control::ManagersBoard::of(questions[device].header);
       if (board.asked <= board.saved || !copies[device].ok() ||

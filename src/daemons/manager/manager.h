@@ -42,7 +42,15 @@ class Manager {
   std::vector<control::Heads> polls() const;
 
  private:
+  // The policy as the devices had it, and the polls that came before that reading.
+  struct Settled {
+    control::Policy policy;
+    std::vector<control::Heads> questions;
+    std::vector<control::Replica> copies;
+  };
+
   Task<> keep_policy();
+  Task<> save_policy();
 
   Runtime& runtime_;
   ManagerEnvironment& environment_;
@@ -51,8 +59,11 @@ class Manager {
   control::Policy on_disk_;
   control::Replicas replicas_;
   Signal policy_due_;
+  std::optional<Settled> to_save_;
+  Signal save_due_;
   std::vector<std::unique_ptr<DeviceManager>> devices_;  // null for one that has been removed
   FairShares fair_shares_;
+  Task<> save_task_;
   Task<> policy_task_;
 };
 
