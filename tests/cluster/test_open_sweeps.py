@@ -1,0 +1,51 @@
+"""An open bug of sweeps. The test asks for the right behaviour, and so fails."""
+
+import re
+import subprocess
+import time
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wiretap
+from harness import TENURE, wait_until
+from wiretap import *  # noqa: F403
+
+
+def delayed(forward, seconds):
+    """Each link's requests arrive that much later, in order, and do not wait for one another."""
+    lines = defaultdict(lambda: ThreadPoolExecutor(1))
+
+    def deliver(link, frame, due):
+        time.sleep(max(0, due - time.monotonic()))
+        forward(link, frame)
+
+    return lambda link, frame: lines[link].submit(deliver, link, frame, time.monotonic() + seconds)
+
+
+@pytest.mark.long
+@pytest.mark.xfail(reason="a pass has lanes only for the heads that it began with", raises=AssertionError)
+def test_a_large_fence_just_after_a_small_one_is_free_in_time_on_a_slow_link(configure, monkeypatch):
+    cluster = configure(hosts=3, size="8TiB", transport="tcp")
+    cluster.set_config("device", 0, log_size="256MiB")
+    tap = wiretap.Wiretap(cluster)
+    try:
+        cluster.start()
+        large, small = cluster.connect(0), cluster.connect(1)
+        held = [small.claim(512) for _ in range(small.pool_blocks // 512 - 64)]
+        held.sort(key=lambda claim: claim.blocks[0])
+        small.release_many([claim for place, claim in enumerate(held) if place % 70])
+        held += [large.claim(4096) for _ in range(950)]
+        cluster.tenure("silence", "--suspend", "10min")
+        for agent in cluster.agents[:2]:
+            agent.kill()
+        monkeypatch.setattr(wiretap.Link, "_forward", delayed(wiretap.Link._forward, 0.04))
+        with subprocess.Popen([TENURE, "fence", "1", "--dir", cluster.dir]):
+            time.sleep(0.15)
+            cluster.tenure("fence", 0, check=False)
+        wait_until(lambda: cluster.status()["awaiting_sweep"] == 0, timeout=120)
+        said = cluster.tenure("audit", check=False).stdout
+        assert float(re.search(r"slowest fence to free: ([\d.]+) ms", said)[1]) < 10_000
+    finally:
+        tap.close()
