@@ -66,6 +66,14 @@ def wait_until(condition, timeout=30, what=None):
     return value
 
 
+def watch(condition, seconds):
+    """Whether the condition comes true in that time."""
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return met
+
+
 def copy_live(source, target, *left_out):
     """Copies a folder that daemons are using, without their sockets and the drafts that they rename."""
     named = shutil.ignore_patterns("*.new", *left_out)

@@ -11,10 +11,9 @@ from pathlib import Path
 import pytest
 
 import tenure
-from harness import TENURE, Daemon, is_running, run, wait_until
+from harness import TENURE, Daemon, is_running, run, wait_until, watch
 from monitoring import address, elsewhere, get, wait_ready
 from test_keys import machines  # noqa: F401
-from test_open_policy import watch
 from test_rotation import reach_step_2
 from test_up import copy_without_log, pids, supervisor_of
 from test_up_spares_claims import kept_claim

@@ -8,18 +8,10 @@ import time
 import pytest
 
 from faults import SILENCE, dead, paused
-from harness import wait_until
+from harness import wait_until, watch
 from snapshots import Snapshot
 
 pytestmark = pytest.mark.release_only
-
-
-def watch(condition, seconds):
-    """Whether the condition comes true in that time."""
-    deadline = time.monotonic() + seconds
-    while not (met := condition()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return met
 
 
 def have_one_policy(managers):

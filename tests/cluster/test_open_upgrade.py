@@ -2,8 +2,8 @@
 
 import pytest
 
-from test_open_policy import watch
-from test_upgrade import build
+from harness import watch
+from releases import build
 
 pytestmark = pytest.mark.release_only
 

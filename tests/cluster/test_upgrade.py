@@ -1,35 +1,17 @@
 """Promise 10 across releases: a running pool of the previous release is upgraded a daemon at a time."""
 
-import contextlib
 import random
-from pathlib import Path
 
 import pytest
 
-import harness
 import tenure
-from harness import BLOCK, ROOT, TENURE, run, wait_until
+from harness import BLOCK, TENURE, wait_until
+from releases import build, programs_of
 
 pytestmark = pytest.mark.release_only
 
 # Whole blocks, an unaligned write across blocks, a few bytes, and nothing at all.
 WRITES = [(0, 2 * BLOCK), (BLOCK - 1000, 70_001), (4097, 5), (0, 0)]
-
-
-def build(*release):
-    done = run(ROOT / "scripts" / "build-previous", *release, check=False, timeout=None)
-    if done.returncode == 3:
-        pytest.skip("this copy has no git history to build the previous release from")
-    assert done.returncode == 0, done.stderr[-4000:]
-    return Path(done.stdout.strip())
-
-
-@contextlib.contextmanager
-def programs_of(release):
-    with pytest.MonkeyPatch.context() as old:
-        old.setattr(harness, "TENURE", release / "bin" / "tenure")
-        old.setenv("PYTHONPATH", str(release / "python"))
-        yield
 
 
 def start_upgraded(daemon):

@@ -6,8 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from test_cache_faults import LARGE, WRITING, freeze, restart_keeper
-from test_cache_upkeep import stop_keeper
+from keepers import LARGE, WRITING, freeze, restart_keeper, stop_keeper
 from values import spawn_user, value_of
 
 import tenure

@@ -1,7 +1,6 @@
 """The cache keeps its values and goes on serving: through outages, drains, damage and odd surroundings."""
 
 import os
-import signal
 import stat
 import struct
 import subprocess
@@ -10,31 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
 from values import MIB, spawn_user, value_of
 
-from harness import BLOCK, TENURE, is_running, wait_until
+from harness import BLOCK, TENURE, wait_until
 from wiretap import *  # noqa: F403
-
-# Offsets in the index, as docs/formats/cache-keeper.md says.
-OFFERS, ENTRY, SIZE, PIECE, NEXT = 40, 0x1008000 + 64, 40, 48, 56
-
-
-def index_of(cluster):
-    return cluster.runtime / "host-0.cache.index"
-
-
-def overwrite(cluster, offset, data):
-    with index_of(cluster).open("r+b") as index:
-        index.seek(offset)
-        index.write(data)
-
-
-def stop_keeper(cache):
-    """Closes the cache first, so that nobody starts the next keeper."""
-    pid = cache.stats().keeper_pid
-    cache.close()
-    os.kill(pid, signal.SIGTERM)
-    return lambda: wait_until(lambda: not is_running(pid))
 
 
 def fullest_device(cluster):

@@ -10,15 +10,14 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from test_cache_upkeep import ENTRY, stop_keeper
+from keepers import ENTRY, stop_keeper
 from test_plugins import HostPool, make_storage  # noqa: F401
 
 import tenure
-from harness import TENURE, is_running, wait_until
+from harness import TENURE, is_running, wait_until, watch
+from releases import build
 from remote import pause
 from tenure.cache import Cache
-from test_open_policy import watch
-from test_upgrade import build
 from wiretap import *  # noqa: F403
 
 pytestmark = pytest.mark.release_only
