@@ -91,6 +91,20 @@ def is_running(pid):
         return False
 
 
+def kept_claim(worker):
+    claim = worker.claim(blocks=1, timeout=30)
+    claim.write(0, b"kept", timeout=30)
+    return claim
+
+
+def is_kept(claim):
+    return claim.read(0, 4, timeout=30) == b"kept"
+
+
+def files_of(folder):
+    return {path: path.read_bytes() for path in [folder / "cluster.toml", *folder.glob("**/*.key")]}
+
+
 class Daemon:
     """One daemon that a test runs itself. Nothing restarts it but start() or restart()."""
 
@@ -178,6 +192,7 @@ class Cluster:
         self.transport = transport
         self.workers = []
         self.others = []
+        self.other_folders = []  # in which its daemons may run, as on other machines
         made = self.json("up", "--configure-only", *(f"--{flag}={value}" for flag, value in flags.items()))
         self.runtime = Path(made["runtime"])
         self.devices = [self.device_daemon(index) for index in range(devices)]
@@ -295,6 +310,8 @@ class Cluster:
                     daemon.process.kill()
                     daemon.process.wait()
             self.tenure("down", check=self.runtime.exists())
+            for folder in self.other_folders:
+                run(TENURE, "down", "--dir", folder, check=False)
         said = {file.name: file.read_text(errors="replace") for file in sorted(self.dir.glob("logs/*.log"))}
         for name, text in said.items():
             print(f"--- {name}\n{text[-6000:]}")  # pytest shows it if the test failed

@@ -97,6 +97,24 @@ class Rack:
         for daemon in reversed(self.daemons.values()):
             daemon.kill()
             print(f"--- {daemon.output.name}\n{daemon.said()[-4000:]}")
-        for name in ["admin", *self.daemons]:
-            self.tenure("down", at=name, check=False)
+        for file in self.top.glob("*/cluster.toml"):
+            self.tenure("down", at=file.parent, check=False)
         shutil.rmtree(self.top)
+
+
+def reach_step_2(rack, *behind):
+    rack.asks_for(1, "d0")
+    rack.renew("d0")
+    rack.asks_for(2, *behind)
+
+
+def rotate_to_the_end(rack):
+    renewed = set()
+
+    def is_done():
+        step, names = rack.rotate()
+        rack.renew(*(name for name in names if (step, name) not in renewed))
+        renewed.update((step, name) for name in names)
+        return step == 0
+
+    wait_until(is_done, timeout=120)

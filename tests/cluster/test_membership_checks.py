@@ -6,9 +6,7 @@ import subprocess
 import pytest
 
 import tenure
-from harness import TENURE, native_env, wait_until
-from test_membership import files_of
-from test_up_spares_claims import is_kept, kept_claim
+from harness import TENURE, files_of, is_kept, kept_claim, native_env, wait_until
 
 
 def drop_last_host(rack):

@@ -11,12 +11,10 @@ from pathlib import Path
 import pytest
 
 import tenure
-from harness import TENURE, Daemon, is_running, run, wait_until, watch
+from harness import is_running, kept_claim, run, wait_until, watch
 from monitoring import address, elsewhere, get, wait_ready
-from test_keys import machines  # noqa: F401
-from test_rotation import reach_step_2
-from test_up import copy_without_log, pids, supervisor_of
-from test_up_spares_claims import kept_claim
+from racks import reach_step_2
+from supervised import copy_without_log, pids, supervisor_of
 from wiretap import *  # noqa: F403
 
 pytestmark = pytest.mark.release_only
@@ -147,31 +145,21 @@ def test_a_replaced_dead_hosts_fence_does_not_name_the_new_machine(configure):
 
 
 @pytest.mark.xfail(reason="the managers' key comes from the next root at once", raises=AssertionError)
-def test_commands_work_on_a_devices_machine_until_it_restarts_in_a_rotation(machines, tmp_path):  # noqa: F811
-    admin, _ = machines
-    machine = tmp_path / "127.0.0.1"
-    wait_until(lambda: "Step 1" in run(TENURE, "keys", "rotate", "--dir", admin, check=False).stdout)
-    shutil.copytree(admin / "machines" / machine.name / "keys", machine / "keys", dirs_exist_ok=True)
-    done = run(TENURE, "status", "--dir", machine, check=False)
-    assert "wrong or revoked" not in done.stdout + done.stderr
+def test_commands_work_on_a_devices_machine_until_it_restarts_in_a_rotation(start_rack):
+    rack = start_rack()
+    rack.asks_for(1, "d0")
+    rack.install("d0")
+    rack.tenure("status", at="d0")
 
 
 @pytest.mark.xfail(reason="the first copy that a command reads becomes the home", raises=AssertionError)
-def test_reading_a_backup_leaves_a_moved_folder_its_memory(machines, tmp_path):  # noqa: F811
-    _, daemons = machines
-    with tenure.connect(tmp_path / "a", head=0, timeout=60) as worker:
-        claim = worker.claim(1)
-        claim.write(0, b"kept")
-        daemons["127.0.0.1"].stop()
-        run("cp", "-a", tmp_path / "127.0.0.1", tmp_path / "backup")
-        moved = (tmp_path / "127.0.0.1").rename(tmp_path / "moved")
-        run(TENURE, "events", "--dir", tmp_path / "backup", check=False)
-        device = Daemon([TENURE, "pool", "--dir", moved], moved / "output")
-        try:
-            device.start()
-            found = read_back(claim, 20)
-        finally:
-            device.stop()
-            run(TENURE, "down", "--dir", moved, check=False)
-            (tmp_path / "backup").rename(tmp_path / "127.0.0.1")
-    assert found == b"kept"
+def test_reading_a_backup_leaves_a_moved_folder_its_memory(start_rack):
+    rack = start_rack()
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        rack.daemons["d0"].stop()
+        run("cp", "-a", rack.top / "d0", rack.top / "backup")
+        rack.daemons["d0"].argv[-1] = (rack.top / "d0").rename(rack.top / "moved")
+        rack.tenure("events", at="backup", check=False)
+        rack.start("d0")
+        assert read_back(claim, 20) == b"kept"

@@ -8,15 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROOT, TENURE, run, wait_until
-from test_membership import files_of
-from test_up_spares_claims import is_kept, kept_claim
-
-
-def reach_step_2(rack, *behind):
-    rack.asks_for(1, "d0")
-    rack.renew("d0")
-    rack.asks_for(2, *behind)
+from harness import ROOT, TENURE, files_of, is_kept, kept_claim, run, wait_until
+from racks import reach_step_2, rotate_to_the_end
 
 
 def test_a_leak_check_with_the_new_key_is_not_taken_for_the_agent(start_rack):
@@ -154,18 +147,6 @@ def test_what_root_writes_stays_the_owners():
 FROM_A_MACHINE = """
 scp() { local at=${2#root@}; cp -p "${at%%:*}"/${at#*:/var/lib/tenure/} "$3"; }
 """
-
-
-def rotate_to_the_end(rack):
-    renewed = set()
-
-    def is_done():
-        step, names = rack.rotate()
-        rack.renew(*(name for name in names if (step, name) not in renewed))
-        renewed.update((step, name) for name in names)
-        return step == 0
-
-    wait_until(is_done, timeout=120)
 
 
 @pytest.mark.parametrize("miss", [miss_a_replacement, miss_a_rotations_start, rotate_to_the_end])

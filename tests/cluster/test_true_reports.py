@@ -14,10 +14,10 @@ import tomllib
 import pytest
 
 import tenure
+from fixtures import run_with_own_mounts
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from monitoring import address, get
-from test_rotation import rotate_to_the_end
-from test_up_spares_claims import run_with_own_mounts
+from racks import rotate_to_the_end
 from wiretap import Link, tapped  # noqa: F401
 
 

@@ -11,22 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TENURE, copy_live, is_running, native_env, run, wait_until
+from harness import TENURE, is_running, native_env, run, wait_until
 from remote import pause
-
-
-def copy_without_log(source, target):
-    copy_live(source, target, "device-0")
-
-
-def pids(cluster):
-    status = cluster.status()
-    return [entry.get("pid") for kind in ("devices", "managers", "hosts") for entry in status[kind]]
-
-
-def supervisor_of(cluster):
-    with open(f"/proc/{pids(cluster)[0]}/status") as status:
-        return next(int(line.split()[1]) for line in status if line.startswith("PPid:"))
+from supervised import copy_without_log, pids, supervisor_of
 
 
 def assert_gone(cluster, processes):

@@ -4,29 +4,12 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
-from harness import TENURE, is_running, native_env, run, wait_until
-from test_up import copy_without_log, pids, supervisor_of
-
-
-def kept_claim(worker):
-    claim = worker.claim(blocks=1, timeout=30)
-    claim.write(0, b"kept", timeout=30)
-    return claim
-
-
-def is_kept(claim):
-    return claim.read(0, 4, timeout=30) == b"kept"
-
-
-def end_supervisor(cluster, number=signal.SIGKILL):
-    supervisor = supervisor_of(cluster)
-    os.kill(supervisor, number)
-    wait_until(lambda: not is_running(supervisor))
+from fixtures import run_with_own_mounts
+from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until
+from supervised import copy_without_log, end_supervisor, pids
 
 
 @pytest.mark.parametrize("device_runs", [True, False])
@@ -156,8 +139,8 @@ def test_an_empty_memory_file_of_another_user_is_refused(configure):
 
 ON_A_FULL_TMPFS = """
 import os, sys
-from harness import Cluster, run
-from test_up_spares_claims import end_supervisor, is_kept, kept_claim
+from harness import Cluster, is_kept, kept_claim, run
+from supervised import end_supervisor
 run("mount", "-t", "tmpfs", "-o", "size=128m", "none", "/dev/shm")
 cluster = Cluster(sys.argv[1], size="1GiB")
 try:
@@ -169,13 +152,6 @@ try:
 finally:
     cluster.close()
 """
-
-
-def run_with_own_mounts(script, *arguments):
-    apart = ["unshare", "--user", "--map-root-user", "--mount"]
-    if run(*apart, "true", check=False).returncode != 0:
-        pytest.skip("it needs a user namespace")
-    run(*apart, sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)
 
 
 @pytest.mark.release_only
