@@ -10,8 +10,6 @@ from harness import BUILD, ROOT, native_env
 SHARED = ROOT.parent / "shared"
 SCRIPTS = [
     "restores/two_servers_for_one_device",
-    "restores/take_gives_anothers_block_after_reclaim",
-    "restores/cloned_worker_shares_its_blocks",
     "library/take_reads_an_earlier_raw_store",
     "room/hopeless_waiter_starves_a_smaller_one",
     "room/waiting_claim_starves_beside_idle_room",

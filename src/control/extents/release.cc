@@ -5,7 +5,6 @@
 #include <bitset>
 
 #include "control/extents/extent_operator.h"
-#include "control/pool/sweep.h"
 #include "core/runtime/errors.h"
 
 namespace tenure::extents {
@@ -260,13 +259,9 @@ Task<> ExtentOperator::reclaim(Head head) {
   const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
   if (!outcome.complete()) unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
-    while (!port(device).site.removed) {
-      const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));
-      if (!heads.ok()) unreachable(device);
-      if (heads.of(head).stale == 0) break;
-      Channel bulk = port(device).pinned(heads.id, Purpose::kBulk);
-      co_await control::sweep_heads(bulk, port(device).layout, heads);
-    }
+    if (port(device).site.removed) continue;
+    const Status status = co_await pool_.sweep(static_cast<DeviceIndex>(device), head);
+    if (status != Status::kOk) unreachable(device);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/pool/shares.h"
+#include "control/pool/sweep.h"
 #include "control/pool/within.h"
 
 namespace tenure::control {
@@ -206,6 +207,16 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
     }
   };
   return change(edit, true, timeout);
+}
+
+Task<Status> Operator::sweep(DeviceIndex device, Head head) {
+  for (;;) {
+    const Heads seen = co_await heads(device);
+    if (!seen.ok() || seen.of(head).stale == 0) co_return seen.status;
+    Channel bulk = port(device).pinned(seen.id, Purpose::kBulk);
+    const Swept swept = co_await sweep_heads(bulk, port(device).layout, seen);
+    if (swept.freed == 0) co_await sleep(runtime_, kRetry);  // a take's lease may have yet to end
+  }
 }
 
 Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,

@@ -91,6 +91,10 @@ class Operator {
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
 
+  // Frees what that head's fenced incarnations have on the device. It ends only when nothing is left, or with
+  // the reason why the device cannot be read.
+  Task<Status> sweep(DeviceIndex device, Head head);
+
   Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.
   ManagerPort& port(DeviceIndex device) { return replicas_.ports().at(raw(device)); }

@@ -1,6 +1,7 @@
 #include "device/memory/device.h"
 
 #include "device/memory/latency.h"
+#include "device/memory/leases.h"
 #include "device/memory/mailbox.h"
 #include "device/memory/move.h"
 #include "device/memory/progress.h"
@@ -128,6 +129,7 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
                           : is_summary(range)
                               ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
                               : control.load(call, range, out);
+    note_lease(memory, call, range);
     summaries.show_occupancy(range.address, out);
     if (status == Status::kOk) status = result;
   }

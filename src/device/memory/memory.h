@@ -75,6 +75,7 @@ struct alignas(kPageBytes) HeadTokens {
   std::array<std::array<Seat, 2>, kMaxSlots> workers;  // for claims, and for bulk
   Seat agent;
   std::array<std::array<uint32_t, 2>, kMaxSlots> answers;  // that those workers' seats have been given
+  std::array<uint64_t, 64> leases;                         // see leases.h
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
