@@ -19,7 +19,7 @@ class Player:
 
     def __init__(self, worker, reserve, seed):
         self.worker, self.reserve, self.chance = worker, reserve, random.Random(seed)
-        self.held = []
+        self.held, self.steps = [], 0
 
     def play(self):
         moves = [self.claim, self.claim, self.take, self.write, self.drop_and_release, self.release_some]
@@ -28,6 +28,7 @@ class Player:
             self.chance.choice(moves if self.held else moves[:3])()
             if len(self.held) > 4:
                 self.release_some()
+            self.steps += 1
         while self.held:
             self.pick()
 
@@ -88,8 +89,13 @@ def test_no_claim_is_spoilt_and_nothing_leaks(configure, transport, seed):
     worker = cluster.connect()
     chance = random.Random(seed)
     with worker.reserve(timeout=PATIENT) as reserve, concurrent.futures.ThreadPoolExecutor(4) as threads:
-        games = [threads.submit(Player(worker, reserve, 10 * seed + index).play) for index in range(4)]
-        while concurrent.futures.wait(games, chance.uniform(0.01, 0.1)).not_done:
+        players = [Player(worker, reserve, 10 * seed + index) for index in range(4)]
+        games = [threads.submit(player.play) for player in players]
+        steps, lives_in_vain = 0, 0
+        # In a slow build one store outlasts the longest life, so lives grow while nobody gets on.
+        while concurrent.futures.wait(games, chance.uniform(0.01, 0.1) * (1 + lives_in_vain // 3)).not_done:
+            before, steps = steps, sum(player.steps for player in players)
+            lives_in_vain = lives_in_vain + 1 if steps == before else 0
             cluster.devices[0].kill()
             cluster.devices[0].start()
             worker.claim(timeout=PATIENT)
