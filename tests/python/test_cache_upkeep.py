@@ -1,6 +1,7 @@
 """The cache keeps its values and goes on serving: through outages, drains, damage and odd surroundings."""
 
 import os
+import signal
 import stat
 import struct
 import subprocess
@@ -12,7 +13,7 @@ import pytest
 from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
 from values import MIB, spawn_user, value_of
 
-from harness import BLOCK, TENURE, wait_until
+from harness import BLOCK, TENURE, pause, wait_until
 from wiretap import *  # noqa: F403
 
 
@@ -207,3 +208,20 @@ def test_a_dotted_socket_keeps_the_files_that_version_0_2_0_gave_its_cache(confi
     assert (cluster.dir / "agent.cache.index").exists() and (cluster.dir / "agent.cache.sock").exists()
     (cluster.dir / "agent.cache-owner").unlink()  # that version made no such link
     assert open_cache(cluster).get("key") == b"value"
+
+
+def test_a_flipped_bit_in_an_entrys_state_brings_back_no_earlier_value(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"earlier")
+    keeper = cache.stats().keeper_pid
+    pause(keeper)  # or it would soon unlink the entry
+    try:
+        assert cache.delete("key")
+        assert cache.get("key") is None
+        with index_of(one_cluster).open("r+b") as index:
+            (state,) = os.pread(index.fileno(), 1, ENTRY)
+            os.pwrite(index.fileno(), bytes([state ^ 1]), ENTRY)
+        found = cache.get("key")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert found is None

@@ -1,21 +1,19 @@
 """Open bugs of the cache. Each test asks for the right behaviour, and so fails."""
 
-import contextlib
 import os
 import signal
 import subprocess
-import sys
 import time
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from keepers import ENTRY, stop_keeper
+from keepers import stop_keeper
 from test_plugins import HostPool, make_storage  # noqa: F401
+from values import go_on, program
 
 import tenure
-from harness import TENURE, is_running, wait_until, watch
-from releases import build
+from harness import TENURE, watch
 from remote import pause
 from tenure.cache import Cache
 from wiretap import *  # noqa: F403
@@ -36,24 +34,6 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache)
     assert sum(cache.exists_many(keys)) == len(keys)
 
 
-@pytest.mark.xfail(reason="an entry's checksum does not cover its state", raises=AssertionError)
-def test_a_flipped_bit_in_an_entrys_state_brings_back_no_earlier_value(one_cluster, open_cache):
-    cache = open_cache(one_cluster)
-    assert cache.set("key", b"earlier")
-    keeper = cache.stats().keeper_pid
-    pause(keeper)  # or it would soon unlink the entry
-    try:
-        assert cache.delete("key")
-        assert cache.get("key") is None
-        with (one_cluster.runtime / "host-0.cache.index").open("r+b") as index:
-            (state,) = os.pread(index.fileno(), 1, ENTRY)
-            os.pwrite(index.fileno(), bytes([state ^ 1]), ENTRY)
-        found = cache.get("key")
-    finally:
-        os.kill(keeper, signal.SIGCONT)
-    assert found is None
-
-
 @pytest.mark.xfail(reason="a keeper waits only 30 s for the last one's blocks", raises=AssertionError)
 def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cache):
     cluster, tap = tapped()
@@ -72,27 +52,6 @@ def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cac
     finally:
         keeper.kill()
         keeper.wait()
-
-
-@contextlib.contextmanager
-def program(source, *arguments, release=None):
-    """Runs Python, with the package of `release` if there is one."""
-    env = os.environ | ({"PYTHONPATH": str(build(release) / "python")} if release else {})
-    argv = [
-        sys.executable,
-        "-uc",
-        f"import signal, sys\nfrom tenure.cache import Cache\n{source}",
-        *arguments,
-    ]
-    with subprocess.Popen(argv, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as user:
-        try:
-            yield user
-        finally:
-            user.kill()
-
-
-def go_on(user):
-    print(file=user.stdin, flush=True)
 
 
 @pytest.mark.xfail(reason="a call after a full batch is taken to continue it", raises=AssertionError)
@@ -156,24 +115,3 @@ print(cache.get("key"))"""
         found = user.stdout.readline().strip()
     os.kill(keeper, signal.SIGKILL)
     assert found == "None"
-
-
-@pytest.mark.timeout(1800)
-@pytest.mark.xfail(reason="a keeper of 0.3.0 leaves a reused entry's checksum", raises=AssertionError)
-def test_values_outlast_a_keeper_of_the_last_release_between_two_of_this(configure, open_cache):
-    cluster = configure(hosts=1).start()
-    cache = open_cache(cluster)
-    keys = [f"page-{number}" for number in range(100)]
-    cache.set_many((key, bytes(4096)) for key in [*keys, "counter"])
-    stop_keeper(cache)()
-    source = """
-cache = Cache(sys.argv[1], 0, timeout=30)
-for turn in range(300):
-    cache.set("counter", b"x" * (1 + turn % 7))
-    cache.set(f"turn-{turn}", b"x")
-print(cache.stats().keeper_pid)"""
-    with program(source, cluster.dir, release="ce9eb04") as user:
-        keeper = int(user.stdout.read())
-    os.kill(keeper, signal.SIGTERM)
-    wait_until(lambda: not is_running(keeper))
-    assert sum(open_cache(cluster).exists_many(keys)) == len(keys)

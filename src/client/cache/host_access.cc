@@ -126,7 +126,7 @@ void HostAccess::watch() {
       }
       in_order = keeper_answers_ && index_ && index_->stands();
       for (const EntryRef reserved : writing_) {
-        if (index_) index_->touch(reserved);
+        if (index_) index_->touch_unfinished(reserved);
       }
     }
     report_counts();

@@ -31,6 +31,8 @@ Fd open_if_there(const std::filesystem::path& path) {
 
 uint64_t size_of(const Fd& file) { return checked(lseek(file.get(), 0, SEEK_END), "cannot size the index"); }
 
+uint64_t time_of_use() { return Instant::clock::now().time_since_epoch().count(); }
+
 }  // namespace
 
 Index::Index(std::filesystem::path path, Fd descriptor)
@@ -169,8 +171,7 @@ uint32_t Index::checksum(EntryId id) const {
 }
 
 bool Index::is_intact(EntryId id) const {
-  const uint32_t stored = stored_checksum(id);
-  return stored == 0 || stored == checksum(id);
+  return header().sealing == 0 || stored_checksum(id) == checksum(id);
 }
 
 std::optional<Location> Index::locate(EntryRef ref) const {
@@ -182,7 +183,8 @@ std::optional<Location> Index::locate(EntryRef ref) const {
     location.runs.push_back(
         {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
   });
-  const bool sound = whole && is_intact(ref.id());
+  const bool finished = (value.state & state::kWriting) == 0;
+  const bool sound = whole && is_intact(ref.id()) && !(finished && is_unfinished(ref.id()));
   if (!ref.is_current(value.state)) return std::nullopt;
   if (sound) return location;
   retire();
@@ -209,7 +211,13 @@ bool Index::update(EntryRef ref, Change change) const {
 }
 
 void Index::touch(EntryRef ref) const {
-  entry(ref.id()).used.store(Instant::clock::now().time_since_epoch().count(), std::memory_order_relaxed);
+  entry(ref.id()).used.store(time_of_use(), std::memory_order_relaxed);
+}
+
+void Index::touch_unfinished(EntryRef ref) const {
+  std::atomic<uint64_t>& used = entry(ref.id()).used;
+  if (uint64_t last = used; last >= kUnfinished)
+    used.compare_exchange_strong(last, kUnfinished + time_of_use());
 }
 
 bool Index::begin_read(EntryRef ref) const {
@@ -234,7 +242,9 @@ bool Index::finish(EntryRef ref) const {
 }
 
 void Index::invalidate(EntryRef ref) const {
-  if (!update(ref, [](uint64_t word) { return word & ~state::kValid; })) return;
+  // A keeper of 0.3.0 would take the mark for readers, and evict other values while it waited for them.
+  const uint64_t mark = header().sealing != 0 || header().offers != 0 ? state::kErased : 0;
+  if (!update(ref, [mark](uint64_t word) { return (word & ~state::kValid) | mark; })) return;
   const uint32_t chunk = raw(ref.id()) / kChunkEntries;
   header().erased[chunk / 64] |= uint64_t{1} << chunk % 64;
   header().any_erased = 1;

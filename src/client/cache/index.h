@@ -60,13 +60,16 @@ class Index {
   std::optional<Location> find(const HashedKey& name, Duration patience) const;
   // Counts as a use of the value.
   void touch(EntryRef ref) const;
+  // A writer's sign of life. It does nothing once the writer has finished.
+  void touch_unfinished(EntryRef ref) const;
   // Between these two the keeper avoids reusing the value's bytes. False if it has reused them all the same.
   bool begin_read(EntryRef ref) const;
   bool end_read(EntryRef ref) const;
   void count_gets(uint64_t hits, uint64_t misses) const;
 
-  // Whether the entry's key, size and pieces agree with its checksum.
+  // Whether the entry's key, size and pieces agree with its checksum, if the keeper writes any.
   bool is_intact(EntryId id) const;
+  bool is_unfinished(EntryId id) const { return (entry(id).used & kUnfinished) != 0; }
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to

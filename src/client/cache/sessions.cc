@@ -81,7 +81,7 @@ void Sessions::abandon_reservations(UserSession& session, Store::Stores stores) 
 void Sessions::settle_reservations() {
   for (auto& [socket, session] : sessions_) {
     if (session.reserved.empty()) continue;
-    const Instant used{Duration(index_.entry(session.reserved.front().id()).used.load())};
+    const Instant used{Duration(index_.entry(session.reserved.front().id()).used % kUnfinished)};
     session.last_sign_of_life = std::max(session.last_sign_of_life, used);
     std::erase_if(session.reserved, [this](EntryRef reserved) { return store_.settle(reserved); });
   }

@@ -26,6 +26,7 @@ Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Pe
       editor_(index),
       supply_(supply),
       order_(index, [this](const IndexEntry& entry) { return is_reachable(entry); }) {
+  editor_.begin_sealing();
   index.header().offers = 0;
   editor_.check_file();
   expect_sound(index.header().blocks_used <= kMaxCacheBlocks);
@@ -45,10 +46,9 @@ Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Pe
 
 void Store::adopt_values() {
   index_.for_each_entry([this](EntryId id, uint64_t word) {
-    if ((word & state::kStored) == 0) return;
+    if ((word & state::kStored) == 0) return expect_sound((word & state::kValid) == 0);
     const IndexEntry& entry = index_.entry(id);
     expect_sound(index_.is_intact(id));
-    editor_.seal(id);
     bool whole = true;
     expect_sound(index_.for_each_piece(entry, [&](ValuePiece piece) {
       free_.occupy(piece);
@@ -56,7 +56,7 @@ void Store::adopt_values() {
     }));
     charge(entry.space, entry.size);
     count_as_stored({id, word});
-    if ((word & state::kValid) == 0 || !whole) index_.withdraw({id, word});
+    if (!state::is_visible(word) || !whole) index_.withdraw({id, word});
   });
   collect_erased();
 }
@@ -207,6 +207,7 @@ std::optional<Denial> Store::grow(NamespaceId space) {
 
 void Store::count_as_stored(EntryRef ref) {
   IndexEntry& entry = index_.entry(ref.id());
+  expect_sound(!index_.is_unfinished(ref.id()));
   entry.state |= state::kStored;
   ++values_;
   value_bytes_ += entry.size;
@@ -252,6 +253,7 @@ void Store::evict(EntryRef ref) {
 
 void Store::discard(EntryRef ref, bool spare_readers) {
   IndexEntry& entry = index_.entry(ref.id());
+  expect_sound(!index_.is_unfinished(ref.id()));  // or its writer might store into another value
   index_.withdraw(ref);
   --values_;
   value_bytes_ -= entry.size;
@@ -320,6 +322,7 @@ void Store::close() {
   collect_erased();
   free_discarded(0s);
   release_empty_blocks(true);
+  editor_.end_sealing();
 }
 
 void Store::fit_to_capacity(NamespaceId space) {

@@ -1,0 +1,31 @@
+"""Programs and keepers of version 0.3.0 share a host's cache with those of this one."""
+
+import os
+import signal
+
+import pytest
+from keepers import stop_keeper
+from values import program
+
+from harness import is_running, wait_until
+
+pytestmark = [pytest.mark.release_only, pytest.mark.timeout(1800)]  # the first may have to build that release
+
+
+def test_values_outlast_a_keeper_of_the_last_release_between_two_of_this(configure, open_cache):
+    cluster = configure(hosts=1).start()
+    cache = open_cache(cluster)
+    keys = [f"page-{number}" for number in range(100)]
+    cache.set_many((key, bytes(4096)) for key in [*keys, "counter"])
+    stop_keeper(cache)()
+    source = """
+cache = Cache(sys.argv[1], 0, timeout=30)
+for turn in range(300):
+    cache.set("counter", b"x" * (1 + turn % 7))
+    cache.set(f"turn-{turn}", b"x")
+print(cache.stats().keeper_pid)"""
+    with program(source, cluster.dir, release="ce9eb04") as user:
+        keeper = int(user.stdout.read())
+    os.kill(keeper, signal.SIGTERM)
+    wait_until(lambda: not is_running(keeper))
+    assert sum(open_cache(cluster).exists_many(keys)) == len(keys)
