@@ -135,3 +135,43 @@ def test_the_keeper_gives_back_the_unused_parts_of_an_index_that_was_filled(one_
             os.posix_fallocate(file.fileno(), table, 32 * MIB)
     wait_until(lambda: index.stat().st_blocks * 512 < 20 * MIB)
     assert cache.get("key") == bytes(3 * MIB)
+
+
+@pytest.mark.parametrize("before", ["first = opened('a')", "first = None"])
+def test_a_signal_handler_can_open_and_close_caches_while_another_opens(one_cluster, open_cache, before):
+    keeper, user = open_cache(one_cluster).stats().keeper_pid, one_cluster.spawn_worker()
+    user.execute(f"""
+import os, signal
+def opened(name, timeout=600):
+    return tenure.cache.Cache({str(one_cluster.dir)!r}, 0, namespace=name, capacity={BLOCK}, timeout=timeout)
+def handler(*_):
+    first and first.close()
+    os.kill({keeper}, signal.SIGCONT)
+    opened("c").close()
+    open({str(one_cluster.dir / "handled")!r}, "w").close()
+signal.signal(signal.SIGALRM, handler)
+{before}
+""")
+    pause(keeper)
+    try:
+        user.begin("signal.setitimer(signal.ITIMER_REAL, 1); result = opened('b').set('key', b'value')")
+        wait_until((one_cluster.dir / "handled").exists)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert user.finish()
+
+
+def test_closing_waits_for_no_keeper_and_opens_and_closes_reach_it_later(one_cluster, open_cache, caplog):
+    cache = open_cache(one_cluster, namespace="other")
+    large = [open_cache(one_cluster, namespace=str(name), capacity=2 * BLOCK) for name in range(50)]
+    assert all(each.set(key, bytes(BLOCK)) for each in large for key in "ab")
+    pause(keeper := cache.stats().keeper_pid)
+    try:
+        for each in large:
+            each.close()
+        assert not cache.exists("key") and "out of reach" not in caplog.text  # as it would be after a wait
+        for name in range(50):
+            open_cache(one_cluster, namespace=str(name), capacity=BLOCK, timeout=0.2)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    wait_until(lambda: (stats := cache.stats()) and stats.values == 50)

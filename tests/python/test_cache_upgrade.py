@@ -5,7 +5,7 @@ import signal
 
 import pytest
 from keepers import stop_keeper
-from values import program
+from values import MIB, program
 
 from harness import is_running, wait_until
 
@@ -29,3 +29,13 @@ print(cache.stats().keeper_pid)"""
     os.kill(keeper, signal.SIGTERM)
     wait_until(lambda: not is_running(keeper))
     assert sum(open_cache(cluster).exists_many(keys)) == len(keys)
+
+
+def test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity(one_cluster, open_cache):
+    watcher, first = open_cache(one_cluster), open_cache(one_cluster, capacity=32 * MIB)
+    first.set_many((str(number), bytes(MIB)) for number in range(32))
+    first.close()
+    source = "cache = Cache(sys.argv[1], 0, capacity=8 << 20)\ninput('ready\\n')"
+    with program(source, one_cluster.dir, release="ce9eb04") as user:
+        user.stdout.readline()
+        wait_until(lambda: watcher.stats().value_bytes == 8 * MIB)

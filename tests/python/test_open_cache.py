@@ -13,8 +13,7 @@ from test_plugins import HostPool, make_storage  # noqa: F401
 from values import go_on, program
 
 import tenure
-from harness import TENURE, watch
-from remote import pause
+from harness import TENURE
 from tenure.cache import Cache
 from wiretap import *  # noqa: F403
 
@@ -63,38 +62,6 @@ def test_sglang_keeps_the_latest_of_unrelated_prompts_of_one_full_batch(make_sto
     for keys in prompts:
         storage.batch_set_v1(keys, [0, 1, 2, 3] * 128, SimpleNamespace(prefix_keys=[]))
     assert [storage.batch_exists(keys) for keys in prompts[-4:]] == [128] * 4
-
-
-@pytest.mark.xfail(reason="signal handlers run under the greeting's lock", raises=AssertionError)
-def test_a_signal_handler_can_close_a_cache_while_another_opens(one_cluster, open_cache):
-    keeper = open_cache(one_cluster).stats().keeper_pid
-    source = """
-first = Cache(sys.argv[1], 0, namespace="a", capacity=8 << 20)
-signal.signal(signal.SIGTERM, lambda *_: (first.close(), sys.exit()))
-input("ready\\n")
-second = Cache(sys.argv[1], 0, namespace="b", capacity=8 << 20)
-input()"""
-    with program(source, one_cluster.dir) as user:
-        user.stdout.readline()
-        pause(keeper)
-        go_on(user)
-        time.sleep(0.3)
-        user.terminate()
-        time.sleep(0.3)
-        os.kill(keeper, signal.SIGCONT)
-        assert watch(lambda: user.poll() is not None, 5)
-
-
-@pytest.mark.timeout(1800)  # it may have to build that release
-@pytest.mark.xfail(reason="a hello of 0.3.0 names no namespace", raises=AssertionError)
-def test_a_program_of_the_last_release_shrinks_a_namespace_to_its_capacity(one_cluster, open_cache):
-    watcher, first = open_cache(one_cluster), open_cache(one_cluster, capacity=32 * MIB)
-    first.set_many((str(number), bytes(MIB)) for number in range(32))
-    first.close()
-    source = "cache = Cache(sys.argv[1], 0, capacity=8 << 20)\ninput('ready\\n')"
-    with program(source, one_cluster.dir, release="ce9eb04") as user:
-        user.stdout.readline()
-        assert watch(lambda: watcher.stats().value_bytes <= 8 * MIB, 5)
 
 
 @pytest.mark.timeout(1800)

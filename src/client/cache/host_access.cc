@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kJoinTimeout = 3s;
-constexpr Duration kLeaveTimeout = 1s;
+constexpr Duration kReplyCheck = 10ms;  // another thread may take the reply that this one waits for
 
 struct Accesses {
   Mutex mutex;
@@ -67,27 +67,22 @@ void HostAccess::join(const CacheOptions& options) {
     const MutexLock lock(mutex_);
     capacities_.emplace(options.name_space, *options.capacity);
     opened_.insert(options.name_space);
-    ++capacity_changes_;
   }
-  bool first = false;
-  std::call_once(first_join_, [&] {
-    first = true;
+  if (const std::scoped_lock joining(first_join_); !std::exchange(join_begun_, true)) {
     connect(options.timeout);
     const MutexLock lock(mutex_);
     joined_ = true;
     start_thread();
-  });
-  if (!first && options.capacity) greet(options.timeout);
+  }
+  if (options.capacity) await_keeper(options.timeout);
 }
 
 void HostAccess::leave(const CacheOptions& options) {
   if (!options.capacity) return;
-  {
-    const MutexLock lock(mutex_);
-    capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
-    ++capacity_changes_;
-  }
-  greet(std::min<Duration>(options.timeout, kLeaveTimeout));
+  const MutexLock lock(mutex_);
+  capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
+  untold_ = true;
+  tell_keeper();
 }
 
 HostAccess::Writing::Writing(HostAccess& host, EntryRef reserved) : host_(host), reserved_(reserved) {
@@ -124,6 +119,7 @@ void HostAccess::watch() {
         keeper_answers_ = false;
         keeper_dead_ = true;
       }
+      tell_keeper();
       in_order = keeper_answers_ && index_ && index_->stands();
       for (const EntryRef reserved : writing_) {
         if (index_) index_->touch_unfinished(reserved);
@@ -150,55 +146,69 @@ void HostAccess::connect(Duration timeout) {
       const MutexLock lock(mutex_);
       worker_ = std::move(worker);
     }
-    greet(timeout, std::move(link));
+    greet(std::move(link), timeout);
   } catch (const std::exception& error) {
     lose_keeper(error);
   }
 }
 
-void HostAccess::greet(Duration timeout, std::unique_ptr<KeeperLink> link) {
-  const auto is_untold = [this] {
-    const MutexLock lock(mutex_);
-    return keeper_answers_ && (changes_stated_ != capacity_changes_ || !opened_.empty());
-  };
-  if (!link && !is_untold()) return;  // without waiting behind a greeting that gets no answer
-  const std::scoped_lock greeting(greeting_);
-  try {
-    if (link) say_hello(timeout, std::move(link));
-    while (is_untold()) say_hello(timeout, nullptr);
-  } catch (const std::exception& error) {
-    lose_keeper(error);
-  }
-}
-
-void HostAccess::say_hello(Duration timeout, std::shared_ptr<KeeperLink> link) {
-  KeeperRequest hello{.verb = Verb::kHello};
+std::vector<StatedCapacity> HostAccess::stated_capacities() const {
   std::vector<StatedCapacity> stated;
-  std::optional<std::string> opened;
-  uint64_t changes = 0;
-  const bool is_new = link != nullptr;
+  for (const auto& [name_space, bytes] : capacities_) stated.push_back({index_->id_of(name_space), bytes});
+  return stated;
+}
+
+// It opens no namespace, because what the anchor has stated still stands.
+void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
+  KeeperRequest hello{.verb = Verb::kHello, .space = kNoNamespace};
+  std::vector<StatedCapacity> stated;
   {
     const MutexLock lock(mutex_);
-    if (!is_new) link = anchor_;
-    if (!link) throw NoKeeper("the keeper has gone");
-    const std::shared_ptr<const Index> present = index();
-    if (!present) throw NoKeeper("the keeper has no index");
+    if (!index()) throw NoKeeper("the keeper has no index");
     keeper_dead_ = false;
-    hello.index = present->header().id;
-    for (const auto& [name_space, bytes] : capacities_) stated.push_back({present->id_of(name_space), bytes});
-    changes = capacity_changes_;
-    // Not over a new link, because what the anchor has stated still stands.
-    if (!is_new && !opened_.empty()) hello.space = present->id_of(opened.emplace(*opened_.begin()));
+    hello.index = index_->header().id;
+    stated = stated_capacities();
   }
   link->ask<CacheStats>(hello, bytes_of_all(stated), timeout, interrupted_);
   const MutexLock lock(mutex_);
-  changes_stated_ = changes;
-  if (opened && changes == capacity_changes_) opened_.erase(*opened);
-  if (!is_new) return;
   anchor_ = std::move(link);
   idle_.clear();
   keeper_answers_ = true;
   warned_ = false;
+  untold_ = true;  // a cache may have been closed meanwhile
+  opened_.merge(std::exchange(unanswered_, {}));
+  tell_keeper();
+}
+
+bool HostAccess::tell_keeper() {
+  if (!anchor_ || !index_) return false;
+  while (untold_ || !opened_.empty()) {
+    const KeeperRequest hello{.verb = Verb::kHello,
+                              .index = index_->header().id,
+                              .space = opened_.empty() ? kNoNamespace : index_->id_of(*opened_.begin())};
+    if (!anchor_->post(hello, bytes_of_all(stated_capacities()))) return false;
+    untold_ = false;
+    if (!opened_.empty()) unanswered_.insert(opened_.extract(opened_.begin()));
+  }
+  if (anchor_->take_replies() > 0) return false;
+  unanswered_.clear();
+  return true;
+}
+
+// It holds no lock while it waits, since `interrupted_` may run a signal handler that opens or closes a
+// cache.
+void HostAccess::await_keeper(Duration timeout) {
+  for (const Instant deadline = Instant::clock::now() + timeout;;) {
+    std::shared_ptr<const KeeperLink> link;
+    {
+      const MutexLock lock(mutex_);
+      if (tell_keeper() || !keeper_answers_) return;
+      link = anchor_;
+    }
+    if (link->has_ended()) return lose_keeper(std::runtime_error("the keeper has gone"));
+    if (Instant::clock::now() >= deadline || (!link->has_reply(kReplyCheck) && interrupted_()))
+      return lose_keeper(std::runtime_error("the keeper does not answer"));
+  }
 }
 
 void HostAccess::lose_keeper(const std::exception& why) {

@@ -117,7 +117,9 @@ bool Sessions::serve(UserSession& session) {
   if (request.verb == Verb::kHello && items.size() % sizeof(StatedCapacity) == 0) {
     session.capacities = read_all<StatedCapacity>(items);
     gather_capacities();
-    if (request.space != NamespaceId{}) opened_.insert(request.space);
+    for (const StatedCapacity& stated : session.capacities) {
+      if (request.space == stated.space || request.space == NamespaceId{}) opened_.insert(stated.space);
+    }
     fit_opened_namespaces();
     return reply(session, stats(request.space));
   }
