@@ -175,3 +175,14 @@ def test_closing_waits_for_no_keeper_and_opens_and_closes_reach_it_later(one_clu
     finally:
         os.kill(keeper, signal.SIGCONT)
     wait_until(lambda: (stats := cache.stats()) and stats.values == 50)
+
+
+def test_a_socket_at_a_path_that_was_a_link_has_a_cache_of_its_own(configure, open_cache):
+    cluster = configure(transport="tcp").start()
+    assert open_cache(cluster).set("key", b"zero")
+    (socket := cluster.runtime / "host-1.sock").rename(aside := cluster.runtime / "aside")
+    socket.symlink_to("host-0.sock")
+    Cache(socket=socket).close()
+    aside.replace(socket)
+    cache = open_cache(cluster, 1)
+    assert cache.get("key") is None and cache.set("key", b"one")

@@ -1,7 +1,5 @@
 """Open bugs of the cache. Each test asks for the right behaviour, and so fails."""
 
-import os
-import signal
 import subprocess
 import time
 from types import SimpleNamespace
@@ -10,11 +8,8 @@ import numpy as np
 import pytest
 from keepers import stop_keeper
 from test_plugins import HostPool, make_storage  # noqa: F401
-from values import go_on, program
 
-import tenure
 from harness import TENURE
-from tenure.cache import Cache
 from wiretap import *  # noqa: F403
 
 pytestmark = pytest.mark.release_only
@@ -62,23 +57,3 @@ def test_sglang_keeps_the_latest_of_unrelated_prompts_of_one_full_batch(make_sto
     for keys in prompts:
         storage.batch_set_v1(keys, [0, 1, 2, 3] * 128, SimpleNamespace(prefix_keys=[]))
     assert [storage.batch_exists(keys) for keys in prompts[-4:]] == [128] * 4
-
-
-@pytest.mark.timeout(1800)
-@pytest.mark.xfail(reason="0.3.0 keeps the cache's files beside the link", raises=AssertionError)
-def test_programs_of_two_releases_that_use_one_linked_socket_share_a_cache(one_cluster, open_cache):
-    link = one_cluster.runtime / "link.sock"  # a short path
-    link.symlink_to(tenure._native.agent_socket(str(one_cluster.dir), 0, None))
-    open_cache(one_cluster)
-    source = """
-cache = Cache(socket=sys.argv[1])
-cache.set("key", b"old")
-input(f"{cache.stats().keeper_pid}\\n")
-print(cache.get("key"))"""
-    with program(source, link, release="ce9eb04") as user, Cache(socket=link) as cache:
-        keeper = int(user.stdout.readline())
-        cache.delete("key")
-        go_on(user)
-        found = user.stdout.readline().strip()
-    os.kill(keeper, signal.SIGKILL)
-    assert found == "None"

@@ -51,7 +51,3 @@ def program(source, *arguments, release=None):
             yield user
         finally:
             user.kill()
-
-
-def go_on(user):
-    print(file=user.stdin, flush=True)

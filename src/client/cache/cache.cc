@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/cache/host_socket.h"
+#include "client/cache/linked_socket.h"
 #include "client/cache/reading.h"
 #include "client/cache/writing.h"
 
@@ -25,8 +26,10 @@ CacheOptions checked(CacheOptions options) {
         "capacity is in bytes, and must be at least one block ({}), not {}", kBlockSize, *options.capacity));
   }
   if (options.capacity) *options.capacity -= *options.capacity % kBlockSize;
-  options.socket = cache::real_socket(
-      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head}));
+  const std::filesystem::path named =
+      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head});
+  options.socket = cache::real_socket(named);
+  cache::unite_caches(named, options.socket);
   return options;
 }
 
