@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from keepers import stop_keeper
-from test_plugins import HostPool, make_storage  # noqa: F401
 
 from harness import TENURE
 from wiretap import *  # noqa: F403
@@ -48,12 +47,3 @@ def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cac
         keeper.wait()
 
 
-@pytest.mark.xfail(reason="a call after a full batch is taken to continue it", raises=AssertionError)
-def test_sglang_keeps_the_latest_of_unrelated_prompts_of_one_full_batch(make_storage):  # noqa: F811
-    pool = HostPool(np.uint16)
-    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)
-    storage = make_storage(pool, interface_v1=1, extra={"capacity": 8 * MIB})  # eight prompts fit
-    prompts = [[f"{prompt}-{page}" for page in range(128)] for prompt in range(30)]
-    for keys in prompts:
-        storage.batch_set_v1(keys, [0, 1, 2, 3] * 128, SimpleNamespace(prefix_keys=[]))
-    assert [storage.batch_exists(keys) for keys in prompts[-4:]] == [128] * 4

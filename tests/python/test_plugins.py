@@ -551,6 +551,28 @@ def test_sglang_loses_the_tail_first_of_a_prompt_whose_batches_name_no_prefix(ma
     assert storage.batch_exists(prompt) == 257 - len(other)
 
 
+def test_sglang_keeps_the_latest_of_unrelated_prompts_of_one_full_batch(make_storage):
+    pool = HostPool(np.uint16)
+    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 8 * MIB})  # eight prompts fit
+    prompts = [[f"{prompt}-{page}" for page in range(128)] for prompt in range(30)]
+    for keys in prompts:
+        storage.batch_set_v1(keys, [0, 1, 2, 3] * 128, SimpleNamespace(prefix_keys=[]))
+    assert [storage.batch_exists(keys) for keys in prompts[-4:]] == [128] * 4
+
+
+def test_sglang_loses_the_tail_first_of_a_long_prompt_that_starts_at_the_root(make_storage):
+    pool = HostPool(np.uint16)
+    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)  # 1,028 pages fit
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 8 * MIB})
+    prompt, other = [f"page {n}" for n in range(1000)], [f"other {n}" for n in range(100)]
+    for keys, prefix in (prompt, []), (other, []):
+        for batch in (keys[at : at + 128] for at in range(0, len(keys), 128)):
+            extra = SimpleNamespace(prefix_keys=prefix)
+            assert all(storage.batch_set_v1(batch, [0, 1, 2, 3] * len(batch), extra))
+    assert storage.batch_exists(prompt) == 1028 - len(other)
+
+
 def test_no_submit_needs_a_new_thread(connector, make_tier, monkeypatch):
     def refuse(thread):
         raise RuntimeError("can't start new thread")
