@@ -2,9 +2,7 @@
 
 import subprocess
 import time
-from types import SimpleNamespace
 
-import numpy as np
 import pytest
 from keepers import stop_keeper
 
@@ -45,5 +43,3 @@ def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cac
     finally:
         keeper.kill()
         keeper.wait()
-
-

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from values import KIB, MIB, value_of
+from values import KIB, MIB, forks, spawn_user, value_of
 
 from harness import pause, wait_until
 from tenure.cache import Cache
@@ -501,6 +501,34 @@ def test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key(make_tier):
     tier.drain_jobs()
     assert tier.get_finished_jobs()[0].successful_keys == [b"a", b"a"]
     assert (chunks[:2] == 7).all()
+
+
+def test_vllm_calls_no_key_loaded_if_one_of_its_chunks_was_not(make_tier, monkeypatch):
+    tier = make_tier(np.zeros((3, 100), np.int8))
+    monkeypatch.setattr(Cache, "get_many_into", lambda *_, exact: [100, None, 100])  # evicted meanwhile
+    tier.submit_load(
+        SimpleNamespace(job_id=1, keys=[b"a", b"a", b"b"], chunk_ids=[0, 1, 2], is_promotion=True)
+    )
+    tier.drain_jobs()
+    assert tier.get_finished_jobs()[0].successful_keys == [b"b"]
+
+
+@forks
+def test_a_connector_that_was_made_before_a_fork_works_in_the_child(one_cluster, open_cache):
+    cache = open_cache(one_cluster, namespace="rev-1")
+    assert spawn_user(one_cluster).execute(f"""
+import select
+from tenure.plugins.lmcache import Connector
+connector = Connector(namespace="rev-1", directory={str(one_cluster.dir)!r}, head=0, timeout=20)
+if os.fork() == 0:
+    connector.submit_batch_set(["key"], [memoryview(b"value")])
+    select.select([connector.event_fd()], [], [], 25)
+    done = connector.drain_completions()
+    connector.close()
+    os._exit(done != [(1, True, "", None)])
+result = os.wait()[1] == 0
+""")
+    assert cache.get("key") == b"value"
 
 
 def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_tier):
