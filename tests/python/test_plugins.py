@@ -544,6 +544,21 @@ def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_ti
     assert (make_storage().exists("a"), make_tier(np.ones((2, 100), np.int8)).lookup(b"a")) == (False, "miss")
 
 
+def test_pages_that_version_0_3_0_stored_miss(one_cluster, make_storage, make_tier):
+    """Its keys, which are these for the fixtures, were no better, and lie in the same namespace."""
+    pool = "838e2fb8f433723c12403ad330ac6e157c073e4ee1d0b041e2d075886edc5f54"
+    prefixes = [
+        "5874f2180dfbb4b0c1112f1503c6d21c18f92dbed87b9397fdb4aa6fa00ddf98"
+        + pool,  # SGLang's, through tensors
+        "8f16c621a3f01035f2b33269e23c0882e7590b3eeba1ae1e708586fcb15f59a6" + pool,  # and directly
+        "3a81c4c04e9b8515df7efc950fc100ab14ab3e4d460d6726af89da30a05718bd",  # vLLM's
+    ]
+    with Cache(one_cluster.dir, 0, namespace="rev-1", timeout=20) as cache:
+        assert all(cache.set_many((prefix + "a", bytes(100)) for prefix in prefixes))
+    found = [make_storage(interface_v1=direct).exists("a") for direct in (0, 1)]
+    assert [*found, make_tier(np.ones((2, 100), np.int8)).lookup(b"a")] == [False, False, "miss"]
+
+
 @pytest.mark.parametrize("module", ["hicache_storage", "utils"])
 def test_sglang_refuses_keys_that_ignore_adapters_unless_there_are_none(make_storage, monkeypatch, module):
     utils = SimpleNamespace()
