@@ -3,6 +3,7 @@
 $TENURE_BUILD names the build to test; the default is build/.
 """
 
+import contextlib
 import json
 import os
 import re
@@ -139,6 +140,10 @@ class Daemon:
         """SIGTERM. Returns the exit code."""
         return self._end(signal.SIGTERM)
 
+    def dismiss(self):
+        """As stop(), but it repeats the signal, so an agent does not wait for a device that is away."""
+        return self._end(signal.SIGTERM, repeats=60 if self.argv[1] == "agent" else 0)
+
     def restart(self):
         self.kill()
         self.start()
@@ -165,11 +170,15 @@ class Daemon:
         else:
             path.unlink(missing_ok=True)
 
-    def _end(self, number):
+    def _end(self, number, repeats=0):
         if self.running:
             if number != signal.SIGKILL:
                 self.resume()  # first: a SIGCONT during LeakSanitizer's last check hangs it
             self.process.send_signal(number)
+            for _ in range(repeats):
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self.process.wait(0.5)
+                self.process.send_signal(number)  # which does nothing once it has ended
         return self._reap()
 
     def _reap(self):
@@ -303,7 +312,7 @@ class Cluster:
             for worker in self.workers:
                 worker.discard()
             for daemon in reversed(self.others):
-                daemon.stop()
+                daemon.dismiss()
         finally:
             for daemon in self.others:
                 if daemon.running:
