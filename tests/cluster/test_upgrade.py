@@ -94,6 +94,22 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
     assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
 
 
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
+    old = build("ce9eb04")
+    cluster = configure(size="64MiB")
+    cluster.devices[0].argv[0] = old / "bin" / "tenure"
+    cluster.start()
+    workers = [cluster.spawn_worker(head) for head in (0, 0, 1)]
+    claims = [worker.claim(blocks) for worker, blocks in zip(workers, (3, 5, 7), strict=True)]
+    claims[0].write(0, b"kept")
+    workers[1].kill()
+    wait_until(lambda: cluster.status()["free"] == 32 - 3 - 7, what="a dead worker's blocks are free")
+    cluster.agents[1].kill()
+    wait_until(lambda: cluster.status()["free"] == 32 - 3, what="a dead host's blocks are free")
+    assert claims[0].read(0, 4) == b"kept"
+
+
 # Building a second release takes minutes. The short tests open its samples in docs/formats.
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(
