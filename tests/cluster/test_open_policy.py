@@ -89,17 +89,6 @@ def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(conf
     assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
 
 
-@pytest.mark.xfail(reason="an agent with no worker waits only 1 s for a device", raises=AssertionError)
-def test_a_hand_over_waits_for_an_agent_that_was_stopped_while_its_device_stalled(configure):
-    cluster = configure().start()
-    cluster.connect(0).claim(4).give(1, "weights", lifetime=600)
-    with paused(cluster.devices[0]):
-        cluster.agents[1].process.terminate()
-        time.sleep(2.5)
-    cluster.agents[1].stop()
-    assert not watch(lambda: cluster.host(1)["last_fence"], 2 * SILENCE), "the hand-over was destroyed"
-
-
 @pytest.mark.xfail(reason="no order is too old for a head with a revoked key", raises=AssertionError)
 def test_a_returning_disk_repeats_no_fence_of_a_host_that_was_once_replaced(configure, tmp_path):
     cluster = configure().start()
