@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from faults import SILENCE, dead, paused
+from faults import dead, paused
 from harness import wait_until, watch
 from snapshots import Snapshot
 
