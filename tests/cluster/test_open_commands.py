@@ -1,20 +1,13 @@
 """Open bugs of the commands. Each test asks for the right behaviour, and so fails."""
 
-import contextlib
-import fcntl
-import os
-import shutil
-import signal
 import time
-from pathlib import Path
 
 import pytest
 
 import tenure
-from harness import is_running, kept_claim, run, wait_until, watch
+from harness import kept_claim, wait_until, watch
 from monitoring import address, elsewhere, get, wait_ready
 from racks import reach_step_2
-from supervised import copy_without_log, pids, supervisor_of
 from wiretap import *  # noqa: F403
 
 pytestmark = pytest.mark.release_only
@@ -63,29 +56,6 @@ def test_a_manager_that_lacks_an_added_host_is_named_or_reports_its_death(config
     assert named or watch(alert_fires, 3), "TenureHostDown has no series to fire on"
 
 
-@pytest.mark.xfail(reason="`up` learns the new path only when something uses it", raises=AssertionError)
-def test_up_restarts_an_agent_straight_after_a_move_to_another_file_system(configure, tmp_path):
-    cluster = configure().up()
-    supervisor, agent = supervisor_of(cluster), pids(cluster)[-1]
-
-    def agents():
-        count = 0
-        for process in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if f"\nPPid:\t{supervisor}\n" in (process / "status").read_text():
-                    count += b"agent" in (process / "cmdline").read_bytes().split(b"\0")
-        return count
-
-    assert agents() == 2
-    first, cluster.dir = cluster.dir, tmp_path / "elsewhere"
-    copy_without_log(first, cluster.dir)  # what `mv` does
-    shutil.rmtree(first, ignore_errors=True)
-    os.kill(agent, signal.SIGKILL)
-    wait_until(lambda: not is_running(agent))
-    # One that cannot find its configuration runs for a moment too.
-    assert watch(lambda: not watch(lambda: agents() < 2, 1), 6), "the agent stays dead"
-
-
 @pytest.mark.xfail(reason="a device drops the old root whoever still uses it", raises=AssertionError)
 def test_a_host_that_returns_just_before_a_rotations_last_restart_keeps_its_claims(start_rack):
     rack = start_rack()
@@ -100,29 +70,6 @@ def test_a_host_that_returns_just_before_a_rotations_last_restart_keeps_its_clai
         rack.renew("d0")
         wait_until(rack.status)
         assert read_back(claim, timeout=5) == b"kept"
-
-
-@pytest.mark.xfail(reason="only the device holds its memory's file open", raises=AssertionError)
-def test_under_up_claims_outlast_a_removed_memory_file_and_a_restart(configure):
-    cluster = configure().up()
-    claim = kept_claim(cluster.connect(0))
-    device = pids(cluster)[0]
-    cluster.devices[0].memory.unlink()  # as systemd does at a logout
-    os.kill(device, signal.SIGKILL)
-    wait_until(lambda: not is_running(device))
-    assert read_back(claim, timeout=20) == b"kept"
-
-
-@pytest.mark.xfail(reason="`up` takes any lock on the folder for another `up`", raises=AssertionError)
-def test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting(configure):
-    cluster = configure()
-    folder = os.open(cluster.dir, os.O_RDONLY)
-    try:
-        fcntl.flock(folder, fcntl.LOCK_SH)
-        done = cluster.tenure("up", "--detach", check=False)
-    finally:
-        os.close(folder)
-    assert done.returncode == 0, done.stderr
 
 
 @pytest.mark.xfail(reason="a worker does not list the blocks that it is releasing", raises=AssertionError)
@@ -150,16 +97,3 @@ def test_commands_work_on_a_devices_machine_until_it_restarts_in_a_rotation(star
     rack.asks_for(1, "d0")
     rack.install("d0")
     rack.tenure("status", at="d0")
-
-
-@pytest.mark.xfail(reason="the first copy that a command reads becomes the home", raises=AssertionError)
-def test_reading_a_backup_leaves_a_moved_folder_its_memory(start_rack):
-    rack = start_rack()
-    with rack.connect("h0") as worker:
-        claim = kept_claim(worker)
-        rack.daemons["d0"].stop()
-        run("cp", "-a", rack.top / "d0", rack.top / "backup")
-        rack.daemons["d0"].argv[-1] = (rack.top / "d0").rename(rack.top / "moved")
-        rack.tenure("events", at="backup", check=False)
-        rack.start("d0")
-        assert read_back(claim, 20) == b"kept"

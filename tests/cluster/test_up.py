@@ -1,5 +1,6 @@
 """`tenure up` and `tenure down`."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -280,3 +281,14 @@ def test_bad_flags_are_refused_and_make_nothing(tmp_path, flag, value, complaint
     assert done.returncode != 0
     assert complaint in done.stderr
     assert not (tmp_path / "new").exists()
+
+
+def test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting(configure):
+    cluster = configure()
+    folder = os.open(cluster.dir, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_SH)
+        done = cluster.tenure("up", "--detach", check=False)
+    finally:
+        os.close(folder)
+    assert done.returncode == 0, done.stderr

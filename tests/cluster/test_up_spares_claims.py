@@ -7,8 +7,10 @@ import subprocess
 
 import pytest
 
+import tenure
 from fixtures import run_with_own_mounts
 from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until
+from monitoring import address, get
 from supervised import copy_without_log, end_supervisor, pids
 
 
@@ -196,3 +198,87 @@ def test_an_edit_that_a_device_cannot_follow_is_named_and_holds_up_a_rotation(co
     assert words in cluster.tenure("keys", "rotate", check=False).stderr
     file.write_text(before)
     assert is_kept(claim)
+
+
+def test_reading_a_backup_leaves_a_moved_folder_its_memory(start_rack):
+    rack = start_rack()
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        rack.daemons["d0"].stop()
+        run("cp", "-a", rack.top / "d0", rack.top / "backup")
+        rack.daemons["d0"].argv[-1] = (rack.top / "d0").rename(rack.top / "moved")
+        rack.tenure("events", at="backup", check=False)
+        rack.start("d0")
+        assert is_kept(claim)
+
+
+def kill_and_await_the_next(cluster, pid):
+    """It runs no command, since that would tell `up` where the folder is."""
+
+    def listed():
+        return {int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]}
+
+    before = listed()
+    os.kill(pid, signal.SIGKILL)
+    return wait_until(lambda: listed() - before).pop()
+
+
+@pytest.mark.parametrize("moved_before", [False, True])
+def test_up_restarts_daemons_straight_after_a_move_to_another_file_system(configure, tmp_path, moved_before):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    if moved_before:  # so that the runtime folder's name no longer follows from the path
+        old, cluster.dir = pids(cluster), cluster.dir.rename(tmp_path / "renamed")
+        wait_until(lambda: not any(map(is_running, old)))
+        cluster.wait_attached()
+    claim, old = kept_claim(cluster.connect(0)), pids(cluster)
+    manager = address(cluster, "manager")
+    first, cluster.dir = cluster.dir, tmp_path / "elsewhere"
+    copy_without_log(first, cluster.dir)  # what `mv` does
+    shutil.rmtree(first, ignore_errors=True)
+    stand_ins = [kill_and_await_the_next(cluster, pid) for pid in old]
+    with tenure.connect(socket=cluster.runtime / "host-0.sock", timeout=60) as worker:
+        assert is_kept(kept_claim(worker))
+    assert is_kept(claim)
+    wait_until(lambda: get(manager, "/healthz")[0] == 200)
+
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    assert '"banned"' in (cluster.dir / "manager-0" / "policy.json").read_text()
+    wait_until(lambda: not any(map(is_running, stand_ins)))
+    assert is_kept(claim)
+    wait_until(lambda: not (cluster.runtime / "stand-in").exists())
+
+
+def test_up_restarts_an_agent_while_its_configuration_is_spoilt(configure):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, agent = kept_claim(cluster.connect(1)), pids(cluster)[-1]
+    file = cluster.dir / "cluster.toml"
+    good = file.read_text()
+    file.write_text("?")
+    wait_until(lambda: "carrying on" in (cluster.dir / "logs" / "up.log").read_text())
+    stand_in = kill_and_await_the_next(cluster, agent)
+    tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60).close()
+    file.write_text(good)
+    wait_until(lambda: not is_running(stand_in))
+    assert is_kept(kept_claim(cluster.connect(1, timeout=60)))
+    assert is_kept(claim)
+
+
+@pytest.mark.parametrize("logout", [False, True])
+def test_under_up_claims_outlast_a_removed_memory_file_until_another_is_made(configure, logout):
+    cluster = configure().up()
+    claim, device = kept_claim(cluster.connect(0)), pids(cluster)[0]
+    cluster.devices[0].memory.unlink()
+    if logout:
+        shutil.rmtree(cluster.runtime, ignore_errors=True)
+        wait_until((cluster.runtime / "pids").exists)
+    for _ in range(2):
+        device = kill_and_await_the_next(cluster, device)
+        assert is_kept(claim)
+    wait_until(lambda: "device-0.memory, was removed" in cluster.tenure("health", check=False).stdout)
+
+    cluster.devices[0].memory.touch()
+    kill_and_await_the_next(cluster, device)
+    with pytest.raises(tenure.Fenced):
+        is_kept(claim)

@@ -56,9 +56,9 @@ Pool::Pool(const PoolOptions& options)
       server_(complete(options.server)),
       device_(complete(options), device_now()),
       log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
-      memory_path_(options.device.memory),
+      memory_path_(options.removed_memory.value_or(options.device.memory)),
       ring_path_(options.server.ring_socket),
-      memory_file_(open_file(memory_path_, O_PATH)),
+      memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
                 [this] { return problem(); }, roots_of(options.server)},
@@ -109,8 +109,8 @@ std::string Pool::problem() const {
   }
   if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
     return fmt::format(
-        "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
-        "spared",
+        "its memory, {}, was removed, so its claims last only until it stops, or under `tenure up` until "
+        "that does; when they can be spared, make an empty file there and restart it",
         memory_path_.string());
   }
   if (memory_is_elsewhere_) {

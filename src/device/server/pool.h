@@ -14,6 +14,7 @@ namespace tenure::server {
 struct PoolOptions {
   ServerOptions server;
   device::DeviceOptions device;  // all but `lanes`, `id_if_new`, `ring` and those about time
+  std::optional<std::filesystem::path> removed_memory;  // its old name, if `device.memory` is a descriptor's
   std::filesystem::path log;
   uint64_t log_bytes = 0;
   bool was_rolled_back = false;  // so it has just lost its memory

@@ -23,6 +23,7 @@ constexpr Duration kLookInterval = 250ms;
 struct PoolArguments {
   std::optional<unsigned> index;
   std::string cuts;
+  std::optional<unsigned> memory_fd;
 };
 
 void prepare_process() {
@@ -56,6 +57,10 @@ int run(const Common& common, const PoolArguments& arguments) {
   cluster::make_runtime_folder(config);
   create_directories(options.log);
   create_directories(options.device.memory.parent_path());
+  if (arguments.memory_fd) {
+    options.removed_memory =
+        std::exchange(options.device.memory, path_of(static_cast<int>(*arguments.memory_fd)));
+  }
 
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
@@ -83,6 +88,8 @@ int run(const Common& common, const PoolArguments& arguments) {
 const Command kPool("pool", "Run one device of the pool", run, [](CLI::App& app, PoolArguments& arguments) {
   add_count(app, "--index", arguments.index, "Which of the configured devices, counted from 0 (default: 0)");
   app.add_option("--cuts", arguments.cuts, "For fault tests: a file of switches that cut parties off");
+  add_count(app, "--memory-fd", arguments.memory_fd,
+            "For `up`: a descriptor of the memory, whose file was removed");
 });
 
 }  // namespace
