@@ -1,9 +1,12 @@
 """`tenure keys rotate` goes by what the devices say, whatever has become of the admin folder."""
 
+import contextlib
 import os
 import re
 import shutil
+import socket
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
@@ -186,3 +189,66 @@ def test_a_manager_with_a_devices_keys_takes_up_the_next_root(start_rack):
     shutil.rmtree(rack.top / "m0" / "keys")
     (rack.top / "m0" / "keys").symlink_to(rack.top / "d0" / "keys")
     rotate_to_the_end(rack)
+
+
+@pytest.mark.parametrize("command", [("host", "replace", "h1"), ("host", "remove", "h1"), ()])
+def test_a_dead_host_whose_key_a_restored_folder_lacks_holds_nothing_up(start_rack, command):
+    rack = start_rack()
+    rack.back_up()
+    miss_an_addition(rack)
+    rack.restore()
+    shutil.copy(rack.top / "h1" / "cluster.toml", rack.admin)
+    assert "out of date" in rack.tenure("keys", "rotate", check=False).stderr
+    rack.power_off("h1")
+    rack.tenure("fence", "h1", "--timeout", "60s")
+    if command:
+        rack.tenure(*command)
+    else:
+        rotate_to_the_end(rack)
+    rack.daemons["h1"].restart()
+    wait_until(lambda: "cannot attach" in rack.daemons["h1"].said())
+
+
+def pass_only_refusals(listener, port, refused):
+    """Relays handshakes to a device, and hangs up in place of each welcome, as a device that restarts does."""
+    with contextlib.suppress(OSError):
+        while True:
+            client, _ = listener.accept()
+            with (
+                client,
+                socket.create_connection(("127.0.0.1", port)) as device,
+                contextlib.suppress(OSError),
+            ):
+                device.sendall(client.recv(4096))  # the hello
+                client.sendall(device.recv(4096))  # the challenge
+                device.sendall(proof := client.recv(4096))
+                verdict = device.recv(4096) if proof else b""
+                if len(verdict.replace(b"\0", b"")) == 1:  # a status, with no proof
+                    refused.set()
+                    client.sendall(verdict)
+
+
+@pytest.mark.release_only
+def test_a_device_that_refuses_only_the_old_root_is_not_said_to_have_a_wrong_key(start_rack):
+    rack = start_rack()
+    reach_step_2(rack, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0")
+    rack.renew("d0")
+    wait_until(rack.status)
+    file, refused = rack.admin / "cluster.toml", threading.Event()
+    text = file.read_text()
+    port = int(re.search(r'address = "127.0.0.1:(\d+)"', text)[1])
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        relay = threading.Thread(target=pass_only_refusals, args=(listener, port, refused))
+        relay.start()
+        file.write_text(text.replace(f':{port}"', f':{listener.getsockname()[1]}"'))
+        try:
+            done = rack.tenure("keys", "rotate", check=False)
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+            relay.join()
+    assert refused.is_set()
+    assert (done.stderr, "device 0 does not" in done.stdout) == ("", True)
+    file.write_text(text)
+    rack.asks_for(0)

@@ -282,3 +282,15 @@ def test_under_up_claims_outlast_a_removed_memory_file_until_another_is_made(con
     kill_and_await_the_next(cluster, device)
     with pytest.raises(tenure.Fenced):
         is_kept(claim)
+
+
+def test_up_takes_over_after_an_interrupted_replacement(configure):
+    cluster = configure().up()
+    claim, key = kept_claim(cluster.connect(0)), cluster.dir / "keys" / "head-1.key"
+    revoked = key.read_text()
+    cluster.tenure("host", "replace", 1)
+    key.write_text(revoked)  # as if the command had ended before it wrote the new one
+    end_supervisor(cluster)
+    cluster.up().tenure("host", "replace", 1)
+    assert cluster.host(1)["state"] == "live"
+    assert is_kept(claim)

@@ -100,6 +100,10 @@ HeadKey Config::head_key(Head head) const {
   return read_key(head_key_file(keys, head), "that head's key, which is in its host's folder");
 }
 
+std::optional<uint32_t> Config::key_generation(Head head) const {
+  return exists(head_key_file(keys, head)) ? std::optional(head_key(head).generation) : std::nullopt;
+}
+
 void write_root_key(const Path& keys, const Key& root) { write_key(keys / kRootFile, {.key = root}); }
 
 void write_managers_key(const Path& keys, const Key& root, uint32_t pool_name) {

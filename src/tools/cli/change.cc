@@ -13,6 +13,11 @@ bool has_policy(const control::PoolStatus& status) {
   });
 }
 
+bool is_revoked(const cluster::Config& config, Head head, const control::Policy& policy) {
+  const std::optional<uint32_t> generation = config.key_generation(head);
+  return generation && policy.heads.contains(head) && *generation < policy.heads.at(head).key_floor.value();
+}
+
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
   require_a_device(status);

@@ -143,9 +143,7 @@ class Inquiry {
       refuse_old_folder(config_.dir, "the pool has more devices than cluster.toml lists");
     }
     for (const cluster::HostConfig& host : config_.hosts) {
-      const uint32_t floor =
-          policy_.heads.contains(host.head) ? policy_.heads.at(host.head).key_floor.value() : 0;
-      if (config_.head_key(host.head).generation >= floor) continue;
+      if (!is_revoked(config_, host.head, policy_)) continue;
       refuse_old_folder(config_.dir,
                         fmt::format("the pool has revoked this folder's key of {}", describe(host)));
     }
@@ -168,10 +166,12 @@ class Inquiry {
                         fmt::format("device {} admits a root key that this folder lacks", index));
     }
     for (Head head{}; raw(head) < device.heads.records.size(); head = head + 1) {
-      if (!device.heads.of(head).tenancy.is_live() || config_.name_of(head)) continue;
+      if (!device.heads.of(head).tenancy.is_live()) continue;
+      // One that is away, and whose key a restored folder lacks, gets its new key from `host replace`.
+      if (config_.name_of(head) && config_.key_generation(head)) continue;
       refuse_old_folder(
           config_.dir,
-          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+          fmt::format("the pool has a host with head {} whose name or key this folder lacks", raw(head)));
     }
   }
 

@@ -6,7 +6,6 @@
 
 #include "control/pool/operator.h"
 #include "core/config/deployment.h"
-#include "core/config/keys.h"
 #include "core/config/pids.h"
 #include "core/net/loop.h"
 #include "tools/cli/attached.h"
@@ -49,8 +48,9 @@ class HostOnPool {
   }
 
   // Each throws if no device took the change. One that only some took is noted in shortfall().
-  uint32_t revoke(uint32_t generation) {
-    const uint32_t next = std::max(generation, policy().key_floor.value()) + 1;
+  uint32_t revoke() {
+    const uint32_t next =
+        std::max(console_.config.key_generation(head_).value_or(0), policy().key_floor.value()) + 1;
     change(console_.pool.revoke_keys(head_, next));
     return next;
   }
@@ -147,13 +147,12 @@ int add_host(const Common& common, const MembershipFlags& flags) {
   const Head head = editor.choose_head(flags.head);
   HostOnPool member(config, head);
   const HostConfig host = editor.add_host(flags.name, head, [&] {
-    std::optional<uint32_t> waiting;
-    if (exists(cluster::head_key_file(config.keys, head))) waiting = config.head_key(head).generation;
+    const std::optional<uint32_t> waiting = config.key_generation(head);
     const bool vouched = can_vouch(config, member.status(), flags.force);
     refuse_if_taken(config, head, member, waiting);
     if (!waiting || !vouched) return waiting.value_or(0);
     // Nothing here shows whether that key was given to a machine, which may be off now.
-    const uint32_t next = member.revoke(*waiting);
+    const uint32_t next = member.revoke();
     member.start_afresh();
     return next;
   });
@@ -170,7 +169,7 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
   HostOnPool member(config, old.head);
-  editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
+  editor.rekey(old, member.revoke(), text);
   const bool drained = member.policy().drained();
   if (drained) member.set_drained(false);
   // The supervisor starts it again, with the new key.
@@ -237,7 +236,7 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
 
   HostOnPool member(editor.config(), host.head);
   if (!flags.force) refuse_unless_empty(member, host);
-  editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
+  editor.rekey(host, member.revoke(), text);
   member.start_afresh();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.{}", host.name, raw(host.head),
