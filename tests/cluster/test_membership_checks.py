@@ -1,12 +1,20 @@
 """`tenure host` and `tenure device` check before they change, and exit with 0 only for what happened."""
 
+import contextlib
+import fcntl
+import os
+import re
 import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tenure
-from harness import TENURE, files_of, is_kept, kept_claim, native_env, wait_until
+from harness import TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
+from remote import pause
+from supervised import pids, supervisor_of
 
 
 def drop_last_host(rack):
@@ -134,3 +142,68 @@ def test_a_log_size_that_the_device_would_refuse_is_refused_at_once(configure):
     done = cluster.tenure("status", check=False)
     (cluster.dir / "cluster.toml").write_text(before)
     assert (done.returncode, "4 MiB" in done.stderr) == (2, True)
+
+
+@contextlib.contextmanager
+def started(cluster, *arguments):
+    argv = [TENURE, *arguments, "--dir", cluster.dir]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=native_env()) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+def waits_for_a_lock(command):
+    return re.search(rf"-> FLOCK .* {command.pid} ", Path("/proc/locks").read_text())
+
+
+@pytest.mark.parametrize(
+    ("words", "lock"),
+    [
+        ("device undrain 1", fcntl.LOCK_EX),
+        ("device drain 1", fcntl.LOCK_EX),
+        ("quota 1 none", fcntl.LOCK_EX),
+        ("device remove 1", fcntl.LOCK_SH),
+        ("host remove 1", fcntl.LOCK_SH),
+    ],
+)
+def test_a_removal_and_the_end_of_a_drain_wait_for_each_other(configure, words, lock):
+    cluster = configure(devices=2).start()
+    with (cluster.dir / "keys" / "root.key").open() as other_command:
+        fcntl.flock(other_command, lock)
+        with started(cluster, *words.split()) as command:
+            wait_until(lambda: command.poll() is not None or waits_for_a_lock(command))
+            assert command.poll() is None
+            fcntl.flock(other_command, fcntl.LOCK_UN)
+            assert command.wait(timeout=120) == 0
+
+
+@pytest.mark.release_only
+def test_a_drain_waits_for_a_device_that_restarts(configure):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(4)
+    with started(cluster, "host", "drain", "0", "--wait", "120s") as drain:
+        wait_until(lambda: cluster.host(0)["quota"] == 0)
+        cluster.tenure("silence", "--suspend", "1h")  # so the drain, which began earlier, has been saved too
+        cluster.devices[0].stop()
+        assert not watch(lambda: drain.poll() is not None, 7)
+        cluster.devices[0].start()
+        assert claim.release(timeout=30)
+        assert "It is drained" in drain.communicate(timeout=60)[0]
+
+
+def test_up_starts_the_next_host_of_a_head_that_it_never_saw_free(configure):
+    cluster = configure().up()
+    supervisor, agent = supervisor_of(cluster), pids(cluster)[-1]
+    pause(supervisor)
+    try:
+        cluster.tenure("host", "remove", 1)
+        text = (cluster.dir / "cluster.toml").read_text()
+        with started(cluster, "host", "add", "next") as add:
+            wait_until(lambda: (cluster.dir / "cluster.toml").read_text() != text)
+            os.kill(supervisor, signal.SIGCONT)
+            assert add.wait(timeout=120) == 0
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    assert not is_running(agent)

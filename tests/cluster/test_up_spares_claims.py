@@ -294,3 +294,15 @@ def test_up_takes_over_after_an_interrupted_replacement(configure):
     cluster.up().tenure("host", "replace", 1)
     assert cluster.host(1)["state"] == "live"
     assert is_kept(claim)
+
+
+def test_a_rotation_restarts_no_agent_whose_workers_would_lose_their_claims(configure):
+    cluster = configure().up()
+    with cluster.connect(0) as worker:
+        claim = kept_claim(worker)
+        shutil.rmtree(cluster.runtime / "host-0", ignore_errors=True)
+        wait_until(lambda: "cost them their claims" in cluster.tenure("health", check=False).stdout)
+        assert "cost them their claims" in cluster.tenure("keys", "rotate", check=False, timeout=300).stderr
+        assert is_kept(claim)
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
+    cluster.tenure("keys", "rotate", timeout=300)

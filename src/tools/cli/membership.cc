@@ -1,5 +1,6 @@
 // `tenure host add|replace|drain|remove` and `tenure device add`: changes to a pool while it runs.
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -146,6 +147,8 @@ int add_host(const Common& common, const MembershipFlags& flags) {
   const Config& config = editor.config();
   const Head head = editor.choose_head(flags.head);
   HostOnPool member(config, head);
+  // `up` may not have seen the head's last host leave, and would then keep its agent, with the old key.
+  const cluster::Pids before = cluster::read_pids(config.dir);
   const HostConfig host = editor.add_host(flags.name, head, [&] {
     const std::optional<uint32_t> waiting = config.key_generation(head);
     const bool vouched = can_vouch(config, member.status(), flags.force);
@@ -156,6 +159,7 @@ int add_host(const Common& common, const MembershipFlags& flags) {
     member.start_afresh();
     return next;
   });
+  if (const auto agent = before.agent(head)) kill(*agent, SIGKILL);
   report(common, describe(config, host),
          fmt::format("Added {} as head {}. {}{}", host.name, raw(host.head),
                      member.complete() ? bring_up(config, host) : "", tell_managers(config)));
@@ -198,14 +202,16 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   member.set_drained(true);
   poll_until(flags.wait.value_or(60s), 100ms, [&member] {
     member.look();
-    return member.held() == 0;
+    return member.held() == 0 && member.all_reached();
   });
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
          {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},
          fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
                      drained ? "It is drained."
-                             : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
+                     : !member.all_reached()
+                         ? "It may hold more on a device that does not answer."
+                         : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
   member.conclude();
   return drained ? 0 : 1;
 }
@@ -231,6 +237,7 @@ void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
 
 int remove_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
+  const Fd lock = cluster::lock_drains(common.dir, LOCK_EX);
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 
