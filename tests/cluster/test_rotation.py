@@ -210,7 +210,7 @@ def test_a_dead_host_whose_key_a_restored_folder_lacks_holds_nothing_up(start_ra
 
 
 def pass_only_refusals(listener, port, refused):
-    """Relays handshakes to a device, and hangs up in place of each welcome, as a device that restarts does."""
+    """Relays handshakes to a device, and hangs up in place of each welcome, as if it were restarting."""
     with contextlib.suppress(OSError):
         while True:
             client, _ = listener.accept()
