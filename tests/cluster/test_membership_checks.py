@@ -207,3 +207,41 @@ def test_up_starts_the_next_host_of_a_head_that_it_never_saw_free(configure):
     finally:
         os.kill(supervisor, signal.SIGCONT)
     assert not is_running(agent)
+
+
+def test_a_manager_that_lacks_an_added_host_is_named(start_rack):
+    rack = start_rack()
+    rack.tenure("host", "add", "h1")
+    rack.start("h1")
+    wait_until(
+        lambda: "Manager 0 is not ready: its cluster.toml lacks" in rack.tenure("health", check=False).stdout
+    )
+    rack.install("m0")
+    for folder in ("admin", "d0"):  # a device's file need not list the host
+        wait_until(lambda at=folder: rack.tenure("health", at=at, check=False).returncode == 0)
+
+
+def test_an_admin_folder_that_lacks_a_live_host_is_named_and_changes_nothing(start_rack, configure):
+    rack = start_rack(hosts=2, devices=2)
+    unused = configure().config["device"][0]["address"]
+    drop_last_host(rack)
+    before = files_of(rack.admin)
+    assert "Host 1 is in the pool, but not in" in rack.tenure("health", check=False).stdout
+    for words in (
+        f"device add --size=1GiB --address={unused}",
+        "device remove 1",
+        "host add h2 --head 2",
+        "host replace h0",
+        "host remove h0",
+    ):
+        assert "out of date" in rack.tenure(*words.split(), check=False).stderr
+    assert files_of(rack.admin) == before
+
+
+def test_a_manager_with_a_wrong_address_for_one_device_is_named(start_rack, configure):
+    rack = start_rack(devices=2, managers=2)
+    file, unused = rack.top / "m1" / "cluster.toml", configure().config["device"][0]["address"]
+    file.write_text(re.sub(r'address = ".*"', f'address = "{unused}"', file.read_text(), count=1))
+    wait_until(lambda: "Manager 1 does not reach device 0" in rack.tenure("health", check=False).stdout)
+    rack.install("m1")
+    wait_until(lambda: rack.tenure("health", check=False).returncode == 0)

@@ -1,12 +1,9 @@
 """Open bugs of the commands. Each test asks for the right behaviour, and so fails."""
 
-import time
-
 import pytest
 
 import tenure
 from harness import kept_claim, wait_until, watch
-from monitoring import address, elsewhere, get, wait_ready
 from racks import reach_step_2
 from wiretap import *  # noqa: F403
 
@@ -32,28 +29,6 @@ def test_an_added_device_does_not_raise_its_machines_memory_budget(configure):
         pytest.skip("the device's size is what limits the budget")
     cluster.tenure("device", "add", "--size", "1TiB")
     assert watch(lambda: budget() <= 1.05 * alone, 3), f"{alone} bytes have become {budget()}"
-
-
-@pytest.mark.xfail(reason="nothing compares the managers' lists of hosts", raises=AssertionError)
-def test_a_manager_that_lacks_an_added_host_is_named_or_reports_its_death(configure, tmp_path):
-    cluster = configure()
-    elsewhere(cluster, tmp_path / "manager", "managers.key")
-    cluster.managers[0].argv[3] = tmp_path / "manager"
-    metrics = wait_ready(address(cluster.start(), "manager"))
-    cluster.tenure("host", "add", "added")
-    agent = cluster.agent_daemon(2)
-    agent.start()
-    cluster.wait_attached()
-    named = watch(lambda: "manager" in cluster.tenure("health", check=False).stdout, 3)
-    agent.kill()
-    wait_until(lambda: cluster.host(2)["state"] == "fenced" and cluster.host(2)["awaiting_sweep"] == 0)
-    time.sleep(2)  # so that the manager has seen the sweep
-
-    def alert_fires():
-        series = get(metrics, "/metrics")[1].splitlines()
-        return any(line.startswith("tenure_host_state") and 'state="fenced"' in line for line in series)
-
-    assert named or watch(alert_fires, 3), "TenureHostDown has no series to fire on"
 
 
 @pytest.mark.xfail(reason="a device drops the old root whoever still uses it", raises=AssertionError)

@@ -5,6 +5,7 @@
 
 #include "control/pool/config_watch.h"
 #include "control/pool/service_links.h"
+#include "control/pool/summary.h"
 #include "core/net/loop.h"
 #include "core/net/side_thread.h"
 #include "daemons/manager/manager.h"
@@ -148,7 +149,10 @@ class Running {
         manager_(runtime, options_, disk, disk.policy()),
         services_(runtime, {{.head = static_cast<Head>(index), .role = Role::kManager}, key},
                   options_.devices),
-        notices_(services_, control::NoticeSender::When::kAlways, [&disk] { return disk.problem(); }) {
+        notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
+          const std::string problem = disk.problem();
+          return problem.empty() ? missing_host() : problem;
+        }) {
     follow(config);
   }
 
@@ -162,6 +166,7 @@ class Running {
         std::ranges::mismatch(options_.devices, sites, stays).in1 != options_.devices.end()) {
       return false;
     }
+    config_ = config;
     options_.devices = sites;
     manager_.extend(sites);
     manager_.set_weights(control::Weights(config));
@@ -173,6 +178,20 @@ class Running {
   const Manager& manager() const { return manager_; }
 
  private:
+  // Its metrics drop such a host once it is fenced and swept, as if it had been removed.
+  std::string missing_host() const {
+    for (const control::Heads& heads : manager_.polls()) {
+      const std::optional<Head> head = control::unlisted_host(config_, heads);
+      if (!head) continue;
+      return fmt::format(
+          "its cluster.toml lacks the host with head {}, so no alert would tell of its death; copy the "
+          "current file to this manager",
+          raw(*head));
+    }
+    return "";
+  }
+
+  cluster::Config config_;
   ManagerOptions options_;
   Manager manager_;
   control::ServiceLinks services_;

@@ -213,6 +213,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
   const control::PoolStatus pool = device.status();
+  refuse_if_a_host_is_forgotten(editor.config(), pool);
   control::Heads heads = pool.devices[device.index()].heads;
   if (!flags.force) refuse_if_held(heads, device.index());
   require_another(pool, device.index());

@@ -182,9 +182,7 @@ class Inquiry {
       if (!device.heads.of(head).tenancy.is_live()) continue;
       // One that is away, and whose key a restored folder lacks, gets its new key from `host replace`.
       if (config_.name_of(head) && config_.key_generation(head)) continue;
-      refuse_old_folder(
-          config_.dir,
-          fmt::format("the pool has a host with head {} whose name or key this folder lacks", raw(head)));
+      refuse_unknown_head(config_, head);
     }
   }
 

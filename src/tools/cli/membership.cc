@@ -135,9 +135,7 @@ void refuse_if_taken(const Config& config, Head head, HostOnPool& member, std::o
   for (const control::DeviceStatus& device : member.status().devices) {
     const Tenancy<Incarnation> tenancy = device.heads.of(head).tenancy;
     if (tenancy.in_use() || (!freed && (tenancy.number() != Incarnation{} || floor != 0))) {
-      refuse_old_folder(
-          config.dir,
-          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+      refuse_unknown_head(config, head);
     }
   }
 }
@@ -153,6 +151,7 @@ int add_host(const Common& common, const MembershipFlags& flags) {
     const std::optional<uint32_t> waiting = config.key_generation(head);
     const bool vouched = can_vouch(config, member.status(), flags.force);
     refuse_if_taken(config, head, member, waiting);
+    refuse_if_a_host_is_forgotten(config, member.status());
     if (!waiting || !vouched) return waiting.value_or(0);
     // Nothing here shows whether that key was given to a machine, which may be off now.
     const uint32_t next = member.revoke();
@@ -173,6 +172,7 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
   HostOnPool member(config, old.head);
+  refuse_if_a_host_is_forgotten(config, member.status());
   editor.rekey(old, member.revoke(), text);
   const bool drained = member.policy().drained();
   if (drained) member.set_drained(false);
@@ -242,6 +242,7 @@ int remove_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.without(host);
 
   HostOnPool member(editor.config(), host.head);
+  refuse_if_a_host_is_forgotten(editor.config(), member.status());
   if (!flags.force) refuse_unless_empty(member, host);
   editor.rekey(host, member.revoke(), text);
   member.start_afresh();
@@ -259,6 +260,7 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   Console console(common);
   const control::PoolStatus status = console.loop.run(console.pool.status());
   can_vouch(config, status, flags.force);
+  refuse_if_a_host_is_forgotten(config, status);
   const size_t index = config.devices.size();
   if (!status.policy.pool.fits(index)) {
     refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
