@@ -290,7 +290,10 @@ def test_up_takes_over_after_an_interrupted_replacement(configure):
     revoked = key.read_text()
     cluster.tenure("host", "replace", 1)
     key.write_text(revoked)  # as if the command had ended before it wrote the new one
+    agent = pids(cluster)[-1]
     end_supervisor(cluster)
+    os.kill(agent, signal.SIGKILL)
+    wait_until(lambda: cluster.host(1)["state"] == "fenced")
     cluster.up().tenure("host", "replace", 1)
     assert cluster.host(1)["state"] == "live"
     assert is_kept(claim)
