@@ -79,7 +79,7 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
     if (own_blocks_would_do(*open)) {
       open->tried_own = true;
       need_reserve(*open, true);
-      while (reserve_.coming() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
+      while (reserve_.under_way() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
       reserve_.give_way();
     } else if (room_.blames_quota(order.blocks, open->refusal) && order.customer != Customer::kStock &&
                open->quota_moves_left > 0) {
@@ -258,11 +258,13 @@ void Claimer::devices_changed() {
 
 bool Claimer::own_blocks_would_do(const OpenOrder& open) {
   if (open.order.customer != Customer::kCaller || open.tried_own || open.answered()) return false;
-  const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.coming());
+  const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.under_way());
   int64_t others = allowance(open.order.blocks);
   if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
   const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
-  return own > 0 && helps && own + others >= static_cast<int64_t>(open.order.blocks);
+  // An empty reserve may have had the quota when the device judged, and would take what is moved for the claim.
+  const bool rivals = reserve_.is_open() && open.refusal == Failure::kQuota;
+  return (own > 0 || rivals) && helps && own + others >= static_cast<int64_t>(open.order.blocks);
 }
 
 void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {

@@ -22,8 +22,9 @@ namespace tenure::worker {
 class IdleBlocks {
  public:
   virtual ~IdleBlocks() = default;
+  virtual bool is_open() const = 0;
   virtual BlockCount size() const = 0;  // in hand, on devices that can be used
-  virtual BlockCount coming() const = 0;
+  virtual BlockCount under_way() const = 0;  // in refills that will soon be answered
   // Moves what is in hand to the outboxes.
   virtual void give_way() = 0;
 };

@@ -218,6 +218,10 @@ BlockCount Refill::coming() const {
   return blocks;
 }
 
+BlockCount Refill::under_way() const {
+  return coming() + (batch_is_late_ && router_.prompt() == router_.live() ? claiming_ : 0);
+}
+
 void Refill::shrink_to(BlockCount blocks, DeviceSet devices) {
   const BlockCount in_stock = stock_.size(devices);
   if (in_stock <= blocks) return;
