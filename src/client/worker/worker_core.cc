@@ -332,6 +332,7 @@ Job WorkerCore::close(Duration timeout, Done<> done) {
   room_.close();
   collect();
   for (const Handle& handle : ledger_.handles()) free_later(handle);
+  for (const size_t device : members(router_.live())) router_.tenancy(device)->outbox.forget_earmarks();
   router_.send_releases();
   close_by_ = runtime_.now() + timeout;
   while (calls_in_progress() > 1 && runtime_.now() < close_by_) co_await sleep(runtime_, kClosePoll);

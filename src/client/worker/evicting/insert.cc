@@ -59,6 +59,7 @@ BlockCount Insert::lack(WorkerCore& core, Duration left) {
 
 Insert::Next Insert::decide(Duration left) {
   plan_ = {};
+  victims_.earmarks.clear();
   core_->room().set_gives_back();
   if (done() || left <= 0s || core_->closed() || setbacks_ == kMostSetbacks) return Next::kClaimLast;
   if (router().prompt().none()) return Next::kClaim;  // the orders wait for a device
@@ -70,8 +71,21 @@ Insert::Next Insert::decide(Duration left) {
     since_ = since_.value_or(router().runtime().now());
     next = decide_by_facts(left);
   }
-  if (next == Next::kEvict || next == Next::kWait) gathering_ = core_->gather(left);
+  if (next == Next::kEvict || next == Next::kWait) keep_victims(left);
   return *next;
+}
+
+// From rivals, and if need be from the worker's other claims: quick ones would take each victim as it ends.
+void Insert::keep_victims(Duration left) {
+  gathering_ = core_->gather(left);
+  const uint64_t grants = core_->claimer().grants();
+  if (!grants_) grants_ = grants;
+  const BlockCount blocks = blocks_of(open_);
+  if (grants == grants_ || victims_.gave_on().none() || blocks == 1) return;
+  for (const size_t device : members(router().prompt())) {
+    victims_.earmarks[device] =
+        router().tenancy(device)->outbox.earmark(blocks, router().runtime().now() + left);
+  }
 }
 
 // With no request, so that a full cache's insert takes one round trip.
@@ -155,8 +169,10 @@ Prospects Insert::prospects(Duration left, bool with_coming) const {
     const auto granted = granted_.find(device);
     const BlockCount kept = granted == granted_.end() ? 0 : granted->second.size();
     const BlockCount coming = with_coming ? tenancy.outbox.coming() : 0;
-    const Means means{static_cast<int64_t>(beyond(router().held(device), kept)),
-                      static_cast<int64_t>(tenancy.outbox.held().size() + coming), survey.part_left(device)};
+    const BlockCount given_up = tenancy.outbox.held().size() + coming;
+    const BlockCount for_others = std::min(given_up, tenancy.outbox.earmarked());
+    const Means means{static_cast<int64_t>(beyond(router().held(device), kept + for_others)),
+                      static_cast<int64_t>(given_up - for_others), survey.part_left(device)};
     add_to(everywhere, means);
     if (survey.draining()[device]) continue;
     add_to(all.share, means);

@@ -262,7 +262,8 @@ bool Claimer::own_blocks_would_do(const OpenOrder& open) {
   int64_t others = allowance(open.order.blocks);
   if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
   const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
-  // An empty reserve may have had the quota when the device judged, and would take what is moved for the claim.
+  // An empty reserve may have had the quota when the device judged, and would take what is moved for the
+  // claim.
   const bool rivals = reserve_.is_open() && open.refusal == Failure::kQuota;
   return (own > 0 || rivals) && helps && own + others >= static_cast<int64_t>(open.order.blocks);
 }
@@ -387,7 +388,7 @@ DeviceSet Claimer::with_own_run(BlockCount blocks) const {
 int64_t Claimer::held_back() const {
   int64_t blocks = 0;
   for (const size_t device : members(router_.usable()))
-    blocks += std::ssize(router_.tenancy(device)->outbox.held());
+    blocks += static_cast<int64_t>(router_.tenancy(device)->outbox.spare());
   return blocks;
 }
 

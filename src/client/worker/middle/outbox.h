@@ -11,6 +11,7 @@
 #include "client/worker/back/search.h"
 #include "client/worker/call.h"
 #include "client/worker/front/entry_queue.h"
+#include "client/worker/middle/earmark.h"
 
 namespace tenure::worker {
 
@@ -27,7 +28,7 @@ class Outbox {
   // Lets all leave. The answer comes when they are free, as for `release`. REQUIRES: there are some.
   void flush(Instant deadline, Done<bool> done);
   bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;  // held or leaving
-  // Lets the oldest held blocks leave, and returns how many.
+  // Lets the oldest spare blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
   // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
   void send_aged();
@@ -41,6 +42,11 @@ class Outbox {
   void stop_renewing();
 
   std::span<const TableEntry> held() const { return held_.all(); }
+  // It begins with the blocks that are spare or coming.
+  std::shared_ptr<Earmark> earmark(BlockCount most, Instant until);
+  void forget_earmarks() { earmarks_.clear(); }
+  BlockCount earmarked() const;
+  BlockCount spare() const { return earmarks_.empty() ? held_.size() : beyond(held_.size(), earmarked()); }
   // Blocks that will be held once the accesses to them have ended.
   BlockCount coming() const { return coming_; }
   void count_coming(int64_t blocks) { coming_ += blocks; }
@@ -73,6 +79,7 @@ class Outbox {
   EntryQueue leaving_;
   BlockCount young_ = 0;  // held since send_aged
   BlockCount coming_ = 0;
+  std::vector<std::weak_ptr<Earmark>> earmarks_;
   BlockCount in_flight_ = 0;  // the oldest of those that are leaving
   BlockCount window_ = kLargestWindow;
   uint64_t resolved_ = 0;  // blocks, ever
