@@ -135,7 +135,8 @@ void WorkerCore::tick() {
   const bool gathers = !gathering_.expired() && runtime_.now() < gathering_until_;
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
-    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged();
+    // With no manager, nothing would give back what a rival gained from each victim.
+    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged(!room_.is_managed());
     if (!outbox.held().empty()) tick_within(hold());
   }
   ledger_.trim();

@@ -256,6 +256,9 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
   }
   if (round.devices.empty()) requests = open_;
   gathering_.reset();
+  for (const size_t device : members(victims_.gave_on() & core_->room().granting())) {
+    router().tenancy(device)->outbox.keep_spare();
+  }
   auto answer = [self = shared_from_this(), round = std::move(round),
                  done = std::move(done)](Result<Outcomes> outcomes) mutable {
     done(self->settle(round, std::move(outcomes.value())));

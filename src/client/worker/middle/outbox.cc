@@ -72,9 +72,15 @@ BlockCount Outbox::send(BlockCount most) {
   return blocks;
 }
 
-void Outbox::send_aged() {
+void Outbox::send_aged(bool keeps) {
   const BlockCount young = std::exchange(young_, 0);
-  send(search_.is_tight() ? held_.size() - std::min(young, held_.size()) : held_.size());
+  kept_ = keeps && session_.runtime().now() <= kept_at_ + kMemory ? std::min(kept_, held_.size()) : 0;
+  send(search_.is_tight() ? beyond(held_.size(), young + kept_) : held_.size());
+}
+
+void Outbox::keep_spare() {
+  kept_ = spare();
+  kept_at_ = session_.runtime().now();
 }
 
 std::shared_ptr<Earmark> Outbox::earmark(BlockCount most, Instant until) {
@@ -105,7 +111,11 @@ BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
 }
 
 Entries Outbox::take(BlockCount blocks) {
-  if (blocks > 0) expect_renewal();
+  if (blocks > 0) {
+    expect_renewal();
+    kept_ = beyond(kept_, blocks);
+    kept_at_ = renewed_at_;
+  }
   const std::span<const TableEntry> oldest = held_.pop(blocks);
   return {oldest.begin(), oldest.end()};
 }
