@@ -171,13 +171,14 @@ void WorkerCore::check(std::span<const ClaimRequest> requests) {
 }
 
 Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
-                              Customer customer, std::span<const size_t> victims_on) {
+                              Customer customer, std::span<const size_t> victims_on, Instant waits_until) {
   check(requests);
   const Instant now = runtime_.now();
   return AllOf<Handle>::start(runtime_, now + timeout, requests.size(), std::move(done),
                               [&](size_t index, Done<Handle> each) {
                                 room_.asked(requests[index].blocks, requests[index].blocks);
                                 Order order = order_for(requests[index], now, timeout, customer);
+                                order.waits_until = waits_until;
                                 if (!victims_on.empty()) order.victims_on = victims_on[index];
                                 return claimer_.order(order, std::move(each));
                               });

@@ -12,6 +12,10 @@ constexpr Duration kShortestPoll = 50us;
 constexpr Duration kLongestPoll = 5ms;
 constexpr Duration kAskAgain = 25ms;  // in a wait: only a request shows that a device is late
 constexpr Duration kTimeForAMove = 1s;
+// A claim that waits for room asks after this long whether victims would now help. The time doubles, since
+// for a run that means reading tables.
+constexpr Duration kShortestWait = 300ms;
+constexpr Duration kLongestWait = 2400ms;
 // Rounds that the facts allowed, and that were refused because others were quicker. Each may cost victims.
 constexpr unsigned kMostSetbacks = 6;
 constexpr unsigned kWaryAfter = 2;  // it then counts on free blocks only if its own would not do
@@ -40,6 +44,7 @@ void add_to(Means& sum, const Means& means) {
 struct Insert::Round {
   bool last;
   Instant began;
+  Instant waits_until;  // after that, the refusal of a claim that waits is not its last answer
   std::vector<std::optional<size_t>> devices;  // by open claim, if the facts chose them. None: it sat out
   bool had_victims;
   BlockCount held;  // by the worker, as it began
@@ -241,8 +246,14 @@ Job Insert::wait(std::shared_ptr<Insert> /*self*/, std::shared_ptr<OpenCall<Answ
 }
 
 Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
+  const Instant now = router().runtime().now();
+  wait_ = last ? std::clamp(2 * wait_, kShortestWait, kLongestWait) : wait_;
+  const bool looks_again =
+      last && victims_.may_go_on() && setbacks_ < kMostSetbacks && left > wait_ + kShortestWait;
+  const Instant waits_until = looks_again ? now + wait_ : Instant::max();
   Round round{last,
-              router().runtime().now(),
+              now,
+              waits_until,
               last ? Plan().devices : plan_.devices,
               core_->claimer().held_back() > 0,
               router().held(),
@@ -264,7 +275,7 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
     done(self->settle(round, std::move(outcomes.value())));
   };
   return core_->claim_many(requests, left, std::move(answer), last ? Customer::kCaller : Customer::kEvictor,
-                           devices);
+                           devices, waits_until);
 }
 
 Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
@@ -275,7 +286,9 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   for (size_t index = 0; index < open_.size(); ++index) {
     if (round.devices.empty() || round.devices[index]) {
       Result<Handle>& result = *outcome++;
-      if (round.last || result.ok() || result.error().failure() >= Failure::kFenced) {
+      const bool goes_on =
+          !round.last || (open_[index].wait && router().runtime().now() >= round.waits_until);
+      if (!goes_on || result.ok() || result.error().failure() >= Failure::kFenced) {
         answers.emplace_back(places_[index], std::move(result));
         continue;
       }
@@ -293,7 +306,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
     const Holding& holding = *result.value();
     for (const TableEntry& entry : holding.entries) granted_[holding.tenancy->device].push_back(entry.block);
   }
-  since_ = round.began;
+  since_ = round.last ? router().runtime().now() : round.began;
   maps_.clear();
   if (refused && !round.devices.empty()) {
     // Victims that went to another of the worker's claims have spared that one its own.

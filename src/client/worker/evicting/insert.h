@@ -74,6 +74,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   std::map<size_t, RunMap> maps_;
   Plan plan_;
   unsigned setbacks_ = 0;
+  Duration wait_{};  // for room, in the last round that did
 };
 
 }  // namespace tenure::worker

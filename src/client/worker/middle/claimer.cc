@@ -280,7 +280,8 @@ void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
   const auto could_hold = [&](size_t device) {
     return router_.grant().devices[device].blocks >= order.blocks;
   };
-  if (!order.wait || open->answered() || std::ranges::none_of(members(router_.serving()), could_hold)) {
+  const bool waits = order.wait && runtime_.now() < order.waits_until;
+  if (!waits || open->answered() || std::ranges::none_of(members(router_.serving()), could_hold)) {
     return end(*open, error);
   }
   open->waited_out = error;
@@ -300,7 +301,8 @@ void Claimer::end(OpenOrder& open, Result<Handle> outcome) {
   const Customer customer = open.order.customer;
   if (outcome.ok() && customer != Customer::kStock) {
     tally_.granted(outcome.value()->tenancy->session.claims().heard_at() - open.order.began);
-  } else if (!outcome.ok() && customer == Customer::kCaller) {
+  } else if (!outcome.ok() && customer == Customer::kCaller &&
+             !open.order.goes_on(outcome.error(), runtime_.now())) {
     tally_.failed(outcome.error());
   }
   std::exchange(open.done, nullptr)(std::move(outcome));
