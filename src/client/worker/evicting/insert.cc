@@ -48,6 +48,7 @@ struct Insert::Round {
   std::vector<std::optional<size_t>> devices;  // by open claim, if the facts chose them. None: it sat out
   bool had_victims;
   BlockCount held;  // by the worker, as it began
+  BlockCount free;
   uint64_t grants;
 };
 
@@ -257,6 +258,7 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
               last ? Plan().devices : plan_.devices,
               core_->claimer().held_back() > 0,
               router().held(),
+              router().free(),
               core_->claimer().grants()};
   std::vector<ClaimRequest> requests;
   std::vector<size_t> devices;
@@ -310,8 +312,11 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   maps_.clear();
   if (refused && !round.devices.empty()) {
     // Victims that went to another of the worker's claims have spared that one its own.
-    const bool shared =
-        round.had_victims && core_->claimer().grants() > round.grants && router().held() >= round.held;
+    // A run frees its victims first, and those are not lost while they are free.
+    const bool kept =
+        (round.had_victims && router().held() >= round.held) ||
+        (shortest_run(open_) > 0 && router().held() + router().free() >= round.held + round.free);
+    const bool shared = kept && core_->claimer().grants() > round.grants;
     setbacks_ += shared ? 0 : 1;
   }
   return answers;
