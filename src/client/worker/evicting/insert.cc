@@ -213,6 +213,7 @@ void Insert::add_runs(Prospect& prospect, bool hoping) const {
 // It decides anew, since another call may have used the victims.
 Cancel Insert::step(WorkerCore& core, Duration left, Done<Answers> done) {
   core_ = &core;
+  refusal_.reset();
   const Next next = decide(left);
   if (next == Next::kClaim || next == Next::kClaimLast)
     return claim(next == Next::kClaimLast, left, std::move(done));
@@ -284,7 +285,6 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   Answers answers;
   auto outcome = outcomes.begin();
   size_t kept = 0;
-  bool refused = false;
   for (size_t index = 0; index < open_.size(); ++index) {
     if (round.devices.empty() || round.devices[index]) {
       Result<Handle>& result = *outcome++;
@@ -294,7 +294,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
         answers.emplace_back(places_[index], std::move(result));
         continue;
       }
-      refused = true;
+      refusal_ = result.error().failure();
     }
     open_[kept] = open_[index];
     places_[kept++] = places_[index];
@@ -310,7 +310,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   }
   since_ = round.last ? router().runtime().now() : round.began;
   maps_.clear();
-  if (refused && !round.devices.empty()) {
+  if (refusal_ && !round.devices.empty()) {
     // Victims that went to another of the worker's claims have spared that one its own.
     // A run frees its victims first, and those are not lost while they are free.
     const bool kept =

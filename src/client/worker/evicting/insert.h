@@ -34,6 +34,8 @@ class Insert : public std::enable_shared_from_this<Insert> {
   // These need no lock, between steps.
   bool done() const { return open_.empty(); }
   Victims& victims() { return victims_; }
+  // Why the last step's claim is still open, if it was refused.
+  std::optional<Failure> refusal() const { return refusal_; }
 
   // How many blocks of victims should end before the next step.
   BlockCount lack(WorkerCore& core, Duration left);
@@ -73,6 +75,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   std::optional<Instant> since_;  // it goes by no facts from before. None: a glance has been enough so far
   std::map<size_t, RunMap> maps_;
   Plan plan_;
+  std::optional<Failure> refusal_;
   unsigned setbacks_ = 0;
   Duration wait_{};  // for room, in the last round that did
 };
