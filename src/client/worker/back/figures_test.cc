@@ -165,6 +165,25 @@ TEST_F(GivenFigures, WhatAWorkerFreesOnThePlacedDeviceCountsBeforeTheNextFigures
   EXPECT_EQ(claim_all(10), 900);
 }
 
+TEST_F(GivenFigures, AWaitingClaimThatIsNeverPlacedGivesASmallerOneItsTurn) {
+  add_devices({1000});
+  figures.shares[0] = 0;
+  figures.cause = Figures::Cause::kMemory;
+  publish();
+  for (const BlockCount blocks : {900, 300}) {
+    core.claim({.blocks = blocks, .wait = true}, 20s, [](const Result<Handle>&) {});
+  }
+  publish(5);
+  EXPECT_EQ(record().claim, 900);
+  publish(10);
+  EXPECT_EQ(record().claim, 300);
+  figures.placed = 1;
+  for (int round = 0; round < 30; ++round) {
+    publish(1);
+    ASSERT_EQ(record().claim, 300);
+  }
+}
+
 TEST_F(GivenFigures, OnlyAClaimThatIsRefusedForAWhileCountsAsRetried) {
   add_devices({1000});
   ASSERT_TRUE(claim(990));
