@@ -127,6 +127,15 @@ TEST_F(GivenFigures, AWorkerAtItsShareTakesIdleRoomOnEachDeviceDownToWhatOthersN
             std::pair(10 + 32UL, 50 + 32UL));
 }
 
+TEST_F(GivenFigures, ASmallDeviceKeepsAMarginTooForAWorkerThatIsOwedRoom) {
+  add_devices({158});
+  figures.shares[0] = 0;
+  figures.free = {158};
+  figures.kept = 1;
+  publish();
+  EXPECT_EQ(claim_all(1), 158 - 1 - 4);
+}
+
 TEST_F(GivenFigures, RoomThatOthersGaveUpIsLentOnlyToAWorkerThatMakesRoomUnasked) {
   add_devices({10000});
   std::vector<Handle> held{claim(10), claim(10)};
