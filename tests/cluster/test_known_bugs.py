@@ -11,11 +11,6 @@ SHARED = ROOT.parent / "shared"
 SCRIPTS = [
     "restores/two_servers_for_one_device",
     "library/take_reads_an_earlier_raw_store",
-    "room/hopeless_waiter_starves_a_smaller_one",
-    "room/waiting_claim_starves_beside_idle_room",
-    "room/run_starves_among_evicting_caches",
-    "room/extent_add_gets_no_room",
-    "room/quota_needs_a_manager",
 ]
 
 pytestmark = [
