@@ -1,13 +1,16 @@
 """Inserts in a full pool, beside rivals and beside their own worker's other claims."""
 
+import contextlib
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tenure
 from evicting import Evicting
-from harness import wait_until
+from harness import BLOCK, wait_until
 
 pytestmark = pytest.mark.release_only
 
@@ -83,3 +86,34 @@ def test_runs_of_mixed_sizes_are_inserted_from_four_threads(configure):
 
     with ThreadPoolExecutor() as threads:
         assert list(threads.map(insert, range(4))) == [None] * 4
+
+
+@pytest.mark.parametrize("how", ["claim", "take"])
+def test_a_cache_pays_a_debt_once_however_many_threads_insert(configure, how):
+    cluster = configure(size="8GiB").start()
+    cluster.tenure("quota", 0, 4000 * BLOCK)
+    worker = cluster.connect(0)
+    cache = Evicting(worker, [worker.claim(4) for _ in range(1000)])
+    insert = worker.claim if how == "claim" else worker.reserve().take
+    sizes, done = [], threading.Event()
+
+    def spill():
+        time.sleep(0.0002)
+        return cache.oldest()
+
+    def keep_inserting():
+        while not done.wait(0.001):
+            with contextlib.suppress(tenure.Refused):
+                cache.append(insert(4, evict=spill))
+            sizes.append(4 * len(cache))
+
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as stack:
+        stack.callback(done.set)
+        inserting = [threads.submit(keep_inserting) for _ in range(4)]
+        wait_until(lambda: len(sizes) > 1000)
+        cluster.tenure("quota", 0, 2600 * BLOCK)
+        wait_until(lambda: sizes[-1] <= 2600)
+        sizes_then = len(sizes)
+        wait_until(lambda: len(sizes) > sizes_then + 1000)
+    assert [each.result() for each in inserting] == [None] * 4
+    assert min(sizes) > 2000
