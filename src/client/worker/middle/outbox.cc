@@ -85,7 +85,7 @@ void Outbox::keep_spare() {
 
 std::shared_ptr<Earmark> Outbox::earmark(BlockCount most, Instant until) {
   std::erase_if(earmarks_, [](const std::weak_ptr<Earmark>& each) { return each.expired(); });
-  const auto made = std::make_shared<Earmark>(most, until, beyond(held_.size() + coming_, earmarked()));
+  auto made = std::make_shared<Earmark>(most, until, beyond(held_.size() + coming_, earmarked()));
   earmarks_.push_back(made);
   return made;
 }
