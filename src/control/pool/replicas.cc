@@ -20,16 +20,30 @@ void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting w
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
 }
 
+// A disk that returns can bring an order from before this memory had hosts.
+bool is_older_than(const Replica& copy, Setting order) {
+  return order.counter() <= ManagersBoard::of(copy.heads.header).born;
+}
+
+// Such an order fences nobody, but a key that was revoked then may have attached since.
+std::vector<Fence> fences_of_revoked_keys(const Replica& copy, const Policy& policy) {
+  std::vector<Fence> fences;
+  for (const auto& [head, wanted] : policy.heads) {
+    const Tenancy<Incarnation> tenancy = copy.heads.of(head).tenancy;
+    const bool is_news = order_of(copy.records[raw(head)].fence) < wanted.fence;
+    if (is_news && is_older_than(copy, wanted.fence) && wanted.key_floor != Setting() && tenancy.in_use())
+      fences.push_back({tenancy.number(), Fence::kIfRevoked, head, FenceCause::kKeyRevoked});
+  }
+  return fences;
+}
+
 // An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
 std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const Policy& policy) {
   std::vector<Cas> writes;
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    // A disk that returns can bring an order from before this memory had hosts. But a key that was revoked
-    // then may have attached since.
-    const bool is_old =
-        wanted.fence.counter() <= ManagersBoard::of(copy.heads.header).born && wanted.key_floor == Setting();
+    const bool is_old = is_older_than(copy, wanted.fence);
     const auto incarnation = is_old ? 0 : static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), wanted.fence.author(), incarnation});
@@ -297,6 +311,8 @@ class Settlement {
     if (copies_[device].admitting()) writes = admission(device);
     if (writes.empty()) writes = settings_missing(device);
     if (writes.empty() && known_[device]) {
+      const Status status = co_await ports_[device].fence(copies_[device].heads.id, fences_of_revoked_keys(copies_[device], policy_));
+      if (status != Status::kOk) co_return fail(device, status);
       writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
     }
     if (writes.empty() && known_[device]) {
@@ -400,9 +416,10 @@ Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
   replies.reserve(fences.size());
   for (const Fence& fence : fences) replies.push_back(channel.call(Op::kFence, bytes_of(fence)));
   Status worst = Status::kOk;
-  for (Future<Reply>& future : replies) {
-    const Reply reply = co_await future;
-    if (!reply.ok()) worst = reply.status;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const Reply reply = co_await replies[index];
+    const bool is_spared = reply.status == Status::kMismatch && fences[index].beat == Fence::kIfRevoked;
+    if (!reply.ok() && !is_spared) worst = reply.status;
   }
   co_return worst;
 }

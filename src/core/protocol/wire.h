@@ -117,8 +117,11 @@ struct Attach {
 };
 
 // By a manager, or by an agent for its own head. For kSilence it is kMismatch unless the beat is still `beat`
-// and the head's grace is over.
+// and the head's grace is over. For kKeyRevoked with kIfRevoked as `beat`, it is kMismatch unless the
+// incarnation's key is revoked.
 struct Fence {
+  static constexpr uint64_t kIfRevoked = 1;
+
   Incarnation incarnation;
   uint64_t beat;
   Head head;

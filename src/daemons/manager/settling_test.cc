@@ -146,6 +146,22 @@ TEST_F(Settling, ButItsRevocationFencesAKeyThatHasAttachedSince) {
   EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
 }
 
+TEST_F(Settling, AndItSparesAHostWithTheNewKey) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
+  KeptDisk backup = disk;
+  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
+  manager.reset();
+  manager = start_cold(backup);
+  const device::Client agent = pool.rigs[0].connect({.key_generation = 1, .head = kHead, .role = Role::kAgent});
+  ASSERT_EQ(agent.command(Op::kAttach, Attach{.nonce = 1}), Status::kOk);
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_EQ(pool.run(op.status()).policy.heads[kHead].key_floor.value(), 1);
+  EXPECT_TRUE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+}
+
 TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
   auto manager = start_cold(disk);
   ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
