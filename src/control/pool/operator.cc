@@ -55,6 +55,18 @@ auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
   return assign([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
 }
 
+// Agents vouch wrongly for a restored device if they were away for all of its lost past, which an absent
+// manager's disk may have. So the first change after such a start leaps. REQUIRES: every device was reached.
+void outrank_a_lost_past(Policy& policy, const Copies& copies) {
+  uint32_t starts = 0;
+  for (const Replica& copy : copies) {
+    if (!copy.serves()) continue;
+    if (copy.trust() == Trust::kSure) return;
+    starts = starts * 31 + static_cast<uint32_t>(copy.start() % 0xFFFFFFFB);
+  }
+  if (policy.pool.counter_floor.value() != starts) policy.leap(starts);
+}
+
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
 // device and was tied to an incarnation that had already ended.
 class FenceOrder {
@@ -250,6 +262,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
     // Only a device that has the policy can tell which counter comes next.
     if (std::ranges::any_of(copies, &Replica::serves)) {
       const Policy before = policy;
+      if (needs_disk && outcome.unreached.empty()) outrank_a_lost_past(policy, copies);
       edit(policy, copies);
       if (policy != before) {
         outcome.saved = saved = false;

@@ -87,9 +87,13 @@ struct Policy {
   std::vector<Head> heads_concerned() const;
 
   // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
-  // founding gives only the settings that the later one has never made, and orders no fence.
+  // founding gives only the settings that the later one has never made, and orders no fence. One
+  // that has missed a leap overrides no setting that was made since.
   void merge(const Policy& other);
   uint32_t highest_counter() const;
+  // Makes later changes outrank those that the devices may have lost, though a manager's disk has them.
+  // `occasion` is kept as the floor's value.
+  void leap(uint32_t occasion);
   // A setting that overrides `current`, and all that a manager's disk may hold in its place.
   Setting successor(Setting current, uint8_t author, uint32_t value) const;
   bool operator==(const Policy&) const = default;

@@ -202,6 +202,7 @@ void Device::Parts::fence_host(Lane lane, const Identity& who, FenceCause cause,
 
 Device::Device(const DeviceOptions& options, DeviceTime now) : parts_(std::make_unique<Parts>(options, now)) {
   note_address(parts_->memory, options.address, now);
+  put(parts_->memory.header().removed, options.removed_devices);
   if (!parts_->memory.is_new()) parts_->recover(now);
   parts_->publish_backing();
 }

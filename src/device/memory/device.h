@@ -32,8 +32,9 @@ struct DeviceOptions {
   Key mark_key{};        // signs its marks; no host may have it
   // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
   DeviceTime logged_through{};
-  DeviceTime clock_origin{};  // the memory keeps it for the next server
-  uint64_t address = 0;       // a hash of where hosts are told that it is; 0 if unknown
+  DeviceTime clock_origin{};     // the memory keeps it for the next server
+  uint64_t address = 0;          // a hash of where hosts are told that it is; 0 if unknown
+  uint64_t removed_devices = 0;  // see ControlHeader::removed
   // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
   std::function<void(std::optional<Head>)> ring;
   // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.

@@ -149,8 +149,10 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   if (command.incarnation != tenancy.number() || (command.cause == FenceCause::kSilence && !is_silent)) {
     return note(call, entry, Status::kMismatch);
   }
-  const Identity agent{.key_generation = get(memory_.tokens(command.head).key_generation), .head = command.head};
-  if (command.cause == FenceCause::kKeyRevoked && command.beat == Fence::kIfRevoked && !gate_.is_revoked(agent))
+  const Identity agent{.key_generation = get(memory_.tokens(command.head).key_generation),
+                       .head = command.head};
+  if (command.cause == FenceCause::kKeyRevoked && command.beat == Fence::kIfRevoked &&
+      !gate_.is_revoked(agent))
     return note(call, entry, Status::kMismatch);
   fence_head(call, command.head, command.cause);
   return Status::kOk;

@@ -10,6 +10,9 @@ namespace tenure::server {
 PoolOptions options_for(const cluster::Config& config, unsigned index) {
   const cluster::DeviceConfig& device = config.device(index);
   const unsigned neighbours = cluster::devices_beside(config, index).size() + 1;
+  uint64_t removed = 0;
+  for (size_t other = 0; other < config.devices.size(); ++other)
+    removed |= uint64_t{config.devices[other].removed} << other;
   return {.server = {.listen = device.listen,
                      .ring_socket = device.ring_socket,
                      .root_key = config.root_key(),
@@ -24,7 +27,8 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
                      .memory_budget = device.memory_budget != 0
                                           ? device.memory_budget
                                           : device::default_budget(device.blocks, neighbours),
-                     .address = std::hash<std::string>()(device.address) | 1},
+                     .address = std::hash<std::string>()(device.address) | 1,
+                     .removed_devices = removed},
           .log = device.log,
           .log_bytes = device.log_bytes};
 }
