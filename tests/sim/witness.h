@@ -26,7 +26,7 @@ struct Win {
   Word word;
 };
 
-enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal, kBlanking };
+enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kPledged, kRenewal, kBlanking };
 
 class Witness {
  public:
@@ -98,7 +98,7 @@ class Witness {
     Time last_beat{};
     uint64_t beat = 0;
     Pid beaten_by{};
-    Time revoked = Time::max();  // when its key was
+    Time revoked = Time::max();  // when its key was, or it was banned
     Time offers_spoilt{};        // when an acceptor last ended, or the operator last cut one short
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
