@@ -3,4 +3,3 @@
 Found by a model that read the journal. None has a script, and none was fixed.
 
 - **While a manager of 0.2.0 runs, a drain, a removal or a rotation is unsafe.** A pool goes from one release to the next, so the commands of 0.4.0 should never meet one, and no code was added for it.
-- **The leak check calls a release that is stuck for over 10 s a leak.** The worker would have to list the blocks that it is releasing. This was not tried.

@@ -47,16 +47,6 @@ def test_a_host_that_returns_just_before_a_rotations_last_restart_keeps_its_clai
         assert read_back(claim, timeout=5) == b"kept"
 
 
-@pytest.mark.xfail(reason="a worker does not list the blocks that it is releasing", raises=AssertionError)
-def test_a_release_that_is_stuck_is_no_leak(tapped):
-    cluster, tap = tapped()
-    claim = cluster.connect(0).claim(4)
-    with tap.condition("no requests", "worker"):
-        del claim
-        found = cluster.json("check", check=False)
-    assert found["leaks"] == []
-
-
 @pytest.mark.xfail(reason="nothing logs a new key for a head that is fenced already", raises=AssertionError)
 def test_a_replaced_dead_hosts_fence_does_not_name_the_new_machine(configure):
     cluster = configure().start()

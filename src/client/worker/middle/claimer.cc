@@ -47,6 +47,10 @@ std::optional<Failure> drop_misses(DeviceTenancy& tenancy, Entries& entries, siz
 
 Cancel Claimer::order(const Order& order, Done<Handle> done) {
   if (closed_) return fail(done, worker_closed());
+  // A stock has a holding for each block. The slack is for what needs one and places no order, as an accept.
+  constexpr size_t kSlack = 1024;
+  if (!ledger_.reserve(open_.size() + kSlack + (order.customer == Customer::kStock ? order.blocks : 0)))
+    return fail(done, unavailable("this process cannot map memory for another claim; release some"));
   const auto open = make_recycled<OpenOrder>(static_cast<Book&>(*this), order, std::move(done));
   open->place = open_.insert(open_.end(), open);
   open->serial = ++orders_;

@@ -31,6 +31,10 @@ bool Outbox::has(absl::FunctionRef<bool(const TableEntry&)> wanted) const {
   return std::ranges::any_of(held_.all(), wanted) || std::ranges::any_of(leaving_.all(), wanted);
 }
 
+void Outbox::for_each(absl::FunctionRef<void(const TableEntry&)> visit) const {
+  for (const EntryQueue* queue : {&held_, &leaving_}) std::ranges::for_each(queue->all(), visit);
+}
+
 void Outbox::send_and_answer(Instant deadline, Done<bool> done) {
   // Those at the front time out first, so an outage keeps only the calls that still wait.
   while (!calls_.empty() && calls_.front().call.answered()) calls_.pop_front();
