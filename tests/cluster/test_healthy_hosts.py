@@ -15,6 +15,7 @@ from harness import TENURE, run, wait_until
 from remote import RemoteWorker
 from test_agent import dial, query
 from test_copies import complaints, edit_config, second_machine
+from wiretap import *  # noqa: F403
 
 GRACE_STEP = 5
 
@@ -222,6 +223,16 @@ def test_a_ban_with_no_manager_frees_the_only_hosts_blocks(configure):
     claim = cluster.connect(0).claim(8)
     cluster.managers[0].kill()
     assert cluster.json("ban", 0, "--timeout", "2s", check=False)["recorded"]
+    settles_at(cluster, 0)
+    assert not claim.release()
+
+
+def test_a_ban_frees_the_only_hosts_blocks_though_the_manager_dies_before_it_has_swept(tapped):
+    cluster, tap = tapped(hosts=1)
+    claim = cluster.connect(0).claim(1000)
+    tap.trap("manager", "cas", head=0, least=10_000)
+    cluster.tenure("ban", 0, "--timeout", "60s")
+    cluster.managers[0].kill()
     settles_at(cluster, 0)
     assert not claim.release()
 

@@ -120,6 +120,8 @@ class Disk : public ManagerEnvironment {
                                      : problem_;
   }
 
+  bool is_busy() const { return aside_.busy_for() > 0s; }
+
   void report(const std::string& event) override { spdlog::info("{}", event); }
 
  private:
@@ -219,6 +221,13 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
       companion(loop, running->manager(), [&disk] { return disk.problem(); });
   spdlog::info("manager {} of version {} is running", index, TENURE_VERSION);
   loop.run_until_stopped();
+
+  // The disk's thread cannot be interrupted. A save that is cut short leaves the file as it was.
+  for (const Instant end = loop.now() + 2s; disk.is_busy() && loop.now() < end;) loop.turn(end);
+  if (!disk.is_busy()) return;
+  spdlog::warn("its disk hangs; stopping without it");
+  spdlog::shutdown();
+  std::_Exit(0);
 }
 
 }  // namespace tenure::manager

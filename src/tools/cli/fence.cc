@@ -32,10 +32,10 @@ Task<bool> sweep(control::Operator& pool, Head head, Duration timeout) {
   co_return true;
 }
 
-// A banned host's agent may not sweep, and with no manager it may be the only daemon that is left.
+// A banned host's agent may not sweep, and may be the only daemon that is left, now or in a moment.
 Task<control::ChangeOutcome> ban_and_sweep(control::Operator& pool, Head head, Duration timeout) {
   control::ChangeOutcome outcome = co_await pool.ban(head, timeout);
-  if (outcome.recorded && !outcome.saved) {
+  if (outcome.complete() || (outcome.recorded && !outcome.saved)) {
     Task<std::optional<bool>> sweeping =
         control::within(pool.runtime(), 2 * timeout + kSweepWaitsFor, sweep(pool, head, timeout));
     co_await sweeping;
