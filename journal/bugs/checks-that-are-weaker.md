@@ -4,8 +4,10 @@ Found by the models that tested the fixes, each of which also read the changes t
 
 | Check | What it lets through | What to put back |
 |---|---|---|
-| `tests/sim/witness.cc`, `continues_an_offer` | An add's words after its first are not weighed against the quota, and no offer's later words against bans and revoked keys | Count an add whole at its first word, and skip only the quota |
+| `tests/sim/witness.cc`, `continues_an_offer` | An add's words after its first are not weighed against the quota | Count an add whole at its first word |
 | `check_brim.py` | [A count 100 ms old, on a slow link](full-on-an-old-count.md) | 5 ms, once the product keeps that |
 
 Three are put back. The simulation judges the refusals of an insert's inner rounds, the tests of placement count them, and neither takes a wait for pressure.
 `test_an_added_device_gives_a_host_at_its_quota_no_more` gives the parts 4 s to return, where it gave 30.
+
+The simulation also excuses a fence for silence from the time of a ban, as it does after a revoked key. A host that reboots while banned cannot attach, and its old incarnation was once fenced for silence before the ban's own fence came.

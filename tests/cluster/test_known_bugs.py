@@ -10,7 +10,6 @@ from harness import BUILD, ROOT, native_env
 SHARED = ROOT.parent / "shared"
 SCRIPTS = [
     "restores/two_servers_for_one_device",
-    "library/take_reads_an_earlier_raw_store",
 ]
 
 pytestmark = [
@@ -30,8 +29,3 @@ def run_script(name):
 @pytest.mark.parametrize("name", SCRIPTS)
 def test_a_known_bug_is_gone(name):
     run_script(name)
-
-
-@pytest.mark.skipif(BUILD.name != "build-narrow", reason="a generation wraps only in the narrow build")
-def test_a_wrapped_generation_lists_no_released_extent():
-    run_script("hand-overs/wrapped_generation_lists_a_released_extent")

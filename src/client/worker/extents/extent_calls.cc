@@ -192,12 +192,9 @@ Job ExtentCalls::offer_again(Handle handle) {
                     .id = old.terms.id,
                     .tag = old.terms.tag,
                     .deadline = old.terms.deadline,
-                    .blanks = old.terms.is_extent()};
-  // Offsets mean nothing in an extent, and its id must be in some record at every moment.
-  if (!old.terms.is_extent()) {
-    proposal.gaps = gaps_of(*handle);
-    proposal.replaces = old;
-  }
+                    .blanks = old.terms.is_extent(),
+                    .replaces = old};
+  if (!old.terms.is_extent()) proposal.gaps = gaps_of(*handle);  // offsets mean nothing in an extent
   std::multiset<std::string>& returning = device_of(*handle).returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
