@@ -163,9 +163,10 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
     if (status == Status::kOk) continue;
-    for (const auto& [device, request] : std::span(planned.data(), &posted))
+    for (const auto& [device, request] : std::span(planned.data(), &posted)) {
       co_await offers::retract_request(pool_.port(device).reader, pool_.port(device).layout, head,
                                        request.until);
+    }
     if (status != Status::kQuota) unreachable(raw(posted.device));
     unavailable("the host has too many release requests standing; wait for some to end").raise();
   }
