@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import contextlib
 import os
 import signal
 import threading
@@ -87,6 +88,22 @@ def test_an_extent_that_is_put_back_without_some_blocks_can_be_accepted(cluster)
     claim.release_blocks(claim.blocks[:1])
     claim._put_back()
     assert worker.accept("kv").blocks == claim.blocks[1:]
+
+
+def test_an_extent_that_is_put_back_after_its_deadline_expires(configure):
+    cluster = configure().start()
+    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
+
+    def accepted():
+        fabric.add(1, "kv", 4, lifetime=1)
+        with contextlib.suppress(tenure.Unavailable):
+            return worker.accept("kv", 1)
+
+    claim = wait_until(accepted)
+    time.sleep(1)
+    claim._put_back()
+    wait_until(lambda: "expire" in cluster.tenure("events").stdout and not cluster.status()["owned"])
+    cluster.audit()
 
 
 def test_an_id_adds_no_second_extent_while_the_first_is_put_back_in_a_full_inbox(tapped):

@@ -121,6 +121,15 @@ TEST_F(PutBack, AnExtentIsOnOfferAgainAndBlankOnADeviceThatDrains) {
   EXPECT_EQ(contents(), std::string(4, 0));
 }
 
+TEST_F(PutBack, AnExtentPastItsDeadlineExpiresAndIsNeverOnOfferAgain) {
+  const Handle handle = used_extent();
+  pool.pass(offers::kDefaultLifetime);
+  core.extents().put_back(handle);
+  pool.pass(10ms);
+  EXPECT_EQ(rig.header().free, kSegmentBlocks);
+  EXPECT_EQ(rig.record(0).offers_expired, 1);
+}
+
 TEST_F(PutBack, AnExtentThatFindsTheInboxFullOutlivesAClose) {
   const Handle handle = used_extent();
   fill_inbox();
