@@ -42,7 +42,7 @@ def test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device(star
         assert is_kept(claim)
 
 
-def test_a_host_that_was_just_shut_out_keeps_the_rotation_from_ending(start_rack):
+def test_a_host_with_its_old_key_keeps_the_rotation_from_ending(start_rack):
     rack = start_rack()
     reach_step_2(rack, "m0", "h0")
     rack.power_off("h0")
@@ -53,6 +53,33 @@ def test_a_host_that_was_just_shut_out_keeps_the_rotation_from_ending(start_rack
     rack.wait_live(0)
     rack.renew("d0")
     rack.asks_for(3, "h0")
+
+
+@pytest.mark.parametrize("stays", [True, False])
+def test_a_host_that_returns_just_before_the_last_restart_keeps_its_claims(start_rack, stays):
+    rack = start_rack()
+    rack.back_up()
+    reach_step_2(rack, "m0", "h0")
+    rack.power_off("h0")
+    rack.renew("m0")
+    rack.tenure("fence", "h0")
+    rack.asks_for(3, "d0")
+    rack.start("h0")
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        for _ in range(2):
+            rack.renew("d0")
+            assert is_kept(claim)
+        rack.asks_for(3, "h0")
+        if stays:
+            rack.renew("h0")
+        else:
+            rack.tenure("ban", "h0", "--timeout", "60s")
+        rack.asks_for(3, "d0")
+        rack.renew("d0")
+        rack.asks_for(0, *([] if stays else ["h0"]))
+        assert not stays or is_kept(claim)
+    assert "wrong or revoked" in rack.tenure("status", at="backup", check=False).stderr
 
 
 def test_the_last_step_ends_only_when_the_device_says_so(start_rack):

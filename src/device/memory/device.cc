@@ -6,6 +6,7 @@
 #include "device/memory/move.h"
 #include "device/memory/progress.h"
 #include "device/memory/request.h"
+#include "device/memory/rotation.h"
 #include "device/memory/table.h"
 #include "device/memory/upgrade.h"
 
@@ -232,6 +233,14 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
 }
 
 bool Device::is_rolled_back() const { return parts_->gate.device_id() == DeviceId{}; }
+
+std::optional<Key> Device::keep_old_root(const std::optional<Key>& old_root, uint64_t new_root) {
+  return device::keep_old_root(parts_->memory, old_root, new_root);
+}
+
+void Device::note_agents_root(Head head, bool is_new) {
+  device::note_agents_root(parts_->memory, head, is_new);
+}
 
 DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
                            DeviceTime now) {

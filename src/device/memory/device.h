@@ -98,6 +98,12 @@ class Device {
   // device.
   bool is_rolled_back() const;
 
+  // Call it before serving, with the fingerprint of the newest root key, and the old root if the server has
+  // two. Returns the old root if it must be admitted, which it also must while a live host may still use it.
+  std::optional<Key> keep_old_root(const std::optional<Key>& old_root, uint64_t new_root);
+  // That head's agent has connected. One thread calls this.
+  void note_agents_root(Head head, bool is_new);
+
   // Runs one wholly received request, and commits one reply frame. `payload` must not change meanwhile.
   // Returns when the modelled hardware would have answered: hold the reply until then.
   // Waits if the lane's records have not been drained, which a single-threaded caller must prevent.

@@ -22,12 +22,6 @@ Duration rest_after_saving(size_t records) {
   return records >= 256 ? 2ms : 10ms;
 }
 
-std::vector<uint64_t> roots_of(const ServerOptions& server) {
-  std::vector roots = {cluster::fingerprint(server.root_key)};
-  if (server.next_root_key) roots.push_back(cluster::fingerprint(*server.next_root_key));
-  return roots;
-}
-
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
 void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step,
             std::atomic<bool>& failing) {
@@ -61,7 +55,7 @@ Pool::Pool(const PoolOptions& options)
       memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
-                [this] { return problem(); }, roots_of(options.server)},
+                [this] { return problem(); }, settle_roots(options.server)},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
       tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
@@ -140,8 +134,26 @@ std::string Pool::problem() const {
 }
 
 ServerOptions Pool::complete(ServerOptions server) {
-  server.on_admitted = std::bind_front(&Service::note_key, &service_);
+  server.on_admitted = [this](const Identity& who, bool under_next_root) {
+    // Only beats and polls tell which key a daemon has: a command can connect with a host's key too.
+    if (who.purpose != Purpose::kWatch || who.role == Role::kWorker) return;
+    if (who.role == Role::kAgent) device_.note_agents_root(who.head, under_next_root);
+    service_.note_key(who, under_next_root);
+  };
   return server;
+}
+
+std::vector<uint64_t> Pool::settle_roots(const ServerOptions& server) {
+  const Key newest = server.next_root_key.value_or(server.root_key);
+  // Copying a rotation's last files leaves the next root beside itself.
+  const std::optional<Key> given = newest != server.root_key ? std::optional(server.root_key) : std::nullopt;
+  const std::optional<Key> old = device_.keep_old_root(given, cluster::fingerprint(newest));
+  if (old && !given)
+    spdlog::warn(
+        "a live host still has its old key, so the old keys are still admitted; run `tenure keys rotate`");
+  server_.set_root_keys(old.value_or(newest), old ? std::optional(newest) : std::nullopt);
+  if (!old) return {cluster::fingerprint(newest)};
+  return {cluster::fingerprint(*old), cluster::fingerprint(newest)};
 }
 
 device::DeviceOptions Pool::complete(const PoolOptions& options) {

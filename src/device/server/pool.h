@@ -47,6 +47,8 @@ class Pool : private Backend {
 
   ServerOptions complete(ServerOptions server);
   device::DeviceOptions complete(const PoolOptions& options);
+  std::vector<uint64_t> settle_roots(
+      const ServerOptions& server);  // returns their fingerprints, oldest first
   void save_log(const std::stop_token& stop);
   void tend_memory(const std::stop_token& stop);
 
