@@ -30,6 +30,7 @@ enum class Op : uint8_t {
   kExpire,     // never a request: the log's name for the CAS that ends an offer which nobody accepted in time
   kWorkerName,  // never a request: the log's record of a worker's name
   kWorkerLoss,  // never a request: the log's record of what a worker held when its host was fenced
+  kRevoke,      // never a request: the log's note of a CAS that raised a head's key floor
 };
 
 enum class Status : uint8_t {

@@ -56,6 +56,7 @@ struct Device::Parts {
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView bytes, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
+  void note_revocation(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
   void fence_host(Lane lane, const Identity& who, FenceCause cause, DeviceTime now);
   GateVerdict refuse_malformed(const Call& call, Op op);
@@ -81,7 +82,7 @@ struct Device::Parts {
 void Device::Parts::recover(DeviceTime now) {
   staging.recover([this](Lane lane, const log::Record& record) {
     if (record.result != Status::kOk) return true;
-    if (record.op == Op::kExpire) return true;  // it follows its CAS
+    if (record.op == Op::kExpire || record.op == Op::kRevoke) return true;  // it follows its CAS
     if (log::is_event(record)) return mailbox.is_committed(record);
     // Any other record that is not settled at once comes before an effect that has not begun.
     if (!log::is_table_cas(record, memory.layout())) return false;
@@ -155,10 +156,21 @@ Status Device::Parts::swap(const Call& call, ByteView bytes, Answer& answer) {
     } else {
       control.swap(call, cas, index++, answer);
       if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);
+      if (answer.size() == missed && is_revocation(memory.layout(), cas)) note_revocation(call, cas);
     }
     if (call.chained && answer.size() > 0) break;
   }
   return call.standing;
+}
+
+// A head that is fenced already gets no other record of passing to another machine.
+void Device::Parts::note_revocation(const Call& call, const Cas& cas) {
+  const Head head = Head{} + memory.layout().policy.index_of(cas.address);
+  const Incarnation incarnation = get(memory.head(head).tenancy).number();
+  log::Record record =
+      call.record(Op::kRevoke, Status::kOk, raw(incarnation), std::bit_cast<Setting>(cas.desired).value());
+  record.after = Owner::offeree(head, incarnation);
+  staging.note(call, record);
 }
 
 void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
