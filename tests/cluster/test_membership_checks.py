@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 import tenure
-from harness import TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
+from harness import BLOCK, TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
 from remote import pause
 from supervised import pids, supervisor_of
 
@@ -245,3 +245,30 @@ def test_a_manager_with_a_wrong_address_for_one_device_is_named(start_rack, conf
     wait_until(lambda: "Manager 1 does not reach device 0" in rack.tenure("health", check=False).stdout)
     rack.install("m1")
     wait_until(lambda: rack.tenure("health", check=False).returncode == 0)
+
+
+def test_an_added_device_does_not_raise_its_machines_memory_budget(configure):
+    cluster = configure(hosts=1, size="1TiB").up()
+
+    def budget():
+        return sum(device["backing_budget"] for device in cluster.status()["devices"])
+
+    alone = budget()
+    if alone >= 1 << 40:
+        pytest.skip("the device's size is what limits the budget")
+    cluster.tenure("device", "add", "--size", "1TiB")
+    wait_until(lambda: budget() <= 1.05 * alone)
+
+
+def test_a_budget_that_falls_below_what_is_used_loses_nothing(configure):
+    cluster = configure().start()
+    worker = cluster.connect(0)
+    claim, fresh = worker.claim(8), worker.claim(1)
+    claim.write(0, b"kept" * (2 * BLOCK), timeout=60)
+    cluster.set_config("device", 0, memory_budget="4MiB")
+    wait_until(lambda: cluster.status()["devices"][0]["backing_budget"] == 2 * BLOCK)
+    with pytest.raises(tenure.Unavailable):
+        fresh.write(0, b"x" * BLOCK, timeout=30)
+    assert is_kept(claim)
+    assert claim.release(timeout=30)
+    fresh.write(0, b"x" * BLOCK, timeout=30)

@@ -287,6 +287,8 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
 
 size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
 
+void Device::set_memory_budget(uint64_t bytes) { parts_->data.set_budget(bytes); }
+
 bool Device::tend_memory(DeviceTime now) {
   const bool more_data = parts_->data.tend(now, parts_->lanes);
   const bool more_bodies = parts_->bodies.tend(now, parts_->lanes);

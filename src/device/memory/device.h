@@ -116,6 +116,7 @@ class Device {
   // Takes one step in making released memory ready, getting more or giving idle memory back. Returns whether
   // there are more. One thread calls this, every few milliseconds.
   bool tend_memory(DeviceTime now);
+  void set_memory_budget(uint64_t bytes);  // safe from any thread
 
  private:
   struct Parts;

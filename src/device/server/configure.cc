@@ -7,6 +7,12 @@
 
 namespace tenure::server {
 
+uint64_t memory_budget_for(const cluster::Config& config, unsigned index) {
+  const cluster::DeviceConfig& device = config.devices.at(index);
+  if (device.memory_budget != 0) return device.memory_budget;
+  return device::default_budget(device.blocks, cluster::devices_beside(config, index).size() + 1);
+}
+
 PoolOptions options_for(const cluster::Config& config, unsigned index) {
   const cluster::DeviceConfig& device = config.device(index);
   const unsigned neighbours = cluster::devices_beside(config, index).size() + 1;
@@ -24,9 +30,7 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
                      .first_block = device.first_block,
                      .blocks = device.blocks,
                      .latency = config.latency,
-                     .memory_budget = device.memory_budget != 0
-                                          ? device.memory_budget
-                                          : device::default_budget(device.blocks, neighbours),
+                     .memory_budget = memory_budget_for(config, index),
                      .address = std::hash<std::string>()(device.address) | 1,
                      .removed_devices = removed},
           .log = device.log,

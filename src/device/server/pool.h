@@ -35,6 +35,7 @@ class Pool : private Backend {
   void pass_time(Duration time) { log_unsaved_for_ += time.count(); }
   // Tells it of the places that it would use if it started now.
   void note_places(const std::filesystem::path& memory, const std::filesystem::path& ring_socket);
+  void set_memory_budget(uint64_t bytes) { device_.set_memory_budget(bytes); }
   std::string problem() const;  // empty if there is none
 
  private:

@@ -271,10 +271,6 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   const cluster::Path folder = cluster::machine_folder(config, machine);
   std::string next = bring_up(config, config.hosts, machine, fmt::format("tenure-pool@{}", index));
   if (!folder.empty()) next += " Then copy cluster.toml to every other machine.";
-  for (const unsigned other : cluster::devices_beside(config, index)) {
-    if (config.devices[other].memory_budget != 0) continue;
-    next += fmt::format(" Device {} keeps its larger share of that machine's RAM until it restarts.", other);
-  }
   report(common,
          {{"index", index},
           {"address", device.address},

@@ -66,7 +66,10 @@ int run(const Common& common, const PoolArguments& arguments) {
   net::Loop loop;
   cluster::DeviceConfig edited = config.device(index);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
-    if (index < now.devices.size()) edited = now.devices[index];
+    if (index >= now.devices.size()) return;
+    edited = now.devices[index];
+    options.device.memory_budget = server::memory_budget_for(now, index);
+    running->pool.set_memory_budget(options.device.memory_budget);
   });
   std::string told;
   const Task<> tending = every(loop, kLookInterval, [&] {
