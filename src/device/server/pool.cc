@@ -148,9 +148,10 @@ std::vector<uint64_t> Pool::settle_roots(const ServerOptions& server) {
   // Copying a rotation's last files leaves the next root beside itself.
   const std::optional<Key> given = newest != server.root_key ? std::optional(server.root_key) : std::nullopt;
   const std::optional<Key> old = device_.keep_old_root(given, cluster::fingerprint(newest));
-  if (old && !given)
+  if (old && !given) {
     spdlog::warn(
         "a live host still has its old key, so the old keys are still admitted; run `tenure keys rotate`");
+  }
   server_.set_root_keys(old.value_or(newest), old ? std::optional(newest) : std::nullopt);
   if (!old) return {cluster::fingerprint(newest)};
   return {cluster::fingerprint(*old), cluster::fingerprint(newest)};
