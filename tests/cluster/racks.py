@@ -45,16 +45,15 @@ class Rack:
         shutil.copytree(self.folder_for(name), self.top / name, dirs_exist_ok=True)
 
     def start(self, name, number=None):
-        if name not in self.daemons:
+        if name in self.daemons:
+            self.daemons[name].start()
+        else:
             self.install(name)
-            argv = [
-                TENURE,
-                *COMMANDS[name[0]],
-                name[1:] if number is None else number,
-                "--dir",
-                self.top / name,
-            ]
-            self.daemons[name] = Daemon(argv, self.top / f"{name}.out")
+            self.run(name, *COMMANDS[name[0]], name[1:] if number is None else number)
+
+    def run(self, name, *command):
+        """Starts a daemon in that machine's folder, as it is."""
+        self.daemons[name] = Daemon([TENURE, *command, "--dir", self.top / name], self.top / f"{name}.out")
         self.daemons[name].start()
 
     def power_off(self, name):

@@ -111,10 +111,11 @@ struct ManagersBoard {
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
-  uint64_t turns;      // how many requests have brought settings while the device admitted nobody
-  uint64_t confirmed;  // Replica::start(): it is known to have had every complete change since
-  uint64_t born;       // the counter floor at its admission: an order up to that is older than its hosts
-  uint64_t watched;    // a manager::Silence::Vigil
+  uint64_t turns;        // how many requests have brought settings while the device admitted nobody
+  uint64_t confirmed;    // Replica::start(): it is known to have had every complete change since
+  uint64_t born;         // the counter floor at its admission: an order up to that is older than its hosts
+  uint64_t watched;      // a manager::Silence::Vigil
+  DeviceTime outranked;  // when a manager last saw another server in use for this device
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.

@@ -9,6 +9,7 @@ namespace {
 constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
+constexpr Duration kOutrankedLasts = 5s;
 
 uint64_t confirmation(const Replica& copy, Trust trust) {
   return copy.start() + (trust == Trust::kSure ? 0 : 1);
@@ -161,8 +162,11 @@ class Settlement {
     const bool has_past = has_begun || policy_.highest_counter() != 0;
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
     // Only as a device is admitted, or parties that see different new devices would leap in turn without end.
-    const bool admits = std::ranges::any_of(
-        copies_, [this](const Replica& copy) { return copy.ok() && !copy.admitting() && is_complete(copy); });
+    bool admits = false;
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      const Replica& copy = copies_[device];
+      admits |= copy.ok() && !copy.admitting() && !awaits_rival(device) && is_complete(copy);
+    }
     if (has_past && admits && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
       policy_.leap(blank);
     }
@@ -202,6 +206,13 @@ class Settlement {
   // Whether this party's policy has every change that was complete before that device started.
   bool is_complete(const Replica& copy) const {
     return policy_.pool.fits(sites_.size()) && (has_survivor() || has_every_disk(copy));
+  }
+
+  // Whether it is new, and must stay so because another server is in use for the device.
+  bool awaits_rival(size_t device) const {
+    const Heads& heads = copies_[device].heads;
+    const bool is_outranked = heads.now - ManagersBoard::of(heads.header).outranked < kOutrankedLasts;
+    return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked);
   }
 
   bool has_every_disk(const Replica& copy) const {
@@ -305,6 +316,7 @@ class Settlement {
   std::vector<Cas> step_to_trust(size_t device) const {
     const Replica& copy = copies_[device];
     if ((copy.admitting() && copy.trust() == Trust::kSure) || !policy_.pool.fits(sites_.size())) return {};
+    if (awaits_rival(device)) return {};
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
     const auto setting = [&](size_t offset, uint64_t wanted) {
       const auto held = read_as<uint64_t>(bytes_of(board).subspan(offset));

@@ -48,6 +48,9 @@ class ManagerPort {
   Channel pinned(DeviceId id, Purpose purpose) const;
   static constexpr DeviceId kAnyMemory{};
 
+  // The same party's port to another server of this device.
+  ManagerPort at(const Site& other) const { return {reader.runtime(), other, credential_}; }
+
   // kOk once all of them are complete.
   Task<Status> fence(DeviceId id, std::vector<Fence> fences) const;
 
@@ -56,6 +59,7 @@ class ManagerPort {
   Channel reader;  // to whichever memory the device has now
   // The reader's device_time() when settling last went on without it. A later one shows that it is only slow.
   std::optional<DeviceTime> passed_over_at;
+  bool may_have_rival = false;  // another server may be in use for this device, so this one is not admitted
 
  private:
   const Credential credential_;

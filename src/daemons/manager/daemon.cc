@@ -94,11 +94,43 @@ class PolicyFile {
   std::string problem_;
 };
 
-// Uses the file on a thread of its own, so that a disk which hangs delays no poll or fence.
+// It only helps to find a mistake, so a manager can do without it.
+class ServersFile {
+ public:
+  explicit ServersFile(const cluster::Path& folder) : file_(folder / "servers.json") {
+    try {
+      if (exists(file_)) saved_ = parse_servers(read_file(file_));
+    } catch (const std::exception& error) {
+      spdlog::warn("ignoring {}: {}", file_.string(), error.what());
+    }
+  }
+
+  const KnownServers& saved() const { return saved_; }
+
+  void save(const KnownServers& servers) {
+    try {
+      if (servers != saved_) replace_file(file_, format_servers(servers));
+      saved_ = servers;
+    } catch (const std::system_error& error) {
+      spdlog::debug("{}", error.what());  // the policy's file reports a bad disk
+    }
+  }
+
+ private:
+  const cluster::Path file_;
+  KnownServers saved_;
+};
+
+// Uses the files on a thread of its own, so that a disk which hangs delays no poll or fence.
 class Disk : public ManagerEnvironment {
  public:
-  Disk(net::Loop& loop, PolicyFile file)
-      : file_(std::move(file)), aside_(loop), tending_(tend(loop).in_background()) {}
+  Disk(net::Loop& loop, PolicyFile file, ServersFile servers_file)
+      : file_(std::move(file)),
+        servers_file_(std::move(servers_file)),
+        aside_(loop),
+        tending_(tend(loop).in_background()) {
+    servers = servers_file_.saved();
+  }
 
   const control::Policy& policy() const { return policy_; }
 
@@ -128,15 +160,18 @@ class Disk : public ManagerEnvironment {
   Task<> tend(net::Loop& loop) {
     for (;;) {
       co_await sleep(loop, 1s);
-      Task<std::string> restoring = aside_.run([this] {
+      auto work = [this, known = servers] {
         file_.restore();
+        servers_file_.save(known);
         return file_.problem();
-      });
+      };
+      Task<std::string> restoring = aside_.run(std::move(work));
       problem_ = co_await restoring;
     }
   }
 
   PolicyFile file_;
+  ServersFile servers_file_;
   control::Policy policy_ = file_.policy();
   std::string problem_ = file_.problem();
   net::SideThread aside_;
@@ -152,7 +187,8 @@ class Running {
         services_(runtime, {{.head = static_cast<Head>(index), .role = Role::kManager}, key},
                   options_.devices),
         notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
-          const std::string problem = disk.problem();
+          std::string problem = disk.problem();
+          if (problem.empty()) problem = manager_.problem();
           return problem.empty() ? missing_host() : problem;
         }) {
     follow(config);
@@ -211,7 +247,8 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   cluster::make_runtime_folder(config);
   net::Loop loop;
   const Key key = config.managers_key();
-  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()));
+  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
+            ServersFile(config.managers[index].state));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
