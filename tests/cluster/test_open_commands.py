@@ -16,14 +16,6 @@ from wiretap import Trap, tapped  # noqa: F401
 pytestmark = pytest.mark.release_only
 
 
-@pytest.mark.xfail(reason="the managers' key comes from the next root at once", raises=AssertionError)
-def test_commands_work_on_a_devices_machine_until_it_restarts_in_a_rotation(start_rack):
-    rack = start_rack()
-    rack.asks_for(1, "d0")
-    rack.install("d0")
-    rack.tenure("status", at="d0")
-
-
 @pytest.mark.xfail(reason="a removal's lock is its folder's", raises=AssertionError)
 def test_a_removal_spares_a_claim_that_another_folders_command_let_in(tapped, tmp_path):  # noqa: F811
     cluster, tap = tapped()

@@ -279,3 +279,27 @@ def test_a_device_that_refuses_only_the_old_root_is_not_said_to_have_a_wrong_key
     assert (done.stderr, "device 0 does not" in done.stdout) == ("", True)
     file.write_text(text)
     rack.asks_for(0)
+
+
+def test_commands_work_on_a_devices_machine_throughout(start_rack):
+    rack = start_rack(devices=2)
+
+    def commands_work():
+        for words in ("status", "health", "check", "who 0", "extent list", "silence --suspend 1h"):
+            wait_until(
+                lambda words=words: rack.tenure(*words.split(), at="d0", check=False).returncode == 0,
+                60,
+                words,
+            )
+
+    rack.asks_for(1, "d0", "d1")
+    rack.install("d0")
+    commands_work()
+    rack.renew("d0")
+    commands_work()
+    rack.renew("d1")
+    rack.asks_for(2, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0", "d1")
+    rack.renew("d1")
+    commands_work()

@@ -133,8 +133,8 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     const control::Site& site = port(device).site;
     Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
     identity.device_index = static_cast<DeviceIndex>(device);
-    offers::TableSession session(runtime_,
-                                 {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
+    offers::TableSession session(runtime_, {site.tcp(), site.first_block, site.blocks,
+                                            Credential{identity, key_.newest, key_.earlier}});
 
     co_await offers::make_room_in_inbox(session.claims(), session.layout(), head);
     offers::Entries entries;

@@ -136,7 +136,7 @@ std::string ChangeOutcome::shortfall() const {
   return text;
 }
 
-Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key)
     : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
   replicas_.extend(sites);
 }

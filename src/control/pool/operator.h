@@ -64,7 +64,7 @@ class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
+  Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key);
   Operator(Runtime& runtime, const cluster::Config& config)
       : Operator(runtime, sites_of(config), config.managers_key()) {}
 

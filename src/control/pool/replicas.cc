@@ -464,10 +464,8 @@ Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
   co_return worst;
 }
 
-Replicas::Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers)
-    : runtime_(runtime),
-      credential_{{.head = party, .role = Role::kManager}, managers_key},
-      managers_(managers) {}
+Replicas::Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers)
+    : runtime_(runtime), credential_(managers_key.credential(party)), managers_(managers) {}
 
 void Replicas::extend(std::span<const Site> sites) {
   while (ports_.size() < sites.size()) {

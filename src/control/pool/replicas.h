@@ -68,7 +68,7 @@ class ManagerPort {
 class Replicas {
  public:
   // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
-  Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers = 0);
+  Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers = 0);
 
   // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.
   void extend(std::span<const Site> sites);

@@ -94,7 +94,7 @@ struct Config {
 
   // Each throws, naming the file, if this machine lacks that key.
   Key root_key() const;
-  Key managers_key() const;
+  ManagersKey managers_key() const;
   HeadKey head_key(Head head) const;
   std::optional<uint32_t> key_generation(Head head) const;  // none if this folder lacks that head's key
   std::optional<Key> next_root_key() const;                 // only while keys are being rotated

@@ -176,7 +176,7 @@ Fd lock_keys(const Path& dir) {
 // The pool vouches for the managers' key alone. Keys from a wrong root would admit nobody.
 void check_root(const Config& config) {
   const KeyRotation rotation(config);
-  if (config.managers_key() == managers_key(rotation.root_of_hosts())) return;
+  if (config.managers_key().newest == managers_key(rotation.root_of_hosts())) return;
   throw std::runtime_error(fmt::format(
       "{} and {} in {} do not belong together: copy them again from a device's and a manager's machine",
       kRootFile, kManagersFile, config.keys.string()));

@@ -181,11 +181,10 @@ class Disk : public ManagerEnvironment {
 // A manager and its notices, for one list of devices and managers.
 class Running {
  public:
-  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const Key& key, Disk& disk)
+  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk)
       : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config)},
         manager_(runtime, options_, disk, disk.policy()),
-        services_(runtime, {{.head = static_cast<Head>(index), .role = Role::kManager}, key},
-                  options_.devices),
+        services_(runtime, key.credential(static_cast<Head>(index)), options_.devices),
         notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
           std::string problem = disk.problem();
           if (problem.empty()) problem = manager_.problem();
@@ -246,7 +245,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   net::Loop loop;
-  const Key key = config.managers_key();
+  const ManagersKey key = config.managers_key();
   Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
             ServersFile(config.managers[index].state));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);

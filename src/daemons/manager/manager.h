@@ -12,7 +12,7 @@ namespace tenure::manager {
 struct ManagerOptions {
   unsigned index = 0;
   unsigned managers = 1;  // in the cluster's configuration
-  Key key{};              // the managers'
+  ManagersKey key;
   std::vector<control::Site> devices;
 };
 
