@@ -33,9 +33,9 @@ Task<> shut(const control::ManagerPort& port, Heads seen) {
   std::vector<Fence> fences;
   for (size_t head = 0; head < seen.records.size(); ++head) {
     const Tenancy<Incarnation> tenancy = seen.records[head].tenancy;
-    if (tenancy.in_use())
-      fences.push_back(
-          {.incarnation = tenancy.number(), .head = Head{} + head, .cause = FenceCause::kDeviceLost});
+    if (!tenancy.in_use()) continue;
+    fences.push_back(
+        {.incarnation = tenancy.number(), .head = Head{} + head, .cause = FenceCause::kDeviceLost});
   }
   co_await port.fence(seen.id, std::move(fences));
 }
