@@ -53,6 +53,12 @@ bool User::take(const Wish& wish) {
       world_.scheduler.fail("promise 1: {} had a take {} ms after its fence for {}", process.name,
                             (world_.now() - end->when) / 1ms, name_of(end->cause));
     }
+    const Witness& witness = claim->server->witness;
+    for (const Win& win : claim->wins) {
+      if (end && witness.has_memory_of(win) && !witness.stands(win))
+        world_.scheduler.fail("promise 1: {} took block {}, which had been swept", process.name,
+                              raw(win.block));
+    }
     world_.on_take(*claim->server);
   }
   if (wish.then) wish.then(true);

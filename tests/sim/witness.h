@@ -49,6 +49,7 @@ class Witness {
   // that it holds it.
   void promise(const Win& given, Time since, Duration lifetime);
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
+  bool has_memory_of(const Win& win) const { return id_ == win.identity.device; }
 
   bool is_fenced(const Identity& who) const;
   // How its incarnation ended, if it has.
