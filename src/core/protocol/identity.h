@@ -71,8 +71,8 @@ struct Credential {
 
 // A device's folder has two roots while keys are rotated, and cannot tell which of them each device admits.
 struct ManagersKey {
-  ManagersKey(const Key& newest = {},
-              const std::optional<Key>& earlier = {})  // NOLINT(google-explicit-constructor)
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  ManagersKey(const Key& newest = {}, const std::optional<Key>& earlier = {})
       : newest(newest), earlier(earlier) {}
 
   // `party`: a manager's index, or kOperator.
