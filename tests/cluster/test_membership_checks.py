@@ -145,8 +145,8 @@ def test_a_log_size_that_the_device_would_refuse_is_refused_at_once(configure):
 
 
 @contextlib.contextmanager
-def started(cluster, *arguments):
-    argv = [TENURE, *arguments, "--dir", cluster.dir]
+def started(folder, *arguments):
+    argv = [TENURE, *arguments, "--dir", folder]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=native_env()) as command:
         try:
             yield command
@@ -172,7 +172,7 @@ def test_a_removal_and_the_end_of_a_drain_wait_for_each_other(configure, words, 
     cluster = configure(devices=2).start()
     with (cluster.dir / "keys" / "root.key").open() as other_command:
         fcntl.flock(other_command, lock)
-        with started(cluster, *words.split()) as command:
+        with started(cluster.dir, *words.split()) as command:
             wait_until(lambda: command.poll() is not None or waits_for_a_lock(command))
             assert command.poll() is None
             fcntl.flock(other_command, fcntl.LOCK_UN)
@@ -183,7 +183,7 @@ def test_a_removal_and_the_end_of_a_drain_wait_for_each_other(configure, words, 
 def test_a_drain_waits_for_a_device_that_restarts(configure):
     cluster = configure().start()
     claim = cluster.connect(0).claim(4)
-    with started(cluster, "host", "drain", "0", "--wait", "120s") as drain:
+    with started(cluster.dir, "host", "drain", "0", "--wait", "120s") as drain:
         wait_until(lambda: cluster.host(0)["quota"] == 0)
         cluster.tenure("silence", "--suspend", "1h")  # so the drain, which began earlier, has been saved too
         cluster.devices[0].stop()
@@ -200,7 +200,7 @@ def test_up_starts_the_next_host_of_a_head_that_it_never_saw_free(configure):
     try:
         cluster.tenure("host", "remove", 1)
         text = (cluster.dir / "cluster.toml").read_text()
-        with started(cluster, "host", "add", "next") as add:
+        with started(cluster.dir, "host", "add", "next") as add:
             wait_until(lambda: (cluster.dir / "cluster.toml").read_text() != text)
             os.kill(supervisor, signal.SIGCONT)
             assert add.wait(timeout=120) == 0
@@ -272,3 +272,21 @@ def test_a_budget_that_falls_below_what_is_used_loses_nothing(configure):
     assert is_kept(claim)
     assert claim.release(timeout=30)
     fresh.write(0, b"x" * BLOCK, timeout=30)
+
+
+def floors_in(policy):
+    return re.findall(r'"key_floor":[^}]*', policy)
+
+
+def test_an_interrupted_add_on_a_used_head_can_be_repeated(start_rack):
+    rack = start_rack(hosts=2, devices=2)
+    rack.power_off("h1")
+    rack.tenure("fence", "h1", "--timeout", "60s")
+    rack.tenure("host", "remove", "h1")
+    saved = rack.top / "m0" / "manager-0" / "policy.json"
+    before = saved.read_text()
+    rack.daemons["d1"].stop()  # so that the command waits after its revocation
+    with started(rack.admin, "host", "add", "h2"):
+        wait_until(lambda: floors_in(saved.read_text()) != floors_in(before), timeout=60)
+    rack.start("d1")
+    wait_until(lambda: "Added h3" in rack.tenure("host", "add", "h3", check=False).stdout, timeout=60)

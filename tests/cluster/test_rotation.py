@@ -303,3 +303,12 @@ def test_commands_work_on_a_devices_machine_throughout(start_rack):
     rack.asks_for(3, "d0", "d1")
     rack.renew("d1")
     commands_work()
+
+
+def test_a_key_that_was_restored_from_a_host_that_is_behind_is_replaced(start_rack):
+    rack = start_rack()
+    reach_step_2(rack, "m0", "h0")
+    shutil.copy(rack.top / "h0" / "keys" / "head-0.key", rack.admin / "keys")
+    rack.asks_for(2, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0")
