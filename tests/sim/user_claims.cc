@@ -55,9 +55,9 @@ bool User::take(const Wish& wish) {
     }
     const Witness& witness = claim->server->witness;
     for (const Win& win : claim->wins) {
-      if (end && witness.has_memory_of(win) && !witness.stands(win))
-        world_.scheduler.fail("promise 1: {} took block {}, which had been swept", process.name,
-                              raw(win.block));
+      if (!end || !witness.has_memory_of(win) || witness.stands(win)) continue;
+      world_.scheduler.fail("promise 1: {} took block {}, which had been swept", process.name,
+                            raw(win.block));
     }
     world_.on_take(*claim->server);
   }
