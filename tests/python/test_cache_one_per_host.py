@@ -186,3 +186,22 @@ def test_a_socket_at_a_path_that_was_a_link_has_a_cache_of_its_own(configure, op
     aside.replace(socket)
     cache = open_cache(cluster, 1)
     assert cache.get("key") is None and cache.set("key", b"one")
+
+
+@pytest.mark.release_only  # the sanitizers need terabytes of address space
+@pytest.mark.parametrize(("room", "kept"), [(512 * MIB, b"old"), (4 * MIB, None)])
+def test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value(one_cluster, open_cache, room, kept):
+    cache, user = open_cache(one_cluster), one_cluster.spawn_worker()
+    assert all(cache.set_many({"set": b"old", "deleted": b"old", "kept": b"old"}))
+    assert user.execute(f"""
+import resource
+def allow(room):
+    size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (size + room, resource.RLIM_INFINITY))
+allow({1024 * MIB})
+cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)
+allow({room})
+result = not cache.set("set", b"new")
+cache.delete("deleted")
+""")
+    assert cache.get_many(["set", "deleted", "kept"]) == [None, None, kept]

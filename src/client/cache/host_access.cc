@@ -235,6 +235,15 @@ std::shared_ptr<const Index> HostAccess::index() {
   return index_;
 }
 
+std::shared_ptr<const Index> HostAccess::index_for_erasing() {
+  try {
+    return index();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::not_enough_memory) throw;
+  }
+  return Index::map(keeper_file(agent_socket_, "index"), Index::Use::kErasing);
+}
+
 HostAccess::IndexAndWorker HostAccess::view() {
   IndexAndWorker view;
   {
@@ -250,7 +259,7 @@ bool HostAccess::erase_in(const std::string& name_space, const std::function<voi
   for (std::shared_ptr<const Index> present; !present || !present->stands(); erase(*present)) {
     const MutexLock lock(mutex_);
     try {
-      present = index();
+      present = index_for_erasing();
     } catch (const std::runtime_error&) {
       to_clear_.insert(name_space);
       return false;

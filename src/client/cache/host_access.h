@@ -62,6 +62,7 @@ class HostAccess {
 
  private:
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::shared_ptr<const Index> index_for_erasing() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void watch();
   void connect(Duration timeout);
