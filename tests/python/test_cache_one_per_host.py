@@ -205,3 +205,21 @@ result = not cache.set("set", b"new")
 cache.delete("deleted")
 """)
     assert cache.get_many(["set", "deleted", "kept"]) == [None, None, kept]
+
+
+@forks
+@pytest.mark.release_only
+def test_a_forked_childs_first_call_keeps_to_its_timeout(one_cluster, open_cache):
+    open_cache(one_cluster)
+    user = spawn_user(one_cluster, timeout=0.1)
+    one_cluster.agents[0].pause()
+    try:
+        assert user.execute("""
+if os.fork() == 0:
+    began = time.monotonic()
+    cache.get("key")
+    os._exit(time.monotonic() - began > 2.9)  # a join may otherwise take 3 s
+result = os.wait()[1] == 0
+""")
+    finally:
+        one_cluster.agents[0].resume()

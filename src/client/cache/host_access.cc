@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
 constexpr Duration kJoinTimeout = 3s;
 constexpr Duration kReplyCheck = 10ms;  // another thread may take the reply that this one waits for
 
@@ -36,7 +37,7 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
   std::shared_ptr<HostAccess> access = all.by_socket[agent_socket].lock();
   if (!access) {
     // A forked child leaks it, because its thread and its locks were the parent's.
-    access.reset(new HostAccess(agent_socket, options), [](HostAccess* self) {
+    access.reset(new HostAccess(agent_socket, options.keeper_command), [](HostAccess* self) {
       if (!self->is_inherited()) delete self;
     });
     all.by_socket[agent_socket] = access;
@@ -44,10 +45,12 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
   return access;
 }
 
-HostAccess::HostAccess(std::filesystem::path agent_socket, CacheOptions options)
+HostAccess::HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command)
     : agent_socket_(std::move(agent_socket)),
-      options_(std::move(options)),
-      interrupted_([this] { return stopping_ || (options_.interrupted && options_.interrupted()); }),
+      keeper_command_(std::move(keeper_command)),
+      interrupted_([this] {
+        return stopping_ || (calling_ != nullptr && calling_->interrupted && calling_->interrupted());
+      }),
       forks_at_birth_(forks) {}
 
 HostAccess::~HostAccess() {
@@ -62,14 +65,20 @@ HostAccess::~HostAccess() {
 
 bool HostAccess::is_inherited() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
-void HostAccess::join(const CacheOptions& options) {
-  if (options.capacity) {
+void HostAccess::join(const CacheOptions& options, Duration patience) {
+  const Call call(options);
+  {
+    const std::scoped_lock warning(warning_);
+    members_.insert(&options);
     const MutexLock lock(mutex_);
-    capacities_.emplace(options.name_space, *options.capacity);
-    opened_.insert(options.name_space);
+    warned_ = false;  // this one has not heard
+    if (options.capacity) {
+      capacities_.emplace(options.name_space, *options.capacity);
+      opened_.insert(options.name_space);
+    }
   }
   if (const std::scoped_lock joining(first_join_); !std::exchange(join_begun_, true)) {
-    connect(options.timeout);
+    connect(options.timeout, patience);
     const MutexLock lock(mutex_);
     joined_ = true;
     start_thread();
@@ -78,6 +87,8 @@ void HostAccess::join(const CacheOptions& options) {
 }
 
 void HostAccess::leave(const CacheOptions& options) {
+  const std::scoped_lock warning(warning_);
+  members_.erase(&options);
   if (!options.capacity) return;
   const MutexLock lock(mutex_);
   capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
@@ -126,19 +137,19 @@ void HostAccess::watch() {
       }
     }
     report_counts();
-    if (!in_order) connect(kJoinTimeout);
+    if (!in_order) connect(kJoinTimeout, Duration::max());
     pause = in_order ? kCheckInterval : kRetryInterval;
   }
 }
 
-void HostAccess::connect(Duration timeout) {
+void HostAccess::connect(Duration timeout, Duration patience) {
   try {
     std::unique_ptr<KeeperLink> link =
-        KeeperLink::starting(agent_socket_, options_.keeper_command, interrupted_);
+        KeeperLink::starting(agent_socket_, keeper_command_, std::min(kStartTimeout, patience), interrupted_);
     if (view().worker == nullptr) {
       auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
                                                               .name = "cache-user",
-                                                              .timeout = kJoinTimeout,
+                                                              .timeout = std::min(kJoinTimeout, patience),
                                                               .interrupted = interrupted_}));
       // A slot is kept only if the keeper had its own meanwhile. It may be the one that the next keeper
       // needs.
@@ -218,9 +229,11 @@ void HostAccess::lose_keeper(const std::exception& why) {
     keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr;
     if (std::exchange(warned_, true) || stopping_) return;
   }
-  if (options_.warn) {
-    options_.warn(
-        fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what()));
+  const std::string text =
+      fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what());
+  const std::scoped_lock warning(warning_);
+  for (const CacheOptions* member : std::set(members_)) {  // a `warn` may open or close another
+    if (members_.contains(member) && member->warn) member->warn(text);
   }
 }
 

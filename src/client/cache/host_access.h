@@ -35,15 +35,27 @@ class HostAccess {
     const EntryRef reserved_;
   };
 
+  // While it lasts, this thread's waits ask that Cache's `interrupted`.
+  class Call {
+   public:
+    explicit Call(const CacheOptions& options) : outer_(std::exchange(calling_, &options)) {}
+    Call(const Call&) = delete;
+    ~Call() { calling_ = outer_; }
+
+   private:
+    const CacheOptions* const outer_;
+  };
+
   static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
                                         const CacheOptions& options);
-  HostAccess(std::filesystem::path agent_socket, CacheOptions options);
+  HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command);
   ~HostAccess();
 
   // In a forked child nothing else may be called.
   bool is_inherited() const;
-  // For each Cache. The first one's join waits for a slot and a keeper. Leaving waits for nothing.
-  void join(const CacheOptions& options);
+  // For each Cache. The first one's join waits for a keeper and a slot, each for `patience` at most. Leaving
+  // waits for neither.
+  void join(const CacheOptions& options, Duration patience);
   void leave(const CacheOptions& options);
 
   // It has no index while the keeper is known to be dead, since its values are then being swept, nor
@@ -65,7 +77,7 @@ class HostAccess {
   std::shared_ptr<const Index> index_for_erasing() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void watch();
-  void connect(Duration timeout);
+  void connect(Duration timeout, Duration patience);
   std::vector<StatedCapacity> stated_capacities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   // Makes `link` the anchor, if the keeper answers on it.
   void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
@@ -74,8 +86,10 @@ class HostAccess {
   void await_keeper(Duration timeout);
   void report_counts();
 
+  static inline thread_local const CacheOptions* calling_ = nullptr;
+
   const std::filesystem::path agent_socket_;
-  const CacheOptions options_;
+  const std::vector<std::string> keeper_command_;
   const Interrupted interrupted_;
   const unsigned forks_at_birth_;
   std::recursive_mutex first_join_;  // a signal handler may open a cache during it
@@ -83,6 +97,10 @@ class HostAccess {
   std::atomic<bool> stopping_ = false;
   std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
   std::atomic<uint64_t> misses_ = 0;
+
+  // Held while a `warn` runs, so that its Cache outlives it. It is never taken under mutex_.
+  std::recursive_mutex warning_;
+  std::set<const CacheOptions*> members_;  // under warning_
 
   Mutex mutex_;
   std::condition_variable changed_;

@@ -18,7 +18,8 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
+// A keeper does not start while the last one is still ending.
+constexpr Duration kStartAgainAfter = 1s;
 constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
 
 // A forked child closes every link, or it would keep the reservations and capacities of a parent that has
@@ -78,16 +79,20 @@ KeeperLink::~KeeperLink() {
 }
 
 std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
-                                                 const Interrupted& interrupted) {
+                                                 Duration timeout, const Interrupted& interrupted) {
   claim_keeper_stem(agent_socket);
   const Path log = keeper_file(agent_socket, "log");
-  const Instant deadline = Instant::clock::now() + kStartTimeout;
+  const Instant deadline = Instant::clock::now() + timeout;
+  Instant started{};
   command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
   for (std::optional<cluster::Child> starter;; std::this_thread::sleep_for(10ms)) {
     try {
       return std::make_unique<KeeperLink>(agent_socket);
     } catch (const NoKeeper&) {
-      if (!starter) starter = start_keeper(command, log);
+      if (!starter || (starter->poll() == 0 && Instant::clock::now() > started + kStartAgainAfter)) {
+        starter = start_keeper(command, log);
+        started = Instant::clock::now();
+      }
       if (starter->poll().value_or(0) != 0 || Instant::clock::now() > deadline || interrupted()) {
         throw NoKeeper("the keeper did not start: see " + log.string());
       }

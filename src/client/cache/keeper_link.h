@@ -29,7 +29,7 @@ class KeeperLink {
   // Runs `command` first if none listens. Several users may do so at once: a lock lets one of their keepers
   // stay.
   static std::unique_ptr<KeeperLink> starting(const std::filesystem::path& agent_socket,
-                                              std::vector<std::string> command,
+                                              std::vector<std::string> command, Duration timeout,
                                               const Interrupted& interrupted);
   ~KeeperLink();
 
