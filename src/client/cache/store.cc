@@ -10,6 +10,8 @@ constexpr Duration kReaderPatience = 1s;
 // A user can die between erasing an entry and saying so. Each tend() therefore looks through this many
 // chunks.
 constexpr uint32_t kPatrolChunks = 64;
+// While one device is silent, the next refusal comes late.
+constexpr Duration kRefusalStands = 5s;
 constexpr int kChunksAtOnce = 4;
 constexpr uint64_t kMostSpoiled = 32;  // one part in so many of a full cache may stay spoiled
 
@@ -191,7 +193,12 @@ std::optional<Denial> Store::grow(NamespaceId space) {
   const BlockId id = unused_blocks_.back();
   const std::variant<Permit, Denial> answer = supply_.claim(id, most - answering_blocks());
   const Permit* const permit = std::get_if<Permit>(&answer);
-  if (permit == nullptr) return std::get<Denial>(answer);
+  if (permit == nullptr) {
+    const Instant now = Instant::clock::now();
+    if (std::get<Denial>(answer) == Denial::kRefused) refused_until_ = now + kRefusalStands;
+    return now < refused_until_ ? Denial::kRefused : Denial::kUnanswered;
+  }
+  refused_until_ = {};
   if (silent_.contains(Era{permit->era})) {
     supply_.release({&id, 1});
     return Denial::kUnanswered;

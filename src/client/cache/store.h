@@ -139,6 +139,7 @@ class Store {
   std::map<Era, BlockCount> held_by_era_;
   std::set<Era> silent_;
   std::vector<GrowthLimit> limits_;
+  Instant refused_until_{};  // for claims that get no answer
   BlockCount block_count_ = 0;
   BlockCount blocks_before_silence_ = 0;
   uint64_t values_ = 0;

@@ -271,6 +271,18 @@ TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {
   EXPECT_EQ(cache.present("abcdefghij", "y"), "bcdefghij");
 }
 
+TEST(Store, ARecentRefusalStandsForClaimsThatGoUnansweredUntilOneIsGranted) {
+  TestCache cache;
+  cache.supply.most_granted = 1;
+  ASSERT_TRUE(cache.set("a", kBlockBytes) && cache.set("b", kBlockBytes));
+  cache.supply.denial = Denial::kUnanswered;
+  EXPECT_TRUE(cache.set("c", kBlockBytes));
+  cache.supply.most_granted = 2;
+  ASSERT_TRUE(cache.set("d", kBlockBytes));
+  EXPECT_FALSE(cache.set("e", kBlockBytes));
+  EXPECT_EQ(cache.present("abcde"), "cd");
+}
+
 TEST(Store, EvictsNothingWhileClaimsGoUnanswered) {
   TestCache cache;
   cache.supply.most_granted = 2;
