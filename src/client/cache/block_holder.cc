@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <ranges>
 #include <thread>
 
 namespace tenure::cache {
@@ -13,6 +14,7 @@ namespace {
 constexpr BlockCount kReserveBlocks = 64;
 constexpr BlockCount kReserveDivisor = 64;  // in a small pool, or it would stand in the way of large claims
 constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
+constexpr BlockCount kMostClaimsAtOnce = 1024;
 constexpr Duration kProbeTimeout = 1s;
 // A set that finds the cache at its limit evicts, and only so often asks whether the limit has risen.
 constexpr Duration kClaimAgainAfter = 5ms;
@@ -31,6 +33,7 @@ BlockHolder::BlockHolder(Worker& worker, const Index& index) : worker_(worker), 
 
 void BlockHolder::tend() {
   if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
+  ahead_.clear();
   pool_blocks_ = worker_.pool_blocks();
   longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
 }
@@ -53,7 +56,24 @@ Permit BlockHolder::hold(BlockId id, HeldBlock block) {
   return permit;
 }
 
-std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
+// A large value would otherwise wait a round trip for each block. The batches grow only while they are
+// granted, since refused claims make other hosts give up blocks.
+Claim BlockHolder::next_block(BlockCount wanted) {
+  if (ahead_.empty()) {
+    if (reserve_ && wanted <= kReserveBlocks) return reserve_->take(1, patience_);
+    const auto count = std::min<BlockCount>({wanted, claims_this_tick_, kMostClaimsAtOnce});
+    std::vector<Result<Claim>> answers = worker_.claim_many(std::vector<ClaimRequest>(count), patience_);
+    for (Result<Claim>& answer : answers | std::views::reverse) {
+      if (answer.ok()) ahead_.push_back(std::move(answer.value()));
+    }
+    if (ahead_.empty()) answers[0].error().raise();
+  }
+  Claim next = std::move(ahead_.back());
+  ahead_.pop_back();
+  return next;
+}
+
+std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room, BlockCount wanted) {
   const Instant began = Instant::clock::now();
   if (began < refused_at_ + kClaimAgainAfter) return Denial::kRefused;
   if (!claims_fail_) {
@@ -66,8 +86,7 @@ std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
         reserve_ = worker_.reserve(
             std::clamp<BlockCount>(worker_.pool_blocks() / kReserveDivisor, 1, kReserveBlocks), 0s);
       }
-      return hold(id, {std::make_shared<Claim>(reserve_ ? reserve_->take(1, patience_)
-                                                        : worker_.claim({}, patience_))});
+      return hold(id, {std::make_shared<Claim>(next_block(wanted))});
     } catch (const Refused&) {
       reserve_.reset();
       claims_this_tick_ = 0;

@@ -20,6 +20,9 @@ using Path = std::filesystem::path;
 constexpr Duration kLinger =
     10s;  // with no user and no value, before a keeper that was started on demand ends
 
+// A writer finishes without telling the keeper.
+constexpr Duration kRetryRoomAfter = 2ms;
+
 // A service holds this lock from before it waits for its place until it ends.
 bool service_waits(const Fd& service_lock) {
   if (flock(service_lock.get(), LOCK_SH | LOCK_NB) != 0) return true;
@@ -110,8 +113,9 @@ class Keeper {
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
       for (Instant needed = loop_.now(); !stopped && !removed;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
+          const Instant wake = sessions.serve_waiting() ? loop_.now() + kRetryRoomAfter : tick;
           const bool busy = store_.collect_some_erased() || sessions.polls();
-          loop_.turn(busy ? loop_.now() : tick);
+          loop_.turn(busy ? loop_.now() : wake);
         }
         sessions.tend();
         store_.tend();

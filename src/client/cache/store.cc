@@ -110,14 +110,25 @@ BlockCount Store::answering_blocks() const {
   return count;
 }
 
+// A namespace that is over its capacity, as when a larger one has ended, only stops growing.
+uint64_t Store::most_bytes_in(NamespaceId space) const {
+  return capacities_.contains(space) ? std::max(capacity(space), bytes_in(space)) : UINT64_MAX;
+}
+
+bool Store::is_reserved_beyond(NamespaceId space, uint64_t size) const {
+  const auto own = namespaces_.find(space);
+  return own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes_in(space);
+}
+
+bool Store::may_fit_later(NamespaceId space, uint64_t size) const {
+  return size <= capacity(space) &&
+         (is_reserved_beyond(space, size) || size <= answering_blocks() * kBlockBytes);
+}
+
 std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
-  if (size > capacity(name.space)) return std::nullopt;
-  // A namespace that is over its capacity, as when a larger one has ended, only stops growing.
-  const uint64_t most_bytes =
-      capacities_.contains(name.space) ? std::max(capacity(name.space), bytes_in(name.space)) : UINT64_MAX;
   // Reservations cannot be evicted, so evicting the values beside them would be in vain.
-  const auto own = namespaces_.find(name.space);
-  if (own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes) return std::nullopt;
+  if (size > capacity(name.space) || is_reserved_beyond(name.space, size)) return std::nullopt;
+  const uint64_t most_bytes = most_bytes_in(name.space);
   absl::InlinedVector<ValuePiece, 4> pieces;
   for (uint64_t missing = size;;) {
     if (missing > 0) {
@@ -151,7 +162,8 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   const bool could_fit = size <= answering_blocks() * kBlockBytes;
   if (could_fit && bytes_in(space) + size > most_bytes) return evict_oldest_in(space);
   release_empty_blocks(false);
-  if (const std::optional<Denial> denial = grow(space); denial != Denial::kRefused) return !denial;
+  if (const std::optional<Denial> denial = grow(space, blocks_for(missing)); denial != Denial::kRefused)
+    return !denial;
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
   if (size > answering_blocks() * kBlockBytes) return false;
   const uint64_t obtainable = value_bytes_ + free_.free_bytes();
@@ -180,7 +192,7 @@ bool Store::renew_spoiled_block() {
   return !ids.empty();
 }
 
-std::optional<Denial> Store::grow(NamespaceId space) {
+std::optional<Denial> Store::grow(NamespaceId space, BlockCount wanted) {
   const BlockCount most = most_blocks(space);
   if (answering_blocks() >= most) return Denial::kRefused;
   if (unused_blocks_.empty()) {
@@ -191,7 +203,8 @@ std::optional<Denial> Store::grow(NamespaceId space) {
     blocks_.push_back(BlockState::kUnused);
   }
   const BlockId id = unused_blocks_.back();
-  const std::variant<Permit, Denial> answer = supply_.claim(id, most - answering_blocks());
+  const BlockCount room = most - answering_blocks();
+  const std::variant<Permit, Denial> answer = supply_.claim(id, room, std::min(wanted, room));
   const Permit* const permit = std::get_if<Permit>(&answer);
   if (permit == nullptr) {
     const Instant now = Instant::clock::now();

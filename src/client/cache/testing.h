@@ -8,7 +8,7 @@ namespace tenure::cache {
 
 class CountedSupply final : public BlockSupply {
  public:
-  std::variant<Permit, Denial> claim(BlockId id, BlockCount /*room*/) override {
+  std::variant<Permit, Denial> claim(BlockId id, BlockCount /*room*/, BlockCount /*wanted*/) override {
     if (held.size() >= most_granted) return denial;
     return held[id] = {.block = raw(id), .word = ++claims, .era = raw(era)};
   }

@@ -128,9 +128,11 @@ std::vector<Era> Upkeep::silent_for(Duration time) const {
   return eras;
 }
 
-void Upkeep::avoid_silent_devices(Duration patience) {
+bool Upkeep::avoid_silent_devices(Duration patience) {
   discount_own_pause();
-  for (const Era era : silent_for(patience)) store_.set_silent(era, true);
+  const std::vector<Era> silent = silent_for(patience);
+  for (const Era era : silent) store_.set_silent(era, true);
+  return !silent.empty();
 }
 
 // These are lengths of time and not moments, so that pausing the keeper during a probe does not make a device
