@@ -162,8 +162,11 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   const bool could_fit = size <= answering_blocks() * kBlockBytes;
   if (could_fit && bytes_in(space) + size > most_bytes) return evict_oldest_in(space);
   release_empty_blocks(false);
-  if (const std::optional<Denial> denial = grow(space, blocks_for(missing)); denial != Denial::kRefused)
-    return !denial;
+  const std::optional<Denial> denial = grow(space, blocks_for(missing));
+  if (!denial) return true;
+  const Instant now = Instant::clock::now();
+  if (denial == Denial::kRefused) refused_until_ = now + kRefusalStands;
+  if (now >= refused_until_) return false;
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
   if (size > answering_blocks() * kBlockBytes) return false;
   const uint64_t obtainable = value_bytes_ + free_.free_bytes();
@@ -206,12 +209,7 @@ std::optional<Denial> Store::grow(NamespaceId space, BlockCount wanted) {
   const BlockCount room = most - answering_blocks();
   const std::variant<Permit, Denial> answer = supply_.claim(id, room, std::min(wanted, room));
   const Permit* const permit = std::get_if<Permit>(&answer);
-  if (permit == nullptr) {
-    const Instant now = Instant::clock::now();
-    if (std::get<Denial>(answer) == Denial::kRefused) refused_until_ = now + kRefusalStands;
-    return now < refused_until_ ? Denial::kRefused : Denial::kUnanswered;
-  }
-  refused_until_ = {};
+  if (permit == nullptr) return std::get<Denial>(answer);
   if (silent_.contains(Era{permit->era})) {
     supply_.release({&id, 1});
     return Denial::kUnanswered;

@@ -271,16 +271,16 @@ TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {
   EXPECT_EQ(cache.present("abcdefghij", "y"), "bcdefghij");
 }
 
-TEST(Store, ARecentRefusalStandsForClaimsThatGoUnansweredUntilOneIsGranted) {
+TEST(Store, AFullCacheGoesOnEvictingWhileASilentDeviceDelaysRefusals) {
   TestCache cache;
-  cache.supply.most_granted = 1;
-  ASSERT_TRUE(cache.set("a", kBlockBytes) && cache.set("b", kBlockBytes));
+  cache.supply.share = cache.supply.most_granted = 2;
   cache.supply.denial = Denial::kUnanswered;
-  EXPECT_TRUE(cache.set("c", kBlockBytes));
-  cache.supply.most_granted = 2;
-  ASSERT_TRUE(cache.set("d", kBlockBytes));
-  EXPECT_FALSE(cache.set("e", kBlockBytes));
-  EXPECT_EQ(cache.present("abcde"), "cd");
+  ASSERT_TRUE(cache.set("a", kBlockBytes));
+  cache.supply.era = Era{2};
+  ASSERT_TRUE(cache.set("b", kBlockBytes) && cache.set("c", kBlockBytes));
+  cache.store->set_silent(Era{1}, true);
+  EXPECT_TRUE(cache.set("d", kBlockBytes));
+  EXPECT_EQ(cache.present("abcd"), "cd");
 }
 
 TEST(Store, EvictsNothingWhileClaimsGoUnanswered) {
