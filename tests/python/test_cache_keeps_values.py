@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from keepers import LARGE, WRITING, freeze, index_of, restart_keeper, stop_keeper
-from values import spawn_user, value_of
+from values import MIB, spawn_user, value_of
 
 import tenure
 from harness import BLOCK, TENURE, wait_until
@@ -198,3 +198,17 @@ def test_on_a_slow_link_the_keeper_answers_a_batch_in_part_and_in_time(tapped, o
         keeper.connect(str(cluster.runtime / "host-0.cache.sock"))
         keeper.send(request + b"".join(struct.pack("<3Q", key, 0, BLOCK) for key in range(16)))
         assert len(keeper.recv(4096)) // 8 < 16
+
+
+@pytest.mark.parametrize("limit", ["capacity", "quota"])
+def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache, limit):
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="64MiB")
+    cluster.start()
+    if limit == "quota":
+        cluster.tenure("quota", 0, "80MiB")
+    cache = open_cache(cluster, capacity=80 * MIB if limit == "capacity" else None)
+    keys = [f"page-{number}" for number in range(40)]
+    assert all(cache.set_many((key, b"x" * MIB) for key in keys))
+    assert not cache.set("large", b"x" * (72 * MIB))
+    assert sum(cache.exists_many(keys)) == len(keys)

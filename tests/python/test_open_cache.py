@@ -11,19 +11,6 @@ from wiretap import *  # noqa: F403
 
 pytestmark = pytest.mark.release_only
 
-MIB = 1 << 20
-
-
-@pytest.mark.xfail(reason="only the store shows that memory is lacking", raises=AssertionError)
-def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache):
-    cluster = configure(hosts=1)
-    cluster.set_config("device", 0, memory_budget="64MiB")
-    cache = open_cache(cluster.start(), capacity=80 * MIB)
-    keys = [f"page-{number}" for number in range(40)]
-    assert all(cache.set_many((key, b"x" * MIB) for key in keys))
-    assert not cache.set("large", b"x" * (72 * MIB))
-    assert sum(cache.exists_many(keys)) == len(keys)
-
 
 @pytest.mark.xfail(reason="a keeper waits only 30 s for the last one's blocks", raises=AssertionError)
 def test_a_long_stall_in_the_next_keepers_accept_costs_no_value(tapped, open_cache):

@@ -38,6 +38,8 @@ void BlockHolder::tend() {
   longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
 }
 
+uint64_t BlockHolder::most_memory() const { return worker_.memory_beside(held_.size() * kBlockBytes); }
+
 void BlockHolder::claims_work_again(Duration last_took) {
   claims_fail_ = false;
   unanswered_since_.reset();

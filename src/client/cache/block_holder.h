@@ -14,6 +14,7 @@ class BlockHolder final : public BlockSupply {
   std::variant<Permit, Denial> claim(BlockId id, BlockCount room, BlockCount wanted) override;
   void release(std::span<const BlockId> ids) override;
   BlockCount pool_blocks() const override { return pool_blocks_; }
+  uint64_t most_memory() const override;
 
   // How long a claim may take, and whether a release is waited for as long.
   void set_patience(Duration patience, bool await_releases);

@@ -129,13 +129,17 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
   // Reservations cannot be evicted, so evicting the values beside them would be in vain.
   if (size > capacity(name.space) || is_reserved_beyond(name.space, size)) return std::nullopt;
   const uint64_t most_bytes = most_bytes_in(name.space);
+  // The figure may be old, so such a value is still tried if that costs no other.
+  const bool lacks_memory = size > block_count_ * kBlockBytes && size > supply_.most_memory();
+  if (lacks_memory && bytes_in(name.space) + size > most_bytes) return std::nullopt;
   absl::InlinedVector<ValuePiece, 4> pieces;
   for (uint64_t missing = size;;) {
     if (missing > 0) {
       if (const std::optional<ValuePiece> piece = free_.take(missing, shortest_piece(size))) {
         pieces.push_back(*piece);
         missing -= piece->length();
-      } else if (!make_room(name.space, size, missing, most_bytes)) {
+      } else if (lacks_memory ? grow(name.space, blocks_for(missing)).has_value()
+                              : !make_room(name.space, size, missing, most_bytes)) {
         break;
       }
     } else if (bytes_in(name.space) + size > most_bytes) {
