@@ -85,7 +85,8 @@ def test_a_stopping_keeper_waits_for_room_in_its_hosts_inbox(one_cluster, open_c
 
 
 @pytest.mark.release_only
-def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(tapped, open_cache):
+@pytest.mark.parametrize("seconds", [3.5, 32])
+def test_a_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(tapped, open_cache, seconds):
     cluster, tap = tapped()
     cache = open_cache(cluster)
     assert cache.set("key", b"value")
@@ -96,12 +97,24 @@ def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(t
         trap.wait()
         cluster.devices[0].pause()
         trap.let_go()
-        time.sleep(3.5)
+        time.sleep(seconds)
         cluster.devices[0].resume()
         assert open_cache(cluster).get("key") == b"value"
     finally:
         keeper.kill()
         keeper.wait()
+
+
+@pytest.mark.release_only
+def test_a_long_stall_of_its_only_device_costs_a_stopping_keeper_no_value(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    one_cluster.devices[0].pause()
+    ended = stop_keeper(cache)
+    time.sleep(38)
+    one_cluster.devices[0].resume()
+    ended()
+    assert open_cache(one_cluster).get("key") == b"value"
 
 
 @pytest.mark.release_only
