@@ -6,6 +6,8 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <memory>
+
 #include "core/base/recycler.h"
 
 // glibc exports these, but no longer declares them.
@@ -17,22 +19,13 @@ extern "C" void _pthread_cleanup_pop(_pthread_cleanup_buffer* buffer, int execut
 
 namespace tenure::python {
 
-// Each way from Python into the binding holds one. A thread's guards share one handler, since among greenlets
-// they do not end in order.
+// Each way from Python into the binding holds one.
 class ExitGuard {
  public:
-  ExitGuard() {
-    if (held_++ > 0) return;
-    handler_ = new Handler;
-    _pthread_cleanup_push(&handler_->buffer, sleep_for_good, nullptr);
-  }
+  ExitGuard() { _pthread_cleanup_push(&handler_->buffer, sleep_for_good, nullptr); }
   ExitGuard(const ExitGuard&) = delete;
   ExitGuard& operator=(const ExitGuard&) = delete;
-  ~ExitGuard() {
-    if (--held_ > 0) return;
-    _pthread_cleanup_pop(&handler_->buffer, 0);
-    delete handler_;
-  }
+  ~ExitGuard() { _pthread_cleanup_pop(&handler_->buffer, 0); }
 
  private:
   struct Handler : Recycled {
@@ -45,8 +38,7 @@ class ExitGuard {
 
   // A handler on the stack runs when unwinding gets to its frame. One that is elsewhere runs before any
   // frame.
-  static inline thread_local Handler* handler_ = nullptr;
-  static inline thread_local unsigned held_ = 0;
+  const std::unique_ptr<Handler> handler_ = std::make_unique<Handler>();
 };
 
 }  // namespace tenure::python

@@ -234,7 +234,7 @@ class Stage:
             self.keeper.send_signal(signal.SIGKILL)
             self.keeper.wait()
         for daemon in reversed(self.cluster.others):
-            daemon.dismiss()
+            daemon.stop()
         if self.proxy:
             self.proxy.kill()
             self.proxy.communicate()

@@ -1,10 +1,8 @@
 #include "tenure/cache.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "client/cache/host_socket.h"
-#include "client/cache/linked_socket.h"
 #include "client/cache/reading.h"
 #include "client/cache/writing.h"
 
@@ -27,20 +25,16 @@ CacheOptions checked(CacheOptions options) {
         "capacity is in bytes, and must be at least one block ({}), not {}", kBlockSize, *options.capacity));
   }
   if (options.capacity) *options.capacity -= *options.capacity % kBlockSize;
-  const std::filesystem::path named =
-      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head});
-  options.socket = cache::real_socket(named);
-  cache::unite_caches(named, options.socket);
+  options.socket = cache::real_socket(
+      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head}));
   return options;
 }
 
 // One process's part in a Cache. A forked child needs one of its own.
 struct Membership {
-  Membership(const CacheOptions& given, Duration patience)
+  explicit Membership(const CacheOptions& given)
       : options(given), host(cache::HostAccess::of(given.socket, given)) {
-    absl::Cleanup leave = [this] { host->leave(options); };  // if a callback throws
-    host->join(options, patience);
-    std::move(leave).Cancel();
+    host->join(options);
   }
   Membership(const Membership&) = delete;
   ~Membership() {
@@ -55,15 +49,14 @@ struct Membership {
 }  // namespace
 
 struct Cache::Parts {
-  explicit Parts(const CacheOptions& given)
-      : options(checked(given)), membership(new Membership(options, Duration::max())) {}
+  explicit Parts(const CacheOptions& given) : options(checked(given)), membership(new Membership(options)) {}
   Parts(const Parts&) = delete;
   ~Parts() { delete membership; }
 
   cache::HostAccess& host() {
     Membership* present = membership;
     if (!present->host->is_inherited()) return *present->host;
-    auto own = std::make_unique<Membership>(options, options.timeout);
+    auto own = std::make_unique<Membership>(options);
     if (!membership.compare_exchange_strong(present, own.get())) return *present->host;
     own->inherited.reset(present);
     return *own.release()->host;
@@ -92,13 +85,11 @@ void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 
 void Cache::set_many(std::span<CacheSet> items) {
   for (const CacheSet& item : items) check_key(item.key);
-  const cache::HostAccess::Call call(parts_->options);
   cache::set_values(parts_->host(), parts_->options, items);
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
   for (const CacheGet& item : items) check_key(item.key);
-  const cache::HostAccess::Call call(parts_->options);
   cache::get_values(parts_->host(), parts_->options, items);
 }
 
@@ -147,7 +138,6 @@ bool Cache::clear() {
 }
 
 std::optional<CacheStats> Cache::stats() {
-  const cache::HostAccess::Call call(parts_->options);
   cache::HostAccess& host = parts_->host();
   const std::shared_ptr<const cache::Index> index = host.view().index;
   try {

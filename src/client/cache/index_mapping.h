@@ -7,12 +7,10 @@
 
 namespace tenure::cache {
 
-struct ListedIndex;
-
 class IndexMapping {
  public:
   // The first one installs a handler of SIGBUS, which passes every other fault on to the one before it.
-  IndexMapping(const Fd& file, size_t size);
+  explicit IndexMapping(const Fd& file);
   IndexMapping(const IndexMapping&) = delete;
   ~IndexMapping();
 
@@ -20,7 +18,7 @@ class IndexMapping {
 
  private:
   IndexFile* const file_;
-  ListedIndex& listed_;
+  std::atomic<IndexFile*>& listed_;
 };
 
 }  // namespace tenure::cache

@@ -56,9 +56,8 @@ class Loop : public Runtime {
     return task.result();
   }
 
-  // Turns until SIGTERM or SIGINT, or until `task` has ended.
-  // REQUIRES: block_stop_signals() ran before any thread began.
-  void run_until_stopped(const Task<>* task = nullptr);
+  // Turns until SIGTERM or SIGINT. REQUIRES: block_stop_signals() ran before any thread began.
+  void run_until_stopped();
 
  private:
   struct Parts;

@@ -21,7 +21,6 @@ constexpr auto kOps = std::to_array<Wording>({
     {"expire"},
     {"worker-name"},
     {"worker-loss"},
-    {"revoke"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({
