@@ -16,5 +16,5 @@ which the guard already allowed, and stops when the counts that it cares about a
 | A cursor in the control area, taken by CAS | Hundreds of agents would race for it, and the whole table would still cross the link once |
 | A list of one owner's words | The device would scan the table once for each dead worker |
 
-A load of a list is the only one that changes anything, so workers may not make it: they could take the sweepers' parts. A manager or an agent of 0.4.0 cannot sweep a device of an earlier version,
-which the order of an upgrade allows for. Earlier ones still read the table.
+A load of a list is the only one that changes anything, so workers may not make it: they could take the sweepers' parts. On a device of an earlier version
+a sweeper [reads the table](bugs/new-sweepers-free-nothing-on-an-old-device.md), and so do earlier sweepers everywhere.

@@ -21,7 +21,7 @@ device 1, and the next change takes the same counter or a lower one. It is ackno
 | Counters from the clock | 24 bits of minutes leave ties, and safety would rest on a clock |
 | Disks save only what all devices have | Sound, but while one device is dead for a week, no ban reaches any disk |
 | A new device always waits for every manager | One dead manager would keep a replaced device out of service |
-| **Counters leap by 256 when a device is seeded from a survivor** | Chosen. It fails only past 256 unacknowledged changes to one setting |
+| **Counters leap by 256 when a device is seeded from a survivor** | Chosen. Past 256 changes to one setting, [the floors decide](bugs/unspread-changes-override-a-later-one.md) |
 
 **A fence is an event, not a state.** "Fence head 3 when device 1 returns" must not hit the host's next incarnation on device 0. The order is a
 counter that merges like any setting, and on each device the first to bring it ties it by CAS to the incarnation there. Fencing first and

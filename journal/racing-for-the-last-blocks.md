@@ -46,7 +46,7 @@ That was not enough at full size, where a run either recovers from the first rus
 | The third row without the first | 16% | 2.3% | 7.2% |
 | The third row, but 1/340 only by a look since the call | | 58% | 62% |
 
-The third row still failed the long test, with 95 round trips from the tail of that rush. The fourth gives 14. Its price is a refusal with up to 0.8% of one overloaded device free.
+The third row still failed the long test, with 95 round trips from the tail of that rush. The fourth gives 14. Its price is a refusal with up to 0.8% of one overloaded device free. It was [taken out later](bugs/full-on-an-old-count.md), when that test passed without it.
 
 **How old a count may be.** The history check caught a refusal on a count that was 65 ms old, while that device had 4% free. So a claim goes by counts of 5 ms. But where links are slow, the extra looks
 took the misses from 18% to 61% (256 hosts, 300 µs, devices that queue), and from 21% to 69% (`evict.toml`, 1.5 ms). Only slow links keep the 100 ms, and the wider parts. Those two now miss 0.7% and 15%.

@@ -13,5 +13,7 @@ beats and polls use. The command reads that and nothing else:
 A device that has just started has not yet heard from everybody, so the command waits up to 4 s for them to reconnect. Devices of 0.3.0 do not report their roots,
 so a rotation has to wait until every device is upgraded.
 
-One window is left. A host that was away for step 2 can come back with its old key between the command's last answer and the operator's restart of a device. It is then shut out,
+A host that was away for step 2 can come back with its old key between the command's last answer and the operator's restart of a device. So the device decides: its memory keeps the old root,
+and which agents use it, and the next server admits that root while one of them is live. The report shows that, and the command names the host and then the device again.
+Having devices refuse old keys as soon as step 2 ends would also have closed the window, but would keep out hosts that can work, for as long as the operator takes.
 and named by the next run. Having devices refuse old keys as soon as step 2 ends would close the window, but would keep out hosts that can work today, for as long as the operator takes.

@@ -23,6 +23,7 @@ QUICK = {
     "twins": ["DIALS=5", "DIALS=4 AGENT=1"],
     "rollback": ["MARKS=6"],
     "witness": ["CALLS=6"],
+    "leaps": ["CHANGES=8"],
 }
 LONG = {
     "core": ["OPS=3 FAULTS=2", "OPS=2 FAULTS=3", "OPS=4 FAULTS=1 WRAP=1", "OPS=5 FAULTS=1"],
@@ -37,6 +38,7 @@ LONG = {
     "twins": ["DIALS=6", "DIALS=5 AGENT=1"],
     "rollback": ["MARKS=7"],
     "witness": ["CALLS=8"],
+    "leaps": ["CHANGES=14"],
 }
 # Bounds under which a rule's absence shows, where the model's defaults are too small.
 BOUNDS = {

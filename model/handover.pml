@@ -2,8 +2,9 @@
  *
  * One claim of 2 blocks, one record, a giver, and two slots of the receiving host. offers.pml shows that nobody gets
  * what is not theirs; this model shows that the contents survive. Each CAS of a chain is a step of its own, because a
- * killed device may stop a chain anywhere. Any party may stall for ever between two steps, a give may be refused or
- * time out, and an accept may be cancelled or may ask for too little.
+ * large offer takes several requests, and a killed device may stop a chain anywhere. Any party may stall for ever
+ * between two steps, the receiver's room may go at any time, a give may time out, and an accept may be cancelled or may
+ * ask for too little.
  */
 #ifndef FAULTS
 #define FAULTS 3       /* refusals, timeouts, cancellations, lost replies, deaths and deadlines */
@@ -15,9 +16,9 @@
 
 mtype = {
   nothing,
-  quota_whole,           /* the device weighs all the words of a chain against the quota before it passes any */
+  room_pledged,          /* with an offer's first word, the device sets room aside for the rest */
   refused_giver_keeps,   /* a give that passed no word leaves the claim with the giver */
-  giver_awaits_room,     /* a giver whose chain was cut short, and whose rest is refused, tries again */
+  pledge_recovered,      /* a device that restarts works out its pledges from the records and the words */
   chain_resolved,        /* after an unanswered chain, its sender reads the words and sends the rest */
   taken_whole,           /* an accept that wants fewer blocks leaves the offer alone */
   late_win_put_back,     /* a cancelled accept whose chain won offers the blocks to its own host */
@@ -45,6 +46,7 @@ byte body[2];
 byte holder = GIVER;   /* whose program has been told that it holds the claim */
 bit dead[4], called_off;
 bit excused;           /* the deadline has passed, or a party has ended */
+bit has_room = 1, pledged;
 byte faults = FAULTS;
 
 bit P1_two_holders, P5_leak, P11_contents_destroyed, P11_claim_incomplete, P11_never_arrives;
@@ -74,24 +76,27 @@ inline tell_program() {
   check(OWNER(tab[0]) != me || OWNER(tab[1]) != me, P11_claim_incomplete);
   holder = me
 }
-inline rest() { step = IDLE; seen = 0; list[0] = 0; list[1] = 0; resent = 0 }
+inline rest() { step = IDLE; seen = 0; list[0] = 0; list[1] = 0 }
 
 #define AT(n) (step == (n) && !dead[me])
 #define FAULT(when, what) faults && (when) -> printf(what, me); faults--
+/* What is put back stays on its head. A pledge ends with its record. */
+#define FITS (me != GIVER || has_room || (pledged && state == seen))
 #define NONE_PASSED (OWNER(tab[0]) == me)
 
 proctype Worker(byte me) {
-  byte step, list[2], b; short seen; bit resent;
+  byte step, list[2], b; short seen;
 end: do
-  :: d_step { AT(IDLE) && me == GIVER && holder == me -> printf("the giver gives\n"); holder = 0; step = RECORD }
+  :: d_step { AT(IDLE) && me == GIVER && holder == me && has_room -> printf("the giver gives\n"); holder = 0; step = RECORD }
   :: d_step { AT(RECORD) && STAGE(state) == UNUSED -> move(WRITING, me); seen = state; called_off = 0;
        body[0] = NEXT(tab[0], OFFERED); body[1] = NEXT(tab[1], OFFERED); step = OFFER }
-  :: d_step { AT(OFFER) || AT(OFFER + 1) -> b = step - OFFER; write(b, NEXT(tab[b], OFFERED)); b = 0; resent = 0; step++ }
+  :: d_step { (AT(OFFER) || AT(OFFER + 1)) && FITS -> b = step - OFFER; write(b, NEXT(tab[b], OFFERED));
+       pledged = (b == 0 && me == GIVER && ON(room_pledged)); b = 0; step++ }
+  :: d_step { (AT(OFFER) || AT(OFFER + 1)) && !FITS -> printf("%d's word is refused\n", me);
+       called_off = (step == OFFER && state == seen); step = GIVE_UP }
   :: d_step { AT(OFFER + 2) -> if :: state == seen -> move(READY, me) :: else fi; rest() }
-  :: d_step { FAULT(AT(OFFER) && me == GIVER, "FAULT %d's give is refused, or times out\n");
+  :: d_step { FAULT(AT(OFFER) && me == GIVER, "FAULT %d's give times out\n");
        called_off = (state == seen); step = GIVE_UP }
-  :: d_step { FAULT(AT(OFFER + 1) && me == GIVER && (resent || !ON(quota_whole)), "FAULT %d's second word is refused\n");
-       if :: !resent || !ON(giver_awaits_room) -> step = GIVE_UP :: else fi }
   :: d_step { AT(GIVE_UP) -> end_record();
        if :: NONE_PASSED && ON(refused_giver_keeps) -> tell_program() :: else -> free_own() fi; rest() }
 
@@ -108,7 +113,8 @@ end: do
        if :: ON(late_win_put_back) -> step = RECORD :: else -> free_own(); rest() fi }
 
   :: d_step { FAULT(AT(OFFER + 1) || AT(OFFER + 2) || AT(TAKE + 2), "FAULT the device is killed in %d's chain\n");
-       if :: ON(chain_resolved) -> resent = (step == OFFER + 1) :: else -> end_record(); free_own(); rest() fi }
+       pledged = pledged && ON(pledge_recovered);
+       if :: ON(chain_resolved) :: else -> end_record(); free_own(); rest() fi }
   :: d_step { FAULT(!dead[me] && step != IDLE && step != TAKE, "FAULT %d dies\n"); dead[me] = 1; excused = 1; free_own() }
   od
 }
@@ -128,6 +134,8 @@ end: do
        excused = excused || !(STAGE(state) == WRITING && called_off); withdraw() }
   :: d_step { !list[0] && !list[1] && UNFINISHED && (dead[NAMED(state)] || !ON(live_party_kept)) ->
        printf("the janitor ends a record that is stuck\n"); withdraw() }
+  :: d_step { faults && has_room -> printf("FAULT the receiver's quota is used up or lowered\n"); faults--; has_room = 0 }
+  :: d_step { !has_room && STAGE(state) == UNUSED && holder == GIVER -> printf("the receiver has room again\n"); has_room = 1 }
   :: FREE_LISTED(0)
   :: FREE_LISTED(1)
   :: d_step { IS_ORPHAN(0) -> write(0, NEXT(tab[0], FREE)) }

@@ -3,7 +3,7 @@
  * The worker refills its reserve by CAS, takes from it with no request, writes what it has taken, and releases it. The
  * reserve may shrink or close at any moment, also under a refill. The worker's host may be fenced, which the worker
  * learns only later, and it then rejoins. core.pml shows that a fence is a barrier and that a lost reply is resolved,
- * so here each of those is one step.
+ * so here each of those is one step. A take needs a lease, which only a live incarnation can renew.
  */
 #ifndef OPS
 #define OPS 5          /* refills, and the rival's claims */
@@ -20,6 +20,7 @@ mtype = {
   shrink_removes,      /* ... and so does a shrink, before it sends their release */
   release_via_table,   /* a released block is freed in the table, and never goes straight back to the reserve */
   taken_keeps_tenancy, /* what is taken belongs to the incarnation that claimed it, not to the current one */
+  sweep_awaits_lease,  /* a fenced incarnation's blocks are swept only once its lease has ended */
   late_refill_freed    /* a refill that wins after the reserve has closed is given back */
 };
 
@@ -33,6 +34,7 @@ byte fenced_through, incarnation = 1, ops = OPS;
 /* For each block, 0 or the incarnation under which the worker has it there. */
 byte refilling[2], won[2], in_reserve[2], taken[2], releasing[2];
 bit rival_has[2], closed;
+bit leased[3];         /* by incarnation */
 
 bit P1_two_holders, P2_live_claim_lost, P5_leak, P6_old_bytes;
 #define check(bad, name) name = (bad); assert(!name)
@@ -54,10 +56,10 @@ end: do
        :: closed && ON(late_refill_freed) -> releasing[b] = won[b]
        :: else
        fi; won[b] = 0 }
-  :: d_step { in_reserve[b] && (in_reserve[b] == incarnation || !ON(taken_keeps_tenancy)) ->
+  :: d_step { leased[in_reserve[b]] && (in_reserve[b] == incarnation || !ON(taken_keeps_tenancy)) ->
        printf("the program takes %d\n", b);
-       check(taken[b] || (rival_has[b] && LIVE(incarnation)), P1_two_holders);
-       check(LIVE(incarnation) && written[b], P6_old_bytes);
+       check(taken[b] || rival_has[b], P1_two_holders);
+       check(written[b], P6_old_bytes);
        taken[b] = incarnation; if :: ON(leaves_once) -> in_reserve[b] = 0 :: else fi }
   :: d_step { LIVE(taken[b]) && (!written[b] || tab[b] != taken[b]) -> printf("the program writes %d\n", b);
        check(tab[b] != taken[b], P2_live_claim_lost); written[b] = 1 }
@@ -70,7 +72,7 @@ end: do
   :: d_step { ops && tab[b] == FREE -> printf("the rival claims and writes %d\n", b); ops--;
        check(LIVE(taken[b]), P1_two_holders); tab[b] = RIVAL; rival_has[b] = 1; written[b] = 1 }
   :: d_step { rival_has[b] -> rival_has[b] = 0; free(b) }
-  :: d_step { tab[b] != FREE && !LIVE(tab[b]) -> free(b) }   /* the sweep */
+  :: d_step { tab[b] != FREE && !LIVE(tab[b]) && !(leased[tab[b]] && ON(sweep_awaits_lease)) -> free(b) }   /* the sweep */
   od
 }
 
@@ -78,6 +80,8 @@ proctype Events() {
 end: do
   :: d_step { fenced_through == 0 -> printf("FAULT the host is fenced\n"); fenced_through = 1 }
   :: d_step { !LIVE(incarnation) -> printf("the worker learns of it, and rejoins\n"); incarnation++ }
+  :: d_step { !closed && LIVE(incarnation) && !leased[incarnation] -> printf("the worker gets a lease\n"); leased[incarnation] = 1 }
+  :: d_step { leased[1] -> printf("the first incarnation's lease ends\n"); leased[1] = 0 }
   :: d_step { !closed -> printf("the reserve closes\n"); closed = 1 }
   od
 }

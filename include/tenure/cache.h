@@ -23,12 +23,12 @@ struct CacheOptions {
   std::optional<uint64_t> capacity;
   Timeout timeout = std::chrono::seconds(1);  // for any one answer
 
-  // A process's caches share one slot on their host, so of these three the first open Cache's apply.
-  // What to run if the host has no keeper. It is given `--on-demand --socket PATH`.
+  // What to run if the host has no keeper. It is given `--on-demand --socket PATH`. A process's caches share
+  // one slot on their host, and the command of the one that took it.
   std::vector<std::string> keeper_command = {"tenure", "cache"};
-  // Hears, on any thread, why the cache is out of reach.
+  // Hears, on any thread, why the cache is out of reach. Destroying the Cache waits for it.
   std::function<void(const std::string&)> warn;
-  std::function<bool()> interrupted;  // as in ConnectOptions
+  std::function<bool()> interrupted;  // as in ConnectOptions, for this Cache's calls
 };
 
 // Of the host's whole cache, except for `capacity`, which is the namespace's.

@@ -31,6 +31,9 @@
 
 namespace tenure {
 
+namespace cache {
+class BlockHolder;
+}
 namespace library {
 class Engine;
 class Eviction;
@@ -377,8 +380,12 @@ class Worker {
 
  private:
   friend class Reserve;
+  friend class cache::BlockHolder;
   friend Worker connect(const ConnectOptions& options);
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
+  // The backing memory that the devices would have left without `own` bytes, as of about a second ago if it
+  // is asked that often. It never waits, and gives the largest number while that is unknown.
+  uint64_t memory_beside(uint64_t own) const;
   worker::Holding* holding_of(const Claim& claim) const;
   std::vector<worker::Holding*> holdings_of(const ClaimList& claims) const;
   template <typename Byte>

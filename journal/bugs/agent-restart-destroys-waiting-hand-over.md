@@ -12,6 +12,4 @@ and then leaves, as a cache's keeper does. Always asking for 60 s would keep an 
 
 **Cost.** A host that shuts down while blocks are on offer to it keeps all its blocks for up to 60 s, or until those offers end.
 
-**Left open.** An agent with no worker waits only 1 s for a device that is away. If it then stays away for 3 s after that device is back, the offers there are lost.
-
 **Tests.** `AgentTest.OffersWaitForAStoppedAgent*`, and `hand_over_waits` in `test_healthy_hosts.py`.

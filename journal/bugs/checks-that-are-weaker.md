@@ -1,11 +1,13 @@
 # Checks that are weaker than they were
 
-Found by the models that tested the fixes, each of which also read the changes to checks. None is put back yet.
+Found by the models that tested the fixes, each of which also read the changes to checks.
 
 | Check | What it lets through | What to put back |
 |---|---|---|
-| `tests/sim/witness.cc`, `continues_an_offer` | An add's words after its first are not weighed against the quota, and no offer's later words against bans and revoked keys | Count an add whole at its first word, and skip only the quota |
-| `tests/sim/user_claims.cc`, `insert` | Refusals in an insert's inner rounds are not judged. Any step that does not end it counts as pressure, even a wait | Have the insert report its inner refusals |
-| `tests/placement/play.cc` | The same refusals are not counted, and a wait marks the pool as contested | The same |
-| `test_an_added_device_gives_a_host_at_its_quota_no_more` | The parts may take 30 s to return, where the manual says about one | A bound of a few seconds |
-| `check_brim.py` | [A count 100 ms old, or 0.78% free, on a slow link](full-on-an-old-count.md) | 5 ms and 0.3%, once the product keeps them |
+| `tests/sim/witness.cc`, `continues_an_offer` | An add's words after its first are not weighed against the quota | Count an add whole at its first word |
+| `check_brim.py` | [A count 100 ms old, on a slow link](full-on-an-old-count.md) | 5 ms, once the product keeps that |
+
+Three are put back. The simulation judges the refusals of an insert's inner rounds, the tests of placement count them, and neither takes a wait for pressure.
+`test_an_added_device_gives_a_host_at_its_quota_no_more` gives the parts 4 s to return, where it gave 30.
+
+The simulation also excuses a fence for silence from the time of a ban, as it does after a revoked key. A host that reboots while banned cannot attach, and its old incarnation was once fenced for silence before the ban's own fence came.

@@ -1,8 +1,10 @@
-# A failed `mmap` ends the process
+# A failed `mmap` ended the process
 
-**Found by** a model that followed the other testers' leads, once, under `RLIMIT_AS`. **It is open.**
-
-**Cause.** A worker maps memory for its holdings and for each device's bitmap. It does so inside a coroutine or on the library's thread, where nothing can catch the exception.
-
-**Why no fix was made.** Those two could be caught. But under the same limit `operator new` fails next, at any point between a CAS and its record, and a worker that carried on from there could leak blocks or grant them twice. One that ends has
-its blocks swept within a second. This is from reading the code: no fix was tried.
+- **Found by** a model that followed the other testers' leads, under `RLIMIT_AS`.
+- **Cause.** A worker maps memory for its holdings and for each device's bitmap. It did so inside a coroutine or on the library's thread, where nothing caught the exception.
+- **Fix.** Each order first maps room for its holdings and 1,024 more, and is `Unavailable` if it cannot. A worker that cannot take in a grant connects again, and is sent it anew.
+  The library's other mappings, and its starts of threads, already failed only their call or their dial.
+- **Cost.** A comparison for each claim, and 256 KiB or so of address space.
+- **Still open:** a failed `operator new` ends the process. It can come between a CAS and its record, and a worker that carried on could leak blocks or grant them twice. Letting it reach the caller was tried, since that is what happened on a caller's thread:
+  the call's memory was then freed under the worker, and the next claim died of SIGSEGV. So it now aborts at once, and the agent frees the blocks within a second.
+- **Tests.** `test_limits.py`, and `a_failed_allocation` in `test_open_library.py`, which is expected to fail.

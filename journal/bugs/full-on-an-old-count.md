@@ -1,9 +1,17 @@
 # On a slow link, `full` may rest on a count that is 100 ms old
 
-**Still open.**
+**The old count is still open.** A refusal with 0.78% free is mended.
 
 - **Found by** a model that tested the checks.
-- **How it shows.** A claim that has lost a race on a slow link gives up devices that had under 1/340 free within 100 ms, or under 1/128 where round trips have doubled. Version 0.2.0 allowed 5 ms and 0.3%.
+- **How it shows.** A claim that has lost a race on a slow link gives up devices that had under 1/340 free within 100 ms. It also gave up those with under 1/128, where round trips had doubled. Version 0.2.0 allowed 5 ms and 0.3%.
 - **Cause.** [The rule for slow links](../racing-for-the-last-blocks.md), which keeps racing workers from overloading a device.
-- **Tried.** With that rule taken out, `WithNoManagerTheyAreRefusedAfterBoundedWork` fails: a refusal's p99.9 takes 239 round trips against a limit of 30, and 90% of the inserts are granted against 98%.
-  That is worse than the refusals, which lose nothing. So the rule stays, and with it the history check's allowance.
+- **Fix.** The part of 1/128 is gone, from the product and from the history check. The tests of placement pass without it, at full size too.
+- **Tried** for the old count. Each fails `WithNoManagerTheyAreRefusedAfterBoundedWork`, which allows a refusal's p99.9 30 round trips. That overload is worse than the refusals, which lose nothing, so the 100 ms stay, and with them the history check's allowance.
+
+  | Rule | Round trips |
+  |---|---|
+  | No rule for slow links | 239, and 90% of the inserts granted against 98% |
+  | Counts of 5 ms, and 1/340 | 33 |
+  | Counts of 5 ms, and 1/128 | 34 |
+  | Counts of 5 ms and four round trips | 35 at full size, though it passes at an eighth |
+- **Tests.** `src/client/worker/middle/claimer_test.cc`: `AClaimThatLostARaceLeavesOnlyTheLastBlocksOfADeviceThatQueues`, and `ExpectedToFailOnASlowLinkAClaimIsNotRefusedOnOldNews`.

@@ -1,11 +1,14 @@
 # What the fixes to hand-overs leave
 
-Found by the model that made those fixes, by reading. None has been shown on the real system, so none has a test.
+Found by the model that made those fixes, by reading.
 
-- A worker of 0.3.0 gives no answer to a request by tag, so `extent release --tag` can say "Released." while a late one holds the blocks.
-- An extent, or a claim that is put back after its program had it, is freed if the inbox is full until `close` times out.
-- If the device is killed between a record's CAS and the next word, and that worker then dies and is replaced, the offer stands until its deadline.
-- If the device is killed between a put-back's renewal and its offer, a raw store can stay in the block.
-- A fenced incarnation's records count against the inbox until a cleaner comes. An add on a draining device is refused as `quota`. An id cannot be repeated after a part of its extent was put back.
+| Fault | Why it stays | Test |
+|---|---|---|
+| `extent release --tag` can say "Released." while a late worker of 0.3.0 holds a hand-over | That library neither answers nor records its accept, so it looks like any idle worker. Counting all such workers' blocks would keep every release by tag from ending | `test_open_extents.py` |
+| An id is refused after a part of its extent was put back | The new record has the smaller size, and no spare field for the first. The add changes nothing | The same |
+| If the device is killed between a put-back's renewal and its offer, a raw store of that host can stay in the block | It takes a store to an address that no claim has, [as in a reserve](take-reads-an-earlier-raw-store.md). It was not reproduced | None |
 
-The models have none of the new steps: pledges, provisional accepts, and an add that is sent once. `handover.pml` still has a giver that waits for room, which pledges made needless. The history check has no offer of several requests; the simulation has.
+Two others break no promise. A hand-over that the program did have, and puts back in a full inbox, is released with its other claims if its `close` times out. And if the device is killed between a record's CAS and the next word,
+and that worker then dies and is replaced, the offer's blocks wait for its deadline.
+
+`handover.pml` has offers of several requests, with their pledges. No model has provisional accepts, or an add that is sent once. The history check has no offer of several requests; the simulation has.

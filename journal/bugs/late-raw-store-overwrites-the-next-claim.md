@@ -13,7 +13,8 @@ link has answered something. Whatever waits for a claim to drain counts those st
 while such a store is under way.
 
 A worker cannot hold up a sibling's release, and the first fix left that case open. A raw store to blocks that are not all the worker's own now loads their words first, and then goes as if by permit.
-If the words show that the host does not hold them all, it goes as before, for the device to reject and log. Doing this for every raw store would have been less code, but doubles the cost of the usual one.
+If the words show that the host does not hold them all, one piece goes for the device to reject and log, and it expects a free word. At first that store went as before, and a model that checked histories saw it land
+in a block that the host had claimed meanwhile. Doing this for every raw store would have been less code, but doubles the cost of the usual one.
 
 **Cost.** One entry in a map for each own block that such a store touches. A claim leaves only after its raw stores, as it does after its writes. A raw store to any other block takes a second round trip,
 and if the sibling releases one of its blocks meanwhile it may land in part.

@@ -3,6 +3,6 @@
 - **Found by** a model that tested the cache's fixes.
 - **How it showed.** While the service restarted, a program of 0.3.0 started a keeper of its own. The next keeper called the index damaged, and none of 1,000 values was left. The checksums brought this in.
 - **Cause.** The old keeper reuses an entry and leaves its checksum standing.
-- **Fix.** Open, and not tried: it was found too late to test a fix. Store the entry's version with the checksum, and take another version as none. Or zero the checksums before a hand-over.
-- **Cost.** None yet.
-- **Test.** `test_values_outlast_a_keeper_of_the_last_release_between_two_of_this`, which is expected to fail.
+- **Fix.** A flag in the header says that the serving keeper writes checksums, and users check them only then. A stopping keeper notes the sum of the entries' versions. If that has changed, another keeper reused entries, and the next writes the checksums anew. Zeroing them at a hand-over would have hidden damage between two keepers. A mark in each state would look like readers to the old keeper, which would evict everything while it waited for them.
+- **Cost.** Two more passes over the entries in a restart.
+- **Test.** `tests/python/test_cache_upgrade.py`, `test_values_outlast_a_keeper_of_the_last_release_between_two_of_this`, and `Store.DamageBetweenTwoKeepersIsFound` and the one before.

@@ -1,6 +1,9 @@
-# A worker's own reserve gets its takes refused within the quota
+# A worker's own reserve got its takes refused within the quota
 
-- **Found by** a model that tested the library's calls. **It is open.**
-- **How it shows.** On three nearly empty devices, 1 to 2% of a worker's takes of mixed sizes are refused for a quota that they fit. On one device about 1 in 60,000 is, and with no reserve none. In 0.3.0 it was 0.2% on three devices.
-- **Cause,** from reading the code. The reserve gives way, but the take does not wait for those releases, and so still finds their blocks counted against the quota.
-- **Test,** expected to fail: `tests/cluster/test_open_room.py`, `test_no_take_within_the_quota_is_refused`.
+- **Found by** a model that tested the library's calls.
+- **How it showed.** On three nearly empty devices, 1 to 2% of a worker's takes of mixed sizes were refused for a quota that they fitted. On one device about 1 in 60,000 was.
+- **Cause.** The reserve gave way only if it had blocks at the instant of the refusal. An empty one refilled while the claim waited for its quota, or had a batch under way that counted for nothing because takes had outrun it. Small claims were then refused too, since a worker that has just been refused waits for no move.
+- **Fix.** A claim that a device refuses for the quota stops the refills, waits for those under way and tries again, whether or not the reserve has blocks just then. None of a million takes was refused.
+- **Cost.** One more try before such a refusal. The reserve stays empty while that claim waits.
+- **Wrong guess.** That the take did not wait for the reserve's releases. Those go ahead of it. Stopping the refills only during the wait left 1 refusal in 200,000, where the reserve had emptied just after the device judged.
+- **Test.** `tests/cluster/test_quota_moves.py`, `test_no_take_within_the_quota_is_refused`.

@@ -6,4 +6,5 @@
 - **Fix.** An agent also reads the removals when it tries to attach. A device that has restarted is no survivor [until its doubt has ended](../every-worker-is-a-witness.md#orders).
 - **Cost.** A new device waits for every manager if all the others are in doubt.
 - **Test.** `LostPast.ABannedHostStillLearnsOfARemoval`; `NewMemory.IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored`, which had demanded the fault and is now stricter.
-- **What is left.** A removed device that was cut off and never restarted, or that an agent with the old `cluster.toml` vouches for, still counts as a survivor for a manager with the old file, once every other device has lost its memory.
+- **A second case.** A removed device that was cut off and never restarted counted as a survivor for a manager with the old `cluster.toml`. Each device now shows which devices its own file lists as removed, and those count for nobody (`IsNotAdmittedOnTheWordOfADeviceThatItKnowsToBeRemoved`; `never_restarted` in `test_lost_policy.py`).
+- **What is left.** The same, if the wiped devices have the old file too. That case of the test is expected to fail. Distrusting a device that no manager has watched for a while would cover it, but a new device would then wait for a dead manager after any outage of the managers.

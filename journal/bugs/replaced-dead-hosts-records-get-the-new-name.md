@@ -1,8 +1,8 @@
-# `events` gives a dead host's fence the name of its replacement
+# `events` and `who` gave an old machine the name of its replacement
 
 - **Found by** a model that tested the fixes to the commands and the managers.
-- **How it showed.** After `host replace --name fresh` of a dead host, the old fence named `fresh`. `ce9eb04` does the same.
-- **Cause.** The log's reader learns of a new machine only from a fence for a revoked key, and a head that is fenced already gets none.
-- **Fix.** Open, and not tried: it was found too late to test a fix. Log each rise of a head's key floor.
-- **Cost.** None yet.
-- **Test.** `test_a_replaced_dead_hosts_fence_does_not_name_the_new_machine`, which is expected to fail.
+- **How it showed.** After `host replace --name fresh` of a dead host, the old fence named `fresh`. `who` did that for a live host too. `ce9eb04` does the same.
+- **Cause.** The log's reader learnt of a new machine only from a fence for a revoked key, and a head that is fenced already gets none. `who` did not ask.
+- **Fix.** The device logs each CAS of a head's key floor. New memory is given the same floor again, so only a rise counts.
+- **Cost.** A new kind of record, which needs the commands of 0.4.0.
+- **Test.** `tests/cluster/test_true_reports.py`, `test_a_replaced_machines_records_do_not_get_the_new_name`.

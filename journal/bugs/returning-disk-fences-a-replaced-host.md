@@ -2,7 +2,8 @@
 
 - **Found by** a model that tested the fixes to hand-overs and fences.
 - **How it showed.** As in [the mended case](returning-manager-disk-repeats-a-fence.md), but the host's key had been revoked long before. It lost its claim.
-- **Cause.** An old order is carried out for any head with a revoked key, and not only if the revocation is news to the device.
-- **Fix.** **Open.** The floor is written a round before the order is tied, so by then nobody can tell that it was news. The device would have to record that.
-- **Cost.** None.
-- **Test.** `tests/cluster/test_open_policy.py`, expected to fail: `once_replaced`.
+- **Cause.** An old order was carried out for any head with a revoked key, whichever key the host had attached with.
+- **Fix.** An old order is tied to no incarnation. Just before that is written, a head with a revoked key gets a fence on the condition that its incarnation has such a key. The device records the key's generation, and judges.
+- **A wrong guess.** That it was enough to ask whether the revocation is news to the device. If the backup is older than the revocation, it is news, and the host may still have the new key.
+- **Cost.** A new form of the fence command. A device of 0.3.0 ignores the condition.
+- **Tests.** `Settling.AndItSparesAHostWithTheNewKey`; `once_replaced` in `test_lost_policy.py`.

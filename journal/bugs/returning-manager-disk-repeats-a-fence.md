@@ -6,4 +6,4 @@
 - **Fix.** A device records the counter floor at which it began to admit hosts, and an order up to that is tied to no incarnation. Dropping such orders in the merge was the first idea, but a device that was away must still get them.
 - **Cost.** A fence that reached only a device which had missed that floor is not finished on the new device. Its command exits with 1.
 - **Test.** `Settling.NorDoesThatDiskRepeatAFence`.
-- **A wrong guess.** That this held for every order. In seed 309183 a revoked key attached to a new device before the revocation got there, and was never fenced. Exempting the revocation's own order was not enough, since a later one takes its place. So an order for a head with a revoked key is always carried out, and a returning disk can still repeat that one (`Settling.ButItsRevocationFencesAKeyThatHasAttachedSince`).
+- **A wrong guess.** That this held for every order. In seed 309183 a revoked key attached to a new device before the revocation got there, and was never fenced. Exempting the revocation's own order was not enough, since a later one takes its place. So an old order still [fences a revoked key](returning-disk-fences-a-replaced-host.md) (`Settling.ButItsRevocationFencesAKeyThatHasAttachedSince`).

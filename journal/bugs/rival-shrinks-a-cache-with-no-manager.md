@@ -1,6 +1,8 @@
-# With no manager, a hungry rival shrinks an evicting cache
+# With no manager, a hungry rival shrank an evicting cache
 
-- **Found by** a model that tested a full pool. **It is open.**
-- **How it shows.** A cache that inserts claims of mixed sizes loses half of its blocks within some dozens of inserts, though it is far below its share.
-- **Cause.** What a victim has beyond the insert's need is freed, and the rival claims it. With no manager no share binds, so nothing gives it back.
-- **Test,** expected to fail: `tests/cluster/test_open_room.py`, `test_with_no_manager_an_evicting_cache_keeps_its_size_beside_a_hungry_rival`.
+- **Found by** a model that tested a full pool.
+- **How it showed.** A cache that inserted claims of mixed sizes lost half of its blocks within some dozens of inserts, though it was far below its share.
+- **Cause.** What a victim had beyond the insert's need was freed, and the rival claimed it. With no manager no share binds, so nothing gave it back.
+- **Fix.** While no manager runs and the device is all but full, the worker keeps those blocks for its next inserts, until none has renewed a block for a second.
+- **Cost.** They lie idle meanwhile. A cache that inserts less than once a second still loses them.
+- **Test.** `src/client/worker/evicting/insert_test.cc`, `KeepsWhatIsLeftOfAVictimForASecondWhileNoManagerRuns`, and `tests/cluster/test_evicting.py`.

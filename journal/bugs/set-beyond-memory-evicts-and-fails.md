@@ -1,6 +1,8 @@
-# With a capacity, a value that the device has no memory for evicts and then fails
+# A value that the device had no memory for evicted others and then failed
 
 - **Found by** a model that tested the clients.
 - **How it showed.** With a budget of 256 MiB and a capacity of 300 MiB, a set of 280 MiB failed, and 180 of 200 values were gone.
-- **Cause.** Claims need no memory, so the keeper grows to the capacity and evicts for it. Only the store shows that the memory is lacking.
-- **Not fixed.** A worker cannot ask for a device's budget. Evicting only after the store would let a namespace pass its capacity by a whole value. A capacity within the devices' budgets avoids it.
+- **Cause.** Claims need no memory, so the keeper grew to the capacity and evicted for it. Only the store showed that the memory was lacking.
+- **Fix.** The keeper reads the devices' budgets and use. A value that would not fit even in an empty cache evicts nothing. It is still tried where that is free, so an old figure refuses little. Evicting only after the store would have let a namespace pass its capacity by a whole value.
+- **Cost.** One small load a second from each keeper to each device.
+- **Test.** `tests/python/test_cache_keeps_values.py`, `test_a_value_beyond_the_devices_memory_evicts_nothing`.

@@ -1,6 +1,8 @@
-# Small inserts take a large insert's victims
+# Small inserts took a large insert's victims
 
-- **Found by** a model that tested the workers. **It is open.**
-- **How it shows.** In a full pool, one thread claims 100 blocks with an `evict` that takes 3 ms, while another inserts single blocks. The large claim ends thousands of victims, and is refused at its timeout. The cache does not shrink.
-- **Cause.** From reading the code: the blocks of ended victims belong to no call, so each small insert renews them and evicts nothing. Setting them aside for the call that ended them was not tried.
-- **Test,** expected to fail: `tests/cluster/test_open_room.py`, `test_a_large_insert_is_granted_beside_small_ones`.
+- **Found by** a model that tested the workers.
+- **How it showed.** In a full pool, one thread claimed 100 blocks with an `evict` that took 3 ms, while another inserted single blocks. The large claim ended thousands of victims, and was refused at its timeout.
+- **Cause.** The blocks of ended victims belonged to no call, so each small insert renewed them and evicted nothing.
+- **Fix.** An insert that still lacks victims after another claim of its worker was granted *earmarks* the next ones. No other claim or refill counts or renews those.
+- **Cost.** The first round's victims may still go to the others, which spares them their own, so the insert can take twice as long. Earmarking from the start would have cost every insert an allocation, and threads a victim too many now and then.
+- **Test.** `src/client/worker/evicting/insert_test.cc`, `KeepsItsVictimsFromItsWorkersQuickerClaims`, and `tests/cluster/test_evicting.py`.

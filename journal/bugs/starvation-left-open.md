@@ -1,12 +1,10 @@
 # Starvation that is left open
 
-Found by a model that tested room and refusals. Each is a refusal under pressure that loses nothing, and no fix was tried: changes to the shares have broken other rules before, so these come after every loss and wrong answer.
-`tests/cluster/test_known_bugs.py` runs each script, and expects it to fail.
+Found by models that tested room and refusals. Each is a refusal that loses nothing, and has a test in `tests/cluster/test_open_room.py` that is expected to fail. No fix was tried for these.
 
-| Script | How it shows |
-|---|---|
-| `hopeless_waiter_starves_a_smaller_one` | A host that holds nothing waits 15 s for 600 blocks behind a claim that cannot fit, and is refused |
-| `waiting_claim_starves_beside_idle_room` | A host below its share waits 20 s for 800 blocks, and is refused |
-| `run_starves_among_evicting_caches` | A run of 512 blocks is refused after 25 s, in which a cache turned the pool over 167 times |
-| `extent_add_gets_no_room` | An add of 8 blocks is refused for the quota, which the host's own cache fills |
-| `quota_needs_a_manager` | With no manager, a host that holds nothing is refused 200 blocks of a quota of 512 on several devices |
+| How it shows | Cause | What a fix would need |
+|---|---|---|
+| A run of 512 blocks is refused after 25 s, in which a cache turned the pool over 167 times | Only listeners are asked to clear a run. A cache that only evicts renews its victims where they lie | Such workers would have to read requests and free the named victims, and the shares would have to keep that room for the run |
+| An add of 8 blocks is refused for the quota, which the host's own cache fills | Wants are in workers' records, and an operator has none | A record for the operator, which is a change of format |
+| An add of 200 blocks is refused under an unused quota of 512 on four devices | The same, so no part is moved | The command could run a round of its own, since it has the managers' key |
+| With no manager, a claim of 200 is refused under that quota | Only the managers' key can move a part | Nothing safe: [a device would have to trust a host with its own limit](../moving-a-quota.md#moving-the-parts) |

@@ -11,3 +11,5 @@ things has to go: a take that needs no request, which is all that a reserve is f
 which none of its claims has.
 
 A store that was made while its block was still in a claim [cannot do this](late-raw-store-overwrites-the-next-claim.md), however late it arrives. Nor can any store by permit.
+
+**Test,** expected to fail: `no_earlier_raw_store` in `test_open_library.py`.

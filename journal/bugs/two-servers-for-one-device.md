@@ -1,8 +1,10 @@
-# Two servers for one device both grant its block numbers
+# Two servers for one device both granted its block numbers
 
 - **Found by** a model that tested the device.
 - **How it showed.** A device was started on a spare machine while the old one ran, and one host kept the old address. Two hosts held the same numbers, on different memory. A ban did not reach the old server, and `health` was clean.
-- **Cause.** Nothing ties a device's index to one memory. To the old server, managers that have left it look like managers that are dead, and claims must then go on.
-- **Fix.** **Open; none was tried.** A manager that sees an address change could refuse to admit new memory while the old address answers with other memory, and with several devices the policy could name each one's memory. Ending the old server's claims was rejected, since a mistyped address would then destroy them.
-- **Cost.** None.
-- **Test.** `tests/cluster/test_known_bugs.py`, expected to fail.
+- **Cause.** Nothing tied a device's index to one memory. To the old server, managers that have left it look like managers that are dead, and claims must then go on.
+- **Fix.** Each manager remembers, on its disk, where it has seen each device serve, and keeps asking the former addresses. While one of them serves, the new memory is not admitted, so a ban exits with 1, `health` names both addresses, and a wrong address costs no claim. If both serve, as when the old one was out of reach at first, the one that was admitted first is shut and its hosts are fenced.
+- **Not chosen.** Always ending the old server's claims would let a mistyped address destroy them. Naming each device's memory in the policy would not help a pool of one device, and would not say where to look.
+- **Cost.** A replacement at a new address waits until the old server is stopped, and 5 s more if both ran. If the old address drops packets, it waits for one dial to time out. Each manager dials up to four former addresses of a device twice a second, until something else answers there.
+- **What is left.** An old server that a host can reach, but that no manager can reach or remembers. It could stop only by a lease from the managers, and claims must go on with no manager. One that comes back within reach serves for up to a second more.
+- **Tests.** `tests/cluster/test_two_servers.py`. `no_manager_can_find` is expected to fail.

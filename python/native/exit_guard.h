@@ -6,8 +6,6 @@
 #include <pthread.h>
 #include <unistd.h>
 
-#include <memory>
-
 #include "core/base/recycler.h"
 
 // glibc exports these, but no longer declares them.
@@ -19,13 +17,22 @@ extern "C" void _pthread_cleanup_pop(_pthread_cleanup_buffer* buffer, int execut
 
 namespace tenure::python {
 
-// Each way from Python into the binding holds one.
+// Each way from Python into the binding holds one. A thread's guards share one handler, since among greenlets
+// they do not end in order.
 class ExitGuard {
  public:
-  ExitGuard() { _pthread_cleanup_push(&handler_->buffer, sleep_for_good, nullptr); }
+  ExitGuard() {
+    if (held_++ > 0) return;
+    handler_ = new Handler;
+    _pthread_cleanup_push(&handler_->buffer, sleep_for_good, nullptr);
+  }
   ExitGuard(const ExitGuard&) = delete;
   ExitGuard& operator=(const ExitGuard&) = delete;
-  ~ExitGuard() { _pthread_cleanup_pop(&handler_->buffer, 0); }
+  ~ExitGuard() {
+    if (--held_ > 0) return;
+    _pthread_cleanup_pop(&handler_->buffer, 0);
+    delete handler_;
+  }
 
  private:
   struct Handler : Recycled {
@@ -38,7 +45,8 @@ class ExitGuard {
 
   // A handler on the stack runs when unwinding gets to its frame. One that is elsewhere runs before any
   // frame.
-  const std::unique_ptr<Handler> handler_ = std::make_unique<Handler>();
+  static inline thread_local Handler* handler_ = nullptr;
+  static inline thread_local unsigned held_ = 0;
 };
 
 }  // namespace tenure::python

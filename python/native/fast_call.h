@@ -1,4 +1,5 @@
-// Methods of a Boxed class that Python calls directly. pybind11's dispatch costs more than a take does.
+// Methods that Python calls directly. pybind11's dispatch costs more than a take does. It also aborts unless
+// a thread's calls end in order, and an `evict` may switch to another greenlet.
 #pragma once
 
 #include <fmt/format.h>
@@ -13,10 +14,11 @@ namespace tenure::python {
 // The arguments of one call.
 struct FastCall {
   // `doc` must last for ever.
-  template <auto kMethod, typename T>
-  static void define(py::class_<T>& type, const char* name, const char* doc) {
-    static PyMethodDef method{name, reinterpret_cast<PyCFunction>(reinterpret_cast<void*>(call<kMethod, T>)),
-                              METH_FASTCALL | METH_KEYWORDS, doc};
+  template <auto kMethod, typename T, typename... Holder>
+  static void define(py::class_<T, Holder...>& type, const char* name, const char* doc) {
+    static PyMethodDef method{
+        name, reinterpret_cast<PyCFunction>(reinterpret_cast<void*>(call<kMethod, T, Holder...>)),
+        METH_FASTCALL | METH_KEYWORDS, doc};
     type.attr(name) = py::reinterpret_steal<py::object>(
         PyDescr_NewMethod(reinterpret_cast<PyTypeObject*>(type.ptr()), &method));
   }
@@ -46,16 +48,32 @@ struct FastCall {
     return matched;
   }
 
+  // One of those values.
+  template <typename T>
+  static T value_or(py::handle value, T otherwise, const char* name) {
+    try {
+      return value ? value.cast<T>() : otherwise;
+    } catch (const py::cast_error&) {
+      throw py::type_error(fmt::format("{} cannot be {}", name, Py_TYPE(value.ptr())->tp_name));
+    }
+  }
+
   PyObject* const* values;
   Py_ssize_t count;    // of those without a keyword, which come first
   PyObject* keywords;  // a tuple, or null
 
  private:
-  template <auto kMethod, typename T>
+  // `self` is Boxed, unless it has a holder.
+  template <auto kMethod, typename T, typename... Holder>
   static PyObject* call(PyObject* self, PyObject* const* values, Py_ssize_t count, PyObject* keywords) {
     const ExitGuard guard;
     try {
-      return kMethod(*Boxed<T>::unbox(self), FastCall{values, count, keywords}).release().ptr();
+      const FastCall arguments{values, count, keywords};
+      if constexpr (sizeof...(Holder) == 0) {
+        return kMethod(*Boxed<T>::unbox(self), arguments).release().ptr();
+      } else {
+        return kMethod(py::handle(self).cast<Holder...>(), arguments).release().ptr();
+      }
     } catch (const std::exception&) {
       // Only a function of pybind11's can have the exception translated.
       const py::cpp_function raise([thrown = std::current_exception()] { std::rethrow_exception(thrown); });

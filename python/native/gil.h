@@ -24,23 +24,26 @@ class GilReleased {
     take_gil();
   }
 
+  // Runs the program's own code from inside a call. REQUIRES: this thread has released the GIL for that call.
+  template <typename Code>
+  static auto with_gil(Code code) {
+    // That code may switch to another greenlet, which takes over this stack's addresses.
+    GilReleased* const self = std::exchange(innermost_, nullptr);
+    self->take_gil();
+    const absl::Cleanup release = [self] {
+      PyEval_SaveThread();
+      innermost_ = self;
+    };
+    return code();
+  }
+
   // For a call that has been waiting: runs Python's signal handlers. True once one has raised, as on Ctrl-C.
   static bool interrupted() {
     GilReleased* const self = innermost_;
     if (self == nullptr || self->raised_ == nullptr) return false;
     if (*self->raised_) return true;
-    self->take_gil();
-    *self->raised_ = PyErr_CheckSignals() != 0;
-    PyEval_SaveThread();
+    *self->raised_ = with_gil(PyErr_CheckSignals) != 0;
     return *self->raised_;
-  }
-
-  // Runs the program's own code from inside a call. REQUIRES: this thread has released the GIL for that call.
-  template <typename Code>
-  static auto with_gil(Code code) {
-    innermost_->take_gil();
-    const absl::Cleanup release = [] { PyEval_SaveThread(); };
-    return code();
   }
 
  private:

@@ -4,6 +4,7 @@
 #include "binding.h"
 #include "core/protocol/wire.h"
 #include "evict.h"
+#include "fast_call.h"
 #include "many.h"
 
 namespace tenure::python {
@@ -38,18 +39,39 @@ SharedWorker connect(const OptionalPath& directory, py::handle head, const std::
           }};
 }
 
-BoundClaim claim(const SharedWorker& self, py::handle blocks, bool contiguous, double timeout, bool wait,
-                 py::handle evict) {
-  return claim_blocks(self, {to_unsigned(blocks, "blocks"), contiguous, wait}, to_timeout(timeout), evict);
+// The arguments of claim and claim_many.
+struct Claiming {
+  Claiming(const FastCall& call, const char* first) {
+    const auto given = call.match(3, {first, "contiguous", "timeout", "wait", "evict"});
+    size = given[0];
+    contiguous = FastCall::value_or(given[1], false, "contiguous");
+    timeout = to_timeout(FastCall::value_or(given[2], kDefaultSeconds, "timeout"));
+    wait = FastCall::value_or(given[3], false, "wait");
+    evict = given[4] ? given[4] : Py_None;
+  }
+
+  py::handle size;
+  bool contiguous;
+  Timeout timeout;
+  bool wait;
+  py::handle evict;
+};
+
+py::object claim(const SharedWorker& self, const FastCall& call) {
+  const auto [blocks, contiguous, timeout, wait, evict] = Claiming(call, "blocks");
+  const ClaimRequest request{blocks ? to_unsigned(blocks, "blocks") : 1, contiguous, wait};
+  return py::cast(claim_blocks(self, request, timeout, evict));
 }
 
-py::list claim_many(const SharedWorker& self, const py::iterable& sizes, bool contiguous, double timeout,
-                    bool wait, py::handle evict) {
-  const std::vector<ClaimRequest> requests = to_requests(sizes, contiguous, wait);
-  PythonEvict victims(evict);
+py::object claim_many(const SharedWorker& self, const FastCall& call) {
+  const Claiming asked(call, "sizes");
+  if (!asked.size) throw py::type_error("claim_many needs its sizes");
+  const std::vector<ClaimRequest> requests =
+      to_requests(py::reinterpret_borrow<py::iterable>(asked.size), asked.contiguous, asked.wait);
+  PythonEvict victims(asked.evict);
   const Evict taking_gil = victims.taking_gil();
   std::vector<Result<Claim>> outcomes =
-      without_gil([&] { return self->claim_many(requests, taking_gil, to_timeout(timeout)); });
+      without_gil([&] { return self->claim_many(requests, taking_gil, asked.timeout); });
   return to_list(self, outcomes);
 }
 
@@ -122,6 +144,15 @@ auto get(const Worker& self) {
 
 WorkerClass bind_worker(py::module_& module) {
   WorkerClass worker(module, "Worker", "A slot on a host. Any number of threads may share it.");
+  FastCall::define<claim>(
+      worker, "claim",
+      "claim($self, blocks=1, contiguous=False, timeout=10.0, *, wait=False, evict=None)\n--\n\n"
+      "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused. With `wait`, it waits for "
+      "room. `evict()` gives the claim to give up next for room, or None.");
+  FastCall::define<claim_many>(
+      worker, "claim_many",
+      "claim_many($self, sizes, contiguous=False, timeout=10.0, *, wait=False, evict=None)\n--\n\n"
+      "Makes a claim of each size together. Returns a list with each one's Claim, or its tenure.Error.");
   worker.def_property_readonly("head", get<&Worker::head>)
       .def_property_readonly("slot", get<&Worker::slot>)
       .def_property_readonly("incarnation", get<&Worker::incarnation>,
@@ -129,13 +160,6 @@ WorkerClass bind_worker(py::module_& module) {
       .def_property_readonly("incarnations", get<&Worker::incarnations>, "The host's, on each device.")
       .def_property_readonly("pool_blocks", get<&Worker::pool_blocks>)
       .def_property_readonly("pool_hosts", get<&Worker::pool_hosts>)
-      .def("claim", claim, "blocks"_a = 1, "contiguous"_a = false, timeout_argument(), py::kw_only(),
-           "wait"_a = false, evict_argument(),
-           "Claims 1 to 65,536 blocks, which read as zeros, or raises Refused. With `wait`, it waits for "
-           "room. `evict()` gives the claim to give up next for room, or None.")
-      .def("claim_many", claim_many, "sizes"_a, "contiguous"_a = false, timeout_argument(), py::kw_only(),
-           "wait"_a = false, evict_argument(),
-           "Makes a claim of each size together. Returns a list with each one's Claim, or its tenure.Error.")
       .def("release_many", release_many, "claims"_a, timeout_argument(),
            "Releases the claims together, and returns how many this call released. It passes over errors.")
       .def("write_many", write_many, "items"_a, timeout_argument(),

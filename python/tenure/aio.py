@@ -36,9 +36,12 @@ class _Calls:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self.completions = Completions()
         self.futures: dict[int, asyncio.Future[list[Any]]] = {}
-        loop.add_reader(self.completions.fileno(), self._finish)
+        self._fileno = self.completions.fileno()
+        loop.add_reader(self._fileno, self._finish)
 
     def _finish(self) -> None:
+        # Tasks go on inside drain(). One that runs the loop again could not enter this reader a second time.
+        asyncio.get_running_loop().add_reader(self._fileno, self._finish)
         self.completions.drain(self.futures)
 
     def end_of(self, serial: int) -> asyncio.Future[list[Any]]:

@@ -2,10 +2,12 @@
 
 import contextlib
 import itertools
+import sys
+from pathlib import Path
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, run
 from racks import Rack
 
 __all__ = ["cluster", "configure", "daemons", "start_rack", "transport"]
@@ -61,3 +63,10 @@ def start_rack(configure, tmp_path):
             return rack
 
         yield start
+
+
+def run_with_own_mounts(script, *arguments):
+    apart = ["unshare", "--user", "--map-root-user", "--mount"]
+    if run(*apart, "true", check=False).returncode != 0:
+        pytest.skip("it needs a user namespace")
+    run(*apart, sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)

@@ -3,6 +3,7 @@
 $TENURE_BUILD names the build to test; the default is build/.
 """
 
+import contextlib
 import json
 import os
 import re
@@ -66,6 +67,14 @@ def wait_until(condition, timeout=30, what=None):
     return value
 
 
+def watch(condition, seconds):
+    """Whether the condition comes true in that time."""
+    deadline = time.monotonic() + seconds
+    while not (met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return met
+
+
 def copy_live(source, target, *left_out):
     """Copies a folder that daemons are using, without their sockets and the drafts that they rename."""
     named = shutil.ignore_patterns("*.new", *left_out)
@@ -81,6 +90,20 @@ def is_running(pid):
         return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
     except (FileNotFoundError, ProcessLookupError):
         return False
+
+
+def kept_claim(worker):
+    claim = worker.claim(blocks=1, timeout=30)
+    claim.write(0, b"kept", timeout=30)
+    return claim
+
+
+def is_kept(claim):
+    return claim.read(0, 4, timeout=30) == b"kept"
+
+
+def files_of(folder):
+    return {path: path.read_bytes() for path in [folder / "cluster.toml", *folder.glob("**/*.key")]}
 
 
 class Daemon:
@@ -117,6 +140,10 @@ class Daemon:
         """SIGTERM. Returns the exit code."""
         return self._end(signal.SIGTERM)
 
+    def dismiss(self):
+        """As stop(), but it repeats the signal, so an agent does not wait for a device that is away."""
+        return self._end(signal.SIGTERM, repeats=60 if self.argv[1] == "agent" else 0)
+
     def restart(self):
         self.kill()
         self.start()
@@ -143,11 +170,15 @@ class Daemon:
         else:
             path.unlink(missing_ok=True)
 
-    def _end(self, number):
+    def _end(self, number, repeats=0):
         if self.running:
             if number != signal.SIGKILL:
                 self.resume()  # first: a SIGCONT during LeakSanitizer's last check hangs it
             self.process.send_signal(number)
+            for _ in range(repeats):
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self.process.wait(0.5)
+                self.process.send_signal(number)  # which does nothing once it has ended
         return self._reap()
 
     def _reap(self):
@@ -170,6 +201,7 @@ class Cluster:
         self.transport = transport
         self.workers = []
         self.others = []
+        self.other_folders = []  # in which its daemons may run, as on other machines
         made = self.json("up", "--configure-only", *(f"--{flag}={value}" for flag, value in flags.items()))
         self.runtime = Path(made["runtime"])
         self.devices = [self.device_daemon(index) for index in range(devices)]
@@ -280,13 +312,15 @@ class Cluster:
             for worker in self.workers:
                 worker.discard()
             for daemon in reversed(self.others):
-                daemon.stop()
+                daemon.dismiss()
         finally:
             for daemon in self.others:
                 if daemon.running:
                     daemon.process.kill()
                     daemon.process.wait()
             self.tenure("down", check=self.runtime.exists())
+            for folder in self.other_folders:
+                run(TENURE, "down", "--dir", folder, check=False)
         said = {file.name: file.read_text(errors="replace") for file in sorted(self.dir.glob("logs/*.log"))}
         for name, text in said.items():
             print(f"--- {name}\n{text[-6000:]}")  # pytest shows it if the test failed

@@ -41,6 +41,7 @@ def get_json(where, path):
 def elsewhere(cluster, folder, key):
     """Runs commands as on another machine, which has the addresses and one key, but no socket and no log."""
     (folder / "keys").mkdir(parents=True)
+    cluster.other_folders.append(folder)
     shutil.copy(cluster.dir / "cluster.toml", folder)
     shutil.copy(cluster.dir / "keys" / key, folder / "keys")
     return lambda *arguments: run(TENURE, *arguments, "--dir", folder, check=False)

@@ -45,16 +45,15 @@ class Rack:
         shutil.copytree(self.folder_for(name), self.top / name, dirs_exist_ok=True)
 
     def start(self, name, number=None):
-        if name not in self.daemons:
+        if name in self.daemons:
+            self.daemons[name].start()
+        else:
             self.install(name)
-            argv = [
-                TENURE,
-                *COMMANDS[name[0]],
-                name[1:] if number is None else number,
-                "--dir",
-                self.top / name,
-            ]
-            self.daemons[name] = Daemon(argv, self.top / f"{name}.out")
+            self.run(name, *COMMANDS[name[0]], name[1:] if number is None else number)
+
+    def run(self, name, *command):
+        """Starts a daemon in that machine's folder, as it is."""
+        self.daemons[name] = Daemon([TENURE, *command, "--dir", self.top / name], self.top / f"{name}.out")
         self.daemons[name].start()
 
     def power_off(self, name):
@@ -97,6 +96,24 @@ class Rack:
         for daemon in reversed(self.daemons.values()):
             daemon.kill()
             print(f"--- {daemon.output.name}\n{daemon.said()[-4000:]}")
-        for name in ["admin", *self.daemons]:
-            self.tenure("down", at=name, check=False)
+        for file in self.top.glob("*/cluster.toml"):
+            self.tenure("down", at=file.parent, check=False)
         shutil.rmtree(self.top)
+
+
+def reach_step_2(rack, *behind):
+    rack.asks_for(1, "d0")
+    rack.renew("d0")
+    rack.asks_for(2, *behind)
+
+
+def rotate_to_the_end(rack):
+    renewed = set()
+
+    def is_done():
+        step, names = rack.rotate()
+        rack.renew(*(name for name in names if (step, name) not in renewed))
+        renewed.update((step, name) for name in names)
+        return step == 0
+
+    wait_until(is_done, timeout=120)

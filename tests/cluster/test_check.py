@@ -4,8 +4,10 @@ import re
 
 import pytest
 
+import tenure
 from harness import wait_until
 from monitoring import address, beside, elsewhere, get, leak, scatter, wait_ready
+from wiretap import *  # noqa: F403
 
 CHURN = """
 import os, random, threading
@@ -140,3 +142,17 @@ def test_a_host_checks_itself_with_its_own_key(configure, tmp_path):
     assert "--head HOST" in on_host("check").stderr
     assert "LEAK on host-1" in on_host("check", "--head", 1).stdout
     assert cluster.status()["devices"][0]["rejections"] == 0
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_a_release_that_is_stuck_is_no_leak(tapped, has_written):
+    cluster, tap = tapped()
+    claim = cluster.connect(0).claim(4)
+    claim.write(0, b"first")
+    with tap.condition("no requests", "worker"):
+        if has_written:
+            with pytest.raises(tenure.Unavailable):
+                claim.write(0, b"stuck", timeout=0.1)
+        del claim
+        found = cluster.json("check", check=False)
+    assert found["leaks"] == []

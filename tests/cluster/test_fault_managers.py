@@ -129,3 +129,16 @@ def test_a_manager_whose_disk_hangs_evicts_nothing_for_an_old_quota(configure):
         assert len(cache) == 1200
     finally:
         hung.kill()
+
+
+def test_a_manager_whose_disk_hangs_stops_when_told(configure):
+    cluster = configure(managers=2).start()
+    hung = cluster.managers[0]
+    cluster.tenure("quota", 0, "512MiB", "--timeout", "60s")
+    wait_until(
+        lambda: (hung.disk / "policy.json").exists() and "quota" in (hung.disk / "policy.json").read_text()
+    )
+    hang_disk(hung)
+    cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
+    time.sleep(1.5)
+    assert hung.stop() == 0

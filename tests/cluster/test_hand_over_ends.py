@@ -1,6 +1,8 @@
 """Offers whose calls are cancelled, interrupted or closed, and releases by tag."""
 
 import asyncio
+import concurrent.futures
+import contextlib
 import os
 import signal
 import threading
@@ -10,7 +12,8 @@ import pytest
 
 import tenure
 import tenure.aio
-from harness import wait_until
+from harness import wait_until, watch
+from wiretap import *  # noqa: F403
 
 
 def given(giver, tag="kv"):
@@ -85,6 +88,52 @@ def test_an_extent_that_is_put_back_without_some_blocks_can_be_accepted(cluster)
     claim.release_blocks(claim.blocks[:1])
     claim._put_back()
     assert worker.accept("kv").blocks == claim.blocks[1:]
+
+
+def test_an_extent_that_is_put_back_after_its_deadline_expires(configure):
+    cluster = configure().start()
+    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
+
+    def accepted():
+        fabric.add(1, "kv", 4, lifetime=1)
+        with contextlib.suppress(tenure.Unavailable):
+            return worker.accept("kv", 1)
+
+    claim = wait_until(accepted)
+    time.sleep(1)
+    claim._put_back()
+    wait_until(lambda: "expire" in cluster.tenure("events").stdout and not cluster.status()["owned"])
+    cluster.audit()
+
+
+def test_an_id_adds_no_second_extent_while_the_first_is_put_back_in_a_full_inbox(tapped):
+    cluster, tap = tapped()
+    giver, worker, sibling = cluster.connect(0), cluster.connect(1), cluster.connect(1)
+    fabric = tenure.Fabric(cluster.dir)
+    first = fabric.add(1, "kv", 4, id="job", lifetime=600)
+    claim = worker.accept("kv")
+    for other in giver.claim_many([1] * 255):
+        other.give(1, "other", lifetime=600)
+    terms = tap.trap("worker", "store", head=1, least=216)
+    claim._put_back()
+    terms.wait()
+    assert sibling.accept("other").release()
+    with concurrent.futures.ThreadPoolExecutor(1) as thread:
+        repeat = thread.submit(fabric.add, 1, "kv", 4, id="job")
+        watch(repeat.done, 0.3)
+        terms.let_go()
+        assert repeat.result().ranges == first.ranges
+
+
+@pytest.mark.release_only
+def test_the_rest_of_an_extent_is_free_when_its_accept_returns(configure):
+    cluster = configure(size="16MiB", transport="tcp").start()
+    worker, rival, fabric = cluster.connect(0), cluster.connect(1), tenure.Fabric(cluster.dir)
+    for _ in range(100):
+        fabric.add(0, "kv", 8)
+        began = time.monotonic()
+        with worker.accept("kv", blocks=1):
+            rival.claim(7, wait=time.monotonic() - began > 0.05).release()  # the accept waits no longer
 
 
 def test_a_give_that_is_interrupted_before_its_last_step_leaves_the_claim(daemons):

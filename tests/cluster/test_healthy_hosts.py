@@ -10,11 +10,12 @@ from contextlib import ExitStack
 
 import pytest
 
-from faults import SILENCE, paused, settles_at
+from faults import SILENCE, dead, paused, settles_at
 from harness import TENURE, run, wait_until
 from remote import RemoteWorker
 from test_agent import dial, query
 from test_copies import complaints, edit_config, second_machine
+from wiretap import *  # noqa: F403
 
 GRACE_STEP = 5
 
@@ -141,6 +142,32 @@ def test_a_hand_over_waits_for_a_stopped_agent(configure, has_worker):
     assert cluster.connect(1, timeout=30).accept("weights", 10).read(0, 4) == b"kept"
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("outage", [paused, dead])
+def test_a_hand_over_waits_for_an_agent_that_was_stopped_while_its_device_was_away(configure, outage):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(1)
+    claim.write(0, b"kept")
+    claim.give(1, "weights", lifetime=600)
+    with outage(cluster.devices[0]):
+        cluster.agents[1].process.terminate()
+        time.sleep(2.5)
+    assert cluster.agents[1].process.wait(60) == 0
+    time.sleep(2 * SILENCE)
+    cluster.agents[1].start()
+    assert cluster.connect(1, timeout=30).accept("weights", 10).read(0, 4) == b"kept"
+
+
+def test_a_second_signal_stops_an_agent_that_waits_for_a_device(configure):
+    cluster = configure(hosts=1).start()
+    agent = cluster.agents[0]
+    wait_until(lambda: "attached as" in agent.said())
+    cluster.devices[0].kill()
+    agent.process.terminate()
+    wait_until(lambda: "signal again" in agent.said())
+    assert agent.stop() == 0
+
+
 def test_wrong_block_numbers_for_a_while_cost_no_claim(configure, tmp_path):
     cluster = configure(transport="tcp").start()
     claim = cluster.connect(0).claim(1)
@@ -196,6 +223,16 @@ def test_a_ban_with_no_manager_frees_the_only_hosts_blocks(configure):
     claim = cluster.connect(0).claim(8)
     cluster.managers[0].kill()
     assert cluster.json("ban", 0, "--timeout", "2s", check=False)["recorded"]
+    settles_at(cluster, 0)
+    assert not claim.release()
+
+
+def test_a_ban_frees_the_only_hosts_blocks_though_the_manager_dies_before_it_has_swept(tapped):
+    cluster, tap = tapped(hosts=1)
+    claim = cluster.connect(0).claim(1000)
+    tap.trap("manager", "cas", head=0, least=10_000)
+    cluster.tenure("ban", 0, "--timeout", "60s")
+    cluster.managers[0].kill()
     settles_at(cluster, 0)
     assert not claim.release()
 

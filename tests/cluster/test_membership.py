@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from faults import claim_until_refused
-from harness import TENURE, Daemon, is_running, run, wait_until
+from harness import TENURE, Daemon, files_of, is_running, run, wait_until
 
 RACK = [
     "--size",
@@ -28,10 +28,6 @@ def keys_by_machine(admin):
     return {
         m.name: sorted(key.name for key in (m / "keys").iterdir()) for m in (admin / "machines").iterdir()
     }
-
-
-def files_of(folder):
-    return {path: path.read_bytes() for path in [folder / "cluster.toml", *folder.glob("**/*.key")]}
 
 
 # No daemon is started from these folders: their machines do not exist.

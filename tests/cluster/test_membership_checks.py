@@ -1,14 +1,20 @@
 """`tenure host` and `tenure device` check before they change, and exit with 0 only for what happened."""
 
+import contextlib
+import fcntl
+import os
+import re
 import shutil
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tenure
-from harness import TENURE, native_env, wait_until
-from test_membership import files_of
-from test_up_spares_claims import is_kept, kept_claim
+from harness import BLOCK, TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
+from remote import pause
+from supervised import pids, supervisor_of
 
 
 def drop_last_host(rack):
@@ -136,3 +142,151 @@ def test_a_log_size_that_the_device_would_refuse_is_refused_at_once(configure):
     done = cluster.tenure("status", check=False)
     (cluster.dir / "cluster.toml").write_text(before)
     assert (done.returncode, "4 MiB" in done.stderr) == (2, True)
+
+
+@contextlib.contextmanager
+def started(folder, *arguments):
+    argv = [TENURE, *arguments, "--dir", folder]
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True, env=native_env()) as command:
+        try:
+            yield command
+        finally:
+            command.kill()
+
+
+def waits_for_a_lock(command):
+    return re.search(rf"-> FLOCK .* {command.pid} ", Path("/proc/locks").read_text())
+
+
+@pytest.mark.parametrize(
+    ("words", "lock"),
+    [
+        ("device undrain 1", fcntl.LOCK_EX),
+        ("device drain 1", fcntl.LOCK_EX),
+        ("quota 1 none", fcntl.LOCK_EX),
+        ("device remove 1", fcntl.LOCK_SH),
+        ("host remove 1", fcntl.LOCK_SH),
+    ],
+)
+def test_a_removal_and_the_end_of_a_drain_wait_for_each_other(configure, words, lock):
+    cluster = configure(devices=2).start()
+    with (cluster.dir / "keys" / "root.key").open() as other_command:
+        fcntl.flock(other_command, lock)
+        with started(cluster.dir, *words.split()) as command:
+            wait_until(lambda: command.poll() is not None or waits_for_a_lock(command))
+            assert command.poll() is None
+            fcntl.flock(other_command, fcntl.LOCK_UN)
+            assert command.wait(timeout=120) == 0
+
+
+@pytest.mark.release_only
+def test_a_drain_waits_for_a_device_that_restarts(configure):
+    cluster = configure().start()
+    claim = cluster.connect(0).claim(4)
+    with started(cluster.dir, "host", "drain", "0", "--wait", "120s") as drain:
+        wait_until(lambda: cluster.host(0)["quota"] == 0)
+        cluster.tenure("silence", "--suspend", "1h")  # so the drain, which began earlier, has been saved too
+        cluster.devices[0].stop()
+        assert not watch(lambda: drain.poll() is not None, 7)
+        cluster.devices[0].start()
+        assert claim.release(timeout=30)
+        assert "It is drained" in drain.communicate(timeout=60)[0]
+
+
+def test_up_starts_the_next_host_of_a_head_that_it_never_saw_free(configure):
+    cluster = configure().up()
+    supervisor, agent = supervisor_of(cluster), pids(cluster)[-1]
+    pause(supervisor)
+    try:
+        cluster.tenure("host", "remove", 1)
+        text = (cluster.dir / "cluster.toml").read_text()
+        with started(cluster.dir, "host", "add", "next") as add:
+            wait_until(lambda: (cluster.dir / "cluster.toml").read_text() != text)
+            os.kill(supervisor, signal.SIGCONT)
+            assert add.wait(timeout=120) == 0
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    assert not is_running(agent)
+
+
+def test_a_manager_that_lacks_an_added_host_is_named(start_rack):
+    rack = start_rack()
+    rack.tenure("host", "add", "h1")
+    rack.start("h1")
+    wait_until(
+        lambda: "Manager 0 is not ready: its cluster.toml lacks" in rack.tenure("health", check=False).stdout
+    )
+    rack.install("m0")
+    for folder in ("admin", "d0"):  # a device's file need not list the host
+        wait_until(lambda at=folder: rack.tenure("health", at=at, check=False).returncode == 0)
+
+
+def test_an_admin_folder_that_lacks_a_live_host_is_named_and_changes_nothing(start_rack, configure):
+    rack = start_rack(hosts=2, devices=2)
+    unused = configure().config["device"][0]["address"]
+    drop_last_host(rack)
+    before = files_of(rack.admin)
+    assert "Host 1 is in the pool, but not in" in rack.tenure("health", check=False).stdout
+    for words in (
+        f"device add --size=1GiB --address={unused}",
+        "device remove 1",
+        "host add h2 --head 2",
+        "host replace h0",
+        "host remove h0",
+    ):
+        assert "out of date" in rack.tenure(*words.split(), check=False).stderr
+    assert files_of(rack.admin) == before
+
+
+def test_a_manager_with_a_wrong_address_for_one_device_is_named(start_rack, configure):
+    rack = start_rack(devices=2, managers=2)
+    file, unused = rack.top / "m1" / "cluster.toml", configure().config["device"][0]["address"]
+    file.write_text(re.sub(r'address = ".*"', f'address = "{unused}"', file.read_text(), count=1))
+    wait_until(lambda: "Manager 1 does not reach device 0" in rack.tenure("health", check=False).stdout)
+    rack.install("m1")
+    wait_until(lambda: rack.tenure("health", check=False).returncode == 0)
+
+
+def test_an_added_device_does_not_raise_its_machines_memory_budget(configure):
+    cluster = configure(hosts=1, size="1TiB").up()
+
+    def budget():
+        return sum(device["backing_budget"] for device in cluster.status()["devices"])
+
+    alone = budget()
+    if alone >= 1 << 40:
+        pytest.skip("the device's size is what limits the budget")
+    cluster.tenure("device", "add", "--size", "1TiB")
+    wait_until(lambda: budget() <= 1.05 * alone)
+
+
+def test_a_budget_that_falls_below_what_is_used_loses_nothing(configure):
+    cluster = configure().start()
+    worker = cluster.connect(0)
+    claim, fresh = worker.claim(8), worker.claim(1)
+    claim.write(0, b"kept" * (2 * BLOCK), timeout=60)
+    cluster.set_config("device", 0, memory_budget="4MiB")
+    wait_until(lambda: cluster.status()["devices"][0]["backing_budget"] == 2 * BLOCK)
+    with pytest.raises(tenure.Unavailable):
+        fresh.write(0, b"x" * BLOCK, timeout=30)
+    assert is_kept(claim)
+    assert claim.release(timeout=30)
+    fresh.write(0, b"x" * BLOCK, timeout=30)
+
+
+def floors_in(policy):
+    return re.findall(r'"key_floor":[^}]*', policy)
+
+
+def test_an_interrupted_add_on_a_used_head_can_be_repeated(start_rack):
+    rack = start_rack(hosts=2, devices=2)
+    rack.power_off("h1")
+    rack.tenure("fence", "h1", "--timeout", "60s")
+    rack.tenure("host", "remove", "h1")
+    saved = rack.top / "m0" / "manager-0" / "policy.json"
+    before = saved.read_text()
+    rack.daemons["d1"].stop()  # so that the command waits after its revocation
+    with started(rack.admin, "host", "add", "h2"):
+        wait_until(lambda: floors_in(saved.read_text()) != floors_in(before), timeout=60)
+    rack.start("d1")
+    wait_until(lambda: "Added h3" in rack.tenure("host", "add", "h3", check=False).stdout, timeout=60)

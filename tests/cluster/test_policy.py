@@ -261,7 +261,7 @@ def test_an_added_device_gives_a_host_at_its_quota_no_more(configure):
         worker.release_many(claims)
         return {claim.blocks[0] // 512 for claim in claims} == {0, 1}
 
-    wait_until(each_device_has_half)
+    wait_until(each_device_has_half, timeout=4)
 
 
 def test_a_quota_outlives_the_device(configure):

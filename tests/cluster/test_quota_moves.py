@@ -1,10 +1,13 @@
 """A host can claim what is left of its quota, wherever the room is."""
 
 import contextlib
+import itertools
+import random
+import time
 
 import pytest
 
-from harness import wait_until
+from harness import BLOCK, wait_until
 
 import tenure  # isort: skip
 
@@ -70,3 +73,44 @@ def test_a_reserve_has_its_hosts_quota_moved(configure):
         return len(held) > 128
 
     wait_until(has_grown)
+
+
+QUOTA = 512
+
+
+@pytest.fixture
+def under_quota(configure):
+    """A host's only worker, on three devices that each have room for its whole quota."""
+    cluster = configure(hosts=1, size="6GiB", devices=3).start()
+    cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")
+    return cluster.connect(0)
+
+
+def sizes_within_quota(held):
+    """Mixed sizes for 10 s. Before each, it releases from `held` until that size fits the quota."""
+    chance, end = random.Random(1), time.monotonic() + 10
+    while time.monotonic() < end:
+        blocks = chance.choice([1, 1, 5, 20, 100, 300, 500])
+        while sum(claim.size for claim in held) // BLOCK + blocks > QUOTA:
+            held.pop(chance.randrange(len(held))).release()
+        yield blocks
+
+
+@pytest.mark.release_only
+def test_no_take_within_the_quota_is_refused(under_quota):
+    reserve, held = under_quota.reserve(), []
+    for blocks in sizes_within_quota(held):
+        try:
+            held.append(reserve.take(blocks))
+        except tenure.Refused as refusal:
+            raise AssertionError("a take that fits the quota was refused") from refusal
+
+
+@pytest.mark.release_only
+def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
+    held, waited = [], []
+    for blocks in itertools.islice(sizes_within_quota(held), 5000):
+        began = time.monotonic()
+        held.append(under_quota.claim(blocks))
+        waited.append(time.monotonic() - began > 0.04)
+    assert sum(waited) < len(waited) / 100

@@ -90,3 +90,38 @@ def test_an_open_fabrics_first_call_works_after_a_device_has_restarted(daemons):
     daemons.devices[0].restart()
     claim.write(0, b"back")
     assert fabric.held_by(1) == 8
+
+
+def test_a_request_by_size_reaches_a_worker_whose_claims_have_moved_to_another_device(configure):
+    cluster = configure(size="64MiB", devices=2).up()
+    worker, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
+
+    def claim_at(first):
+        fabric.add(0, "kv", ranges=[range(first, first + 4)])
+        return worker.accept("kv")
+
+    with claim_at(0):
+        fabric.release(0, blocks=3)
+        moved = claim_at(16)
+    assert worker.release_requests().get(30).amount == 3
+    assert moved.release()
+
+
+def test_a_request_that_one_device_has_no_place_for_stands_on_none(configure):
+    cluster = configure(size="64MiB", devices=2).up()
+    worker, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
+    claims = worker.claim_many([16, 16])
+    for _ in range(26):
+        fabric.release(0, range=range(16, 17), lifetime=600)
+    with pytest.raises(tenure.Unavailable, match="too many"):
+        fabric.release(0, blocks=8)
+    assert {each.device for each in fabric.list().releases} == {1}
+    assert worker.release_many(claims) == 2
+
+
+def test_an_add_on_a_draining_device_is_refused_as_full(configure):
+    cluster = configure(size="64MiB", devices=2).up()
+    cluster.tenure("device", "drain", 1)
+    with pytest.raises(tenure.Refused) as refusal:
+        tenure.Fabric(cluster.dir).add(0, "kv", ranges=[range(16, 20)])
+    assert refusal.value.reason == "full"

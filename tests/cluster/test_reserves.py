@@ -9,7 +9,7 @@ import pytest
 
 import tenure
 import tenure.aio
-from faults import settles_at
+from faults import Cuts, settles_at
 from harness import BLOCK, wait_until
 
 
@@ -32,6 +32,19 @@ def test_a_take_is_an_ordinary_claim_that_needs_no_device(daemons):
     assert reserve.take().release()
     settles_at(daemons, 0)
     daemons.audit()
+
+
+def test_a_host_that_is_cut_off_and_reclaimed_takes_no_block_that_another_holds(configure):
+    cluster = configure(size="64MiB", transport="tcp")
+    cuts = Cuts(cluster)
+    cluster.start()
+    fabric, rival = tenure.Fabric(cluster.dir), cluster.connect(1)
+    assert rival.claim(1).release()
+    reserve = cluster.connect(0).reserve(4)
+    with cuts.cut("host", 0):
+        fabric.reclaim(0)
+        everything = rival.claim(32, wait=True, timeout=60)
+        assert len(everything.blocks) == 32 and reserve.try_take() is None
 
 
 def test_threads_that_share_a_reserve_never_get_a_block_twice_or_with_old_bytes(cluster):

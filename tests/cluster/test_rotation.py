@@ -1,22 +1,18 @@
 """`tenure keys rotate` goes by what the devices say, whatever has become of the admin folder."""
 
+import contextlib
 import os
 import re
 import shutil
+import socket
 import tempfile
+import threading
 from pathlib import Path
 
 import pytest
 
-from harness import ROOT, TENURE, run, wait_until
-from test_membership import files_of
-from test_up_spares_claims import is_kept, kept_claim
-
-
-def reach_step_2(rack, *behind):
-    rack.asks_for(1, "d0")
-    rack.renew("d0")
-    rack.asks_for(2, *behind)
+from harness import ROOT, TENURE, files_of, is_kept, kept_claim, run, wait_until
+from racks import reach_step_2, rotate_to_the_end
 
 
 def test_a_leak_check_with_the_new_key_is_not_taken_for_the_agent(start_rack):
@@ -46,7 +42,7 @@ def test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device(star
         assert is_kept(claim)
 
 
-def test_a_host_that_was_just_shut_out_keeps_the_rotation_from_ending(start_rack):
+def test_a_host_with_its_old_key_keeps_the_rotation_from_ending(start_rack):
     rack = start_rack()
     reach_step_2(rack, "m0", "h0")
     rack.power_off("h0")
@@ -57,6 +53,33 @@ def test_a_host_that_was_just_shut_out_keeps_the_rotation_from_ending(start_rack
     rack.wait_live(0)
     rack.renew("d0")
     rack.asks_for(3, "h0")
+
+
+@pytest.mark.parametrize("stays", [True, False])
+def test_a_host_that_returns_just_before_the_last_restart_keeps_its_claims(start_rack, stays):
+    rack = start_rack()
+    rack.back_up()
+    reach_step_2(rack, "m0", "h0")
+    rack.power_off("h0")
+    rack.renew("m0")
+    rack.tenure("fence", "h0")
+    rack.asks_for(3, "d0")
+    rack.start("h0")
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        for _ in range(2):
+            rack.renew("d0")
+            assert is_kept(claim)
+        rack.asks_for(3, "h0")
+        if stays:
+            rack.renew("h0")
+        else:
+            rack.tenure("ban", "h0", "--timeout", "60s")
+        rack.asks_for(3, "d0")
+        rack.renew("d0")
+        rack.asks_for(0, *([] if stays else ["h0"]))
+        assert not stays or is_kept(claim)
+    assert "wrong or revoked" in rack.tenure("status", at="backup", check=False).stderr
 
 
 def test_the_last_step_ends_only_when_the_device_says_so(start_rack):
@@ -156,18 +179,6 @@ scp() { local at=${2#root@}; cp -p "${at%%:*}"/${at#*:/var/lib/tenure/} "$3"; }
 """
 
 
-def rotate_to_the_end(rack):
-    renewed = set()
-
-    def is_done():
-        step, names = rack.rotate()
-        rack.renew(*(name for name in names if (step, name) not in renewed))
-        renewed.update((step, name) for name in names)
-        return step == 0
-
-    wait_until(is_done, timeout=120)
-
-
 @pytest.mark.parametrize("miss", [miss_a_replacement, miss_a_rotations_start, rotate_to_the_end])
 def test_the_runbook_restores_an_admin_folder_that_can_rotate(start_rack, miss):
     section = (ROOT / "docs" / "runbook.md").read_text().partition("## Backing up the admin folder")[2]
@@ -205,3 +216,99 @@ def test_a_manager_with_a_devices_keys_takes_up_the_next_root(start_rack):
     shutil.rmtree(rack.top / "m0" / "keys")
     (rack.top / "m0" / "keys").symlink_to(rack.top / "d0" / "keys")
     rotate_to_the_end(rack)
+
+
+@pytest.mark.parametrize("command", [("host", "replace", "h1"), ("host", "remove", "h1"), ()])
+def test_a_dead_host_whose_key_a_restored_folder_lacks_holds_nothing_up(start_rack, command):
+    rack = start_rack()
+    rack.back_up()
+    miss_an_addition(rack)
+    rack.restore()
+    shutil.copy(rack.top / "h1" / "cluster.toml", rack.admin)
+    assert "out of date" in rack.tenure("keys", "rotate", check=False).stderr
+    rack.power_off("h1")
+    rack.tenure("fence", "h1", "--timeout", "60s")
+    if command:
+        rack.tenure(*command)
+    else:
+        rotate_to_the_end(rack)
+    rack.daemons["h1"].restart()
+    wait_until(lambda: "cannot attach" in rack.daemons["h1"].said())
+
+
+def pass_only_refusals(listener, port, refused):
+    """Relays handshakes to a device, and hangs up in place of each welcome, as if it were restarting."""
+    with contextlib.suppress(OSError):
+        while True:
+            client, _ = listener.accept()
+            with (
+                client,
+                socket.create_connection(("127.0.0.1", port)) as device,
+                contextlib.suppress(OSError),
+            ):
+                device.sendall(client.recv(4096))  # the hello
+                client.sendall(device.recv(4096))  # the challenge
+                device.sendall(proof := client.recv(4096))
+                verdict = device.recv(4096) if proof else b""
+                if len(verdict.replace(b"\0", b"")) == 1:  # a status, with no proof
+                    refused.set()
+                    client.sendall(verdict)
+
+
+@pytest.mark.release_only
+def test_a_device_that_refuses_only_the_old_root_is_not_said_to_have_a_wrong_key(start_rack):
+    rack = start_rack()
+    reach_step_2(rack, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0")
+    rack.renew("d0")
+    wait_until(rack.status)
+    file, refused = rack.admin / "cluster.toml", threading.Event()
+    text = file.read_text()
+    port = int(re.search(r'address = "127.0.0.1:(\d+)"', text)[1])
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        relay = threading.Thread(target=pass_only_refusals, args=(listener, port, refused))
+        relay.start()
+        file.write_text(text.replace(f':{port}"', f':{listener.getsockname()[1]}"'))
+        try:
+            done = rack.tenure("keys", "rotate", check=False)
+        finally:
+            listener.shutdown(socket.SHUT_RDWR)
+            relay.join()
+    assert refused.is_set()
+    assert (done.stderr, "device 0 does not" in done.stdout) == ("", True)
+    file.write_text(text)
+    rack.asks_for(0)
+
+
+def test_commands_work_on_a_devices_machine_throughout(start_rack):
+    rack = start_rack(devices=2)
+
+    def commands_work():
+        for words in ("status", "health", "check", "who 0", "extent list", "silence --suspend 1h"):
+            wait_until(
+                lambda words=words: rack.tenure(*words.split(), at="d0", check=False).returncode == 0,
+                60,
+                words,
+            )
+
+    rack.asks_for(1, "d0", "d1")
+    rack.install("d0")
+    commands_work()
+    rack.renew("d0")
+    commands_work()
+    rack.renew("d1")
+    rack.asks_for(2, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0", "d1")
+    rack.renew("d1")
+    commands_work()
+
+
+def test_a_key_that_was_restored_from_a_host_that_is_behind_is_replaced(start_rack):
+    rack = start_rack()
+    reach_step_2(rack, "m0", "h0")
+    shutil.copy(rack.top / "h0" / "keys" / "head-0.key", rack.admin / "keys")
+    rack.asks_for(2, "m0", "h0")
+    rack.renew("m0", "h0")
+    rack.asks_for(3, "d0")

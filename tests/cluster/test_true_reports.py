@@ -14,10 +14,10 @@ import tomllib
 import pytest
 
 import tenure
+from fixtures import run_with_own_mounts
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from monitoring import address, get
-from test_rotation import rotate_to_the_end
-from test_up_spares_claims import run_with_own_mounts
+from racks import rotate_to_the_end
 from wiretap import Link, tapped  # noqa: F401
 
 
@@ -303,3 +303,29 @@ def test_a_slow_copy_of_a_live_log_is_trimmed_and_not_damaged(configure, tmp_pat
         cluster.devices[0].pause()
         copy.write_bytes(tips + log.read())
     assert "held" in run(TENURE, "audit", "--dir", tmp_path / "copy").stdout
+
+
+@pytest.mark.parametrize("is_dead", [False, True])
+def test_a_replaced_machines_records_do_not_get_the_new_name(configure, is_dead):
+    cluster = configure().start()
+    block = cluster.spawn_worker(1).claim(blocks=1).blocks[0]
+    if is_dead:
+        cluster.agents[1].kill()
+        wait_until(lambda: cluster.host(1)["state"] == "fenced")
+    cluster.tenure("host", "replace", 1, "--name", "fresh", "--json")
+    cluster.agents[1].kill()
+    for command in (["events"], ["log"], ["who", block], ["who", block, "--json"]):
+        assert "fresh" not in cluster.tenure(*command).stdout
+    cluster.agents[1].wipe_memory()
+    cluster.agents[1].start()
+    cluster.wait_attached()
+    block = cluster.spawn_worker(1).claim(blocks=1).blocks[0]
+    assert cluster.json("who", block)["history"][-1]["host"] == "fresh"
+    cluster.audit()
+
+    # New memory is told of the revocation again.
+    cluster.devices[0].kill()
+    cluster.devices[0].wipe_memory()
+    cluster.devices[0].start()
+    cluster.wait_attached()
+    assert "host fresh" in cluster.tenure("log", "--block", block).stdout

@@ -1,5 +1,6 @@
 """`tenure up` and `tenure down`."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -11,22 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import TENURE, copy_live, is_running, native_env, run, wait_until
+from harness import TENURE, is_running, native_env, run, wait_until
 from remote import pause
-
-
-def copy_without_log(source, target):
-    copy_live(source, target, "device-0")
-
-
-def pids(cluster):
-    status = cluster.status()
-    return [entry.get("pid") for kind in ("devices", "managers", "hosts") for entry in status[kind]]
-
-
-def supervisor_of(cluster):
-    with open(f"/proc/{pids(cluster)[0]}/status") as status:
-        return next(int(line.split()[1]) for line in status if line.startswith("PPid:"))
+from supervised import copy_without_log, pids, supervisor_of
 
 
 def assert_gone(cluster, processes):
@@ -293,3 +281,14 @@ def test_bad_flags_are_refused_and_make_nothing(tmp_path, flag, value, complaint
     assert done.returncode != 0
     assert complaint in done.stderr
     assert not (tmp_path / "new").exists()
+
+
+def test_a_reader_that_locks_the_folder_does_not_keep_up_from_starting(configure):
+    cluster = configure()
+    folder = os.open(cluster.dir, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_SH)
+        done = cluster.tenure("up", "--detach", check=False)
+    finally:
+        os.close(folder)
+    assert done.returncode == 0, done.stderr

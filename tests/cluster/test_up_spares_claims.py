@@ -4,29 +4,14 @@ import os
 import shutil
 import signal
 import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
-from harness import TENURE, is_running, native_env, run, wait_until
-from test_up import copy_without_log, pids, supervisor_of
-
-
-def kept_claim(worker):
-    claim = worker.claim(blocks=1, timeout=30)
-    claim.write(0, b"kept", timeout=30)
-    return claim
-
-
-def is_kept(claim):
-    return claim.read(0, 4, timeout=30) == b"kept"
-
-
-def end_supervisor(cluster, number=signal.SIGKILL):
-    supervisor = supervisor_of(cluster)
-    os.kill(supervisor, number)
-    wait_until(lambda: not is_running(supervisor))
+import tenure
+from fixtures import run_with_own_mounts
+from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until
+from monitoring import address, get
+from supervised import copy_without_log, end_supervisor, pids
 
 
 @pytest.mark.parametrize("device_runs", [True, False])
@@ -156,8 +141,8 @@ def test_an_empty_memory_file_of_another_user_is_refused(configure):
 
 ON_A_FULL_TMPFS = """
 import os, sys
-from harness import Cluster, run
-from test_up_spares_claims import end_supervisor, is_kept, kept_claim
+from harness import Cluster, is_kept, kept_claim, run
+from supervised import end_supervisor
 run("mount", "-t", "tmpfs", "-o", "size=128m", "none", "/dev/shm")
 cluster = Cluster(sys.argv[1], size="1GiB")
 try:
@@ -169,13 +154,6 @@ try:
 finally:
     cluster.close()
 """
-
-
-def run_with_own_mounts(script, *arguments):
-    apart = ["unshare", "--user", "--map-root-user", "--mount"]
-    if run(*apart, "true", check=False).returncode != 0:
-        pytest.skip("it needs a user namespace")
-    run(*apart, sys.executable, "-c", script, *arguments, cwd=Path(__file__).parent)
 
 
 @pytest.mark.release_only
@@ -220,3 +198,114 @@ def test_an_edit_that_a_device_cannot_follow_is_named_and_holds_up_a_rotation(co
     assert words in cluster.tenure("keys", "rotate", check=False).stderr
     file.write_text(before)
     assert is_kept(claim)
+
+
+def test_reading_a_backup_leaves_a_moved_folder_its_memory(start_rack):
+    rack = start_rack()
+    with rack.connect("h0") as worker:
+        claim = kept_claim(worker)
+        rack.daemons["d0"].stop()
+        run("cp", "-a", rack.top / "d0", rack.top / "backup")
+        rack.daemons["d0"].argv[-1] = (rack.top / "d0").rename(rack.top / "moved")
+        rack.tenure("events", at="backup", check=False)
+        rack.start("d0")
+        assert is_kept(claim)
+
+
+def kill_and_await_the_next(cluster, pid):
+    """It runs no command, since that would tell `up` where the folder is."""
+
+    def listed():
+        return {int(line.split()[2]) for line in (cluster.runtime / "pids").read_text().splitlines()[1:]}
+
+    before = listed()
+    os.kill(pid, signal.SIGKILL)
+    return wait_until(lambda: listed() - before).pop()
+
+
+@pytest.mark.parametrize("moved_before", [False, True])
+def test_up_restarts_daemons_straight_after_a_move_to_another_file_system(configure, tmp_path, moved_before):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    if moved_before:  # so that the runtime folder's name no longer follows from the path
+        old, cluster.dir = pids(cluster), cluster.dir.rename(tmp_path / "renamed")
+        wait_until(lambda: not any(map(is_running, old)))
+        cluster.wait_attached()
+    claim, old = kept_claim(cluster.connect(0)), pids(cluster)
+    manager = address(cluster, "manager")
+    first, cluster.dir = cluster.dir, tmp_path / "elsewhere"
+    copy_without_log(first, cluster.dir)  # what `mv` does
+    shutil.rmtree(first, ignore_errors=True)
+    stand_ins = [kill_and_await_the_next(cluster, pid) for pid in old]
+    with tenure.connect(socket=cluster.runtime / "host-0.sock", timeout=60) as worker:
+        assert is_kept(kept_claim(worker))
+    assert is_kept(claim)
+    wait_until(lambda: get(manager, "/healthz")[0] == 200)
+
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    assert '"banned"' in (cluster.dir / "manager-0" / "policy.json").read_text()
+    wait_until(lambda: not any(map(is_running, stand_ins)))
+    assert is_kept(claim)
+    wait_until(lambda: not (cluster.runtime / "stand-in").exists())
+
+
+def test_up_restarts_an_agent_while_its_configuration_is_spoilt(configure):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, agent = kept_claim(cluster.connect(1)), pids(cluster)[-1]
+    file = cluster.dir / "cluster.toml"
+    good = file.read_text()
+    file.write_text("?")
+    wait_until(lambda: "carrying on" in (cluster.dir / "logs" / "up.log").read_text())
+    stand_in = kill_and_await_the_next(cluster, agent)
+    tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60).close()
+    file.write_text(good)
+    wait_until(lambda: not is_running(stand_in))
+    assert is_kept(kept_claim(cluster.connect(1, timeout=60)))
+    assert is_kept(claim)
+
+
+@pytest.mark.parametrize("logout", [False, True])
+def test_under_up_claims_outlast_a_removed_memory_file_until_another_is_made(configure, logout):
+    cluster = configure().up()
+    claim, device = kept_claim(cluster.connect(0)), pids(cluster)[0]
+    cluster.devices[0].memory.unlink()
+    if logout:
+        shutil.rmtree(cluster.runtime, ignore_errors=True)
+        wait_until((cluster.runtime / "pids").exists)
+    for _ in range(2):
+        device = kill_and_await_the_next(cluster, device)
+        assert is_kept(claim)
+    wait_until(lambda: "device-0.memory, was removed" in cluster.tenure("health", check=False).stdout)
+
+    cluster.devices[0].memory.touch()
+    kill_and_await_the_next(cluster, device)
+    with pytest.raises(tenure.Fenced):
+        is_kept(claim)
+
+
+def test_up_takes_over_after_an_interrupted_replacement(configure):
+    cluster = configure().up()
+    claim, key = kept_claim(cluster.connect(0)), cluster.dir / "keys" / "head-1.key"
+    revoked = key.read_text()
+    cluster.tenure("host", "replace", 1)
+    key.write_text(revoked)  # as if the command had ended before it wrote the new one
+    agent = pids(cluster)[-1]
+    end_supervisor(cluster)
+    os.kill(agent, signal.SIGKILL)
+    wait_until(lambda: cluster.host(1)["state"] == "fenced")
+    cluster.up().tenure("host", "replace", 1)
+    assert cluster.host(1)["state"] == "live"
+    assert is_kept(claim)
+
+
+def test_a_rotation_restarts_no_agent_whose_workers_would_lose_their_claims(configure):
+    cluster = configure().up()
+    with cluster.connect(0) as worker:
+        claim = kept_claim(worker)
+        shutil.rmtree(cluster.runtime / "host-0", ignore_errors=True)
+        wait_until(lambda: "cost them their claims" in cluster.tenure("health", check=False).stdout)
+        assert "cost them their claims" in cluster.tenure("keys", "rotate", check=False, timeout=300).stderr
+        assert is_kept(claim)
+    wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
+    cluster.tenure("keys", "rotate", timeout=300)

@@ -1,35 +1,17 @@
 """Promise 10 across releases: a running pool of the previous release is upgraded a daemon at a time."""
 
-import contextlib
 import random
-from pathlib import Path
 
 import pytest
 
-import harness
 import tenure
-from harness import BLOCK, ROOT, TENURE, run, wait_until
+from harness import BLOCK, TENURE, wait_until
+from releases import build, programs_of
 
 pytestmark = pytest.mark.release_only
 
 # Whole blocks, an unaligned write across blocks, a few bytes, and nothing at all.
 WRITES = [(0, 2 * BLOCK), (BLOCK - 1000, 70_001), (4097, 5), (0, 0)]
-
-
-def build(*release):
-    done = run(ROOT / "scripts" / "build-previous", *release, check=False, timeout=None)
-    if done.returncode == 3:
-        pytest.skip("this copy has no git history to build the previous release from")
-    assert done.returncode == 0, done.stderr[-4000:]
-    return Path(done.stdout.strip())
-
-
-@contextlib.contextmanager
-def programs_of(release):
-    with pytest.MonkeyPatch.context() as old:
-        old.setattr(harness, "TENURE", release / "bin" / "tenure")
-        old.setenv("PYTHONPATH", str(release / "python"))
-        yield
 
 
 def start_upgraded(daemon):
@@ -110,6 +92,22 @@ def test_an_upgrade_loses_nothing(configure, transport, order):
     cluster.audit()
     cluster.tenure("health")
     assert all(claim.read(0, 2 * BLOCK) == expected for claim, expected in written)
+
+
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
+    old = build("ce9eb04")
+    cluster = configure(size="64MiB")
+    cluster.devices[0].argv[0] = old / "bin" / "tenure"
+    cluster.start()
+    workers = [cluster.spawn_worker(head) for head in (0, 0, 1)]
+    claims = [worker.claim(blocks) for worker, blocks in zip(workers, (3, 5, 7), strict=True)]
+    claims[0].write(0, b"kept")
+    workers[1].kill()
+    wait_until(lambda: cluster.status()["free"] == 32 - 3 - 7, what="a dead worker's blocks are free")
+    cluster.agents[1].kill()
+    wait_until(lambda: cluster.status()["free"] == 32 - 3, what="a dead host's blocks are free")
+    assert claims[0].read(0, 4) == b"kept"
 
 
 # Building a second release takes minutes. The short tests open its samples in docs/formats.

@@ -19,7 +19,6 @@ RECALL = 0.005  # for how long a worker may go by what it saw of a device
 GIVEN_UP = 0.1  # or for so long, of one at its last blocks, on a slow link
 SLOW = 0.0005  # a link is slow if every round trip takes longer, or among this many hosts the latest
 MANY_HOSTS = 32
-RACED_FOR = 1 / 128  # of a device: with less free, a claim on a slow link may give way
 AFTERMATH = 0.05  # a call's work in the background is over by then
 SETTLED = 2.0  # and a fault's
 HANG = 1.0
@@ -145,13 +144,10 @@ def may_be_given_up(case, call, device):
     if len(case.history.heads) < MANY_HOSTS and (call.process, device) in case.derive(quick_links):
         return False
     moments, counts = case.derive(free_counts)[device]
-
-    def was_under(part, start):
-        fewest = min(counts[bisect.bisect(moments, start) : bisect.bisect(moments, call.latest) + 1])
-        contested = case.derive(Contest).blocks(call, start, call.latest)
-        return fewest - contested < part * len(case.history.blocks_on(device))
-
-    return was_under(BRIM, call.earliest - GIVEN_UP - RECALL) or was_under(RACED_FOR, call.earliest - RECALL)
+    start = call.earliest - GIVEN_UP - RECALL
+    fewest = min(counts[bisect.bisect(moments, start) : bisect.bisect(moments, call.latest) + 1])
+    contested = case.derive(Contest).blocks(call, start, call.latest)
+    return fewest - contested < BRIM * len(case.history.blocks_on(device))
 
 
 def judge_room(case, refusal, kept):

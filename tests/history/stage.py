@@ -234,7 +234,7 @@ class Stage:
             self.keeper.send_signal(signal.SIGKILL)
             self.keeper.wait()
         for daemon in reversed(self.cluster.others):
-            daemon.stop()
+            daemon.dismiss()
         if self.proxy:
             self.proxy.kill()
             self.proxy.communicate()

@@ -117,15 +117,20 @@ class Player {
       held.blocks -= blocks;
       held.filled = true;
       if (won.error().failure() == Failure::kUnavailable) return void(++figures.timeouts);
-      figures.refusals.push_back(now() - asked);
-      run_.contested = true;
-      figures.refused_with_room +=
-          run_.held + blocks + run_.workload.blocks / 100 < run_.workload.blocks ? 1 : 0;
+      count_refusal(kind, blocks, asked);
       if (run_.start) after_refusal(kind, blocks, first_asked);
     };
     const ClaimRequest request{blocks, shape.contiguous};
     run_.start&& shape.replaces() ? void(insert(kind, request, answered))
                                   : void(core_.claim(request, 10s, answered));
+  }
+
+  void count_refusal(size_t kind, BlockCount blocks, Instant asked) {
+    KindFigures& figures = run_.figures.kinds[kind];
+    figures.refusals.push_back(now() - asked);
+    run_.contested = true;
+    figures.refused_with_room +=
+        run_.held + blocks + run_.workload.blocks / 100 < run_.workload.blocks ? 1 : 0;
   }
 
   // As the library does for `evict`.
@@ -139,13 +144,14 @@ class Player {
         if (victim) core_.stock().drop({.holding = victim.detach(), .evicted = true});
         core_.attend();
       }
+      const Instant asked = now();
       Future<worker::Insert::Answers> step(run_.network);
       insert->step(
           core_, std::max<Duration>(deadline - now(), 0s),
           [set = step.setter()](Result<worker::Insert::Answers> all) { set(std::move(all.value())); });
       worker::Insert::Answers answers = co_await step;
       if (insert->done()) co_return done(std::move(answers[0].second));
-      run_.contested = true;
+      if (insert->refusal()) count_refusal(kind, request.blocks, asked);
     }
   }
 

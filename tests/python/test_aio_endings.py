@@ -10,6 +10,7 @@ import time
 
 import pytest
 
+import harness
 import tenure.aio
 from harness import wait_until
 
@@ -101,3 +102,22 @@ def test_an_awaited_worker_has_every_member_of_a_blocking_one(one_cluster):
     asyncio.run(worker.count("hits", 2))
     for name in "slot", "incarnations", "pool_blocks", "pool_hosts":
         assert getattr(worker, name) == getattr(worker.blocking, name)
+
+
+IN_A_NESTED_RUN = """
+import asyncio, sys, nest_asyncio, tenure.aio
+nest_asyncio.apply()
+
+async def main():
+    async with await tenure.aio.connect(sys.argv[1], 0, timeout=60) as worker:
+        claim = await worker.claim()
+        await claim.write(0, b"kept" * 100_000)
+        print(asyncio.get_event_loop().run_until_complete(claim.read(0, 400_000))[:4].decode())
+
+asyncio.run(main())
+"""
+
+
+@pytest.mark.release_only
+def test_a_call_ends_in_a_run_that_is_nested_in_another_calls_task(one_cluster):
+    assert harness.run(sys.executable, "-c", IN_A_NESTED_RUN, one_cluster.dir, timeout=30).stdout == "kept\n"

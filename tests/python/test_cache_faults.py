@@ -5,32 +5,13 @@ import fcntl
 import os
 import random
 import signal
-import struct
 import time
 
 import pytest
+from keepers import LARGE, READERS, WRITING, freeze, restart_keeper
 from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, pause, wait_until
-
-LARGE = 12 * BLOCK  # far more than a transfer has under way at once
-ENTRIES_OFFSET = 0x1008000  # in the index, as docs/formats/cache-keeper.md says
-WRITING, READERS = 2, 0xFFFFF8
-
-
-def freeze(cluster, user, call, state):
-    """Stops a user once it knows where a value lies, and before it has moved much of it."""
-
-    def begun():
-        with (cluster.runtime / "host-0.cache.index").open("rb") as index:
-            index.seek(ENTRIES_OFFSET)
-            return any(word & state for (word,) in struct.iter_unpack("<Q56x", index.read(4096)))
-
-    cluster.devices[0].pause()
-    user.begin(f"result = {call}")
-    wait_until(begun)
-    user.pause()
-    cluster.devices[0].resume()
 
 
 def recovers(cache):
@@ -39,12 +20,6 @@ def recovers(cache):
 
 def kill_keeper(cluster, cache):
     os.kill(cache.stats().keeper_pid, signal.SIGKILL)
-
-
-def restart_keeper(cluster, cache):
-    pid = cache.stats().keeper_pid
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: (stats := cache.stats()) and stats.keeper_pid != pid)
 
 
 def fence(cluster, cache):

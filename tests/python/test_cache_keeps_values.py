@@ -1,14 +1,15 @@
 """Restarts, outages and other users' troubles cost the cache no value."""
 
 import fcntl
+import socket
+import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from test_cache_faults import LARGE, WRITING, freeze, restart_keeper
-from test_cache_upkeep import stop_keeper
-from values import spawn_user, value_of
+from keepers import LARGE, WRITING, freeze, index_of, restart_keeper, stop_keeper
+from values import MIB, spawn_user, value_of
 
 import tenure
 from harness import BLOCK, TENURE, wait_until
@@ -84,7 +85,8 @@ def test_a_stopping_keeper_waits_for_room_in_its_hosts_inbox(one_cluster, open_c
 
 
 @pytest.mark.release_only
-def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(tapped, open_cache):
+@pytest.mark.parametrize("seconds", [3.5, 32])
+def test_a_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(tapped, open_cache, seconds):
     cluster, tap = tapped()
     cache = open_cache(cluster)
     assert cache.set("key", b"value")
@@ -95,12 +97,24 @@ def test_a_short_stall_in_the_middle_of_the_next_keepers_accept_costs_no_value(t
         trap.wait()
         cluster.devices[0].pause()
         trap.let_go()
-        time.sleep(3.5)
+        time.sleep(seconds)
         cluster.devices[0].resume()
         assert open_cache(cluster).get("key") == b"value"
     finally:
         keeper.kill()
         keeper.wait()
+
+
+@pytest.mark.release_only
+def test_a_long_stall_of_its_only_device_costs_a_stopping_keeper_no_value(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    one_cluster.devices[0].pause()
+    ended = stop_keeper(cache)
+    time.sleep(38)
+    one_cluster.devices[0].resume()
+    ended()
+    assert open_cache(one_cluster).get("key") == b"value"
 
 
 @pytest.mark.release_only
@@ -151,3 +165,63 @@ def test_a_patient_set_on_a_banned_host_does_not_wait(one_cluster, open_cache):
     began = time.monotonic()
     assert not cache.set("key", b"value")
     assert time.monotonic() - began < 60  # not half of its timeout
+
+
+@pytest.mark.parametrize("limit", ["capacity", "quota"])
+def test_sets_take_turns_with_a_batch_that_has_all_the_room(one_cluster, open_cache, limit):
+    if limit == "quota":
+        one_cluster.tenure("quota", 0, "16MiB")
+    cache = open_cache(one_cluster, timeout=200, capacity=8 * BLOCK if limit == "capacity" else None)
+
+    def store(rank):
+        return cache.set_many((f"{rank}-{page}", bytes(BLOCK)) for page in range(24))
+
+    with ThreadPoolExecutor(4) as threads:
+        assert [*threads.map(store, range(4))] == [[True] * 24] * 4
+
+
+@pytest.mark.release_only
+def test_a_set_waits_past_its_timeout_for_a_slow_writer_that_has_its_room(tapped, open_cache):
+    cluster, tap = tapped()
+    cache, slow = open_cache(cluster, capacity=LARGE, timeout=4), spawn_user(cluster, timeout=600)
+    trap = tap.trap("worker", "store", least=100_000)
+    slow.begin(f"result = cache.set('slow', bytes({LARGE}))")
+    trap.wait()
+    with ThreadPoolExecutor() as threads:
+        stored = threads.submit(cache.set, "key", b"value")
+        time.sleep(4.5)
+        trap.let_go()
+        assert stored.result() and slow.finish()
+
+
+def test_a_large_value_costs_no_round_trip_for_each_block(tapped, open_cache):
+    cluster, tap = tapped()
+    cache = open_cache(cluster, capacity=64 * BLOCK)
+    trap = tap.trap("worker", "cas", skip=32)
+    assert cache.set("key", bytes(64 * BLOCK)) and not trap.sprung.is_set()
+
+
+def test_on_a_slow_link_the_keeper_answers_a_batch_in_part_and_in_time(tapped, open_cache):
+    cluster, tap = tapped()
+    open_cache(cluster)
+    with index_of(cluster).open("rb") as index:
+        (number,) = struct.unpack("<16xQ", index.read(24))
+    request = struct.pack("<IIQQqQ", 2, 3, number, 7, 10**9, 0)  # to reserve, with a second's patience
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as keeper, tap.condition("slow", "worker"):
+        keeper.connect(str(cluster.runtime / "host-0.cache.sock"))
+        keeper.send(request + b"".join(struct.pack("<3Q", key, 0, BLOCK) for key in range(16)))
+        assert len(keeper.recv(4096)) // 8 < 16
+
+
+@pytest.mark.parametrize("limit", ["capacity", "quota"])
+def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache, limit):
+    cluster = configure(hosts=1)
+    cluster.set_config("device", 0, memory_budget="64MiB")
+    cluster.start()
+    if limit == "quota":
+        cluster.tenure("quota", 0, "80MiB")
+    cache = open_cache(cluster, capacity=80 * MIB if limit == "capacity" else None)
+    keys = [f"page-{number}" for number in range(40)]
+    assert all(cache.set_many((key, b"x" * MIB) for key in keys))
+    assert not cache.set("large", b"x" * (72 * MIB))
+    assert sum(cache.exists_many(keys)) == len(keys)

@@ -135,3 +135,91 @@ def test_the_keeper_gives_back_the_unused_parts_of_an_index_that_was_filled(one_
             os.posix_fallocate(file.fileno(), table, 32 * MIB)
     wait_until(lambda: index.stat().st_blocks * 512 < 20 * MIB)
     assert cache.get("key") == bytes(3 * MIB)
+
+
+@pytest.mark.parametrize("before", ["first = opened('a')", "first = None"])
+def test_a_signal_handler_can_open_and_close_caches_while_another_opens(one_cluster, open_cache, before):
+    keeper, user = open_cache(one_cluster).stats().keeper_pid, one_cluster.spawn_worker()
+    user.execute(f"""
+import os, signal
+def opened(name, timeout=600):
+    return tenure.cache.Cache({str(one_cluster.dir)!r}, 0, namespace=name, capacity={BLOCK}, timeout=timeout)
+def handler(*_):
+    first and first.close()
+    os.kill({keeper}, signal.SIGCONT)
+    opened("c").close()
+    open({str(one_cluster.dir / "handled")!r}, "w").close()
+signal.signal(signal.SIGALRM, handler)
+{before}
+""")
+    pause(keeper)
+    try:
+        user.begin("signal.setitimer(signal.ITIMER_REAL, 1); result = opened('b').set('key', b'value')")
+        wait_until((one_cluster.dir / "handled").exists)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert user.finish()
+
+
+def test_closing_waits_for_no_keeper_and_opens_and_closes_reach_it_later(one_cluster, open_cache, caplog):
+    cache = open_cache(one_cluster, namespace="other")
+    large = [open_cache(one_cluster, namespace=str(name), capacity=2 * BLOCK) for name in range(50)]
+    assert all(each.set(key, bytes(BLOCK)) for each in large for key in "ab")
+    pause(keeper := cache.stats().keeper_pid)
+    try:
+        for each in large:
+            each.close()
+        assert not cache.exists("key") and "out of reach" not in caplog.text  # as it would be after a wait
+        for name in range(50):
+            open_cache(one_cluster, namespace=str(name), capacity=BLOCK, timeout=0.2)
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    wait_until(lambda: (stats := cache.stats()) and stats.values == 50)
+
+
+def test_a_socket_at_a_path_that_was_a_link_has_a_cache_of_its_own(configure, open_cache):
+    cluster = configure(transport="tcp").start()
+    assert open_cache(cluster).set("key", b"zero")
+    (socket := cluster.runtime / "host-1.sock").rename(aside := cluster.runtime / "aside")
+    socket.symlink_to("host-0.sock")
+    Cache(socket=socket).close()
+    aside.replace(socket)
+    cache = open_cache(cluster, 1)
+    assert cache.get("key") is None and cache.set("key", b"one")
+
+
+@pytest.mark.release_only  # the sanitizers need terabytes of address space
+@pytest.mark.parametrize(("room", "kept"), [(512 * MIB, b"old"), (4 * MIB, None)])
+def test_a_user_that_cannot_map_the_whole_index_leaves_no_earlier_value(one_cluster, open_cache, room, kept):
+    cache, user = open_cache(one_cluster), one_cluster.spawn_worker()
+    assert all(cache.set_many({"set": b"old", "deleted": b"old", "kept": b"old"}))
+    assert user.execute(f"""
+import resource
+def allow(room):
+    size = int(open("/proc/self/statm").read().split()[0]) * resource.getpagesize()
+    resource.setrlimit(resource.RLIMIT_AS, (size + room, resource.RLIM_INFINITY))
+allow({1024 * MIB})
+cache = tenure.cache.Cache({str(one_cluster.dir)!r}, 0, timeout=20)
+allow({room})
+result = not cache.set("set", b"new")
+cache.delete("deleted")
+""")
+    assert cache.get_many(["set", "deleted", "kept"]) == [None, None, kept]
+
+
+@forks
+@pytest.mark.release_only
+def test_a_forked_childs_first_call_keeps_to_its_timeout(one_cluster, open_cache):
+    open_cache(one_cluster)
+    user = spawn_user(one_cluster, timeout=0.1)
+    one_cluster.agents[0].pause()
+    try:
+        assert user.execute("""
+if os.fork() == 0:
+    began = time.monotonic()
+    cache.get("key")
+    os._exit(time.monotonic() - began > 2.9)  # a join may otherwise take 3 s
+result = os.wait()[1] == 0
+""")
+    finally:
+        one_cluster.agents[0].resume()

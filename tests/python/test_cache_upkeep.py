@@ -10,31 +10,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_keeper
 from values import MIB, spawn_user, value_of
 
-from harness import BLOCK, TENURE, is_running, wait_until
+from harness import BLOCK, TENURE, pause, wait_until
 from wiretap import *  # noqa: F403
-
-# Offsets in the index, as docs/formats/cache-keeper.md says.
-OFFERS, ENTRY, SIZE, PIECE, NEXT = 40, 0x1008000 + 64, 40, 48, 56
-
-
-def index_of(cluster):
-    return cluster.runtime / "host-0.cache.index"
-
-
-def overwrite(cluster, offset, data):
-    with index_of(cluster).open("r+b") as index:
-        index.seek(offset)
-        index.write(data)
-
-
-def stop_keeper(cache):
-    """Closes the cache first, so that nobody starts the next keeper."""
-    pid = cache.stats().keeper_pid
-    cache.close()
-    os.kill(pid, signal.SIGTERM)
-    return lambda: wait_until(lambda: not is_running(pid))
 
 
 def fullest_device(cluster):
@@ -228,3 +208,20 @@ def test_a_dotted_socket_keeps_the_files_that_version_0_2_0_gave_its_cache(confi
     assert (cluster.dir / "agent.cache.index").exists() and (cluster.dir / "agent.cache.sock").exists()
     (cluster.dir / "agent.cache-owner").unlink()  # that version made no such link
     assert open_cache(cluster).get("key") == b"value"
+
+
+def test_a_flipped_bit_in_an_entrys_state_brings_back_no_earlier_value(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"earlier")
+    keeper = cache.stats().keeper_pid
+    pause(keeper)  # or it would soon unlink the entry
+    try:
+        assert cache.delete("key")
+        assert cache.get("key") is None
+        with index_of(one_cluster).open("r+b") as index:
+            (state,) = os.pread(index.fileno(), 1, ENTRY)
+            os.pwrite(index.fileno(), bytes([state ^ 1]), ENTRY)
+        found = cache.get("key")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+    assert found is None

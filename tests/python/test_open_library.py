@@ -1,33 +1,36 @@
 """Open bugs of the library. Each test asks for the right behaviour, and so fails."""
 
+import contextlib
 import subprocess
 import sys
 
 import pytest
 
-from harness import BUILD, ROOT, run
+import tenure
+from harness import BLOCK, BUILD, ROOT, run, wait_until
 
 pytestmark = pytest.mark.release_only
 
-WITH_NO_ADDRESS_SPACE_LEFT = """
-import os, resource, sys, tenure
-worker, held = tenure.connect(sys.argv[1], head=0), [None] * 5000
+WITH_NO_HEAP_LEFT = """
+import ctypes, os, resource, sys, tenure
+worker, malloc = tenure.connect(sys.argv[1], head=0), ctypes.CDLL(None).malloc
 first = worker.claim(1)
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 print("connected", flush=True)
 resource.setrlimit(resource.RLIMIT_AS, (0, 0))
+while malloc(1 << 16):
+    pass
 try:
-    for index in range(len(held)):
-        held[index] = worker.claim(1)
+    worker.claim(65536)
 finally:
     os._exit(0)
 """
 
 
-@pytest.mark.xfail(reason="nothing catches the exception on the library's thread", raises=AssertionError)
-def test_a_failed_mmap_fails_the_call_and_not_the_process(configure):
-    cluster = configure(hosts=1, size="16GiB", transport="tcp").start()
-    argv = [sys.executable, "-c", WITH_NO_ADDRESS_SPACE_LEFT, cluster.dir]
+@pytest.mark.xfail(reason="the worker cannot undo half a step", raises=AssertionError)
+def test_a_failed_allocation_fails_the_call_and_not_the_process(configure):
+    cluster = configure(hosts=1, size="256GiB", transport="tcp").start()
+    argv = [sys.executable, "-c", WITH_NO_HEAP_LEFT, cluster.dir]
     done = subprocess.run(argv, capture_output=True, text=True, timeout=60, check=False)
     assert done.stdout == "connected\n"
     assert done.returncode == 0, done.stderr
@@ -65,3 +68,14 @@ def test_a_dropped_claims_permit_fails_in_a_sibling(one_cluster, tmp_path):
     flags = [f"-I{ROOT / 'include'}", f"-L{lib}", f"-Wl,-rpath,{lib}", "-ltenure"]
     run("c++", "-std=c++20", "-xc++", "-", *flags, "-o", program, input=STORES_AFTER_A_DROP)
     assert run(program, one_cluster.dir).stdout == "0", "so many of 50 stores were acknowledged"
+
+
+@pytest.mark.xfail(reason="a take tells the device nothing", raises=AssertionError)
+def test_a_take_reads_no_earlier_raw_store(one_cluster):
+    worker, sibling = one_cluster.connect(0), one_cluster.connect(0)
+    reserve = worker.reserve(8)
+    wait_until(lambda: reserve.block_count)
+    for block in range(worker.pool_blocks):
+        with contextlib.suppress(tenure.NotOwner):
+            sibling.store(block * BLOCK, b"late")
+    assert reserve.take().read(0, 4) == bytes(4)

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from values import KIB, MIB, value_of
+from values import KIB, MIB, forks, spawn_user, value_of
 
 from harness import pause, wait_until
 from tenure.cache import Cache
@@ -503,6 +503,34 @@ def test_vllm_fills_every_chunk_of_a_load_that_repeats_a_key(make_tier):
     assert (chunks[:2] == 7).all()
 
 
+def test_vllm_calls_no_key_loaded_if_one_of_its_chunks_was_not(make_tier, monkeypatch):
+    tier = make_tier(np.zeros((3, 100), np.int8))
+    monkeypatch.setattr(Cache, "get_many_into", lambda *_, exact: [100, None, 100])  # evicted meanwhile
+    tier.submit_load(
+        SimpleNamespace(job_id=1, keys=[b"a", b"a", b"b"], chunk_ids=[0, 1, 2], is_promotion=True)
+    )
+    tier.drain_jobs()
+    assert tier.get_finished_jobs()[0].successful_keys == [b"b"]
+
+
+@forks
+def test_a_connector_that_was_made_before_a_fork_works_in_the_child(one_cluster, open_cache):
+    cache = open_cache(one_cluster, namespace="rev-1")
+    assert spawn_user(one_cluster).execute(f"""
+import select
+from tenure.plugins.lmcache import Connector
+connector = Connector(namespace="rev-1", directory={str(one_cluster.dir)!r}, head=0, timeout=20)
+if os.fork() == 0:
+    connector.submit_batch_set(["key"], [memoryview(b"value")])
+    select.select([connector.event_fd()], [], [], 25)
+    done = connector.drain_completions()
+    connector.close()
+    os._exit(done != [(1, True, "", None)])
+result = os.wait()[1] == 0
+""")
+    assert cache.get("key") == b"value"
+
+
 def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_tier):
     """Its keys, which are these for the fixtures, told neither byte orders nor adapters apart."""
     for namespace, key in {
@@ -514,6 +542,21 @@ def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_ti
         with Cache(one_cluster.dir, 0, namespace=namespace, timeout=20) as cache:
             assert cache.set(key, bytes(100))
     assert (make_storage().exists("a"), make_tier(np.ones((2, 100), np.int8)).lookup(b"a")) == (False, "miss")
+
+
+def test_pages_that_version_0_3_0_stored_miss(one_cluster, make_storage, make_tier):
+    """Its keys, which are these for the fixtures, were no better, and lie in the same namespace."""
+    pool = "838e2fb8f433723c12403ad330ac6e157c073e4ee1d0b041e2d075886edc5f54"
+    prefixes = [
+        "5874f2180dfbb4b0c1112f1503c6d21c18f92dbed87b9397fdb4aa6fa00ddf98"
+        + pool,  # SGLang's, through tensors
+        "8f16c621a3f01035f2b33269e23c0882e7590b3eeba1ae1e708586fcb15f59a6" + pool,  # and directly
+        "3a81c4c04e9b8515df7efc950fc100ab14ab3e4d460d6726af89da30a05718bd",  # vLLM's
+    ]
+    with Cache(one_cluster.dir, 0, namespace="rev-1", timeout=20) as cache:
+        assert all(cache.set_many((prefix + "a", bytes(100)) for prefix in prefixes))
+    found = [make_storage(interface_v1=direct).exists("a") for direct in (0, 1)]
+    assert [*found, make_tier(np.ones((2, 100), np.int8)).lookup(b"a")] == [False, False, "miss"]
 
 
 @pytest.mark.parametrize("module", ["hicache_storage", "utils"])
@@ -549,6 +592,28 @@ def test_sglang_loses_the_tail_first_of_a_prompt_whose_batches_name_no_prefix(ma
     for batch in prompt[:128], prompt[128:], other:
         assert all(storage.batch_set_v1(batch, [0, 1, 2, 3] * len(batch), SimpleNamespace(prefix_keys=[])))
     assert storage.batch_exists(prompt) == 257 - len(other)
+
+
+def test_sglang_keeps_the_latest_of_unrelated_prompts_of_one_full_batch(make_storage):
+    pool = HostPool(np.uint16)
+    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 8 * MIB})  # eight prompts fit
+    prompts = [[f"{prompt}-{page}" for page in range(128)] for prompt in range(30)]
+    for keys in prompts:
+        storage.batch_set_v1(keys, [0, 1, 2, 3] * 128, SimpleNamespace(prefix_keys=[]))
+    assert [storage.batch_exists(keys) for keys in prompts[-4:]] == [128] * 4
+
+
+def test_sglang_loses_the_tail_first_of_a_long_prompt_that_starts_at_the_root(make_storage):
+    pool = HostPool(np.uint16)
+    pool.kv = np.zeros((2, 3, pool.page_size, 170), np.uint16)  # 1,028 pages fit
+    storage = make_storage(pool, interface_v1=1, extra={"capacity": 8 * MIB})
+    prompt, other = [f"page {n}" for n in range(1000)], [f"other {n}" for n in range(100)]
+    for keys, prefix in (prompt, []), (other, []):
+        for batch in (keys[at : at + 128] for at in range(0, len(keys), 128)):
+            extra = SimpleNamespace(prefix_keys=prefix)
+            assert all(storage.batch_set_v1(batch, [0, 1, 2, 3] * len(batch), extra))
+    assert storage.batch_exists(prompt) == 1028 - len(other)
 
 
 def test_no_submit_needs_a_new_thread(connector, make_tier, monkeypatch):

@@ -28,7 +28,7 @@ class Alibis {
   void seated(const Identity& worker, Pid pid);
   void died(Pid pid) { dead_.insert(pid); }
 
-  // An agent cannot beat from the time that its key was `revoked`.
+  // No agent can resume or attach from the time that its key was `revoked`, or its host banned.
   void judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat, Time revoked);
   void judge_slot_fence(const Identity& worker);
 

@@ -130,6 +130,7 @@ class User {
   void insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert);
   void judge_order(const Wish& wish, Asking& asked, Time began, Result<worker::Handle>& result);
   void claim_many(size_t count);
+  void end_asking(const ClaimRequest& request, Asking& asked, std::optional<Failure> refusal);
   void judge_answer(const ClaimRequest& request, Asking& asked, Time began, Result<worker::Handle>& result);
   ClaimRef granted(const ClaimRequest& request, worker::Handle handle, Time since);
   void note_asked(const ClaimRequest& request);

@@ -53,6 +53,12 @@ bool User::take(const Wish& wish) {
       world_.scheduler.fail("promise 1: {} had a take {} ms after its fence for {}", process.name,
                             (world_.now() - end->when) / 1ms, name_of(end->cause));
     }
+    const Witness& witness = claim->server->witness;
+    for (const Win& win : claim->wins) {
+      if (!end || !witness.has_memory_of(win) || witness.stands(win)) continue;
+      world_.scheduler.fail("promise 1: {} took block {}, which had been swept", process.name,
+                            raw(win.block));
+    }
     world_.on_take(*claim->server);
   }
   if (wish.then) wish.then(true);
@@ -77,10 +83,7 @@ void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::In
           answers.ok() ? std::move(answers.value().at(0).second) : answers.error();
       return judge_order(wish, *asked, began, result);
     }
-    asked->ended = world_.now();
-    if (wish.request.wait) world_.pressure.end_wait(process.pid);
-    has_been_refused_ |= wish.request.blocks == 1;
-    world_.pressure.press(process.pid);
+    end_asking(wish.request, *asked, insert->refusal());
     ++calls_open_;
     process.post(0s, [=, this] {
       --calls_open_;
@@ -121,9 +124,8 @@ void User::claim_many(size_t count) {
 
 void User::judge_answer(const ClaimRequest& request, Asking& asked, Time began,
                         Result<worker::Handle>& result) {
-  const BlockCount own = own_blocks_since(asked.began) - request.blocks;
-  asked.ended = world_.now();
-  if (request.wait) world_.pressure.end_wait(process.pid);
+  const bool refused = !result.ok() && is_refusal(result.error());
+  end_asking(request, asked, refused ? std::optional(result.error().failure()) : std::nullopt);
   if (closing_) return;  // which also releases what a batch had been granted
   if (result.ok()) {
     world_.scheduler.count(request.wait && world_.now() > began + 10ms ? "claims granted after a wait"
@@ -132,9 +134,15 @@ void User::judge_answer(const ClaimRequest& request, Asking& asked, Time began,
     return;
   }
   world_.scheduler.count("claims not granted");
-  if (!is_refusal(result.error())) return;
+}
+
+void User::end_asking(const ClaimRequest& request, Asking& asked, std::optional<Failure> refusal) {
+  const BlockCount own = own_blocks_since(asked.began) - request.blocks;
+  asked.ended = world_.now();
+  if (request.wait) world_.pressure.end_wait(process.pid);
+  if (closing_ || !refusal) return;
   has_been_refused_ |= request.blocks == 1;
-  world_.on_refusal({*this, request, result.error().failure(), asked.began, own});
+  world_.on_refusal({*this, request, *refusal, asked.began, own});
   world_.pressure.press(process.pid);
 }
 

@@ -116,7 +116,10 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
 
 void Witness::note_revocation(Head head) {
   const std::optional<Identity> agent = live(head);
-  if (agent && is_shut_out(*agent)) heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
+  const auto banned =
+      static_cast<uint32_t>(value_at(layout_.policy.at(raw(head)) + offsetof(PolicyRecord, banned)));
+  if (agent && (banned != 0 || is_shut_out(*agent)))
+    heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
 }
 
 void Witness::change(const Caller& caller, Block block, Word before, Word after, bool chained) {
@@ -165,8 +168,9 @@ void Witness::change(const Caller& caller, Block block, Word before, Word after,
   if (loser != nullptr) --loser->blocks;
   if (gainer != nullptr) {
     ++gainer->blocks;
-    if (continues_an_offer(block, after, who.role == Role::kWorker)) return;
-    on_gain(after.owner().head(), before.is_free() ? Gain::kFreeBlock : Gain::kGift);
+    const Gain first = before.is_free() ? Gain::kFreeBlock : Gain::kGift;
+    on_gain(after.owner().head(),
+            continues_an_offer(block, after, who.role == Role::kWorker) ? Gain::kPledged : first);
   }
 }
 

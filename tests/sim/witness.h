@@ -26,7 +26,7 @@ struct Win {
   Word word;
 };
 
-enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kRenewal, kBlanking };
+enum class Gain : uint8_t { kIncarnation, kFreeBlock, kGift, kPledged, kRenewal, kBlanking };
 
 class Witness {
  public:
@@ -49,6 +49,7 @@ class Witness {
   // that it holds it.
   void promise(const Win& given, Time since, Duration lifetime);
   bool stands(const Win& win) const { return table_[raw(win.block)].serial == win.serial; }
+  bool has_memory_of(const Win& win) const { return id_ == win.identity.device; }
 
   bool is_fenced(const Identity& who) const;
   // How its incarnation ended, if it has.
@@ -98,7 +99,7 @@ class Witness {
     Time last_beat{};
     uint64_t beat = 0;
     Pid beaten_by{};
-    Time revoked = Time::max();  // when its key was
+    Time revoked = Time::max();  // when its key was, or it was banned
     Time offers_spoilt{};        // when an acceptor last ended, or the operator last cut one short
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from tenure.plugins import started_threads, weights_namespace
+from tenure.plugins import Threads, weights_namespace
 from tenure.plugins.prompts import PromptCache
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
@@ -24,7 +24,7 @@ class Connector:
 
     def __init__(self, num_workers: int = 4, namespace: str | None = None, **options: Any) -> None:
         namespace = weights_namespace(namespace, "adapter_params")
-        self._threads = started_threads(num_workers, "tenure-lmcache")
+        self._threads = Threads(num_workers, "tenure-lmcache")
         self._cache = PromptCache(namespace=namespace, **options)
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
@@ -74,7 +74,7 @@ class Connector:
 
     def close(self) -> None:
         """Waits for the batches that have begun, and drops the rest."""
-        self._threads.shutdown(cancel_futures=True)
+        self._threads.shutdown()
         self._cache.close()
         with self._lock:
             self._ready = []

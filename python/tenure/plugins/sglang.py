@@ -20,6 +20,7 @@ Tensor = Any  # torch.Tensor, of which only a few methods are needed
 
 _KV = "kv"  # SGLang's name for the main pool
 _FULL_BATCH = getattr(hicache_storage, "STORAGE_BATCH_SIZE", 128)  # pages
+_LONGEST_GUESS = 4 * _FULL_BATCH  # pages
 # Which of these exist depends on SGLang's version, and on the kind of attention.
 _CONFIG_FIELDS = ("pp_rank", "pp_size", "attn_cp_rank", "attn_cp_size")
 _POOL_FIELDS = (
@@ -58,7 +59,7 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self._cache = PromptCache(
             namespace=namespace, **{name: extra[name] for name in CACHE_OPTIONS if name in extra}
         )
-        self._unfinished = threading.local()  # by pool: the kind of the last call, and its prompt so far
+        self._unfinished = threading.local()  # by pool: the last call's kind, prefix and prompt
         self._pools: dict[str, Any] = {}
         self._formats: dict[str, str] = {}  # by pool; a part of each of its keys
 
@@ -182,15 +183,18 @@ class Storage(hicache_storage.HiCacheStorage):  # type: ignore[misc]
         self, how: Callable[..., list[bool]], name: str, keys: list[str], extra_info: Any, *pages: object
     ) -> list[bool]:
         """Calls `how` with the pages before `keys`. SGLang names none if the prompt starts at the root, even
-        for its later batches, so a call that follows a full batch of its kind is taken to continue that one.
+        for its later batches. Those of a transfer all come with the same empty list. Without that sign, as in
+        a lookup, a call after a full batch of its kind is only guessed to continue it, and not for long.
         """
         own = self._keys(name, keys)
-        last_how, so_far = vars(self._unfinished).pop(name, (None, []))
-        named = self._keys(name, getattr(extra_info, "prefix_keys", None) or [])
-        before = named or (so_far if how == last_how else [])
+        prefix = getattr(extra_info, "prefix_keys", None)
+        last_how, last_prefix, so_far = vars(self._unfinished).pop(name, (None, None, []))
+        longest = REMEMBERED if prefix is not None and prefix is last_prefix else _LONGEST_GUESS
+        continues = how == last_how and len(so_far) < longest
+        before = self._keys(name, prefix) if prefix else so_far if continues else []
         done = how(own, *pages, before)
-        if not named and len(keys) == _FULL_BATCH and all(done) and len(before) < REMEMBERED:
-            vars(self._unfinished)[name] = how, before + own
+        if not prefix and len(keys) == _FULL_BATCH and all(done):
+            vars(self._unfinished)[name] = how, prefix, before + own
         return done
 
     def _find(self, name: str, keys: list[str], extra_info: Any = None) -> list[bool]:

@@ -14,7 +14,7 @@ from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # ty
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
-from tenure.plugins import CACHE_OPTIONS, describe, digest, started_threads, version_of, weights_namespace
+from tenure.plugins import CACHE_OPTIONS, Threads, describe, digest, version_of, weights_namespace
 from tenure.plugins.prompts import PromptCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
@@ -50,8 +50,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._looked_up: list[bytes] = []  # in this step of the scheduler
         self._failed: dict[bytes, float] = {}  # until when; its threads change it one key at a time
         # Requests wait for loads, so these never queue behind stores.
-        self._loaders = started_threads(num_workers, "tenure-vllm-load")
-        self._storers = started_threads(num_workers, "tenure-vllm-store")
+        self._loaders = Threads(num_workers, "tenure-vllm-load")
+        self._storers = Threads(num_workers, "tenure-vllm-store")
         self._jobs: set[Future[Any]] = set()
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
@@ -92,8 +92,8 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         wait(self._jobs)
 
     def shutdown(self) -> None:
-        self._loaders.shutdown(cancel_futures=True)
-        self._storers.shutdown(cancel_futures=True)
+        self._loaders.shutdown()
+        self._storers.shutdown()
         self._jobs.clear()
         self._cache.close()
         self._memory.release()  # or vLLM could not unmap its memory
@@ -132,7 +132,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         result = JobResult(job_id=job.job_id, success=all(moved))
         result.transfer_time, result.transfer_bytes = time.monotonic() - began, sum(moved) * size
         if job.is_promotion and not result.success:
-            result.successful_keys = [key for key, loaded in zip(job.keys, moved, strict=True) if loaded]
+            # A key may be named twice, and be evicted between its two loads.
+            failed = {key for key, loaded in zip(job.keys, moved, strict=True) if not loaded}
+            result.successful_keys = [key for key in job.keys if key not in failed]
         return result
 
 

@@ -41,13 +41,13 @@ struct AgentLink::Parts {
 void AgentLink::Parts::connect() {
   try {
     socket = net::connect_unix(path);
+    watch = loop.watch(socket.get(), [this] { receive(); });
   } catch (const std::system_error& error) {
     const bool is_ours = error.code() == std::errc::too_many_files_open ||
                          error.code() == std::errc::too_many_files_open_in_system;
     return hang_up(is_ours ? error.what() : fmt::format("{}; is `tenure agent` running?", error.what()),
                    false);
   }
-  watch = loop.watch(socket.get(), [this] { receive(); });
   join();
 }
 
@@ -97,6 +97,8 @@ void AgentLink::Parts::receive() {
     }
   } catch (const Json::exception& error) {
     hang_up(fmt::format("cannot understand the agent ({}); upgrade this library", error.what()), true);
+  } catch (const std::system_error& error) {
+    hang_up(error.what(), false);  // the agent repeats its grant to a worker that connects again
   }
 }
 

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
+#include <ranges>
 #include <thread>
 
 namespace tenure::cache {
@@ -13,6 +14,7 @@ namespace {
 constexpr BlockCount kReserveBlocks = 64;
 constexpr BlockCount kReserveDivisor = 64;  // in a small pool, or it would stand in the way of large claims
 constexpr unsigned kClaimsBeforeReserve = 16;  // between two calls of tend()
+constexpr BlockCount kMostClaimsAtOnce = 1024;
 constexpr Duration kProbeTimeout = 1s;
 // A set that finds the cache at its limit evicts, and only so often asks whether the limit has risen.
 constexpr Duration kClaimAgainAfter = 5ms;
@@ -22,8 +24,10 @@ constexpr Duration kGiveTimeout = 3s;  // at least
 // There is no offer if an accept has found none while its devices answered so many probes, one after another.
 constexpr int kProbesWithoutOffer = 30;
 constexpr Duration kHandOverPause = 100ms;
-// How long each of the two keepers waits for a silent device, whose values are lost otherwise.
+// How long each of the two keepers waits for a silent device, whose values are lost otherwise. The shorter
+// time is for when the values on other devices wait too.
 constexpr Duration kLongestOutage = 30s;
+constexpr Duration kLongestTotalOutage = kDefaultOfferLifetime;
 
 }  // namespace
 
@@ -31,9 +35,12 @@ BlockHolder::BlockHolder(Worker& worker, const Index& index) : worker_(worker), 
 
 void BlockHolder::tend() {
   if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
+  ahead_.clear();
   pool_blocks_ = worker_.pool_blocks();
   longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
 }
+
+uint64_t BlockHolder::most_memory() const { return worker_.memory_beside(held_.size() * kBlockBytes); }
 
 void BlockHolder::claims_work_again(Duration last_took) {
   claims_fail_ = false;
@@ -53,7 +60,24 @@ Permit BlockHolder::hold(BlockId id, HeldBlock block) {
   return permit;
 }
 
-std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
+// A large value would otherwise wait a round trip for each block. The batches grow only while they are
+// granted, since refused claims make other hosts give up blocks.
+Claim BlockHolder::next_block(BlockCount wanted) {
+  if (ahead_.empty()) {
+    if (reserve_ && wanted <= kReserveBlocks) return reserve_->take(1, patience_);
+    const auto count = std::min<BlockCount>({wanted, claims_this_tick_, kMostClaimsAtOnce});
+    std::vector<Result<Claim>> answers = worker_.claim_many(std::vector<ClaimRequest>(count), patience_);
+    for (Result<Claim>& answer : answers | std::views::reverse) {
+      if (answer.ok()) ahead_.push_back(std::move(answer.value()));
+    }
+    if (ahead_.empty()) answers[0].error().raise();
+  }
+  Claim next = std::move(ahead_.back());
+  ahead_.pop_back();
+  return next;
+}
+
+std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room, BlockCount wanted) {
   const Instant began = Instant::clock::now();
   if (began < refused_at_ + kClaimAgainAfter) return Denial::kRefused;
   if (!claims_fail_) {
@@ -66,8 +90,7 @@ std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room) {
         reserve_ = worker_.reserve(
             std::clamp<BlockCount>(worker_.pool_blocks() / kReserveDivisor, 1, kReserveBlocks), 0s);
       }
-      return hold(id, {std::make_shared<Claim>(reserve_ ? reserve_->take(1, patience_)
-                                                        : worker_.claim({}, patience_))});
+      return hold(id, {std::make_shared<Claim>(next_block(wanted))});
     } catch (const Refused&) {
       reserve_.reset();
       claims_this_tick_ = 0;
@@ -161,6 +184,10 @@ bool BlockHolder::hand_over() {
   index_.header().offers = std::max<size_t>(groups.size(), 1);
   uint32_t offers = 0;
   const Instant end = Instant::clock::now() + kLongestOutage;
+  const auto answers = [this](const std::vector<Claim>& group) { return !is_silent(group[0].permit(0)); };
+  const Instant last = Instant::clock::now() + kLongestTotalOutage;
+  while (!groups.empty() && std::ranges::none_of(groups, answers) && Instant::clock::now() < last)
+    std::this_thread::sleep_for(kHandOverPause);
   for (std::vector<Claim>& group : groups) {
     try {
       Claim joined = worker_.join(group);
@@ -213,7 +240,7 @@ std::map<BlockId, Permit> BlockHolder::take_over() {
     if (index_.permit(id).word != 0) awaited[index_.permit(id).era][index_.permit(id).block] = id;
   }
   std::map<BlockId, Permit> permits;
-  const Instant end = Instant::clock::now() + kLongestOutage;
+  const Instant began = Instant::clock::now();
   for (uint32_t left = index_.header().offers; left > 0;) {
     std::vector<Permit> probes;
     for (const auto& [era, blocks] : awaited) {
@@ -221,6 +248,7 @@ std::map<BlockId, Permit> BlockHolder::take_over() {
       const SharedPermit& shared = index_.permit(blocks.begin()->second);
       probes.push_back({shared.block, shared.word, raw(era)});
     }
+    const Instant end = began + (permits.empty() ? kLongestTotalOutage : kLongestOutage);
     std::optional<Claim> accepted = probes.empty() ? std::nullopt : accept(probes, end);
     if (!accepted) break;
     const auto claim = std::make_shared<Claim>(std::move(*accepted));

@@ -11,9 +11,10 @@ class BlockHolder final : public BlockSupply {
  public:
   BlockHolder(Worker& worker, const Index& index);
 
-  std::variant<Permit, Denial> claim(BlockId id, BlockCount room) override;
+  std::variant<Permit, Denial> claim(BlockId id, BlockCount room, BlockCount wanted) override;
   void release(std::span<const BlockId> ids) override;
   BlockCount pool_blocks() const override { return pool_blocks_; }
+  uint64_t most_memory() const override;
 
   // How long a claim may take, and whether a release is waited for as long.
   void set_patience(Duration patience, bool await_releases);
@@ -44,6 +45,7 @@ class BlockHolder final : public BlockSupply {
     uint32_t place = 0;  // in the claim
   };
 
+  Claim next_block(BlockCount wanted);
   Permit hold(BlockId id, HeldBlock block);
   std::string tag() const;
   std::vector<std::vector<Claim>> take_claims();
@@ -57,6 +59,7 @@ class BlockHolder final : public BlockSupply {
   absl::btree_map<BlockId, HeldBlock> held_;
   std::map<Era, absl::btree_set<BlockId>> by_era_;
   std::optional<Reserve> reserve_;
+  std::vector<Claim> ahead_;  // for the value that is being placed
   unsigned claims_this_tick_ = 0;
   BlockCount pool_blocks_ = 0;
   Instant refused_at_{};

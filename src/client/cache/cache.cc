@@ -1,8 +1,10 @@
 #include "tenure/cache.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include "client/cache/host_socket.h"
+#include "client/cache/linked_socket.h"
 #include "client/cache/reading.h"
 #include "client/cache/writing.h"
 
@@ -25,16 +27,20 @@ CacheOptions checked(CacheOptions options) {
         "capacity is in bytes, and must be at least one block ({}), not {}", kBlockSize, *options.capacity));
   }
   if (options.capacity) *options.capacity -= *options.capacity % kBlockSize;
-  options.socket = cache::real_socket(
-      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head}));
+  const std::filesystem::path named =
+      agent_socket({.socket = options.socket, .directory = options.directory, .head = options.head});
+  options.socket = cache::real_socket(named);
+  cache::unite_caches(named, options.socket);
   return options;
 }
 
 // One process's part in a Cache. A forked child needs one of its own.
 struct Membership {
-  explicit Membership(const CacheOptions& given)
+  Membership(const CacheOptions& given, Duration patience)
       : options(given), host(cache::HostAccess::of(given.socket, given)) {
-    host->join(options);
+    absl::Cleanup leave = [this] { host->leave(options); };  // if a callback throws
+    host->join(options, patience);
+    std::move(leave).Cancel();
   }
   Membership(const Membership&) = delete;
   ~Membership() {
@@ -49,14 +55,15 @@ struct Membership {
 }  // namespace
 
 struct Cache::Parts {
-  explicit Parts(const CacheOptions& given) : options(checked(given)), membership(new Membership(options)) {}
+  explicit Parts(const CacheOptions& given)
+      : options(checked(given)), membership(new Membership(options, Duration::max())) {}
   Parts(const Parts&) = delete;
   ~Parts() { delete membership; }
 
   cache::HostAccess& host() {
     Membership* present = membership;
     if (!present->host->is_inherited()) return *present->host;
-    auto own = std::make_unique<Membership>(options);
+    auto own = std::make_unique<Membership>(options, options.timeout);
     if (!membership.compare_exchange_strong(present, own.get())) return *present->host;
     own->inherited.reset(present);
     return *own.release()->host;
@@ -85,11 +92,13 @@ void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 
 void Cache::set_many(std::span<CacheSet> items) {
   for (const CacheSet& item : items) check_key(item.key);
+  const cache::HostAccess::Call call(parts_->options);
   cache::set_values(parts_->host(), parts_->options, items);
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
   for (const CacheGet& item : items) check_key(item.key);
+  const cache::HostAccess::Call call(parts_->options);
   cache::get_values(parts_->host(), parts_->options, items);
 }
 
@@ -138,6 +147,7 @@ bool Cache::clear() {
 }
 
 std::optional<CacheStats> Cache::stats() {
+  const cache::HostAccess::Call call(parts_->options);
   cache::HostAccess& host = parts_->host();
   const std::shared_ptr<const cache::Index> index = host.view().index;
   try {

@@ -10,8 +10,9 @@ namespace {
 
 constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
 constexpr Duration kJoinTimeout = 3s;
-constexpr Duration kLeaveTimeout = 1s;
+constexpr Duration kReplyCheck = 10ms;  // another thread may take the reply that this one waits for
 
 struct Accesses {
   Mutex mutex;
@@ -36,7 +37,7 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
   std::shared_ptr<HostAccess> access = all.by_socket[agent_socket].lock();
   if (!access) {
     // A forked child leaks it, because its thread and its locks were the parent's.
-    access.reset(new HostAccess(agent_socket, options), [](HostAccess* self) {
+    access.reset(new HostAccess(agent_socket, options.keeper_command), [](HostAccess* self) {
       if (!self->is_inherited()) delete self;
     });
     all.by_socket[agent_socket] = access;
@@ -44,10 +45,12 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
   return access;
 }
 
-HostAccess::HostAccess(std::filesystem::path agent_socket, CacheOptions options)
+HostAccess::HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command)
     : agent_socket_(std::move(agent_socket)),
-      options_(std::move(options)),
-      interrupted_([this] { return stopping_ || (options_.interrupted && options_.interrupted()); }),
+      keeper_command_(std::move(keeper_command)),
+      interrupted_([this] {
+        return stopping_ || (calling_ != nullptr && calling_->interrupted && calling_->interrupted());
+      }),
       forks_at_birth_(forks) {}
 
 HostAccess::~HostAccess() {
@@ -62,32 +65,35 @@ HostAccess::~HostAccess() {
 
 bool HostAccess::is_inherited() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
-void HostAccess::join(const CacheOptions& options) {
-  if (options.capacity) {
+void HostAccess::join(const CacheOptions& options, Duration patience) {
+  const Call call(options);
+  {
+    const std::scoped_lock warning(warning_);
+    members_.insert(&options);
     const MutexLock lock(mutex_);
-    capacities_.emplace(options.name_space, *options.capacity);
-    opened_.insert(options.name_space);
-    ++capacity_changes_;
+    warned_ = false;  // this one has not heard
+    if (options.capacity) {
+      capacities_.emplace(options.name_space, *options.capacity);
+      opened_.insert(options.name_space);
+    }
   }
-  bool first = false;
-  std::call_once(first_join_, [&] {
-    first = true;
-    connect(options.timeout);
+  if (const std::scoped_lock joining(first_join_); !std::exchange(join_begun_, true)) {
+    connect(options.timeout, patience);
     const MutexLock lock(mutex_);
     joined_ = true;
     start_thread();
-  });
-  if (!first && options.capacity) greet(options.timeout);
+  }
+  if (options.capacity) await_keeper(options.timeout);
 }
 
 void HostAccess::leave(const CacheOptions& options) {
+  const std::scoped_lock warning(warning_);
+  members_.erase(&options);
   if (!options.capacity) return;
-  {
-    const MutexLock lock(mutex_);
-    capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
-    ++capacity_changes_;
-  }
-  greet(std::min<Duration>(options.timeout, kLeaveTimeout));
+  const MutexLock lock(mutex_);
+  capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
+  untold_ = true;
+  tell_keeper();
 }
 
 HostAccess::Writing::Writing(HostAccess& host, EntryRef reserved) : host_(host), reserved_(reserved) {
@@ -124,25 +130,26 @@ void HostAccess::watch() {
         keeper_answers_ = false;
         keeper_dead_ = true;
       }
+      tell_keeper();
       in_order = keeper_answers_ && index_ && index_->stands();
       for (const EntryRef reserved : writing_) {
-        if (index_) index_->touch(reserved);
+        if (index_) index_->touch_unfinished(reserved);
       }
     }
     report_counts();
-    if (!in_order) connect(kJoinTimeout);
+    if (!in_order) connect(kJoinTimeout, Duration::max());
     pause = in_order ? kCheckInterval : kRetryInterval;
   }
 }
 
-void HostAccess::connect(Duration timeout) {
+void HostAccess::connect(Duration timeout, Duration patience) {
   try {
     std::unique_ptr<KeeperLink> link =
-        KeeperLink::starting(agent_socket_, options_.keeper_command, interrupted_);
+        KeeperLink::starting(agent_socket_, keeper_command_, std::min(kStartTimeout, patience), interrupted_);
     if (view().worker == nullptr) {
       auto worker = std::make_unique<Worker>(tenure::connect({.socket = agent_socket_,
                                                               .name = "cache-user",
-                                                              .timeout = kJoinTimeout,
+                                                              .timeout = std::min(kJoinTimeout, patience),
                                                               .interrupted = interrupted_}));
       // A slot is kept only if the keeper had its own meanwhile. It may be the one that the next keeper
       // needs.
@@ -150,55 +157,69 @@ void HostAccess::connect(Duration timeout) {
       const MutexLock lock(mutex_);
       worker_ = std::move(worker);
     }
-    greet(timeout, std::move(link));
+    greet(std::move(link), timeout);
   } catch (const std::exception& error) {
     lose_keeper(error);
   }
 }
 
-void HostAccess::greet(Duration timeout, std::unique_ptr<KeeperLink> link) {
-  const auto is_untold = [this] {
-    const MutexLock lock(mutex_);
-    return keeper_answers_ && (changes_stated_ != capacity_changes_ || !opened_.empty());
-  };
-  if (!link && !is_untold()) return;  // without waiting behind a greeting that gets no answer
-  const std::scoped_lock greeting(greeting_);
-  try {
-    if (link) say_hello(timeout, std::move(link));
-    while (is_untold()) say_hello(timeout, nullptr);
-  } catch (const std::exception& error) {
-    lose_keeper(error);
-  }
-}
-
-void HostAccess::say_hello(Duration timeout, std::shared_ptr<KeeperLink> link) {
-  KeeperRequest hello{.verb = Verb::kHello};
+std::vector<StatedCapacity> HostAccess::stated_capacities() const {
   std::vector<StatedCapacity> stated;
-  std::optional<std::string> opened;
-  uint64_t changes = 0;
-  const bool is_new = link != nullptr;
+  for (const auto& [name_space, bytes] : capacities_) stated.push_back({index_->id_of(name_space), bytes});
+  return stated;
+}
+
+// It opens no namespace, because what the anchor has stated still stands.
+void HostAccess::greet(std::unique_ptr<KeeperLink> link, Duration timeout) {
+  KeeperRequest hello{.verb = Verb::kHello, .space = kNoNamespace};
+  std::vector<StatedCapacity> stated;
   {
     const MutexLock lock(mutex_);
-    if (!is_new) link = anchor_;
-    if (!link) throw NoKeeper("the keeper has gone");
-    const std::shared_ptr<const Index> present = index();
-    if (!present) throw NoKeeper("the keeper has no index");
+    if (!index()) throw NoKeeper("the keeper has no index");
     keeper_dead_ = false;
-    hello.index = present->header().id;
-    for (const auto& [name_space, bytes] : capacities_) stated.push_back({present->id_of(name_space), bytes});
-    changes = capacity_changes_;
-    // Not over a new link, because what the anchor has stated still stands.
-    if (!is_new && !opened_.empty()) hello.space = present->id_of(opened.emplace(*opened_.begin()));
+    hello.index = index_->header().id;
+    stated = stated_capacities();
   }
   link->ask<CacheStats>(hello, bytes_of_all(stated), timeout, interrupted_);
   const MutexLock lock(mutex_);
-  changes_stated_ = changes;
-  if (opened && changes == capacity_changes_) opened_.erase(*opened);
-  if (!is_new) return;
   anchor_ = std::move(link);
   idle_.clear();
   keeper_answers_ = true;
   warned_ = false;
+  untold_ = true;  // a cache may have been closed meanwhile
+  opened_.merge(std::exchange(unanswered_, {}));
+  tell_keeper();
+}
+
+bool HostAccess::tell_keeper() {
+  if (!anchor_ || !index_) return false;
+  while (untold_ || !opened_.empty()) {
+    const KeeperRequest hello{.verb = Verb::kHello,
+                              .index = index_->header().id,
+                              .space = opened_.empty() ? kNoNamespace : index_->id_of(*opened_.begin())};
+    if (!anchor_->post(hello, bytes_of_all(stated_capacities()))) return false;
+    untold_ = false;
+    if (!opened_.empty()) unanswered_.insert(opened_.extract(opened_.begin()));
+  }
+  if (anchor_->take_replies() > 0) return false;
+  unanswered_.clear();
+  return true;
+}
+
+// It holds no lock while it waits, since `interrupted_` may run a signal handler that opens or closes a
+// cache.
+void HostAccess::await_keeper(Duration timeout) {
+  for (const Instant deadline = Instant::clock::now() + timeout;;) {
+    std::shared_ptr<const KeeperLink> link;
+    {
+      const MutexLock lock(mutex_);
+      if (tell_keeper() || !keeper_answers_) return;
+      link = anchor_;
+    }
+    if (link->has_ended()) return lose_keeper(std::runtime_error("the keeper has gone"));
+    if (Instant::clock::now() >= deadline || (!link->has_reply(kReplyCheck) && interrupted_()))
+      return lose_keeper(std::runtime_error("the keeper does not answer"));
+  }
 }
 
 void HostAccess::lose_keeper(const std::exception& why) {
@@ -208,9 +229,11 @@ void HostAccess::lose_keeper(const std::exception& why) {
     keeper_dead_ |= dynamic_cast<const NoKeeper*>(&why) != nullptr;
     if (std::exchange(warned_, true) || stopping_) return;
   }
-  if (options_.warn) {
-    options_.warn(
-        fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what()));
+  const std::string text =
+      fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what());
+  const std::scoped_lock warning(warning_);
+  for (const CacheOptions* member : std::set(members_)) {  // a `warn` may open or close another
+    if (members_.contains(member) && member->warn) member->warn(text);
   }
 }
 
@@ -223,6 +246,15 @@ std::shared_ptr<const Index> HostAccess::index() {
       index_->clear(index_->id_of(name_space));
   }
   return index_;
+}
+
+std::shared_ptr<const Index> HostAccess::index_for_erasing() {
+  try {
+    return index();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::not_enough_memory) throw;
+  }
+  return Index::map(keeper_file(agent_socket_, "index"), Index::Use::kErasing);
 }
 
 HostAccess::IndexAndWorker HostAccess::view() {
@@ -240,7 +272,7 @@ bool HostAccess::erase_in(const std::string& name_space, const std::function<voi
   for (std::shared_ptr<const Index> present; !present || !present->stands(); erase(*present)) {
     const MutexLock lock(mutex_);
     try {
-      present = index();
+      present = index_for_erasing();
     } catch (const std::runtime_error&) {
       to_clear_.insert(name_space);
       return false;

@@ -35,15 +35,27 @@ class HostAccess {
     const EntryRef reserved_;
   };
 
+  // While it lasts, this thread's waits ask that Cache's `interrupted`.
+  class Call {
+   public:
+    explicit Call(const CacheOptions& options) : outer_(std::exchange(calling_, &options)) {}
+    Call(const Call&) = delete;
+    ~Call() { calling_ = outer_; }
+
+   private:
+    const CacheOptions* const outer_;
+  };
+
   static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
                                         const CacheOptions& options);
-  HostAccess(std::filesystem::path agent_socket, CacheOptions options);
+  HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command);
   ~HostAccess();
 
   // In a forked child nothing else may be called.
   bool is_inherited() const;
-  // For each Cache. The first one's join waits for a slot and a keeper.
-  void join(const CacheOptions& options);
+  // For each Cache. The first one's join waits for a keeper and a slot, each for `patience` at most. Leaving
+  // waits for neither.
+  void join(const CacheOptions& options, Duration patience);
   void leave(const CacheOptions& options);
 
   // It has no index while the keeper is known to be dead, since its values are then being swept, nor
@@ -62,25 +74,34 @@ class HostAccess {
 
  private:
   std::shared_ptr<const Index> index() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  std::shared_ptr<const Index> index_for_erasing() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void watch();
-  void connect(Duration timeout);
-  // Tells the keeper of the open caches' capacities: over `link`, which becomes the anchor, or else over the
-  // anchor, if the keeper answers.
-  void greet(Duration timeout, std::unique_ptr<KeeperLink> link = nullptr);
-  void say_hello(Duration timeout, std::shared_ptr<KeeperLink> link);
+  void connect(Duration timeout, Duration patience);
+  std::vector<StatedCapacity> stated_capacities() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  // Makes `link` the anchor, if the keeper answers on it.
+  void greet(std::unique_ptr<KeeperLink> link, Duration timeout);
+  // Tells the keeper of any change of the capacities, without waiting. True once it has answered everything.
+  bool tell_keeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void await_keeper(Duration timeout);
   void report_counts();
 
+  static inline thread_local const CacheOptions* calling_ = nullptr;
+
   const std::filesystem::path agent_socket_;
-  const CacheOptions options_;
+  const std::vector<std::string> keeper_command_;
   const Interrupted interrupted_;
   const unsigned forks_at_birth_;
-  std::once_flag first_join_;
+  std::recursive_mutex first_join_;  // a signal handler may open a cache during it
+  bool join_begun_ = false;          // under first_join_
   std::atomic<bool> stopping_ = false;
   std::atomic<uint64_t> hits_ = 0;  // not yet reported to the agent
   std::atomic<uint64_t> misses_ = 0;
 
-  std::mutex greeting_;  // held throughout greet(), and taken before mutex_
+  // Held while a `warn` runs, so that its Cache outlives it. It is never taken under mutex_.
+  std::recursive_mutex warning_;
+  std::set<const CacheOptions*> members_;  // under warning_
+
   Mutex mutex_;
   std::condition_variable changed_;
   std::thread thread_ ABSL_GUARDED_BY(mutex_);
@@ -90,9 +111,9 @@ class HostAccess {
   std::shared_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
   std::multiset<std::pair<std::string, uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);
-  uint64_t capacity_changes_ ABSL_GUARDED_BY(mutex_) = 0;
-  uint64_t changes_stated_ ABSL_GUARDED_BY(mutex_) = 0;
-  std::set<std::string> opened_ ABSL_GUARDED_BY(mutex_);  // with a capacity, unknown to the keeper
+  bool untold_ ABSL_GUARDED_BY(mutex_) = false;               // one has ended since the last hello
+  std::set<std::string> opened_ ABSL_GUARDED_BY(mutex_);      // with a capacity, unknown to the keeper
+  std::set<std::string> unanswered_ ABSL_GUARDED_BY(mutex_);  // of those, the ones that were sent
   std::vector<EntryRef> writing_ ABSL_GUARDED_BY(mutex_);
   std::set<std::string> to_clear_ ABSL_GUARDED_BY(mutex_);  // written to while the index could not be opened
   bool joined_ ABSL_GUARDED_BY(mutex_) = false;

@@ -13,6 +13,9 @@
 namespace tenure::cache {
 namespace {
 
+// Mapped beyond those in use, for what the keeper adds during an erase.
+constexpr uint32_t kSpareEntries = 1 << 18;
+
 using Hash = std::array<uint64_t, 2>;
 
 Hash hash(const void* secret, std::string_view text) {
@@ -31,12 +34,24 @@ Fd open_if_there(const std::filesystem::path& path) {
 
 uint64_t size_of(const Fd& file) { return checked(lseek(file.get(), 0, SEEK_END), "cannot size the index"); }
 
+std::nullptr_t retire_unmapped(const Fd& file) {
+  constexpr uint32_t kRetired = 1;
+  checked(pwrite(file.get(), &kRetired, sizeof kRetired, offsetof(IndexPreamble, retired)),
+          "cannot retire the index");
+  return nullptr;
+}
+
+uint64_t time_of_use() { return Instant::clock::now().time_since_epoch().count(); }
+
 }  // namespace
 
-Index::Index(std::filesystem::path path, Fd descriptor)
+Index::Index(std::filesystem::path path, Fd descriptor, uint32_t mapped_entries)
     : path_(std::move(path)),
       descriptor_(std::move(descriptor)),
-      mapping_(descriptor_),
+      mapped_entries_(mapped_entries),
+      mapping_(descriptor_, mapped_entries == kMaxEntries
+                                ? sizeof(IndexFile)
+                                : offsetof(IndexFile, entries) + mapped_entries * sizeof(IndexEntry)),
       file_(mapping_.file()) {
   checked(fstat(descriptor_.get(), &identity_), "cannot examine the index");
 }
@@ -49,7 +64,7 @@ bool Index::stands() const {
   return named.st_ino == identity_.st_ino && named.st_dev == identity_.st_dev;
 }
 
-std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
+std::unique_ptr<Index> Index::open(const std::filesystem::path& path, Use use) {
   Fd file = open_if_there(path);
   IndexPreamble preamble{};
   if (!file || pread(file.get(), &preamble, sizeof preamble, 0) != sizeof preamble) return nullptr;
@@ -58,15 +73,22 @@ std::unique_ptr<Index> Index::open(const std::filesystem::path& path) {
     throw OtherVersion(fmt::format("the keeper's index has version {}, and this library reads version {}",
                                    preamble.version, kVersion));
   }
-  std::unique_ptr<Index> index(new Index(path, std::move(file)));
-  if (size_of(index->descriptor_) == sizeof(IndexFile)) return index;
-  index->retire();
-  return nullptr;
+  if (size_of(file) != sizeof(IndexFile)) return retire_unmapped(file);
+  if (use == Use::kAny) return std::unique_ptr<Index>(new Index(path, std::move(file)));
+  uint32_t used = 0;
+  checked(pread(file.get(), &used, sizeof used, offsetof(IndexHeader, entries_used)),
+          "cannot read the index");
+  try {
+    return std::unique_ptr<Index>(
+        new Index(path, std::move(file), std::min(used, kMaxEntries - kSpareEntries) + kSpareEntries));
+  } catch (const std::system_error&) {
+    return retire_unmapped(open_if_there(path));  // which erases everything
+  }
 }
 
-std::unique_ptr<const Index> Index::map(const std::filesystem::path& path) {
+std::unique_ptr<const Index> Index::map(const std::filesystem::path& path, Use use) {
   const auto open_and_close = [&] {
-    std::unique_ptr<Index> index = open(path);
+    std::unique_ptr<Index> index = open(path, use);
     if (index) index->descriptor_ = {};
     return index;
   };
@@ -120,7 +142,7 @@ Index::SeenEntries Index::walk(const HashedKey& name) const {
     uint32_t steps = 0;
     const EntryId newest = bucket_of(name);
     for (EntryId id = newest; id != EntryId{} && removals == before; id = entry(id).next) {
-      if (++steps > entries_used()) {
+      if (++steps > entries_used() || raw(id) >= mapped_entries_) {
         retire();
         return {};
       }
@@ -169,8 +191,7 @@ uint32_t Index::checksum(EntryId id) const {
 }
 
 bool Index::is_intact(EntryId id) const {
-  const uint32_t stored = stored_checksum(id);
-  return stored == 0 || stored == checksum(id);
+  return header().sealing == 0 || stored_checksum(id) == checksum(id);
 }
 
 std::optional<Location> Index::locate(EntryRef ref) const {
@@ -182,7 +203,8 @@ std::optional<Location> Index::locate(EntryRef ref) const {
     location.runs.push_back(
         {{shared.block, shared.word, raw(shared.era.load())}, piece.offset(), piece.length()});
   });
-  const bool sound = whole && is_intact(ref.id());
+  const bool finished = (value.state & state::kWriting) == 0;
+  const bool sound = whole && is_intact(ref.id()) && !(finished && is_unfinished(ref.id()));
   if (!ref.is_current(value.state)) return std::nullopt;
   if (sound) return location;
   retire();
@@ -209,7 +231,13 @@ bool Index::update(EntryRef ref, Change change) const {
 }
 
 void Index::touch(EntryRef ref) const {
-  entry(ref.id()).used.store(Instant::clock::now().time_since_epoch().count(), std::memory_order_relaxed);
+  entry(ref.id()).used.store(time_of_use(), std::memory_order_relaxed);
+}
+
+void Index::touch_unfinished(EntryRef ref) const {
+  std::atomic<uint64_t>& used = entry(ref.id()).used;
+  if (uint64_t last = used; last >= kUnfinished)
+    used.compare_exchange_strong(last, kUnfinished + time_of_use());
 }
 
 bool Index::begin_read(EntryRef ref) const {
@@ -234,7 +262,9 @@ bool Index::finish(EntryRef ref) const {
 }
 
 void Index::invalidate(EntryRef ref) const {
-  if (!update(ref, [](uint64_t word) { return word & ~state::kValid; })) return;
+  // A keeper of 0.3.0 would take the mark for readers, and evict other values while it waited for them.
+  const uint64_t mark = header().sealing != 0 || header().offers != 0 ? state::kErased : 0;
+  if (!update(ref, [mark](uint64_t word) { return (word & ~state::kValid) | mark; })) return;
   const uint32_t chunk = raw(ref.id()) / kChunkEntries;
   header().erased[chunk / 64] |= uint64_t{1} << chunk % 64;
   header().any_erased = 1;

@@ -40,10 +40,14 @@ class OtherVersion : public std::runtime_error {
 
 class Index {
  public:
+  enum class Use : uint8_t {
+    kAny,
+    kErasing,  // for a process that lacks the address space for the whole file
+  };
   // Nothing if there is no such file, or if it is retired. Throws OtherVersion or std::system_error.
-  static std::unique_ptr<Index> open(const std::filesystem::path& path);
+  static std::unique_ptr<Index> open(const std::filesystem::path& path, Use use = Use::kAny);
   // The same for a user, which needs no descriptor to be free.
-  static std::unique_ptr<const Index> map(const std::filesystem::path& path);
+  static std::unique_ptr<const Index> map(const std::filesystem::path& path, Use use = Use::kAny);
   // Retires any index at `path`, of whichever version, and puts an empty one in its place.
   static std::unique_ptr<Index> create(const std::filesystem::path& path);
 
@@ -52,7 +56,7 @@ class Index {
   // Whether it is still the host's index. Nobody can find it to retire it once its file has been removed.
   bool stands() const;
   void retire() const { header().preamble.retired = 1; }
-  uint32_t entries_used() const { return std::min(header().entries_used.load(), kMaxEntries); }
+  uint32_t entries_used() const { return std::min(header().entries_used.load(), mapped_entries_); }
   NamespaceId id_of(std::string_view name_space) const;
   HashedKey name_of(std::string_view name_space, std::string_view key) const;
 
@@ -60,13 +64,16 @@ class Index {
   std::optional<Location> find(const HashedKey& name, Duration patience) const;
   // Counts as a use of the value.
   void touch(EntryRef ref) const;
+  // A writer's sign of life. It does nothing once the writer has finished.
+  void touch_unfinished(EntryRef ref) const;
   // Between these two the keeper avoids reusing the value's bytes. False if it has reused them all the same.
   bool begin_read(EntryRef ref) const;
   bool end_read(EntryRef ref) const;
   void count_gets(uint64_t hits, uint64_t misses) const;
 
-  // Whether the entry's key, size and pieces agree with its checksum.
+  // Whether the entry's key, size and pieces agree with its checksum, if the keeper writes any.
   bool is_intact(EntryId id) const;
+  bool is_unfinished(EntryId id) const { return (entry(id).used & kUnfinished) != 0; }
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to
@@ -117,7 +124,7 @@ class Index {
   };
   using SeenEntries = absl::InlinedVector<SeenEntry, 2>;
 
-  Index(std::filesystem::path path, Fd descriptor);
+  Index(std::filesystem::path path, Fd descriptor, uint32_t mapped_entries = kMaxEntries);
 
   PieceLink& link(LinkId id) const { return file_.links[raw(id) % kMaxLinks]; }
   std::atomic<EntryId>& bucket_of(const HashedKey& name) const {
@@ -141,7 +148,8 @@ class Index {
 
   const std::filesystem::path path_;
   Fd descriptor_;
-  struct stat identity_ {};  // of the file
+  struct stat identity_ {};        // of the file
+  const uint32_t mapped_entries_;  // the later tables are mapped only if all are
   IndexMapping mapping_;
   IndexFile& file_;
 };

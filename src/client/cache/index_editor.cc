@@ -81,6 +81,26 @@ bool IndexEditor::find_unused_entry() {
 
 void IndexEditor::seal(EntryId id) { index_.stored_checksum(id) = index_.checksum(id); }
 
+uint64_t IndexEditor::sum_of_versions() const {
+  uint64_t sum = 0;
+  index_.for_each_entry([&](EntryId /*id*/, uint64_t word) { sum += word / state::kVersionStep; });
+  return sum;
+}
+
+void IndexEditor::begin_sealing() {
+  if (index_.header().sealed_versions != sum_of_versions()) {
+    index_.for_each_entry([this](EntryId id, uint64_t word) {
+      if ((word & state::kStored) != 0) seal(id);
+    });
+  }
+  index_.header().sealing = 1;
+}
+
+void IndexEditor::end_sealing() {
+  index_.header().sealed_versions = sum_of_versions();
+  index_.header().sealing = 0;
+}
+
 std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
                                          std::span<const ValuePiece> pieces) {
   IndexHeader& header = index_.header();
@@ -100,6 +120,7 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   entry.hash[0] = name.hash[0];
   entry.hash[1] = name.hash[1];
   entry.space = name.space;
+  entry.used = kUnfinished;
   entry.size = size;
   entry.piece = pieces.empty() ? ValuePiece() : pieces[0];
   entry.more = more;
@@ -131,7 +152,6 @@ void IndexEditor::remove(EntryId id) {
   *before = entry.next.load();
   ++index_.removals_of(name);
   remove_links(entry.more);
-  index_.stored_checksum(id) = 0;
   entry.next = std::exchange(index_.header().unused_entries, id);
 }
 

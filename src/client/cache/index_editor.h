@@ -17,8 +17,9 @@ class IndexEditor {
   // Links an entry that is valid and being written. Nothing if there are too few links for its pieces.
   // REQUIRES: find_unused_entry().
   std::optional<EntryRef> add(const HashedKey& name, uint64_t size, std::span<const ValuePiece> pieces);
-  // Writes the entry's checksum.
-  void seal(EntryId id);
+  // Between these two, every entry that is in use has a checksum.
+  void begin_sealing();
+  void end_sealing();
   // Makes a reservation's writer fail. False if the writer has finished.
   bool revoke(EntryRef ref);
   // Unlinks the entry, and makes its readers fail. Its bytes may be reused afterwards.
@@ -43,6 +44,8 @@ class IndexEditor {
   bool has_room(const Table& table, uint32_t used) const;
   template <typename Table>
   void trim(const Table& table, uint32_t used) const;
+  void seal(EntryId id);
+  uint64_t sum_of_versions() const;
   std::optional<LinkId> add_link(ValuePiece piece, LinkId next);
   void remove_links(LinkId first);
 

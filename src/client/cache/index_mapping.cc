@@ -3,29 +3,34 @@
 #include <sys/mman.h>
 
 namespace tenure::cache {
-namespace {
 
 // The handler may walk this list at any moment, so its places are reused and never freed.
 struct ListedIndex {
   std::atomic<IndexFile*> file;
+  std::atomic<size_t> size;  // 0 unless the place is in use
   ListedIndex* next;
 };
+
+namespace {
+
 std::atomic<ListedIndex*> listed_indexes = nullptr;
 struct sigaction earlier_action;
 
 void on_bus_error(int number, siginfo_t* info, void* context) {
   for (ListedIndex* each = listed_indexes; each != nullptr && info->si_code > 0; each = each->next) {
     IndexFile* const file = each->file;
-    if (file == nullptr || info->si_addr < file || info->si_addr >= file + 1) continue;
+    const size_t size = each->size;
+    if (file == nullptr || info->si_addr < file || info->si_addr >= reinterpret_cast<char*>(file) + size)
+      continue;
     constexpr int kFlags = MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-    if (mmap(file, sizeof *file, PROT_READ | PROT_WRITE, kFlags, -1, 0) == file) return;
+    if (mmap(file, size, PROT_READ | PROT_WRITE, kFlags, -1, 0) == file) return;
   }
   if ((earlier_action.sa_flags & SA_SIGINFO) != 0) return earlier_action.sa_sigaction(number, info, context);
   sigaction(number, &earlier_action, nullptr);
   std::ignore = raise(number);
 }
 
-std::atomic<IndexFile*>& list(IndexFile* file) {
+ListedIndex& list(IndexFile* file) {
   [[maybe_unused]] static const int kHandling = [] {
     struct sigaction action {};
     action.sa_sigaction = on_bus_error;
@@ -33,31 +38,34 @@ std::atomic<IndexFile*>& list(IndexFile* file) {
     return sigaction(SIGBUS, &action, &earlier_action);
   }();
   for (ListedIndex* each = listed_indexes; each != nullptr; each = each->next) {
-    if (IndexFile* none = nullptr; each->file.compare_exchange_strong(none, file)) return each->file;
+    if (IndexFile* none = nullptr; each->file.compare_exchange_strong(none, file)) return *each;
   }
-  auto* const added = new ListedIndex{file, listed_indexes};
+  auto* const added = new ListedIndex{file, 0, listed_indexes};
   while (!listed_indexes.compare_exchange_weak(added->next, added)) continue;
-  return added->file;
+  return *added;
 }
 
-IndexFile* map(const Fd& file) {
+IndexFile* map(const Fd& file, size_t size) {
   // Without access at first, or in a process that locks its memory this would fill every hole.
-  void* const start = mmap(nullptr, sizeof(IndexFile), PROT_NONE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
+  void* const start = mmap(nullptr, size, PROT_NONE, MAP_SHARED | MAP_NORESERVE, file.get(), 0);
   if (start == MAP_FAILED) throw_errno("cannot map the index");
-  munlock(start, sizeof(IndexFile));
-  madvise(start, sizeof(IndexFile), MADV_DONTDUMP);  // and so would a core dump
-  if (mprotect(start, sizeof(IndexFile), PROT_READ | PROT_WRITE) == 0) return static_cast<IndexFile*>(start);
-  munmap(start, sizeof(IndexFile));
+  munlock(start, size);
+  madvise(start, size, MADV_DONTDUMP);  // and so would a core dump
+  if (mprotect(start, size, PROT_READ | PROT_WRITE) == 0) return static_cast<IndexFile*>(start);
+  munmap(start, size);
   throw_errno("cannot map the index");
 }
 
 }  // namespace
 
-IndexMapping::IndexMapping(const Fd& file) : file_(map(file)), listed_(list(file_)) {}
+IndexMapping::IndexMapping(const Fd& file, size_t size) : file_(map(file, size)), listed_(list(file_)) {
+  listed_.size = size;
+}
 
 IndexMapping::~IndexMapping() {
-  listed_ = nullptr;
-  munmap(file_, sizeof *file_);
+  const size_t size = listed_.size.exchange(0);
+  listed_.file = nullptr;
+  munmap(file_, size);
 }
 
 }  // namespace tenure::cache

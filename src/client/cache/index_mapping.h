@@ -7,10 +7,12 @@
 
 namespace tenure::cache {
 
+struct ListedIndex;
+
 class IndexMapping {
  public:
   // The first one installs a handler of SIGBUS, which passes every other fault on to the one before it.
-  explicit IndexMapping(const Fd& file);
+  IndexMapping(const Fd& file, size_t size);
   IndexMapping(const IndexMapping&) = delete;
   ~IndexMapping();
 
@@ -18,7 +20,7 @@ class IndexMapping {
 
  private:
   IndexFile* const file_;
-  std::atomic<IndexFile*>& listed_;
+  ListedIndex& listed_;
 };
 
 }  // namespace tenure::cache

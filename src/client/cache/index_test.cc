@@ -42,7 +42,8 @@ TEST(Index, AnEarlierValueStaysGoneIfItsReplacerDiedHalfWay) {
   TestCache cache;
   ASSERT_TRUE(cache.set("k", kBlockBytes));
   const EntryRef reserved = cache.reserve("k", 2);
-  cache.index->entry(reserved.id()).state &= ~state::kWriting;  // only the first step of finish()
+  cache.index->touch(reserved);
+  cache.index->entry(reserved.id()).state &= ~state::kWriting;  // only the first steps of finish()
   cache.store->abandon(reserved, Store::Stores::kMayLand);
   ASSERT_EQ(cache.find("k")->size, 2);
   cache.store->evict_blocks({{cache.index->entry(reserved.id()).piece.load().block()}});

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "client/cache/host_socket.h"
+#include "client/cache/linked_socket.h"
 #include "client/cache/sessions.h"
 #include "core/net/socket.h"
 
@@ -18,6 +19,9 @@ using Path = std::filesystem::path;
 
 constexpr Duration kLinger =
     10s;  // with no user and no value, before a keeper that was started on demand ends
+
+// A writer finishes without telling the keeper.
+constexpr Duration kRetryRoomAfter = 2ms;
 
 // A service holds this lock from before it waits for its place until it ends.
 bool service_waits(const Fd& service_lock) {
@@ -109,8 +113,9 @@ class Keeper {
       const auto watch = loop_.watch(signals.get(), [&] { stopped = true; });
       for (Instant needed = loop_.now(); !stopped && !removed;) {
         for (const Instant tick = loop_.now() + kTick; loop_.now() < tick && !stopped;) {
+          const Instant wake = sessions.serve_waiting() ? loop_.now() + kRetryRoomAfter : tick;
           const bool busy = store_.collect_some_erased() || sessions.polls();
-          loop_.turn(busy ? loop_.now() : tick);
+          loop_.turn(busy ? loop_.now() : wake);
         }
         sessions.tend();
         store_.tend();
@@ -147,6 +152,7 @@ class Keeper {
 void run_keeper(const Path& named_socket, bool on_demand) {
   poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket); });  // the agent may be starting
   const Path agent_socket = real_socket(named_socket);
+  unite_caches(named_socket, agent_socket);
   claim_keeper_stem(agent_socket);
   const Path service_path = keeper_file(agent_socket, "service");
   const Path lock_path = keeper_file(agent_socket, "lock");

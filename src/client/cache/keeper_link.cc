@@ -18,7 +18,8 @@ namespace {
 
 using Path = std::filesystem::path;
 
-constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
+// A keeper does not start while the last one is still ending.
+constexpr Duration kStartAgainAfter = 1s;
 constexpr Duration kPollFor = 100us;  // the keeper usually answers sooner than a sleeping thread can be woken
 
 // A forked child closes every link, or it would keep the reservations and capacities of a parent that has
@@ -78,16 +79,20 @@ KeeperLink::~KeeperLink() {
 }
 
 std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::vector<std::string> command,
-                                                 const Interrupted& interrupted) {
+                                                 Duration timeout, const Interrupted& interrupted) {
   claim_keeper_stem(agent_socket);
   const Path log = keeper_file(agent_socket, "log");
-  const Instant deadline = Instant::clock::now() + kStartTimeout;
+  const Instant deadline = Instant::clock::now() + timeout;
+  Instant started{};
   command.insert(command.end(), {"--on-demand", "--socket", agent_socket});
   for (std::optional<cluster::Child> starter;; std::this_thread::sleep_for(10ms)) {
     try {
       return std::make_unique<KeeperLink>(agent_socket);
     } catch (const NoKeeper&) {
-      if (!starter) starter = start_keeper(command, log);
+      if (!starter || (starter->poll() == 0 && Instant::clock::now() > started + kStartAgainAfter)) {
+        starter = start_keeper(command, log);
+        started = Instant::clock::now();
+      }
       if (starter->poll().value_or(0) != 0 || Instant::clock::now() > deadline || interrupted()) {
         throw NoKeeper("the keeper did not start: see " + log.string());
       }
@@ -95,11 +100,30 @@ std::unique_ptr<KeeperLink> KeeperLink::starting(const Path& agent_socket, std::
   }
 }
 
-std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, Duration timeout,
-                                 const Interrupted& interrupted) {
+bool KeeperLink::send(const KeeperRequest& request, ByteView items) {
   Bytes message = copy_of(bytes_of(request));
   append(message, items);
-  const bool sent = net::send_message(socket_, text_of(message));
+  return net::send_message(socket_, text_of(message));
+}
+
+bool KeeperLink::post(const KeeperRequest& request, ByteView items) {
+  constexpr unsigned kMostPosted = 32;  // the keeper hangs up if its replies find no room
+  if (take_replies() == kMostPosted || !send(request, items)) return false;
+  ++posted_;
+  return true;
+}
+
+unsigned KeeperLink::take_replies() {
+  for (; posted_ > 0; --posted_) {
+    const std::optional<net::Message> reply = net::receive_message(socket_);
+    if (!reply || reply->text.empty()) break;
+  }
+  return posted_;
+}
+
+std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, Duration timeout,
+                                 const Interrupted& interrupted) {
+  const bool sent = send(request, items);
   Instant now = Instant::clock::now();
   spinner_.reset(now);
   for (const Instant end = now + kPollFor; now < end && spinner_.allowed(now) && !has(POLLIN);) {
@@ -107,10 +131,7 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
     now = Instant::clock::now();
   }
   for (const Instant deadline = now + timeout; sent; now = Instant::clock::now()) {
-    pollfd readable{.fd = socket_.get(), .events = POLLIN};
-    const auto wait = std::chrono::ceil<std::chrono::milliseconds>(
-        std::clamp<Duration>(deadline - now, 0s, kInterruptCheck));
-    if (poll(&readable, 1, static_cast<int>(wait.count())) > 0) {
+    if (has_reply(std::clamp<Duration>(deadline - now, 0s, kInterruptCheck))) {
       std::optional<net::Message> reply = net::receive_message(socket_);
       if (!reply || reply->text.empty()) break;
       return std::move(reply->text);
@@ -120,9 +141,9 @@ std::string KeeperLink::exchange(const KeeperRequest& request, ByteView items, D
   throw std::runtime_error("the keeper has gone");
 }
 
-bool KeeperLink::has(int16_t event) const {
+bool KeeperLink::has(int16_t event, Duration wait) const {
   pollfd polled{.fd = socket_.get(), .events = event};
-  return poll(&polled, 1, 0) > 0;
+  return poll(&polled, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(wait).count())) > 0;
 }
 
 }  // namespace tenure::cache

@@ -29,7 +29,7 @@ class KeeperLink {
   // Runs `command` first if none listens. Several users may do so at once: a lock lets one of their keepers
   // stay.
   static std::unique_ptr<KeeperLink> starting(const std::filesystem::path& agent_socket,
-                                              std::vector<std::string> command,
+                                              std::vector<std::string> command, Duration timeout,
                                               const Interrupted& interrupted);
   ~KeeperLink();
 
@@ -41,15 +41,24 @@ class KeeperLink {
     if (reply.size() % sizeof(T) != 0) throw std::runtime_error("the keeper's reply is malformed");
     return read_all<T>(bytes_of_all(reply));
   }
+  // For a request whose reply only says that it is done. False if it could not be sent.
+  bool post(const KeeperRequest& request, ByteView items);
+  // Discards the replies to posted requests, and returns how many are still to come.
+  unsigned take_replies();
+
+  // Any thread may call these two.
   bool has_ended() const { return has(POLLRDHUP); }
+  bool has_reply(Duration wait) const { return has(POLLIN, wait); }
 
  private:
-  bool has(int16_t event) const;
+  bool has(int16_t event, Duration wait = 0s) const;
+  bool send(const KeeperRequest& request, ByteView items);
   std::string exchange(const KeeperRequest& request, ByteView items, Duration timeout,
                        const Interrupted& interrupted);
 
   Fd socket_;
   net::Spinner spinner_;
+  unsigned posted_ = 0;  // and not yet answered
 };
 
 }  // namespace tenure::cache

@@ -66,11 +66,16 @@ inline constexpr uint64_t kWriting = 2;  // its writer has not finished
 inline constexpr uint64_t kStored = 4;   // the keeper has seen it finished, and counts it as a value
 inline constexpr uint64_t kReader = 8;   // one reader. The count only delays reuse: readers check the version
 inline constexpr uint64_t kVersionStep = kMaxEntries;
+// Set as kValid is cleared, so that no one damaged bit brings the value back.
+inline constexpr uint64_t kErased = kVersionStep / 2;
 
 constexpr uint64_t version(uint64_t word) { return word & ~(kVersionStep - 1); }
-constexpr bool is_visible(uint64_t word) { return (word & (kValid | kWriting)) == kValid; }
-constexpr bool has_readers(uint64_t word) { return word % kVersionStep >= kReader; }
+constexpr bool is_visible(uint64_t word) { return (word & (kValid | kWriting | kErased)) == kValid; }
+constexpr bool has_readers(uint64_t word) { return word % kErased >= kReader; }
 }  // namespace state
+
+// Added to an entry's time of use until its writer has finished. It exposes damage to state::kWriting.
+inline constexpr uint64_t kUnfinished = uint64_t{1} << 63;
 
 // One use of an entry: its number and its version.
 class EntryRef {
@@ -102,7 +107,7 @@ static_assert(sizeof(IndexEntry) == 64);
 struct PieceLink {
   std::atomic<ValuePiece> piece;
   std::atomic<LinkId> next;
-  // Not of this link, but of the entry with the same number, which has no room for it. 0 is none.
+  // Not of this link, but of the entry with the same number, which has no room for it.
   std::atomic<uint32_t> checksum;
 };
 static_assert(sizeof(PieceLink) == 16);
@@ -145,6 +150,10 @@ struct IndexHeader {
   EntryId unused_entries;
   LinkId unused_links;
   uint64_t evictions;
+  // A keeper of 0.3.0 reuses entries and leaves their checksums. So these hold only while a later one serves,
+  // and after it for as long as the entries' versions keep the sum that it noted.
+  std::atomic<uint64_t> sealing;
+  uint64_t sealed_versions;
 
   alignas(64) std::atomic<uint32_t> any_erased;
   // Hints, by which the keeper finds the entries that users have made invalid.

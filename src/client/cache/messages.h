@@ -8,14 +8,16 @@ namespace tenure::cache {
 
 inline constexpr size_t kMaxBatch = 256;  // values in one reservation
 
+inline constexpr NamespaceId kNoNamespace{1};  // for a hello that opens none
+
 enum class Verb : uint32_t {
-  // With StatedCapacity items, which stand while the connection does. The request's namespace, unless it is
-  // 0,
-  // has just been opened, and shrinks to its capacity. The reply is CacheStats.
+  // With StatedCapacity items, which stand while the connection does. The request's namespace has just been
+  // opened, and shrinks to its capacity. If it is 0, all the stated ones do. The reply is CacheStats.
   kHello = 1,
   kStats,  // the reply is CacheStats
   // With Wanted items. The reply is an EntryRef for each of the first few, or one empty one if the first has
-  // no room. Reservations that the connection has not finished are abandoned at its next request, or when it
+  // no room, or two if earlier sets have that room for now, and the user should ask again. Reservations that
+  // the connection has not finished are abandoned at its next request, or when it
   // ends.
   kReserve,
 };

@@ -1,7 +1,10 @@
 #include "client/cache/sessions.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 #include <unistd.h>
+
+#include <ranges>
 
 #include "core/net/socket.h"
 #include "tenure/cache.h"
@@ -13,6 +16,7 @@ namespace {
 constexpr Duration kPollFor = 1ms;
 constexpr Duration kTimeToComeBack = 2s;
 // A writer that runs gives a sign of life ten times a second.
+constexpr Duration kRunningWithin = 500ms;
 constexpr Duration kPausedAfter = 2s;
 
 }  // namespace
@@ -37,11 +41,19 @@ void Sessions::tend() {
   if (!listening_) listening_ = loop_.watch(listener_.get(), [this] { accept(); });
   settle_reservations();
   fit_opened_namespaces();
-  std::vector<int> ended;
+}
+
+bool Sessions::serve_waiting() {
+  absl::InlinedVector<UserSession*, 4> waiting;
   for (auto& [socket, session] : sessions_) {
-    if (session.waiting && !try_to_reserve(session)) ended.push_back(socket);
+    if (session.waiting) waiting.push_back(&session);
   }
-  for (const int socket : ended) end(socket);
+  if (waiting.empty()) return false;
+  settle_reservations();
+  std::ranges::sort(waiting, {}, &UserSession::turn);
+  for (UserSession* session : waiting) try_to_reserve(*session);
+  return std::ranges::any_of(waiting,
+                             [](const UserSession* session) { return session->waiting.has_value(); });
 }
 
 bool Sessions::polls() {
@@ -81,7 +93,7 @@ void Sessions::abandon_reservations(UserSession& session, Store::Stores stores) 
 void Sessions::settle_reservations() {
   for (auto& [socket, session] : sessions_) {
     if (session.reserved.empty()) continue;
-    const Instant used{Duration(index_.entry(session.reserved.front().id()).used.load())};
+    const Instant used{Duration(index_.entry(session.reserved.front().id()).used % kUnfinished)};
     session.last_sign_of_life = std::max(session.last_sign_of_life, used);
     std::erase_if(session.reserved, [this](EntryRef reserved) { return store_.settle(reserved); });
   }
@@ -111,13 +123,24 @@ bool Sessions::serve(UserSession& session) {
   if (request.version != kVersion || request.index != index_.header().id || request.patience < 0s)
     return false;
   abandon_reservations(session, Store::Stores::kMayLand);
-  settle_reservations();
   session.waiting.reset();
+  if (request.verb == Verb::kReserve && !items.empty() && items.size() % sizeof(Wanted) == 0) {
+    const Instant now = net::steady_now();
+    if (now < std::exchange(last_reservation_, now) + kPollFor) poll_until_ = now + kPollFor;
+    spinner_.reset(now);
+    if (!std::exchange(session.asks_again, false)) session.turn = ++turns_;
+    session.waiting = {request, read_all<Wanted>(items), Instant::clock::now()};
+    serve_waiting();
+    return true;
+  }
 
+  settle_reservations();
   if (request.verb == Verb::kHello && items.size() % sizeof(StatedCapacity) == 0) {
     session.capacities = read_all<StatedCapacity>(items);
     gather_capacities();
-    if (request.space != NamespaceId{}) opened_.insert(request.space);
+    for (const StatedCapacity& stated : session.capacities) {
+      if (request.space == stated.space || request.space == NamespaceId{}) opened_.insert(stated.space);
+    }
     fit_opened_namespaces();
     return reply(session, stats(request.space));
   }
@@ -125,9 +148,7 @@ bool Sessions::serve(UserSession& session) {
     store_.collect_erased();
     return reply(session, stats(request.space));
   }
-  if (request.verb != Verb::kReserve || items.empty() || items.size() % sizeof(Wanted) != 0) return false;
-  session.waiting = {request, read_all<Wanted>(items), Instant::clock::now()};
-  return try_to_reserve(session);
+  return false;
 }
 
 bool Sessions::reply(UserSession& session, ByteView bytes) {
@@ -136,19 +157,27 @@ bool Sessions::reply(UserSession& session, ByteView bytes) {
   return false;
 }
 
-bool Sessions::try_to_reserve(UserSession& session) {
-  RoomRequest wanted = *std::exchange(session.waiting, {});
-  reserve(session, wanted.request, wanted.values);
-  session.last_sign_of_life = Instant::clock::now();
-  if (!session.reserved.empty()) return reply(session, bytes_of_all(session.reserved));
+void Sessions::try_to_reserve(UserSession& session) {
+  RoomRequest& wanted = *session.waiting;  // NOLINT(bugprone-unchecked-optional-access)
+  const bool crowded = reserve(session, wanted);
+  wanted.request.out_of_memory = {};
+  const Instant now = session.last_sign_of_life = Instant::clock::now();
   const std::optional<Instant> unanswered_since = holder_.unanswered_since();
-  if (unanswered_since &&
-      Instant::clock::now() + kTick - std::min(*unanswered_since, wanted.since) < wanted.request.patience) {
-    wanted.request.out_of_memory = {};
-    session.waiting = std::move(wanted);
-    return true;
-  }
-  return reply(session, bytes_of(EntryRef()));
+  const Instant since = std::min(unanswered_since.value_or(now), wanted.since);
+  if (session.reserved.empty() && (crowded || unanswered_since) && now - since < wanted.request.patience)
+    return;
+  session.asks_again = crowded && follows_running_writer(session, wanted.request.patience);
+  session.waiting.reset();
+  const std::vector<EntryRef> none(session.asks_again ? 2 : 1);
+  if (reply(session, bytes_of_all(session.reserved.empty() ? none : session.reserved))) return;
+  shutdown(session.socket.get(), SHUT_RDWR);  // its watch then ends the session
+}
+
+bool Sessions::follows_running_writer(const UserSession& session, Duration patience) const {
+  return std::ranges::any_of(sessions_ | std::views::values, [&](const UserSession& other) {
+    return other.turn < session.turn && !other.reserved.empty() &&
+           Instant::clock::now() < other.last_sign_of_life + std::max(patience, kRunningWithin);
+  });
 }
 
 bool Sessions::abandon_paused_writers() {
@@ -162,18 +191,18 @@ bool Sessions::abandon_paused_writers() {
   return any;
 }
 
-// It stops at the first value that finds no room, which may find some once those before it can be evicted.
-void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::span<const Wanted> values) {
-  values = values.first(std::min(values.size(), kMaxBatch));
-  const Instant now = net::steady_now();
-  if (now < std::exchange(last_reservation_, now) + kPollFor) poll_until_ = now + kPollFor;
-  spinner_.reset(now);
-  upkeep_.avoid_silent_devices(request.patience);
+// It stops at the first value that finds no room, which may find some once those before it can be evicted,
+// and once claims have taken much of the time that the user waits.
+bool Sessions::reserve(UserSession& session, const RoomRequest& wanted) {
+  const KeeperRequest& request = wanted.request;
+  const auto values = std::span(wanted.values).first(std::min(wanted.values.size(), kMaxBatch));
+  const bool any_silent = upkeep_.avoid_silent_devices(request.patience);
   if (request.out_of_memory != Era{}) {
     holder_.set_patience(request.patience, true);
-    if (!upkeep_.free_memory(request.out_of_memory, values)) return;
+    if (!upkeep_.free_memory(request.out_of_memory, values)) return false;
   }
   holder_.set_patience(request.patience, false);
+  const Instant enough = Instant::clock::now() + std::min(request.patience / 2, kTick);
   for (const Wanted& value : values) {
     const HashedKey name{value.hash, request.space};
     std::optional<EntryRef> reserved = store_.reserve(name, value.size);
@@ -183,7 +212,11 @@ void Sessions::reserve(UserSession& session, const KeeperRequest& request, std::
     }
     if (!reserved) break;
     session.reserved.push_back(*reserved);
+    if (Instant::clock::now() > enough) break;
   }
+  const auto writes = [](const UserSession& other) { return !other.reserved.empty(); };
+  return session.reserved.empty() && !any_silent && store_.may_fit_later(request.space, values[0].size) &&
+         std::ranges::any_of(sessions_ | std::views::values, writes);
 }
 
 Bytes Sessions::stats(NamespaceId space) const {

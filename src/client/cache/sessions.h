@@ -18,6 +18,8 @@ class Sessions {
   // Ends every session, and abandons its reservations.
   void close();
   void tend();
+  // Tries the sets that wait for room again, the oldest first. True if any still waits.
+  bool serve_waiting();
   // Whether the keeper should poll instead of sleeping, because a user makes one set after another.
   bool polls();
   size_t count() const { return sessions_.size(); }
@@ -35,7 +37,9 @@ class Sessions {
     std::vector<StatedCapacity> capacities;
     std::vector<EntryRef> reserved;
     Instant last_sign_of_life{};
-    std::optional<RoomRequest> waiting;  // for a device to answer the keeper's claims
+    std::optional<RoomRequest> waiting;  // for a device to answer the keeper's claims, or for other writers
+    uint64_t turn = 0;                   // of its latest set, among all
+    bool asks_again = false;             // and so keeps its turn
   };
 
   void accept();
@@ -46,9 +50,11 @@ class Sessions {
   void settle_reservations();
   void gather_capacities();
   void fit_opened_namespaces();
-  // Answers the request that waits, unless it should wait longer. False if the session must end.
-  bool try_to_reserve(UserSession& session);
-  void reserve(UserSession& session, const KeeperRequest& request, std::span<const Wanted> values);
+  // Answers the request that waits, unless it should wait longer.
+  void try_to_reserve(UserSession& session);
+  // True if it got no room only because other sets have it for now.
+  bool reserve(UserSession& session, const RoomRequest& wanted);
+  bool follows_running_writer(const UserSession& session, Duration patience) const;
   bool abandon_paused_writers();
   bool reply(UserSession& session, ByteView bytes);
   Bytes stats(NamespaceId space) const;
@@ -61,6 +67,7 @@ class Sessions {
   Upkeep& upkeep_;
   std::unique_ptr<net::Loop::Watch> listening_;
   net::Spinner spinner_;
+  uint64_t turns_ = 0;
   Instant last_reservation_{};
   Instant poll_until_{};
   const Instant all_back_at_;            // when the last keeper's users have stated their capacities again

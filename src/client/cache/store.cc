@@ -10,6 +10,8 @@ constexpr Duration kReaderPatience = 1s;
 // A user can die between erasing an entry and saying so. Each tend() therefore looks through this many
 // chunks.
 constexpr uint32_t kPatrolChunks = 64;
+// While one device is silent, the next refusal comes late.
+constexpr Duration kRefusalStands = 5s;
 constexpr int kChunksAtOnce = 4;
 constexpr uint64_t kMostSpoiled = 32;  // one part in so many of a full cache may stay spoiled
 
@@ -26,6 +28,7 @@ Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Pe
       editor_(index),
       supply_(supply),
       order_(index, [this](const IndexEntry& entry) { return is_reachable(entry); }) {
+  editor_.begin_sealing();
   index.header().offers = 0;
   editor_.check_file();
   expect_sound(index.header().blocks_used <= kMaxCacheBlocks);
@@ -45,10 +48,9 @@ Store::Store(const Index& index, BlockSupply& supply, const std::map<BlockId, Pe
 
 void Store::adopt_values() {
   index_.for_each_entry([this](EntryId id, uint64_t word) {
-    if ((word & state::kStored) == 0) return;
+    if ((word & state::kStored) == 0) return expect_sound((word & state::kValid) == 0);
     const IndexEntry& entry = index_.entry(id);
     expect_sound(index_.is_intact(id));
-    editor_.seal(id);
     bool whole = true;
     expect_sound(index_.for_each_piece(entry, [&](ValuePiece piece) {
       free_.occupy(piece);
@@ -56,7 +58,7 @@ void Store::adopt_values() {
     }));
     charge(entry.space, entry.size);
     count_as_stored({id, word});
-    if ((word & state::kValid) == 0 || !whole) index_.withdraw({id, word});
+    if (!state::is_visible(word) || !whole) index_.withdraw({id, word});
   });
   collect_erased();
 }
@@ -108,21 +110,36 @@ BlockCount Store::answering_blocks() const {
   return count;
 }
 
+// A namespace that is over its capacity, as when a larger one has ended, only stops growing.
+uint64_t Store::most_bytes_in(NamespaceId space) const {
+  return capacities_.contains(space) ? std::max(capacity(space), bytes_in(space)) : UINT64_MAX;
+}
+
+bool Store::is_reserved_beyond(NamespaceId space, uint64_t size) const {
+  const auto own = namespaces_.find(space);
+  return own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes_in(space);
+}
+
+bool Store::may_fit_later(NamespaceId space, uint64_t size) const {
+  return size <= capacity(space) &&
+         (is_reserved_beyond(space, size) || size <= answering_blocks() * kBlockBytes);
+}
+
 std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
-  if (size > capacity(name.space)) return std::nullopt;
-  // A namespace that is over its capacity, as when a larger one has ended, only stops growing.
-  const uint64_t most_bytes =
-      capacities_.contains(name.space) ? std::max(capacity(name.space), bytes_in(name.space)) : UINT64_MAX;
   // Reservations cannot be evicted, so evicting the values beside them would be in vain.
-  const auto own = namespaces_.find(name.space);
-  if (own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes) return std::nullopt;
+  if (size > capacity(name.space) || is_reserved_beyond(name.space, size)) return std::nullopt;
+  const uint64_t most_bytes = most_bytes_in(name.space);
+  // The figure may be old, so such a value is still tried if that costs no other.
+  const bool lacks_memory = size > block_count_ * kBlockBytes && size > supply_.most_memory();
+  if (lacks_memory && bytes_in(name.space) + size > most_bytes) return std::nullopt;
   absl::InlinedVector<ValuePiece, 4> pieces;
   for (uint64_t missing = size;;) {
     if (missing > 0) {
       if (const std::optional<ValuePiece> piece = free_.take(missing, shortest_piece(size))) {
         pieces.push_back(*piece);
         missing -= piece->length();
-      } else if (!make_room(name.space, size, missing, most_bytes)) {
+      } else if (lacks_memory ? grow(name.space, blocks_for(missing)).has_value()
+                              : !make_room(name.space, size, missing, most_bytes)) {
         break;
       }
     } else if (bytes_in(name.space) + size > most_bytes) {
@@ -149,7 +166,11 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   const bool could_fit = size <= answering_blocks() * kBlockBytes;
   if (could_fit && bytes_in(space) + size > most_bytes) return evict_oldest_in(space);
   release_empty_blocks(false);
-  if (const std::optional<Denial> denial = grow(space); denial != Denial::kRefused) return !denial;
+  const std::optional<Denial> denial = grow(space, blocks_for(missing));
+  if (!denial) return true;
+  const Instant now = Instant::clock::now();
+  if (denial == Denial::kRefused) refused_until_ = now + kRefusalStands;
+  if (now >= refused_until_) return false;
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
   if (size > answering_blocks() * kBlockBytes) return false;
   const uint64_t obtainable = value_bytes_ + free_.free_bytes();
@@ -178,7 +199,7 @@ bool Store::renew_spoiled_block() {
   return !ids.empty();
 }
 
-std::optional<Denial> Store::grow(NamespaceId space) {
+std::optional<Denial> Store::grow(NamespaceId space, BlockCount wanted) {
   const BlockCount most = most_blocks(space);
   if (answering_blocks() >= most) return Denial::kRefused;
   if (unused_blocks_.empty()) {
@@ -189,7 +210,8 @@ std::optional<Denial> Store::grow(NamespaceId space) {
     blocks_.push_back(BlockState::kUnused);
   }
   const BlockId id = unused_blocks_.back();
-  const std::variant<Permit, Denial> answer = supply_.claim(id, most - answering_blocks());
+  const BlockCount room = most - answering_blocks();
+  const std::variant<Permit, Denial> answer = supply_.claim(id, room, std::min(wanted, room));
   const Permit* const permit = std::get_if<Permit>(&answer);
   if (permit == nullptr) return std::get<Denial>(answer);
   if (silent_.contains(Era{permit->era})) {
@@ -207,6 +229,7 @@ std::optional<Denial> Store::grow(NamespaceId space) {
 
 void Store::count_as_stored(EntryRef ref) {
   IndexEntry& entry = index_.entry(ref.id());
+  expect_sound(!index_.is_unfinished(ref.id()));
   entry.state |= state::kStored;
   ++values_;
   value_bytes_ += entry.size;
@@ -252,6 +275,7 @@ void Store::evict(EntryRef ref) {
 
 void Store::discard(EntryRef ref, bool spare_readers) {
   IndexEntry& entry = index_.entry(ref.id());
+  expect_sound(!index_.is_unfinished(ref.id()));  // or its writer might store into another value
   index_.withdraw(ref);
   --values_;
   value_bytes_ -= entry.size;
@@ -320,6 +344,7 @@ void Store::close() {
   collect_erased();
   free_discarded(0s);
   release_empty_blocks(true);
+  editor_.end_sealing();
 }
 
 void Store::fit_to_capacity(NamespaceId space) {

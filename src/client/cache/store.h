@@ -26,10 +26,12 @@ enum class Denial : uint8_t {
 class BlockSupply {
  public:
   virtual ~BlockSupply() = default;
-  // `room` is how many blocks the store may yet take, with this one.
-  virtual std::variant<Permit, Denial> claim(BlockId id, BlockCount room) = 0;
+  // With this one, the store may yet take `room` blocks, and wants `wanted` of them at once.
+  virtual std::variant<Permit, Denial> claim(BlockId id, BlockCount room, BlockCount wanted) = 0;
   virtual void release(std::span<const BlockId> ids) = 0;
   virtual BlockCount pool_blocks() const = 0;
+  // The backing memory that a value could have if the store held nothing else.
+  virtual uint64_t most_memory() const = 0;
 };
 
 using Capacities = std::map<NamespaceId, uint64_t>;  // in bytes
@@ -43,6 +45,8 @@ class Store {
   // Room for a value, which its writer fills and then finishes. Grows where it can, and evicts where it may
   // not.
   std::optional<EntryRef> reserve(const HashedKey& name, uint64_t size);
+  // After reserve() has failed: whether the value could fit if no reservation stood.
+  bool may_fit_later(NamespaceId space, uint64_t size) const;
   // Ends a reservation if its writer has finished, and says whether it had.
   bool settle(EntryRef reserved);
   // Ends a reservation whether or not its writer has finished.
@@ -102,13 +106,16 @@ class Store {
   void refund(const IndexEntry& entry);
   Namespace& namespace_of(const IndexEntry& entry) { return namespaces_.at(entry.space); }
   uint64_t bytes_in(NamespaceId space) const;
+  uint64_t most_bytes_in(NamespaceId space) const;
+  // Whether its reservations leave no room for `size` more bytes.
+  bool is_reserved_beyond(NamespaceId space, uint64_t size) const;
   void count_as_stored(EntryRef ref);
   bool evict_oldest(EvictionOrder& order);
   bool evict_oldest_in(NamespaceId space);
   bool make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes);
   bool renew_spoiled_block();
   // Nothing if it has grown by a block.
-  std::optional<Denial> grow(NamespaceId space);
+  std::optional<Denial> grow(NamespaceId space, BlockCount wanted);
   BlockCount most_blocks(NamespaceId space) const;
   BlockCount answering_blocks() const;
 
@@ -139,6 +146,7 @@ class Store {
   std::map<Era, BlockCount> held_by_era_;
   std::set<Era> silent_;
   std::vector<GrowthLimit> limits_;
+  Instant refused_until_{};  // for claims that get no answer
   BlockCount block_count_ = 0;
   BlockCount blocks_before_silence_ = 0;
   uint64_t values_ = 0;

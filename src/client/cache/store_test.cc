@@ -271,6 +271,18 @@ TEST(Store, CapacitiesAddUpAndEachBindsItsOwnNamespace) {
   EXPECT_EQ(cache.present("abcdefghij", "y"), "bcdefghij");
 }
 
+TEST(Store, AFullCacheGoesOnEvictingWhileASilentDeviceDelaysRefusals) {
+  TestCache cache;
+  cache.supply.share = cache.supply.most_granted = 2;
+  cache.supply.denial = Denial::kUnanswered;
+  ASSERT_TRUE(cache.set("a", kBlockBytes));
+  cache.supply.era = Era{2};
+  ASSERT_TRUE(cache.set("b", kBlockBytes) && cache.set("c", kBlockBytes));
+  cache.store->set_silent(Era{1}, true);
+  EXPECT_TRUE(cache.set("d", kBlockBytes));
+  EXPECT_EQ(cache.present("abcd"), "cd");
+}
+
 TEST(Store, EvictsNothingWhileClaimsGoUnanswered) {
   TestCache cache;
   cache.supply.most_granted = 2;
@@ -360,15 +372,50 @@ TEST(Store, NoFlippedBitOfAValuesPlaceLeadsAReaderOrTheKeeperToOtherBytes) {
   EXPECT_THROW(cache.store->collect_erased(), std::out_of_range);
 }
 
-TEST(Store, ValuesWithoutChecksumsAreServedAndGainOneFromTheNextKeeper) {
+TEST(Store, ChecksumsThatAKeeperOf030LeftStaleAreIgnoredUntilTheNextKeeperRenewsThem) {
   TestCache cache;
   ASSERT_TRUE(cache.set("a", 100));
-  auto& checksum = reinterpret_cast<IndexFile&>(cache.index->header()).links[1].checksum;
-  const uint32_t sum = checksum.exchange(0);
-  EXPECT_EQ(cache.present("a"), "a");
+  IndexEntry& entry = cache.index->entry(cache.find("a")->entry.id());
   cache.store->close();
+  entry.state += 2 * state::kVersionStep;  // that keeper reuses the entry
+  entry.size = 50;
+  entry.piece = ValuePiece(BlockId{0}, 0, 50);
+  EXPECT_EQ(cache.present("a"), "a");
   cache.store.emplace(*cache.index, cache.supply, cache.supply.held);
-  EXPECT_EQ(checksum, sum);
+  EXPECT_EQ(cache.present("a"), "a");
+  entry.piece = ValuePiece(BlockId{0}, 64, 50);
+  EXPECT_EQ(cache.present("a"), "");
+}
+
+TEST(Store, DamageBetweenTwoKeepersIsFound) {
+  for (const bool in_state : {false, true}) {
+    TestCache cache;
+    ASSERT_TRUE(cache.set("a", 100));
+    IndexEntry& entry = cache.index->entry(cache.find("a")->entry.id());
+    cache.store->close();
+    if (in_state) entry.state ^= state::kStored;
+    if (!in_state) entry.piece = ValuePiece(BlockId{0}, 128, 100);
+    EXPECT_THROW(Store(*cache.index, cache.supply, cache.supply.held), std::out_of_range);
+  }
+}
+
+TEST(Store, NoFlippedBitOfAStateShowsAnErasedOrUnfinishedValue) {
+  TestCache cache;
+  ASSERT_TRUE(cache.set("a", 100));
+  const EntryRef erased = cache.find("a")->entry;
+  const EntryRef unfinished = cache.reserve("b", 100);
+  cache.index->erase(cache.name("a"));
+  cache.index->touch_unfinished(unfinished);
+  for (const EntryRef ref : {erased, unfinished}) {
+    for (int bit = 0; bit < 64; ++bit) {
+      cache.index->entry(ref.id()).state ^= uint64_t{1} << bit;
+      EXPECT_EQ(cache.present("ab"), "") << bit;
+      cache.index->entry(ref.id()).state ^= uint64_t{1} << bit;
+      cache.index->header().preamble.retired = 0;
+    }
+  }
+  cache.index->entry(unfinished.id()).state ^= state::kWriting;
+  EXPECT_THROW(cache.store->settle(unfinished), std::out_of_range);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace tenure::cache {
 
 class CountedSupply final : public BlockSupply {
  public:
-  std::variant<Permit, Denial> claim(BlockId id, BlockCount /*room*/) override {
+  std::variant<Permit, Denial> claim(BlockId id, BlockCount /*room*/, BlockCount /*wanted*/) override {
     if (held.size() >= most_granted) return denial;
     return held[id] = {.block = raw(id), .word = ++claims, .era = raw(era)};
   }
@@ -16,9 +16,11 @@ class CountedSupply final : public BlockSupply {
     for (const BlockId id : ids) held.erase(id);
   }
   BlockCount pool_blocks() const override { return share; }
+  uint64_t most_memory() const override { return memory; }
 
   BlockCount share = 8;
   BlockCount most_granted = UINT32_MAX;
+  uint64_t memory = UINT64_MAX;
   Denial denial = Denial::kRefused;
   Era era{1};  // of the next claims
   uint64_t claims = 0;

@@ -32,6 +32,7 @@ Upkeep::Upkeep(net::Loop& loop, Worker& worker, const Index& index, BlockHolder&
     inbox->post([this, request] { answer(request); });
   });
   publish_silences();
+  holder_.most_memory();  // so that it is known by the first set
 }
 
 void Upkeep::run_posted_work() {
@@ -67,6 +68,7 @@ void Upkeep::tend() {
   }
   publish_silences();
   for (const Era era : holder_.eras()) probe(era);
+  holder_.most_memory();  // which keeps the figure fresh
   if (!claim_under_way_ && holder_.take_wish_to_grow()) try_claim();
 }
 
@@ -128,9 +130,11 @@ std::vector<Era> Upkeep::silent_for(Duration time) const {
   return eras;
 }
 
-void Upkeep::avoid_silent_devices(Duration patience) {
+bool Upkeep::avoid_silent_devices(Duration patience) {
   discount_own_pause();
-  for (const Era era : silent_for(patience)) store_.set_silent(era, true);
+  const std::vector<Era> silent = silent_for(patience);
+  for (const Era era : silent) store_.set_silent(era, true);
+  return !silent.empty();
 }
 
 // These are lengths of time and not moments, so that pausing the keeper during a probe does not make a device

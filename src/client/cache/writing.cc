@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kBatchBytes =
     256 << 20;  // reserved at once, so that making room keeps nobody waiting long
+// The set that has the room may be one that a signal handler of this very thread has interrupted.
+constexpr int kMostAsksForRoom = 60;
 constexpr int kAttemptsOutOfMemory = 3;
 
 using Storer = ValueMover<const std::byte>;
@@ -24,6 +26,7 @@ class ValueWriter {
   }
 
  private:
+  // Empty if the call should end.
   std::vector<EntryRef> reserve(std::span<const CacheSet> items) {
     std::vector<Wanted> wanted;
     for (uint64_t bytes = 0; wanted.size() < std::min(items.size(), kMaxBatch) && bytes < kBatchBytes;) {
@@ -31,18 +34,24 @@ class ValueWriter {
       wanted.push_back({index_.name_of(options_.name_space, item.key).hash, size_of(item.parts)});
       bytes += wanted.back().size;
     }
-    const KeeperRequest request{.verb = Verb::kReserve,
-                                .index = index_.header().id,
-                                .space = index_.id_of(options_.name_space),
-                                .patience = options_.timeout / 2,
-                                .out_of_memory = std::exchange(out_of_memory_, {})};
-    return link_->ask<EntryRef>(request, bytes_of_all(wanted), options_.timeout, host_.interrupted());
+    KeeperRequest request{.verb = Verb::kReserve,
+                          .index = index_.header().id,
+                          .space = index_.id_of(options_.name_space),
+                          .patience = options_.timeout / 2,
+                          .out_of_memory = std::exchange(out_of_memory_, {})};
+    for (int asked = 1;; ++asked, request.out_of_memory = {}) {
+      auto reserved =
+          link_->ask<EntryRef>(request, bytes_of_all(wanted), options_.timeout, host_.interrupted());
+      if (reserved[0] || reserved.size() == 1) return reserved;
+      if (asked == kMostAsksForRoom || host_.interrupted()()) return {};
+    }
   }
 
   // Returns how many items it is done with.
   size_t write_some(std::span<CacheSet> items) {
     const bool repeats = out_of_memory_ != Era{};
     const std::vector<EntryRef> reserved = reserve(items);
+    if (reserved.empty()) return items.size();
     if (!reserved[0]) return repeats ? give_up(items) : 1;
     std::vector<Location> locations;
     for (const EntryRef ref : reserved) {

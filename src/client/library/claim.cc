@@ -124,8 +124,23 @@ void Claim::give(unsigned head, const std::string& tag, Timeout timeout, Timeout
 
 void Claim::keep() {
   bool kept = false;
-  engine().prompt([&](WorkerCore& core) { kept = core.extents().keep(holding_); });
+  bool frees_rest = false;
+  engine().prompt([&](WorkerCore& core) {
+    frees_rest = worker::ExtentCalls::is_provisional(*holding_) && !holding_->extras->origin->rest.empty();
+    kept = core.extents().keep(holding_);
+  });
   if (!kept) worker::worker_closed().raise();
+  if (!frees_rest || library::callback_depth() > 0) return;
+
+  // The rest of an extent is free when its accept returns. The wait is too short to be interrupted.
+  constexpr Timeout kLongestWait = std::chrono::milliseconds(50);
+  std::ignore =
+      engine().block<bool>(kLongestWait, [this](WorkerCore& /*core*/, Timeout left, worker::Done<bool> done) {
+        worker::DeviceTenancy& tenancy = *holding_->tenancy;
+        const bool leaving = tenancy.outbox.leaving() > 0;
+        leaving ? tenancy.outbox.flush(tenancy.session.runtime().now() + left, std::move(done)) : done(false);
+        return worker::Cancel();
+      });
 }
 
 void Claim::put_back() {

@@ -79,9 +79,10 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
     for (;;) {
       const Timeout left = std::max<Timeout>(deadline_ - Instant::clock::now(), 0s);
       const auto ask = [&](WorkerCore& core) { return insert_->lack(core, left); };
+      const BlockCount before = engine_->evicted();
       const BlockCount lack = stopped_ ? 0 : engine_->with_core(ask);
       if (lack == 0) return left;
-      eviction.end_victims(lack);
+      eviction.end_victims(lack, before);
     }
   }
 

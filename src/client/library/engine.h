@@ -112,6 +112,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
     check_process();
     return stock_.take(blocks, shared_loop_.loop.uptime(), evicts);
   }
+  BlockCount evicted() const { return stock_.evicted(); }
   void drop(worker::Stock::Drop drop) {
     if (inert()) return;
     if (const worker::Stock::Duty duty = stock_.drop(drop); duty.wake) wake();

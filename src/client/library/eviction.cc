@@ -2,8 +2,9 @@
 
 namespace tenure::library {
 
-void Eviction::end_victims(BlockCount blocks) {
+void Eviction::end_victims(BlockCount blocks, BlockCount before, BlockCount own) {
   for (BlockCount given = 0; given < blocks && victims_.may_go_on();) {
+    if (given >= own && engine_.evicted() - before >= blocks) break;
     Victim victim = evict_();
     Claim& claim = victim.borrowed_ != nullptr ? *victim.borrowed_ : victim.owned_;
     worker::Holding* const holding = claim.holding_;

@@ -12,9 +12,10 @@ std::string blocks_on(const worker::DeviceTenancy& tenancy, worker::WorkerCore& 
   const auto add = [&list](const worker::TableEntry& entry) { list.add(entry.block); };
   // The stock comes first, so that a block which is taken meanwhile is listed twice rather than never.
   std::ranges::for_each(core.stock().list(tenancy), add);
-  for (const worker::Handle& handle : core.ledger().handles()) {
+  for (const worker::Handle& handle : core.ledger().handles_and_draining()) {
     if (handle->tenancy.get() == &tenancy) handle->for_each_held(add);
   }
+  tenancy.outbox.for_each(add);  // a release that cannot reach the device is not forgotten
   return list.text();
 }
 

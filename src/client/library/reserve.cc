@@ -65,7 +65,7 @@ std::optional<Claim> Reserve::take_in_hand(uint64_t blocks, const Evict& evict, 
   };
   if (taken.lack > 0 && evict && (claim || only_try)) {
     worker::Victims victims(worker::Victims::kLateForStock);
-    library::Eviction(*engine, evict, victims).end_victims(taken.lack);
+    library::Eviction(*engine, evict, victims).end_victims(taken.lack, taken.evicted, blocks);
   }
   return claim;
 }

@@ -270,7 +270,7 @@ void SharedLoop::poll_for(const std::function<void()>& begin, const std::atomic<
   step_aside();
 }
 
-void SharedLoop::turn(Instant until, unsigned levels) {
+void SharedLoop::turn(Instant until, unsigned levels) noexcept {
   if (!turning()) turner_ = std::this_thread::get_id();
   ++turns_;
   in_turn_ = true;

@@ -101,7 +101,9 @@ class SharedLoop {
   void mark_finished_done() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   void begin_posted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   // `levels` is how many callbacks this thread may be inside once it runs more. With 0 it runs none.
-  void turn(Instant until, unsigned levels = 1) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
+  // An allocation that fails in the middle of a step ends the process, since the worker could not go on
+  // safely.
+  void turn(Instant until, unsigned levels = 1) noexcept ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
   bool may_run_callbacks(unsigned levels = 1) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     return !callbacks_.empty() && callback_depth() < levels &&
            (runner_ == std::thread::id() || runner_ == std::this_thread::get_id());

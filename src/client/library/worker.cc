@@ -85,6 +85,13 @@ uint64_t Worker::pool_blocks() const {
   return engine_->with_core([](WorkerCore& core) { return core.router().size_of(core.router().serving()); });
 }
 
+uint64_t Worker::memory_beside(uint64_t own) const {
+  std::optional<Backing> backing;
+  engine_->prompt(
+      [&](WorkerCore& core) { backing = core.room().survey().backing(core.runtime().now() - 1s); });
+  return backing ? beyond(backing->budget, beyond(backing->used, own)) : UINT64_MAX;
+}
+
 unsigned Worker::pool_hosts() const {
   return engine_->with_core([](WorkerCore& core) { return core.router().grant().hosts; });
 }

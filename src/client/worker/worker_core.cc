@@ -135,7 +135,8 @@ void WorkerCore::tick() {
   const bool gathers = !gathering_.expired() && runtime_.now() < gathering_until_;
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
-    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged();
+    // With no manager, nothing would give back what a rival gained from each victim.
+    if (!gathers) refill_.active() ? void(outbox.send()) : outbox.send_aged(!room_.is_managed());
     if (!outbox.held().empty()) tick_within(hold());
   }
   ledger_.trim();
@@ -170,13 +171,14 @@ void WorkerCore::check(std::span<const ClaimRequest> requests) {
 }
 
 Cancel WorkerCore::claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
-                              Customer customer, std::span<const size_t> victims_on) {
+                              Customer customer, std::span<const size_t> victims_on, Instant waits_until) {
   check(requests);
   const Instant now = runtime_.now();
   return AllOf<Handle>::start(runtime_, now + timeout, requests.size(), std::move(done),
                               [&](size_t index, Done<Handle> each) {
                                 room_.asked(requests[index].blocks, requests[index].blocks);
                                 Order order = order_for(requests[index], now, timeout, customer);
+                                order.waits_until = waits_until;
                                 if (!victims_on.empty()) order.victims_on = victims_on[index];
                                 return claimer_.order(order, std::move(each));
                               });
@@ -332,6 +334,7 @@ Job WorkerCore::close(Duration timeout, Done<> done) {
   room_.close();
   collect();
   for (const Handle& handle : ledger_.handles()) free_later(handle);
+  for (const size_t device : members(router_.live())) router_.tenancy(device)->outbox.forget_earmarks();
   router_.send_releases();
   close_by_ = runtime_.now() + timeout;
   while (calls_in_progress() > 1 && runtime_.now() < close_by_) co_await sleep(runtime_, kClosePoll);

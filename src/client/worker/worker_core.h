@@ -37,7 +37,8 @@ class WorkerCore : public Accesses {
   // Each is granted or refused on its own, and the answer comes when all have been.
   // `victims_on` is empty, or names a device for each.
   Cancel claim_many(std::span<const ClaimRequest> requests, Duration timeout, Done<Outcomes> done,
-                    Customer customer = Customer::kCaller, std::span<const size_t> victims_on = {});
+                    Customer customer = Customer::kCaller, std::span<const size_t> victims_on = {},
+                    Instant waits_until = Instant::max());
   // Lets these go, and puts the blocks that they hold behind one new handle.
   Result<Handle> join(std::span<Holding* const> holdings);
 

@@ -78,11 +78,23 @@ Task<std::optional<Extent>> ExtentOperator::earlier_add(Head head, const AddOrde
 }
 
 // Each of two adds with one id writes its record before it looks, so at least one sees the other and backs
-// off.
+// off. In a full inbox an extent is put back in its own record, which for a moment has no terms.
 Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
-  const std::vector<Found> all = co_await offers_to(head);
-  co_return std::ranges::count_if(all,
-                                  [&](const Found& found) { return found.offer.terms.id.view() == id; }) == 1;
+  const auto may_be_put_back = [head](const offers::Offer& offer) {
+    const Owner party = Owner::from_bits(offer.state.party());
+    return offer.state.stage() == OfferStage::kWriting && party.state() == BlockState::kOwned &&
+           party.head() == head;
+  };
+  size_t adds = 0;
+  for (size_t device = 0; device < devices_; ++device) {
+    if (port(device).site.removed) continue;
+    auto read = co_await offers::read_standing(port(device).reader, port(device).layout, head);
+    const offers::Inbox inbox = reached(std::move(read), device);
+    adds +=
+        std::ranges::count_if(inbox.offers, [&](const auto& offer) { return offer.terms.id.view() == id; });
+    adds += std::ranges::count_if(inbox.unwritten, may_be_put_back);
+  }
+  co_return adds == 1;
 }
 
 std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const control::PoolStatus& status) {
@@ -114,11 +126,15 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
   }
   std::optional<Error> error;
   for (const size_t device : devices_for(order, status)) {
+    if (status.devices[device].heads.header.is_draining()) {
+      if (!error) error = refused(Failure::kFull, size_of(order));
+      continue;
+    }
     const control::Site& site = port(device).site;
     Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
     identity.device_index = static_cast<DeviceIndex>(device);
-    offers::TableSession session(runtime_,
-                                 {site.tcp(), site.first_block, site.blocks, Credential{identity, key_}});
+    offers::TableSession session(runtime_, {site.tcp(), site.first_block, site.blocks,
+                                            Credential{identity, key_.newest, key_.earlier}});
 
     co_await offers::make_room_in_inbox(session.claims(), session.layout(), head);
     offers::Entries entries;

@@ -21,7 +21,7 @@ inline void extend(std::vector<BlockRange>& ranges, PoolBlock block) {
 // Tasks throw tenure::Error and std::invalid_argument. They may wait for ever, so give each a deadline.
 class ExtentOperator {
  public:
-  ExtentOperator(Runtime& runtime, control::Operator& pool, size_t devices, const Key& managers_key)
+  ExtentOperator(Runtime& runtime, control::Operator& pool, size_t devices, const ManagersKey& managers_key)
       : runtime_(runtime), pool_(pool), devices_(devices), key_(managers_key) {}
 
   Task<Extent> add(Head head, AddOrder order);
@@ -79,7 +79,7 @@ class ExtentOperator {
   Runtime& runtime_;
   control::Operator& pool_;
   const size_t devices_;
-  const Key key_;
+  const ManagersKey key_;
 };
 
 }  // namespace tenure::extents

@@ -5,7 +5,6 @@
 #include <bitset>
 
 #include "control/extents/extent_operator.h"
-#include "control/pool/sweep.h"
 #include "core/runtime/errors.h"
 
 namespace tenure::extents {
@@ -47,13 +46,14 @@ void share_out(BlockCount wanted, uint32_t order, Head head, const control::Pool
     kept[raw(worker.slot)] += worker.record.owned - part;
     if (part == 0) continue;
     asked.set(raw(worker.slot));
-    by_device[device].wish = Wish::kAmount;
-    by_device[device].order = order;
     by_device[device].keep[raw(worker.slot)] = worker.record.owned - part;
   }
+  // Every device gets a copy, since a worker looks only where it holds blocks, and that may change.
   for (size_t device = 0; device < by_device.size(); ++device) {
     for (const control::WorkerStatus& worker : status.devices[device].workers) {
       if (worker.head != head || !asked[raw(worker.slot)]) continue;
+      by_device[device].wish = Wish::kAmount;
+      by_device[device].order = order;
       by_device[device].keep_in_all(worker.slot, worker.record.tenancy.number(), kept[raw(worker.slot)]);
     }
   }
@@ -162,10 +162,13 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     if (!order.tag.empty()) co_await offers::make_room_in_inbox(on.reader, on.layout, head);
     const Status status =
         co_await offers::post_request(on.reader, on.layout, head, posted.request, order.lifetime);
-    if (status == Status::kQuota) {
-      unavailable("the host has too many release requests standing; wait for some to end").raise();
+    if (status == Status::kOk) continue;
+    for (const auto& [device, request] : std::span(planned.data(), &posted)) {
+      co_await offers::retract_request(pool_.port(device).reader, pool_.port(device).layout, head,
+                                       request.until);
     }
-    if (status != Status::kOk) unreachable(raw(posted.device));
+    if (status != Status::kQuota) unreachable(raw(posted.device));
+    unavailable("the host has too many release requests standing; wait for some to end").raise();
   }
   // An accept that timed out may have put its offer back meanwhile. One that does so later sees the request.
   if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
@@ -260,13 +263,9 @@ Task<> ExtentOperator::reclaim(Head head) {
   const control::ChangeOutcome outcome = co_await pool_.fence(head, FenceCause::kReclaim);
   if (!outcome.complete()) unavailable(outcome.shortfall()).raise();
   for (size_t device = 0; device < devices_; ++device) {
-    while (!port(device).site.removed) {
-      const control::Heads heads = co_await pool_.heads(static_cast<DeviceIndex>(device));
-      if (!heads.ok()) unreachable(device);
-      if (heads.of(head).stale == 0) break;
-      Channel bulk = port(device).pinned(heads.id, Purpose::kBulk);
-      co_await control::sweep_heads(bulk, port(device).layout, heads);
-    }
+    if (port(device).site.removed) continue;
+    const Status status = co_await pool_.sweep(static_cast<DeviceIndex>(device), head);
+    if (status != Status::kOk) unreachable(device);
   }
 }
 

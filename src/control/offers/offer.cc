@@ -57,6 +57,8 @@ Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout,
     if (!inbox) co_return inbox;
     if (std::ranges::none_of(inbox->offers, ended)) break;
   }
+  std::ranges::copy_if(inbox->offers, std::back_inserter(inbox->unwritten),
+                       [](const Offer& offer) { return offer.terms.count == 0; });
   std::erase_if(inbox->offers, [&](const Offer& offer) {
     return offer.terms.count == 0 || !inbox->is_for_live_head(offer);
   });

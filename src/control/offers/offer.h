@@ -36,6 +36,7 @@ struct Inbox {
   DeviceTime now{};
   std::vector<Offer> offers;  // in use
   std::vector<Offer> unused;
+  std::vector<Offer> unwritten;  // those with no terms, which read_standing leaves out of `offers`
 
   bool is_crowded() const { return offers.size() > unused.size(); }
   bool is_for_live_head(const Offer& offer) const {

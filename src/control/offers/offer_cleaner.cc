@@ -20,6 +20,7 @@ constexpr size_t kHeadsAtOnce = 16;
 Task<> OfferCleaner::run(std::optional<Head> only) {
   const Duration round_time = only ? kAgentsRound : kManagersRound;
   until_next_ = round_time;
+  if (only) co_await tend(*only, false);  // the last incarnation's records may fill the inbox
   for (uint64_t round = 1;; ++round) {
     co_await sleep(channel_.runtime(), std::exchange(until_next_, round_time));
     uint64_t count = 1;

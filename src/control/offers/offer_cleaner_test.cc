@@ -27,5 +27,19 @@ TEST(OfferCleaner, WithdrawsManyOverdueOffersInAFewRoundTrips) {
   EXPECT_EQ(rig.header().free, 512);
 }
 
+TEST(OfferCleaner, ANewIncarnationsAgentEmptiesTheInboxOfTheLastAtOnce) {
+  control::TestPool pool;
+  device::Rig& rig = pool.add(512);
+  rig.attach(0);
+  TableSession manager(pool, {pool.sites[0].endpoint, 0, 512, Credential{rig.manager.identity()}});
+  Entries entries{{Block{0}, Word()}};
+  ASSERT_EQ(pool.run(publish(manager, entries, {})), Published::kReady);
+  Channel agent(pool, pool.sites[0].endpoint, Credential{rig.attach(0).identity()});
+  OfferCleaner cleaner(agent, rig.layout);
+  const Task<> cleaning = cleaner.run(Head{0});
+  pool.pass(10ms);
+  EXPECT_TRUE(pool.run(read_inbox(agent, rig.layout, Head{0})).value().offers.empty());
+}
+
 }  // namespace
 }  // namespace tenure::offers

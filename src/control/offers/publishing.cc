@@ -66,6 +66,7 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
       co_return Published::kLost;
     }
     if (!inbox->head.tenancy.is_live()) co_return Published::kNoReceiver;
+    if (proposal.deadline && inbox->now >= *proposal.deadline) co_return Published::kCalledOff;
     const auto is_replaced = [&old = proposal.replaces](const Offer& each) {
       return old && each.index == old->index && each.state == old->state;
     };

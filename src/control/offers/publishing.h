@@ -15,7 +15,7 @@ struct Proposal {
   Duration lifetime = kDefaultLifetime;
   // Asked once the record is written and before any block is offered. False calls the offer off.
   std::function<Task<bool>()> confirm;
-  std::optional<DeviceTime> deadline;  // in place of `lifetime`
+  std::optional<DeviceTime> deadline;  // in place of `lifetime`. One that has passed calls the offer off
   std::vector<Gap> gaps;
   // A giver's blocks are renewed, and so blanked, just before each is offered.
   bool blanks = false;

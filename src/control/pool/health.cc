@@ -70,6 +70,9 @@ void judge_manager(const Subject& subject, const ManagerSummary& manager) {
   if (manager.disagrees) {
     subject.add("config-differs",
                 "has other devices, managers or weights in its cluster.toml than this folder", kCopyConfig);
+  } else if (manager.is_running() && !manager.unheard_by.empty()) {
+    subject.add("not-ready", fmt::format("does not reach device {}", fmt::join(manager.unheard_by, ", ")),
+                "Check the address in its cluster.toml, and its route there.");
   }
   subject.add_its_own(manager.heard.problem);
 }
@@ -127,6 +130,10 @@ std::vector<Problem> find_problems(const Summary& summary) {
   }
   for (const DeviceIndex index : pool.policy.unlisted(summary.devices.size())) {
     Subject{problems, fmt::format("Device {}", raw(index))}.add(
+        "config-differs", "is in the pool, but not in this folder's cluster.toml", kCopyConfig);
+  }
+  if (summary.forgotten) {
+    Subject{problems, fmt::format("Host {}", raw(*summary.forgotten))}.add(
         "config-differs", "is in the pool, but not in this folder's cluster.toml", kCopyConfig);
   }
   for (size_t index = 0; index < summary.managers.size(); ++index) {

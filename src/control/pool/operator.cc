@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/pool/shares.h"
+#include "control/pool/sweep.h"
 #include "control/pool/within.h"
 
 namespace tenure::control {
@@ -52,6 +53,18 @@ auto assign(auto in, uint32_t value) {
 auto assign(Head head, Setting HeadPolicy::*field, uint32_t value) {
   check(head);
   return assign([=](Policy& policy) -> Setting& { return policy.heads[head].*field; }, value);
+}
+
+// Agents vouch wrongly for a restored device if they were away for all of its lost past, which an absent
+// manager's disk may have. So the first change after such a start leaps. REQUIRES: every device was reached.
+void outrank_a_lost_past(Policy& policy, const Copies& copies) {
+  uint32_t starts = 0;
+  for (const Replica& copy : copies) {
+    if (!copy.serves()) continue;
+    if (copy.trust() == Trust::kSure) return;
+    starts = starts * 31 + static_cast<uint32_t>(copy.start() % 0xFFFFFFFB);
+  }
+  if (policy.pool.counter_floor.value() != starts) policy.leap(starts);
 }
 
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
@@ -123,7 +136,7 @@ std::string ChangeOutcome::shortfall() const {
   return text;
 }
 
-Operator::Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key)
+Operator::Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key)
     : runtime_(runtime), replicas_(runtime, managers_key, kOperator) {
   replicas_.extend(sites);
 }
@@ -208,6 +221,16 @@ Task<ChangeOutcome> Operator::suspend_silence(Duration period, Duration timeout)
   return change(edit, true, timeout);
 }
 
+Task<Status> Operator::sweep(DeviceIndex device, Head head) {
+  for (;;) {
+    const Heads seen = co_await heads(device);
+    if (!seen.ok() || seen.of(head).stale == 0) co_return seen.status;
+    Channel bulk = port(device).pinned(seen.id, Purpose::kBulk);
+    const Swept swept = co_await sweep_heads(bulk, port(device).layout, seen);
+    if (swept.freed == 0) co_await sleep(runtime_, kRetry);  // a take's lease may have yet to end
+  }
+}
+
 Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
                                      std::vector<Head> limited) {
   ChangeOutcome outcome;
@@ -239,6 +262,7 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
     // Only a device that has the policy can tell which counter comes next.
     if (std::ranges::any_of(copies, &Replica::serves)) {
       const Policy before = policy;
+      if (needs_disk && outcome.unreached.empty()) outrank_a_lost_past(policy, copies);
       edit(policy, copies);
       if (policy != before) {
         outcome.saved = saved = false;

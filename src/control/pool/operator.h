@@ -64,7 +64,7 @@ class Operator {
  public:
   static constexpr Duration kTimeout = 5s;
 
-  Operator(Runtime& runtime, std::span<const Site> sites, const Key& managers_key);
+  Operator(Runtime& runtime, std::span<const Site> sites, const ManagersKey& managers_key);
   Operator(Runtime& runtime, const cluster::Config& config)
       : Operator(runtime, sites_of(config), config.managers_key()) {}
 
@@ -90,6 +90,10 @@ class Operator {
   Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
+
+  // Frees what that head's fenced incarnations have on the device. It ends only when nothing is left, or with
+  // the reason why the device cannot be read.
+  Task<Status> sweep(DeviceIndex device, Head head);
 
   Runtime& runtime() const { return runtime_; }
   // For commands that talk to one device themselves.

@@ -13,6 +13,8 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kFileVersion = 1;
 constexpr uint32_t kLastCounter = (1 << 24) - 1;
+// Enough for managers of 0.3.0, which take the larger counter whatever the floors are.
+constexpr uint32_t kCounterLeap = 256;
 
 template <typename Settings, size_t kCount = 4>
 using Fields = std::array<std::pair<const char*, Setting Settings::*>, kCount>;
@@ -31,7 +33,7 @@ constexpr Fields<DevicePolicy, 2> kDeviceFields{
 constexpr Fields<Policy, 2> kDefaultFields{
     {{"default_quota", &Policy::default_quota}, {"draining", &Policy::draining}}};
 
-using Rule = Setting (*)(Setting ours, Setting theirs);
+using Rule = std::function<Setting(Setting ours, Setting theirs)>;
 
 Setting larger(Setting ours, Setting theirs) { return std::max(ours, theirs); }
 
@@ -47,11 +49,12 @@ Setting ours_on_top(Setting ours, Setting theirs) {
 }
 
 template <typename Settings, size_t kCount>
-void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields, Rule rule) {
+void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCount>& fields,
+             const Rule& rule) {
   for (const auto& [name, field] : fields) ours.*field = rule(ours.*field, theirs.*field);
 }
 
-void combine(Policy& ours, const Policy& theirs, Rule rule) {
+void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
   combine(ours, theirs, kDefaultFields, rule);
   combine(ours.pool, theirs.pool, kPoolFields, rule);
   for (size_t device = 0; device < kMaxDevices; ++device) {
@@ -62,6 +65,17 @@ void combine(Policy& ours, const Policy& theirs, Rule rule) {
     if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
   }
   ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
+}
+
+// Leaps that are made at the same time differ by less.
+bool has_missed_a_leap(const Policy& policy, const Policy& of) {
+  return policy.pool.counter_floor.counter() + kCounterLeap <= of.pool.counter_floor.counter();
+}
+
+Rule if_made_since(Setting floor, Rule rule) {
+  return [floor, rule = std::move(rule)](Setting ours, Setting theirs) {
+    return ours.counter() > floor.counter() ? rule(ours, theirs) : larger(ours, theirs);
+  };
 }
 
 template <typename Settings, size_t kCount>
@@ -182,7 +196,15 @@ std::vector<DeviceIndex> Policy::unlisted(size_t listed) const {
 
 void Policy::merge(const Policy& other) {
   if (other.founded > founded) return combine(*this, std::exchange(*this, other), ours_if_made);
-  combine(*this, other, other.founded == founded ? larger : ours_on_top);
+  if (other.founded < founded) return combine(*this, other, ours_on_top);
+  if (has_missed_a_leap(*this, other))
+    return combine(*this, std::exchange(*this, other), if_made_since(other.pool.counter_floor, ours_if_made));
+  combine(*this, other,
+          has_missed_a_leap(other, *this) ? if_made_since(pool.counter_floor, ours_on_top) : larger);
+}
+
+void Policy::leap(uint32_t occasion) {
+  pool.counter_floor = {std::min(highest_counter() + kCounterLeap, kLastCounter), 0, occasion};
 }
 
 uint32_t Policy::highest_counter() const {

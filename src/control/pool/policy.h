@@ -87,9 +87,13 @@ struct Policy {
   std::vector<Head> heads_concerned() const;
 
   // Takes the larger of each setting, so the order of merges does not matter. A policy of an earlier
-  // founding gives only the settings that the later one has never made, and orders no fence.
+  // founding gives only the settings that the later one has never made, and orders no fence. One
+  // that has missed a leap overrides no setting that was made since.
   void merge(const Policy& other);
   uint32_t highest_counter() const;
+  // Makes later changes outrank those that the devices may have lost, though a manager's disk has them.
+  // `occasion` is kept as the floor's value.
+  void leap(uint32_t occasion);
   // A setting that overrides `current`, and all that a manager's disk may hold in its place.
   Setting successor(Setting current, uint8_t author, uint32_t value) const;
   bool operator==(const Policy&) const = default;
@@ -107,10 +111,11 @@ struct ManagersBoard {
   Setting draining;
   DevicePolicies devices;
   uint64_t founded;
-  uint64_t turns;      // how many requests have brought settings while the device admitted nobody
-  uint64_t confirmed;  // Replica::start(): it is known to have had every complete change since
-  uint64_t born;       // the counter floor at its admission: an order up to that is older than its hosts
-  uint64_t watched;    // a manager::Silence::Vigil
+  uint64_t turns;        // how many requests have brought settings while the device admitted nobody
+  uint64_t confirmed;    // Replica::start(): it is known to have had every complete change since
+  uint64_t born;         // the counter floor at its admission: an order up to that is older than its hosts
+  uint64_t watched;      // a manager::Silence::Vigil
+  DeviceTime outranked;  // when a manager last saw another server in use for this device
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.

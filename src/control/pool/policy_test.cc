@@ -92,6 +92,20 @@ TEST(Policy, AnEarlierFoundingOnlyFillsWhatALaterOneNeverSet) {
   EXPECT_GT(merged(young, old).heads.at(Head{0}).banned, old.heads.at(Head{0}).banned);
 }
 
+TEST(Policy, OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt) {
+  Policy lost;
+  lost.heads[Head{0}] = {.banned = {9000, 8, 0}, .quota = {9000, 8, 11}};
+  Policy since;
+  since.heads[Head{0}].quota = {1, 8, 5};
+  since.leap(1);
+  since.heads[Head{0}].banned = since.successor({}, 8, 1);
+  for (const Policy& both : {merged(lost, since), merged(since, lost)}) {
+    EXPECT_EQ(std::tuple(both.bans(Head{0}), both.limit(Head{0})), std::tuple(true, 10));
+  }
+  // A device that has the lost setting must be able to take the later one.
+  EXPECT_GT(merged(since, lost).heads.at(Head{0}).banned, lost.heads.at(Head{0}).banned);
+}
+
 TEST(Policy, KeepsTheDrainsOfTheLastReleaseUntilEachIsChanged) {
   Policy policy = parse_policy(
       R"({"version": 1, "pool": {"draining": {"counter": 3, "author": 8, "value": 6}}, "heads": []})");

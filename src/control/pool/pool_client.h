@@ -8,21 +8,21 @@ namespace tenure::control {
 
 // The pool as one reading of the folder has it. Nothing is dialled before the first call.
 struct PoolView {
-  PoolView(Runtime& runtime, cluster::Config read, const Key& managers_key)
+  PoolView(Runtime& runtime, cluster::Config read, const ManagersKey& managers_key)
       : config(std::move(read)),
         key(managers_key),
         pool(runtime, sites_of(config), key),
         services(runtime, operator_credential(key), sites_of(config)) {}
 
   const cluster::Config config;
-  const Key key;
+  const ManagersKey key;
   Operator pool;
   ServiceLinks services;
 };
 
 class PoolClient {
  public:
-  PoolClient(Runtime& runtime, const cluster::Config& config, const Key& managers_key)
+  PoolClient(Runtime& runtime, const cluster::Config& config, const ManagersKey& managers_key)
       : view_(std::make_shared<PoolView>(runtime, config, managers_key)) {}
   PoolClient(Runtime& runtime, const cluster::Config& config)
       : PoolClient(runtime, config, config.managers_key()) {}

@@ -9,15 +9,33 @@ namespace {
 constexpr unsigned kMostRounds = 20;
 constexpr Duration kReadLimit = 10s;
 constexpr Duration kStragglerLimit = 150ms;  // once another device has answered
+constexpr Duration kOutrankedLasts = 5s;
 
-// A wiped device loses the changes that had reached no other device, though a manager's disk may still have
-// them. Counters then rise by this much, so that such a change cannot override a later one.
-constexpr uint32_t kCounterLeap = 256;
+uint64_t confirmation(const Replica& copy, Trust trust) {
+  return copy.start() + (trust == Trust::kSure ? 0 : 1);
+}
 
 Setting order_of(Setting fence) { return {fence.counter(), fence.author(), 0}; }
 
 void raise_to(std::vector<Cas>& writes, Address address, Setting held, Setting wanted) {
   if (held < wanted) writes.push_back({address, held.bits(), wanted.bits()});
+}
+
+// A disk that returns can bring an order from before this memory had hosts.
+bool is_older_than(const Replica& copy, Setting order) {
+  return order.counter() <= ManagersBoard::of(copy.heads.header).born;
+}
+
+// Such an order fences nobody, but a key that was revoked then may have attached since.
+std::vector<Fence> fences_of_revoked_keys(const Replica& copy, const Policy& policy) {
+  std::vector<Fence> fences;
+  for (const auto& [head, wanted] : policy.heads) {
+    const Tenancy<Incarnation> tenancy = copy.heads.of(head).tenancy;
+    const bool is_news = order_of(copy.records[raw(head)].fence) < wanted.fence;
+    if (is_news && is_older_than(copy, wanted.fence) && wanted.key_floor != Setting() && tenancy.in_use())
+      fences.push_back({tenancy.number(), Fence::kIfRevoked, head, FenceCause::kKeyRevoked});
+  }
+  return fences;
 }
 
 // An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
@@ -26,10 +44,7 @@ std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const 
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    // A disk that returns can bring an order from before this memory had hosts. But a key that was revoked
-    // then may have attached since.
-    const bool is_old =
-        wanted.fence.counter() <= ManagersBoard::of(copy.heads.header).born && wanted.key_floor == Setting();
+    const bool is_old = is_older_than(copy, wanted.fence);
     const auto incarnation = is_old ? 0 : static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), wanted.fence.author(), incarnation});
@@ -143,14 +158,17 @@ class Settlement {
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
-    Setting& floor = policy_.pool.counter_floor;
+    const Setting floor = policy_.pool.counter_floor;
     const bool has_past = has_begun || policy_.highest_counter() != 0;
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
     // Only as a device is admitted, or parties that see different new devices would leap in turn without end.
-    const bool admits = std::ranges::any_of(
-        copies_, [this](const Replica& copy) { return copy.ok() && !copy.admitting() && is_complete(copy); });
+    bool admits = false;
+    for (size_t device = 0; device < copies_.size(); ++device) {
+      const Replica& copy = copies_[device];
+      admits |= copy.ok() && !copy.admitting() && !awaits_rival(device) && is_complete(copy);
+    }
     if (has_past && admits && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
-      floor = std::max(floor, Setting(policy_.highest_counter() + kCounterLeap, 0, blank));
+      policy_.leap(blank);
     }
     for (const Replica& copy : copies_) {
       if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
@@ -158,15 +176,20 @@ class Settlement {
     }
   }
 
-  // One that drains may have been removed, unknown to this party, and one that is in doubt may have been
-  // restored. Either has missed changes.
-  bool has_survivor() const {
+  // The most that any device is trusted. One that has been removed has missed changes, and may not know. One
+  // that drains may have been removed since.
+  Trust best_survivor() const {
+    uint64_t removed = 0;
+    for (const Replica& copy : copies_) removed |= copy.heads.header.removed;
+    Trust best = Trust::kInDoubt;
     for (size_t device = 0; device < copies_.size(); ++device) {
       const Replica& copy = copies_[device];
-      if (copy.serves() && !policy_.drains(device) && !copy.in_doubt()) return true;
+      if (copy.serves() && !policy_.drains(device) && (removed >> device & 1) == 0)
+        best = std::max(best, copy.trust());
     }
-    return false;
+    return best;
   }
+  bool has_survivor() const { return best_survivor() != Trust::kInDoubt; }
 
   // The founding of all the devices that serve, if every device answers and one survives. A complete change
   // reached every device, so any other founding's are older, whatever the clocks said.
@@ -183,6 +206,13 @@ class Settlement {
   // Whether this party's policy has every change that was complete before that device started.
   bool is_complete(const Replica& copy) const {
     return policy_.pool.fits(sites_.size()) && (has_survivor() || has_every_disk(copy));
+  }
+
+  // Whether it is new, and must stay so because another server is in use for the device.
+  bool awaits_rival(size_t device) const {
+    const Heads& heads = copies_[device].heads;
+    const bool is_outranked = heads.now - ManagersBoard::of(heads.header).outranked < kOutrankedLasts;
+    return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked);
   }
 
   bool has_every_disk(const Replica& copy) const {
@@ -230,6 +260,17 @@ class Settlement {
     return chain;
   }
 
+  // It goes first, or the settings that were made since it rose would pass for those of a lost past.
+  std::vector<Cas> floor_missing(size_t device) const {
+    std::vector<Cas> writes;
+    raise_to(writes,
+             ManagersBoard::at(ports_[device].layout,
+                               offsetof(ManagersBoard, policy) + offsetof(PoolPolicy, counter_floor)),
+             ManagersBoard::of(copies_[device].heads.header).policy.counter_floor,
+             policy_.pool.counter_floor);
+    return writes;
+  }
+
   std::vector<Cas> settings_missing(size_t device) const {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
@@ -253,6 +294,7 @@ class Settlement {
       raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
       raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
     }
+    if (std::vector<Cas> floor = floor_missing(device); !floor.empty()) writes = std::move(floor);
     // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
     // or a party with an old disk would take these settings for an earlier founding's, and raise its own
     // above them.
@@ -273,18 +315,20 @@ class Settlement {
   // REQUIRES: the device has all of the policy, and the others were read after that start was seen.
   std::vector<Cas> step_to_trust(size_t device) const {
     const Replica& copy = copies_[device];
-    if ((copy.admitting() && !copy.in_doubt()) || !policy_.pool.fits(sites_.size())) return {};
+    if ((copy.admitting() && copy.trust() == Trust::kSure) || !policy_.pool.fits(sites_.size())) return {};
+    if (awaits_rival(device)) return {};
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
     const auto setting = [&](size_t offset, uint64_t wanted) {
       const auto held = read_as<uint64_t>(bytes_of(board).subspan(offset));
       const Cas cas{ManagersBoard::at(ports_[device].layout, offset), held, wanted};
       return held == wanted ? std::vector<Cas>() : std::vector{cas};
     };
-    if (!is_complete(copy)) {
+    const Trust earned = has_every_disk(copy) ? Trust::kSure : best_survivor();
+    if (earned <= (copy.admitting() ? copy.trust() : Trust::kInDoubt)) {
       if (party_ == kOperator) return {};
       return setting(offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t), copy.start());
     }
-    if (copy.admitting()) return setting(offsetof(ManagersBoard, confirmed), copy.start());
+    if (copy.admitting()) return setting(offsetof(ManagersBoard, confirmed), confirmation(copy, earned));
     const std::vector<Cas> birth =
         setting(offsetof(ManagersBoard, born), policy_.pool.counter_floor.counter());
     return birth.empty() ? admission(device) : birth;
@@ -294,9 +338,13 @@ class Settlement {
   // cannot attach in between.
   Task<> write(size_t device) {
     std::vector<Cas> writes;
-    if (copies_[device].admitting()) writes = admission(device);
+    if (copies_[device].admitting()) writes = floor_missing(device);
+    if (writes.empty() && copies_[device].admitting()) writes = admission(device);
     if (writes.empty()) writes = settings_missing(device);
     if (writes.empty() && known_[device]) {
+      const Status status = co_await ports_[device].fence(copies_[device].heads.id,
+                                                          fences_of_revoked_keys(copies_[device], policy_));
+      if (status != Status::kOk) co_return fail(device, status);
       writes = fences_to_tie(ports_[device].layout, copies_[device], policy_);
     }
     if (writes.empty() && known_[device]) {
@@ -346,6 +394,14 @@ Credential for_memory(Credential credential, DeviceId id) {
 
 }  // namespace
 
+Trust Replica::trust() const {
+  const uint64_t confirmed = ManagersBoard::of(heads.header).confirmed;
+  if (start() == 1 || confirmed == confirmation(*this, Trust::kSure)) return Trust::kSure;
+  const bool is_vouched =
+      heads.header.in_doubt_until == DeviceTime() || confirmed == confirmation(*this, Trust::kVouched);
+  return is_vouched ? Trust::kVouched : Trust::kInDoubt;
+}
+
 Policy Replica::policy() const {
   Policy policy = ManagersBoard::of(heads.header).pool_policy();
   for (size_t head = 0; head < records.size(); ++head) {
@@ -363,7 +419,7 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
   // What the header says of the records must have held before they were read.
   const auto standing = [](const ControlHeader& header) {
     const ManagersBoard board = ManagersBoard::of(header);
-    return std::tuple(header.admitting != 0, board.founded, board.turns);
+    return std::tuple(header.admitting != 0, board.pool_policy(), board.turns);
   };
   for (;;) {
     Future<Reply> policy = channel.load(ranges);
@@ -400,17 +456,16 @@ Task<Status> ManagerPort::fence(DeviceId id, std::vector<Fence> fences) const {
   replies.reserve(fences.size());
   for (const Fence& fence : fences) replies.push_back(channel.call(Op::kFence, bytes_of(fence)));
   Status worst = Status::kOk;
-  for (Future<Reply>& future : replies) {
-    const Reply reply = co_await future;
-    if (!reply.ok()) worst = reply.status;
+  for (size_t index = 0; index < replies.size(); ++index) {
+    const Reply reply = co_await replies[index];
+    const bool is_spared = reply.status == Status::kMismatch && fences[index].beat == Fence::kIfRevoked;
+    if (!reply.ok() && !is_spared) worst = reply.status;
   }
   co_return worst;
 }
 
-Replicas::Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers)
-    : runtime_(runtime),
-      credential_{{.head = party, .role = Role::kManager}, managers_key},
-      managers_(managers) {}
+Replicas::Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers)
+    : runtime_(runtime), credential_(managers_key.credential(party)), managers_(managers) {}
 
 void Replicas::extend(std::span<const Site> sites) {
   while (ports_.size() < sites.size()) {

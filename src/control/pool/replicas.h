@@ -9,6 +9,13 @@
 
 namespace tenure::control {
 
+// Whether a copy has every change that was complete. A device that has restarted may be an older copy.
+enum class Trust : uint8_t {
+  kInDoubt,
+  kVouched,  // by agents' marks, which miss a past that ran while those agents were away
+  kSure,
+};
+
 // One device's copy, as read.
 struct Replica {
   Heads heads;
@@ -17,15 +24,13 @@ struct Replica {
   bool ok() const { return heads.ok(); }
   bool admitting() const { return heads.header.admitting != 0; }
   bool serves() const { return ok() && admitting(); }
-  // Tells this start of its server from the others, while no agent has vouched for it. Never 0.
+  // Tells this start of its server from the others. Never 0. A device of 0.3.0 shows no `restart`.
   uint64_t start() const {
-    return std::max<uint64_t>(1, heads.header.in_doubt_until.time_since_epoch().count());
+    const DeviceTime restart = std::max(heads.header.restart, heads.header.in_doubt_until);
+    return std::max<uint64_t>(1, restart.time_since_epoch().count());
   }
-  // Whether it may be an older copy, and so lack changes that were complete.
-  bool in_doubt() const {
-    return heads.header.in_doubt_until != DeviceTime() &&
-           ManagersBoard::of(heads.header).confirmed != start();
-  }
+  Trust trust() const;
+  bool in_doubt() const { return trust() == Trust::kInDoubt; }
   Policy policy() const;
 };
 
@@ -43,6 +48,9 @@ class ManagerPort {
   Channel pinned(DeviceId id, Purpose purpose) const;
   static constexpr DeviceId kAnyMemory{};
 
+  // The same party's port to another server of this device.
+  ManagerPort at(const Site& other) const { return {reader.runtime(), other, credential_}; }
+
   // kOk once all of them are complete.
   Task<Status> fence(DeviceId id, std::vector<Fence> fences) const;
 
@@ -51,6 +59,7 @@ class ManagerPort {
   Channel reader;  // to whichever memory the device has now
   // The reader's device_time() when settling last went on without it. A later one shows that it is only slow.
   std::optional<DeviceTime> passed_over_at;
+  bool may_have_rival = false;  // another server may be in use for this device, so this one is not admitted
 
  private:
   const Credential credential_;
@@ -59,7 +68,7 @@ class ManagerPort {
 class Replicas {
  public:
   // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
-  Replicas(Runtime& runtime, const Key& managers_key, Head party, unsigned managers = 0);
+  Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers = 0);
 
   // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.
   void extend(std::span<const Site> sites);

@@ -120,6 +120,13 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved) {
   EXPECT_NE(pool.rigs[1].header().admitting, 0);
 }
 
+TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatItKnowsToBeRemoved) {
+  pool.add(512).options.removed_devices = 1 << 0;
+  pool.wipe(1);
+  EXPECT_FALSE(pool.run(Party(pool, kManager, {}).settle()).at(1).serves());
+  EXPECT_TRUE(pool.run(Party(pool, kManager + 1, {}).settle()).at(1).serves());
+}
+
 TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored) {
   pool.add(512);
   pool.wipe(1);

@@ -9,8 +9,8 @@
 
 namespace tenure::control {
 
-inline Credential operator_credential(const Key& managers_key) {
-  return {{.head = kOperator, .role = Role::kManager}, managers_key};
+inline Credential operator_credential(const ManagersKey& managers_key) {
+  return managers_key.credential(kOperator);
 }
 
 // A connection is made by its first call.

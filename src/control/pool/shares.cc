@@ -30,19 +30,45 @@ std::optional<size_t> place_for(const QuotaWant& want, const Copies& copies, Hea
   return best;
 }
 
+// Where the rest of the quota should lie, if claims of several sizes have lately needed a move. Each further
+// one would otherwise wait for its own.
+std::optional<size_t> place_for_series(const QuotaWants& wants, const Copies& copies, Head head,
+                                       std::span<const Stake> stakes) {
+  std::vector<BlockCount> sizes;
+  for (auto [each, end] = wants.equal_range(head); each != end; ++each) {
+    if (!each->second.device) sizes.push_back(each->second.blocks);
+  }
+  if (sizes.size() < 2) return std::nullopt;
+  std::optional<size_t> best;
+  const auto limit = [&](size_t device) { return share_on(copies[device], head).limit(); };
+  for (size_t device = 0; device < stakes.size(); ++device) {
+    if (stakes[device].free >= sizes.front() && (!best || limit(device) > limit(*best))) best = device;
+  }
+  return best;
+}
+
 // Gives each want that fits what is `left` of the quota its room. The other devices lose only what they must,
 // and what no claim could use there.
 void serve_wants(BlockCount left, const QuotaWants& wants, const Copies& copies, Head head,
                  std::vector<Stake>& stakes) {
   Limits room(stakes.size());
+  const std::optional<size_t> hub = place_for_series(wants, copies, head, stakes);
   std::optional<size_t> first;
   for (auto [each, end] = wants.equal_range(head); each != end; ++each) {
-    const std::optional<size_t> device = place_for(each->second, copies, head, stakes);
-    const BlockCount more = device ? beyond(each->second.blocks, room[*device]) : 0;
+    const QuotaWant& want = each->second;
+    const bool at_hub = hub && !want.device && stakes[*hub].free >= want.blocks;
+    const std::optional<size_t> device = at_hub ? hub : place_for(want, copies, head, stakes);
+    const BlockCount more = device ? beyond(want.blocks, room[*device]) : 0;
     if (!device || more > left) continue;
     room[*device] += more;
     left -= more;
     first = first.value_or(*device);
+  }
+  if (hub) {
+    const BlockCount more = std::min(left, beyond(stakes[*hub].free, room[*hub]));
+    room[*hub] += more;
+    left -= more;
+    first = first.value_or(*hub);
   }
   if (!first) return;
   Limits usable;

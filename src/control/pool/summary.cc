@@ -1,6 +1,7 @@
 #include "control/pool/summary.h"
 
 #include "control/pool/fair_level.h"
+#include "core/config/deployment.h"
 
 namespace tenure::control {
 namespace {
@@ -114,6 +115,21 @@ std::string_view DeviceSummary::state() const {
   return header.is_draining() ? "draining" : "serving";
 }
 
+std::optional<Head> unlisted_host(const cluster::Config& config, const Heads& heads) {
+  for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
+    if (heads.of(head).tenancy.is_live() && !config.name_of(head)) return head;
+  }
+  return std::nullopt;
+}
+
+std::optional<Head> forgotten_host(const cluster::Config& config, const PoolStatus& pool) {
+  for (const DeviceStatus& device : pool.devices) {
+    const std::optional<Head> head = unlisted_host(config, device.heads);
+    if (head && !cluster::machine_folder(config, "").empty()) return head;
+  }
+  return std::nullopt;
+}
+
 Summary summarize(const cluster::Config& config, PoolStatus pool, std::span<const DeviceReport> reports) {
   Summary summary;
   std::map<Head, std::optional<std::string>> names;
@@ -129,6 +145,7 @@ Summary summarize(const cluster::Config& config, PoolStatus pool, std::span<cons
     }
   }
 
+  summary.forgotten = forgotten_host(config, pool);
   auto workers = workers_by_head(pool);
   for (const auto& [head, name] : names) {
     HostSummary& host = summary.hosts.emplace_back(summarize_host(head, config, pool));
@@ -140,6 +157,11 @@ Summary summarize(const cluster::Config& config, PoolStatus pool, std::span<cons
   for (size_t index = 0; index < config.managers.size(); ++index) {
     const LastHeard heard = last_heard(reports, Role::kManager, Head{} + index);
     summary.managers.push_back({heard, heard.config != 0 && heard.config != config.digest()});
+    for (unsigned device = 0; device < reports.size(); ++device) {
+      const LastHeard there = last_heard(reports.subspan(device, 1), Role::kManager, Head{} + index);
+      if (there.silence >= kStalledAfter && summary.devices[device].watched)
+        summary.managers.back().unheard_by.push_back(device);
+    }
   }
   summary.pool = std::move(pool);
   return summary;

@@ -73,14 +73,21 @@ struct DeviceSummary {
 
 struct ManagerSummary {
   LastHeard heard;
-  bool disagrees = false;  // it acts on other devices, managers or weights than this folder has
+  bool disagrees = false;            // it acts on other devices, managers or weights than this folder has
+  std::vector<unsigned> unheard_by;  // the devices that answer, and have heard only other managers
 
   bool is_running() const { return heard.silence && *heard.silence < kStalledAfter; }
   bool is_stalled() const { return heard.silence >= kStalledAfter; }
   std::string_view state() const { return is_running() ? "running" : is_stalled() ? "stalled" : "unknown"; }
 };
 
+// A live head that cluster.toml lacks, if there is any.
+std::optional<Head> unlisted_host(const cluster::Config& config, const Heads& heads);
+// The same, but only in the admin folder of separate machines, since some others need not list every host.
+std::optional<Head> forgotten_host(const cluster::Config& config, const PoolStatus& pool);
+
 struct Summary {
+  std::optional<Head> forgotten;
   PoolStatus pool;
   std::vector<HostSummary> hosts;
   std::vector<DeviceSummary> devices;    // by index

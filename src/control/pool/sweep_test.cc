@@ -79,6 +79,30 @@ TEST_F(SweepTest, MoreSweepersLoadNoMore) {
   }
 }
 
+TEST_F(SweepTest, ALargeFenceJustAfterASmallOneGetsEveryLane) {
+  pool.round_trip = 40ms;
+  std::vector<Duration> took;
+  for (const bool together : {true, false}) {
+    const device::Client small = rig.worker(1);
+    const device::Client large = rig.worker(2);
+    claim_in_every_segment(small, 0);
+    for (uint32_t segment = 0; segment < kSegments - 1; ++segment) {
+      ASSERT_EQ(rig.claim(large, segment * kSegmentBlocks + 1, 400), Status::kOk);
+      rig.drain();
+    }
+    rig.fence(small);
+    if (together) rig.fence(large);
+    const Instant began = pool.now();
+    Task<Swept> under_way = sweep_heads(manager, rig.layout, pool.run(read_heads(manager, rig.layout)));
+    if (!together) rig.fence(large);
+    pool.run(std::move(under_way));
+    pool.run(sweep(manager));
+    ASSERT_EQ(taken(), 0);
+    took.push_back(pool.now() - began);
+  }
+  EXPECT_LT(took[1], took[0] + 20 * pool.round_trip);
+}
+
 TEST_F(SweepTest, WorkersThatDieOnManyHostsCostLessThanOneReadOfTheTable) {
   claim_in_every_segment(rig.worker(100), 0);
   std::deque<Channel> agents;

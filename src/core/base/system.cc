@@ -37,6 +37,8 @@ Fd open_file(const std::filesystem::path& path, int flags, mode_t mode) {
   return Fd(checked(open(path.c_str(), flags | O_CLOEXEC, mode), what));
 }
 
+std::filesystem::path path_of(int fd) { return fmt::format("/proc/self/fd/{}", fd); }
+
 PipeEnds make_pipe() {
   std::array<int, 2> ends{};
   checked(pipe2(ends.data(), O_CLOEXEC), "cannot make a pipe");

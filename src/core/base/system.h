@@ -46,6 +46,9 @@ class Fd {
 // open(2) with O_CLOEXEC.
 Fd open_file(const std::filesystem::path& path, int flags, mode_t mode = 0600);
 
+// A path to the file that this process has open under that number, even if the file has lost its name.
+std::filesystem::path path_of(int fd);
+
 struct PipeEnds {
   Fd reading;
   Fd writing;

@@ -94,9 +94,10 @@ struct Config {
 
   // Each throws, naming the file, if this machine lacks that key.
   Key root_key() const;
-  Key managers_key() const;
+  ManagersKey managers_key() const;
   HeadKey head_key(Head head) const;
-  std::optional<Key> next_root_key() const;  // only while keys are being rotated
+  std::optional<uint32_t> key_generation(Head head) const;  // none if this folder lacks that head's key
+  std::optional<Key> next_root_key() const;                 // only while keys are being rotated
 
   // What stored policies are stamped with. It follows from the pool's first managers' key, and the files of
   // later ones carry it. 0 if this folder has no such file.

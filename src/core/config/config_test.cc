@@ -171,7 +171,7 @@ TEST(Local, ReadsKeysInALocaleThatGroupsDigitsWithASpace) {
   };
   const Scratch scratch;
   const Config config = create_local(scratch.dir(), {});
-  const Key key = config.managers_key();
+  const ManagersKey key = config.managers_key();
   const std::locale before = std::locale::global(std::locale(std::locale::classic(), new Spaced));
   EXPECT_NO_THROW(EXPECT_EQ(load_config(scratch.dir()).managers_key(), key));
   std::locale::global(before);

@@ -176,7 +176,7 @@ Fd lock_keys(const Path& dir) {
 // The pool vouches for the managers' key alone. Keys from a wrong root would admit nobody.
 void check_root(const Config& config) {
   const KeyRotation rotation(config);
-  if (config.managers_key() == managers_key(rotation.root_of_hosts())) return;
+  if (config.managers_key().newest == managers_key(rotation.root_of_hosts())) return;
   throw std::runtime_error(fmt::format(
       "{} and {} in {} do not belong together: copy them again from a device's and a manager's machine",
       kRootFile, kManagersFile, config.keys.string()));
@@ -186,6 +186,13 @@ void check_root(const Config& config) {
 
 void write_machine_keys(const Config& config) {
   if (!exists(config.dir / kMachines)) return;
+  // A folder that was restored from the machines has an old root's key for each host that missed a rotation.
+  const Key root = KeyRotation(config).root_of_hosts();
+  for (const HostConfig& host : config.hosts) {
+    const std::optional<uint32_t> generation = config.key_generation(host.head);
+    if (!generation || config.head_key(host.head).key == head_key(root, host.head, *generation)) continue;
+    write_head_key(config.keys, root, host.head, *generation);
+  }
   for (const auto& [machine, needed] : keys_by_machine(config)) {
     const Path keys = make_machine_folder(config, machine);
     for (const Path& name : needed) copy_key(config.keys / name, keys / name);
@@ -240,6 +247,14 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
   write_machine_configs(config, text);
   write_config(config.dir, text);
   return config;
+}
+
+// Not the editors' lock, which a rotation holds for long.
+Fd lock_drains(const Path& dir, int kind) {
+  const Path root = load_config(dir).keys / kRootFile;
+  Fd file(open(root.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file) checked(flock(file.get(), kind), "cannot lock " + root.string());
+  return file;
 }
 
 Editor::Editor(const Path& dir)
@@ -315,9 +330,13 @@ std::string Editor::without_device(unsigned index) const {
   return text;
 }
 
+void Editor::write_key_of(Head head, uint32_t generation) const {
+  write_head_key(config_.keys, KeyRotation(config_).root_of_hosts(), head, generation);
+}
+
 void Editor::rekey(HostConfig host, uint32_t generation, const std::string& text) {
   parse_draft(config_.dir, text);
-  write_head_key(config_.keys, KeyRotation(config_).root_of_hosts(), host.head, generation);
+  write_key_of(host.head, generation);
   commit(text);
   // The machine may run other daemons too.
   const Path old = machine_folder(config_, host.name);

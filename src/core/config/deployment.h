@@ -32,6 +32,10 @@ Path machine_folder(const Config& config, std::string_view machine);
 // file does not say where managers run, so a machine keeps the managers' key if it has it.
 void write_machine_keys(const Config& config);
 
+// A removal without force relies on its drain, so it holds this with LOCK_EX, and whatever can end a drain
+// holds it with LOCK_SH. A folder without the root key can remove nothing, and has no lock.
+Fd lock_drains(const Path& dir, int kind);
+
 // Holds the folder against other editors. A change that would spoil cluster.toml throws, and changes nothing.
 class Editor {
  public:
@@ -52,6 +56,7 @@ class Editor {
   std::string without_device(unsigned index) const;
 
   void commit(const std::string& text);
+  void write_key_of(Head head, uint32_t generation) const;  // in this folder alone
   // Takes on `text`, and gives the head a key of that generation: for the host that `text` has there, or
   // else for whichever comes next.
   void rekey(HostConfig host, uint32_t generation, const std::string& text);

@@ -73,9 +73,11 @@ std::optional<Key> Config::next_root_key() const {
   return read_key(keys / kNextRootFile, "the next root key").key;
 }
 
-Key Config::managers_key() const {
+ManagersKey Config::managers_key() const {
   if (!exists(keys / kManagersFile) && exists(keys / kRootFile)) {
-    return tenure::managers_key(next_root_key().value_or(root_key()));
+    const std::optional<Key> next = next_root_key();
+    const Key key = tenure::managers_key(root_key());
+    return next ? ManagersKey(tenure::managers_key(*next), key) : key;
   }
   return read_key(keys / kManagersFile, "the managers' key, which managers and the admin folder have").key;
 }
@@ -98,6 +100,10 @@ uint64_t Config::digest() const {
 
 HeadKey Config::head_key(Head head) const {
   return read_key(head_key_file(keys, head), "that head's key, which is in its host's folder");
+}
+
+std::optional<uint32_t> Config::key_generation(Head head) const {
+  return exists(head_key_file(keys, head)) ? std::optional(head_key(head).generation) : std::nullopt;
 }
 
 void write_root_key(const Path& keys, const Key& root) { write_key(keys / kRootFile, {.key = root}); }

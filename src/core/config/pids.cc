@@ -94,17 +94,17 @@ Pids read_pids_in(const Path& runtime) {
 }
 
 // Either list will do, so the cluster runs on with a full disk or with a full tmpfs.
-void publish_pids(const Path& dir, const Pids& pids) {
+void publish_pids(const Path& dir, const Path& runtime, const Pids& pids) {
   std::string text = fmt::format("{}\n", kFormat);
   for (const auto& [daemon, process] : pids.processes) {
     text += fmt::format("{} {} {} {}\n", raw(daemon.kind), daemon.index, process.pid, process.started);
   }
   const bool has_spare = write_spare(dir, text);
   try {
-    replace_file(pids_file(dir), text);
+    replace_file(runtime / kPidsFile, text);
   } catch (const std::system_error&) {
     if (!has_spare) throw;
-    remove(pids_file(dir));  // readers would prefer it, and it is out of date
+    remove(runtime / kPidsFile);  // readers would prefer it, and it is out of date
   }
 }
 

@@ -32,7 +32,8 @@ std::string render(const DeviceConfig& device) {
          line("listen", device.listen) + line("http", device.http) + line("memory", device.memory) +
          line("log", device.log) + line("ring_socket", device.ring_socket) +
          size_line("log_size", device.log_bytes) + size_line("memory_budget", device.memory_budget) +
-         (device.threads == 0 ? "" : fmt::format("threads = {}\n", device.threads));
+         (device.threads == 0 ? "" : fmt::format("threads = {}\n", device.threads)) +
+         (device.removed ? "removed = true\n" : "");
 }
 
 std::string render(const ManagerConfig& manager) {
@@ -41,7 +42,8 @@ std::string render(const ManagerConfig& manager) {
 
 std::string render(const HostConfig& host) {
   return fmt::format("\n[[host]]\nhead = {}\n", raw(host.head)) + line("name", host.name) +
-         line("http", host.http) + line("run", host.run) + line("socket", host.socket);
+         line("http", host.http) + line("run", host.run) + line("socket", host.socket) +
+         (host.weight == 1 ? "" : fmt::format("weight = {}\n", host.weight));
 }
 
 std::string render(const Config& config) {

@@ -15,8 +15,8 @@ Path default_runtime_folder(const Path& dir);
 // REQUIRES: that exists, and `dir` is canonical.
 void tie_runtime_folder(const Path& dir, const Path& runtime);
 
-// A move to another file system is a copy and a removal, so whoever finds the folder has to tell where it
-// went.
+// A move to another file system is a copy and a removal, so whoever finds the folder has to tell a running
+// `up` where it went. With no `up`, the first daemon to start settles that, since `dir` may be a mere backup.
 void report_move(const Path& dir);
 // The cluster's folder, as last reported. Empty if it never was.
 Path home_of(const Path& runtime);

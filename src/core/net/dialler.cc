@@ -117,6 +117,11 @@ void Dialler::shake_hands() {
     if (const ByteView answer = handshake_->received(got); !answer.empty()) send_some(socket_, answer, {});
   }
   entry_.reset();
+  if (handshake_->outcome().status == Status::kBadKey && credential_.earlier_key) {
+    credential_.key = *credential_.earlier_key;
+    credential_.earlier_key.reset();
+    return begin();
+  }
   if (handshake_->outcome().status == Status::kOk) {
     unproved_.reset();
     std::optional<Ring> ring;

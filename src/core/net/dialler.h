@@ -49,7 +49,7 @@ class Dialler {
   Poller& poller_;
   Resolver& resolver_;
   const Endpoint endpoint_;
-  const Credential credential_;
+  Credential credential_;
   const Greeting greeting_;
   Done done_;
 

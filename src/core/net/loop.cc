@@ -123,14 +123,14 @@ bool Loop::awaits_replies() const {
   return parts_->hub.awaited_on_rings + parts_->hub.awaited_on_sockets > 0;
 }
 
-void Loop::run_until_stopped() {
+void Loop::run_until_stopped(const Task<>* task) {
   const Fd pending = stop_signal_fd();
   bool stopped = false;
   const auto watching = watch(pending.get(), [&] {
     signalfd_siginfo signal;
     stopped = read(pending.get(), &signal, sizeof signal) > 0;
   });
-  while (!stopped) turn(Instant::max());
+  while (!stopped && (task == nullptr || task->running())) turn(Instant::max());
 }
 
 Fd stop_signal_fd() {

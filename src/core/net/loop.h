@@ -56,8 +56,9 @@ class Loop : public Runtime {
     return task.result();
   }
 
-  // Turns until SIGTERM or SIGINT. REQUIRES: block_stop_signals() ran before any thread began.
-  void run_until_stopped();
+  // Turns until SIGTERM or SIGINT, or until `task` has ended.
+  // REQUIRES: block_stop_signals() ran before any thread began.
+  void run_until_stopped(const Task<>* task = nullptr);
 
  private:
   struct Parts;

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 
 #include "core/base/units.h"
@@ -57,6 +58,7 @@ using Key = std::array<unsigned char, 32>;
 struct Credential {
   Identity identity;
   Key key{};
+  std::optional<Key> earlier_key;  // tried if a device refuses `key`
 
   // One key serves every purpose.
   Credential for_purpose(Purpose purpose) const {
@@ -65,6 +67,22 @@ struct Credential {
     return copy;
   }
   bool operator==(const Credential&) const = default;
+};
+
+// A device's folder has two roots while keys are rotated, and cannot tell which of them each device admits.
+struct ManagersKey {
+  // NOLINTNEXTLINE(google-explicit-constructor)
+  ManagersKey(const Key& newest = {}, const std::optional<Key>& earlier = {})
+      : newest(newest), earlier(earlier) {}
+
+  // `party`: a manager's index, or kOperator.
+  Credential credential(Head party) const {
+    return {{.head = party, .role = Role::kManager}, newest, earlier};
+  }
+  bool operator==(const ManagersKey&) const = default;
+
+  Key newest;
+  std::optional<Key> earlier;
 };
 
 Key random_key();

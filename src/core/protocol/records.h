@@ -79,8 +79,10 @@ struct ControlHeader {
   uint64_t
       admitting;      // managers CAS: one of the above once it has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
-  std::array<uint64_t, 120> managers;  // managers store and CAS; the device gives these no meaning
-  DeviceTime looked;  // hint, anyone live: when an agent last took its turn to look for blocks to sweep
+  std::array<uint64_t, 118> managers;  // managers store and CAS; the device gives these no meaning
+  uint64_t removed;    // device: a bit for each device that its cluster.toml had as removed when it started
+  DeviceTime restart;  // device: what `in_doubt_until` was when it last started
+  DeviceTime looked;   // hint, anyone live: when an agent last took its turn to look for blocks to sweep
   // Device. Not 0: since it started, no agent has shown that it is not an old copy. Until then it waits for
   // one.
   DeviceTime in_doubt_until;

@@ -21,6 +21,7 @@ constexpr auto kOps = std::to_array<Wording>({
     {"expire"},
     {"worker-name"},
     {"worker-loss"},
+    {"revoke"},
 });
 
 constexpr auto kStatuses = std::to_array<Wording>({

@@ -30,6 +30,7 @@ enum class Op : uint8_t {
   kExpire,     // never a request: the log's name for the CAS that ends an offer which nobody accepted in time
   kWorkerName,  // never a request: the log's record of a worker's name
   kWorkerLoss,  // never a request: the log's record of what a worker held when its host was fenced
+  kRevoke,      // never a request: the log's note of a CAS that raised a head's key floor
 };
 
 enum class Status : uint8_t {
@@ -117,8 +118,11 @@ struct Attach {
 };
 
 // By a manager, or by an agent for its own head. For kSilence it is kMismatch unless the beat is still `beat`
-// and the head's grace is over.
+// and the head's grace is over. For kKeyRevoked with kIfRevoked as `beat`, it is kMismatch unless the
+// incarnation's key is revoked.
 struct Fence {
+  static constexpr uint64_t kIfRevoked = 1;
+
   Incarnation incarnation;
   uint64_t beat;
   Head head;

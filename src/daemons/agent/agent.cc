@@ -185,17 +185,20 @@ Task<> Agent::stop() {
   for (const Use use : std::exchange(running_, {})) context_->environment.ping(use);
   while (!can_all_stand_in() && runtime.now() < began + kRollCall) co_await sleep(runtime, kStopPoll);
   stopping_ = true;
-  for (const Instant called = runtime.now();;) {
-    const bool relieved = can_all_stand_in();
-    const Duration grace = state().members.empty() ? kTokenGrace : relieved ? kGraceStep : kGrace;
-    const auto is_told = [grace](const auto& device) {
-      if (device->keeper() != nullptr) return device->keeper()->seek_grace(grace);
-      return device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
-    };
-    const bool all_told = std::ranges::count_if(devices_, is_told) == std::ssize(devices_);
+  const Instant called = runtime.now();
+  for (bool waits = true; waits;) {
+    const Duration grace = state().members.empty() ? kTokenGrace : can_all_stand_in() ? kGraceStep : kGrace;
+    waits = false;
+    for (const auto& device : devices_) {
+      const bool told = device->keeper() != nullptr
+                            ? device->keeper()->seek_grace(grace)
+                            : device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
+      // A hand-over may have come just as the device went away.
+      const bool matters = !can_all_stand_in() || (state().members.empty() && device->keeper() != nullptr);
+      waits |= !told && runtime.now() < called + (matters ? kGrace : kQuickStop);
+    }
     context_->grants_due.notify();
     co_await sleep(runtime, kStopPoll);
-    if (all_told || runtime.now() >= called + (relieved ? kQuickStop : kGrace)) break;
   }
 }
 

@@ -183,6 +183,29 @@ TEST_F(AgentTest, OffersWaitForAStoppedAgentThoughItHasNoWorker) {
   EXPECT_EQ(control::end_of_grace(rig.record(0)), DeviceTime());
 }
 
+TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfItHasNoWorker) {
+  device::Rig& other = pool.add(1100);
+  host.start();
+  pool.pass(1s);
+  pool.down[0] = true;
+  const Runtime::Timer back = pool.after(30s, [this] { pool.down[0] = false; });
+  pool.run(host.agent->stop());
+  for (device::Rig* each : {&rig, &other}) {
+    ASSERT_EQ(each->pass(each->manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);
+    EXPECT_GE(control::end_of_grace(each->record(0)), device::kStart + 29s + kGrace);
+  }
+}
+
+TEST_F(AgentTest, StopsSoonBesideADeviceThatItNeverReached) {
+  pool.add(1100);
+  pool.down[1] = true;
+  host.start();
+  pool.pass(1s);
+  const Instant began = pool.now();
+  pool.run(host.agent->stop());
+  EXPECT_LT(pool.now() - began, 2s);
+}
+
 TEST_F(AgentTest, OffersWaitForAStoppedAgentNoLongerThanItsGraceWhileWorkersStandIn) {
   host.join(1);
   ASSERT_EQ(rig.pass(rig.manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);

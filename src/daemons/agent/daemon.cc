@@ -14,6 +14,7 @@ namespace {
 
 constexpr mode_t kSocketMode = 0660;
 constexpr Duration kAnswerLimit = 2s;
+constexpr Duration kLongStop = 2s;
 constexpr size_t kMostTopicBytes = 64;
 // Of peers that have not joined. Past this the oldest is dropped, so that they cannot use up the descriptors.
 constexpr ptrdiff_t kMostStrangers = 128;
@@ -372,7 +373,19 @@ void run_daemon(const cluster::Config& config, Head head, const Companion& compa
   const std::shared_ptr<void> beside = companion(loop, daemon);
   spdlog::info("the agent of head {}, version {}, is running", raw(head), TENURE_VERSION);
   loop.run_until_stopped();
-  loop.run(daemon.agent().stop());
+
+  const Task<> stopping = daemon.agent().stop().in_background();
+  bool has_explained = false;
+  const Runtime::Timer explaining = loop.after(kLongStop, [&has_explained] {
+    spdlog::warn(
+        "waiting up to 60 s for a device that is away, or it could fence this host; signal again to stop "
+        "now");
+    has_explained = true;
+  });
+  // A signal that comes before that is taken for an echo of the first.
+  do {
+    loop.run_until_stopped(&stopping);
+  } while (stopping.running() && !has_explained);
 }
 
 }  // namespace tenure::agent

@@ -120,15 +120,18 @@ Task<> IncarnationKeeper::look_for_late_grace() {
 
 bool IncarnationKeeper::seek_grace(Duration length) {
   if (std::exchange(grace_length_, length) != length) grace_ = ask_for_grace().in_background();
-  return !grace_.running();
+  return has_grace_;
 }
 
+// It asks again and again, since the agent may outstay its grace while it waits for another device.
 Task<> IncarnationKeeper::ask_for_grace() {
-  owes_grace_ = false;
+  owes_grace_ = has_grace_ = false;
   for (;;) {
     Reply reply = co_await beats_.load(record_, sizeof(uint64_t));  // for the device's time
     if (reply.ok()) reply = co_await store_grace(reply.now + grace_length_);
-    if (reply.status != Status::kBroken) co_return;
+    if (reply.status == Status::kBroken) continue;
+    has_grace_ = true;
+    co_await sleep(context_.runtime, kGraceLook);
   }
 }
 

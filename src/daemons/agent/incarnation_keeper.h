@@ -17,7 +17,7 @@ class IncarnationKeeper {
 
   // Beats until the device says that the incarnation is over, and returns that reply.
   Task<Reply> beat();
-  // Asks for that much grace, unless it has already. Returns whether the device has answered.
+  // Asks for that much grace, and keeps it up. Returns whether the device has answered.
   bool seek_grace(Duration length);
 
   // Whether the device has answered a beat in the last few seconds.
@@ -51,6 +51,7 @@ class IncarnationKeeper {
   Slots slots_;
   offers::OfferCleaner offers_;
   Duration grace_length_{};  // 0 until the agent stops
+  bool has_grace_ = false;
   Task<> grace_;
   std::vector<Task<>> duties_;  // last, so that they end first
 };

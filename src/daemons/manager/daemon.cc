@@ -5,6 +5,7 @@
 
 #include "control/pool/config_watch.h"
 #include "control/pool/service_links.h"
+#include "control/pool/summary.h"
 #include "core/net/loop.h"
 #include "core/net/side_thread.h"
 #include "daemons/manager/manager.h"
@@ -93,11 +94,43 @@ class PolicyFile {
   std::string problem_;
 };
 
-// Uses the file on a thread of its own, so that a disk which hangs delays no poll or fence.
+// It only helps to find a mistake, so a manager can do without it.
+class ServersFile {
+ public:
+  explicit ServersFile(const cluster::Path& folder) : file_(folder / "servers.json") {
+    try {
+      if (exists(file_)) saved_ = parse_servers(read_file(file_));
+    } catch (const std::exception& error) {
+      spdlog::warn("ignoring {}: {}", file_.string(), error.what());
+    }
+  }
+
+  const KnownServers& saved() const { return saved_; }
+
+  void save(const KnownServers& servers) {
+    try {
+      if (servers != saved_) replace_file(file_, format_servers(servers));
+      saved_ = servers;
+    } catch (const std::system_error& error) {
+      spdlog::debug("{}", error.what());  // the policy's file reports a bad disk
+    }
+  }
+
+ private:
+  const cluster::Path file_;
+  KnownServers saved_;
+};
+
+// Uses the files on a thread of its own, so that a disk which hangs delays no poll or fence.
 class Disk : public ManagerEnvironment {
  public:
-  Disk(net::Loop& loop, PolicyFile file)
-      : file_(std::move(file)), aside_(loop), tending_(tend(loop).in_background()) {}
+  Disk(net::Loop& loop, PolicyFile file, ServersFile servers_file)
+      : file_(std::move(file)),
+        servers_file_(std::move(servers_file)),
+        aside_(loop),
+        tending_(tend(loop).in_background()) {
+    servers = servers_file_.saved();
+  }
 
   const control::Policy& policy() const { return policy_; }
 
@@ -119,21 +152,26 @@ class Disk : public ManagerEnvironment {
                                      : problem_;
   }
 
+  bool is_busy() const { return aside_.busy_for() > 0s; }
+
   void report(const std::string& event) override { spdlog::info("{}", event); }
 
  private:
   Task<> tend(net::Loop& loop) {
     for (;;) {
       co_await sleep(loop, 1s);
-      Task<std::string> restoring = aside_.run([this] {
+      auto work = [this, known = servers] {
         file_.restore();
+        servers_file_.save(known);
         return file_.problem();
-      });
+      };
+      Task<std::string> restoring = aside_.run(std::move(work));
       problem_ = co_await restoring;
     }
   }
 
   PolicyFile file_;
+  ServersFile servers_file_;
   control::Policy policy_ = file_.policy();
   std::string problem_ = file_.problem();
   net::SideThread aside_;
@@ -143,12 +181,15 @@ class Disk : public ManagerEnvironment {
 // A manager and its notices, for one list of devices and managers.
 class Running {
  public:
-  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const Key& key, Disk& disk)
+  Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk)
       : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config)},
         manager_(runtime, options_, disk, disk.policy()),
-        services_(runtime, {{.head = static_cast<Head>(index), .role = Role::kManager}, key},
-                  options_.devices),
-        notices_(services_, control::NoticeSender::When::kAlways, [&disk] { return disk.problem(); }) {
+        services_(runtime, key.credential(static_cast<Head>(index)), options_.devices),
+        notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
+          std::string problem = disk.problem();
+          if (problem.empty()) problem = manager_.problem();
+          return problem.empty() ? missing_host() : problem;
+        }) {
     follow(config);
   }
 
@@ -162,6 +203,7 @@ class Running {
         std::ranges::mismatch(options_.devices, sites, stays).in1 != options_.devices.end()) {
       return false;
     }
+    config_ = config;
     options_.devices = sites;
     manager_.extend(sites);
     manager_.set_weights(control::Weights(config));
@@ -173,6 +215,20 @@ class Running {
   const Manager& manager() const { return manager_; }
 
  private:
+  // Its metrics drop such a host once it is fenced and swept, as if it had been removed.
+  std::string missing_host() const {
+    for (const control::Heads& heads : manager_.polls()) {
+      const std::optional<Head> head = control::unlisted_host(config_, heads);
+      if (!head) continue;
+      return fmt::format(
+          "its cluster.toml lacks the host with head {}, so no alert would tell of its death; copy the "
+          "current file to this manager",
+          raw(*head));
+    }
+    return "";
+  }
+
+  cluster::Config config_;
   ManagerOptions options_;
   Manager manager_;
   control::ServiceLinks services_;
@@ -189,8 +245,9 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::block_stop_signals();
   cluster::make_runtime_folder(config);
   net::Loop loop;
-  const Key key = config.managers_key();
-  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()));
+  const ManagersKey key = config.managers_key();
+  Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
+            ServersFile(config.managers[index].state));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
@@ -200,6 +257,13 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
       companion(loop, running->manager(), [&disk] { return disk.problem(); });
   spdlog::info("manager {} of version {} is running", index, TENURE_VERSION);
   loop.run_until_stopped();
+
+  // The disk's thread cannot be interrupted. A save that is cut short leaves the file as it was.
+  for (const Instant end = loop.now() + 2s; disk.is_busy() && loop.now() < end;) loop.turn(end);
+  if (!disk.is_busy()) return;
+  spdlog::warn("its disk hangs; stopping without it");
+  spdlog::shutdown();
+  std::_Exit(0);
 }
 
 }  // namespace tenure::manager

@@ -113,7 +113,7 @@ Task<> DeviceManager::sweep() {
     Channel bulk = port_.pinned(latest_.id, Purpose::kBulk);
     const control::Heads heads = co_await control::read_heads(bulk, port_.layout, latest_.records.size());
     const control::Swept swept = co_await control::sweep_heads(bulk, port_.layout, heads);
-    if (swept.loads > 0) {
+    if (swept.freed > 0) {
       report(fmt::format("swept {} of {} blocks in {:.1f} ms", swept.freed,
                          std::max(swept.freed, heads.stale()), (runtime_.now() - began) / 1.0ms));
     }

@@ -14,6 +14,7 @@ class DeviceManager {
   DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due);
 
   const control::Heads& latest_poll() const { return latest_; }
+  const std::string& problem() const { return rivals_.problem(); }
 
  private:
   Task<> watch();
@@ -31,6 +32,7 @@ class DeviceManager {
   offers::OfferCleaner offers_;
   Silence silence_;
   control::Heads latest_;
+  Rivals rivals_{port_, latest_, environment_.servers};
   DeviceTime gained_at_;  // when there was last nothing to sweep, or less than before
   Signal sweep_due_;
   Signal link_broke_;

@@ -54,6 +54,13 @@ std::vector<control::Heads> Manager::polls() const {
   return polls;
 }
 
+std::string Manager::problem() const {
+  for (const auto& device : devices_) {
+    if (device && !device->problem().empty()) return device->problem();
+  }
+  return "";
+}
+
 Task<> Manager::keep_policy() {
   for (bool shared = true;;) {
     co_await policy_due_.wait(kSettleInterval);

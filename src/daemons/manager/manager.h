@@ -5,13 +5,14 @@
 
 #include "control/pool/replicas.h"
 #include "daemons/manager/fair_shares.h"
+#include "daemons/manager/rivals.h"
 
 namespace tenure::manager {
 
 struct ManagerOptions {
   unsigned index = 0;
   unsigned managers = 1;  // in the cluster's configuration
-  Key key{};              // the managers'
+  ManagersKey key;
   std::vector<control::Site> devices;
 };
 
@@ -22,6 +23,8 @@ class ManagerEnvironment {
   // Returns whether the policy will now outlive a power loss.
   virtual Task<bool> save(const control::Policy& policy) = 0;
   virtual void report(const std::string& /*event*/) {}
+
+  KnownServers servers;  // the manager keeps these up to date, and they should outlive it
 };
 
 class DeviceManager;
@@ -40,6 +43,8 @@ class Manager {
 
   // The latest poll of each device.
   std::vector<control::Heads> polls() const;
+  // What an operator must see to, or nothing.
+  std::string problem() const;
 
  private:
   // The policy as the devices had it, and the polls that came before that reading.

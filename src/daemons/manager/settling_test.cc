@@ -146,6 +146,23 @@ TEST_F(Settling, ButItsRevocationFencesAKeyThatHasAttachedSince) {
   EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
 }
 
+TEST_F(Settling, AndItSparesAHostWithTheNewKey) {
+  auto manager = start_cold(disk);
+  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
+  KeptDisk backup = disk;
+  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
+  manager.reset();
+  manager = start_cold(backup);
+  const device::Client agent =
+      pool.rigs[0].connect({.key_generation = 1, .head = kHead, .role = Role::kAgent});
+  ASSERT_EQ(agent.command(Op::kAttach, Attach{.nonce = 1}), Status::kOk);
+  manager.reset();
+  manager = start(disk);
+  pool.pass(2s);
+  EXPECT_EQ(pool.run(op.status()).policy.heads[kHead].key_floor.value(), 1);
+  EXPECT_TRUE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
+}
+
 TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
   auto manager = start_cold(disk);
   ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
@@ -196,6 +213,25 @@ TEST_F(RestoredDevice, CompletesNoChangeUntilEveryManagerHasBroughtItsDisk) {
   EXPECT_TRUE(pool.run(std::move(ban)).complete());
   pool.pass(3s);
   EXPECT_TRUE(is_banned());
+}
+
+TEST_F(RestoredDevice, LosesNoChangeThoughAgentsVouchForItWrongly) {
+  vouch();
+  const auto first = start(0);
+  ASSERT_TRUE(pool.run(op.set_silence(5s)).complete() && pool.run(op.ban(kHead)).complete());
+  EXPECT_EQ(pool.run(op.status()).policy.pool.counter_floor.counter(), 256);
+  const auto second = start(1);
+  pool.pass(3s);
+  EXPECT_TRUE(is_banned());
+}
+
+TEST_F(RestoredDevice, CostsNoCountersOnceEveryManagerHasBroughtItsDisk) {
+  vouch();
+  const auto first = start(0);
+  const auto second = start(1);
+  pool.pass(3s);
+  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
+  EXPECT_EQ(pool.run(op.status()).policy.highest_counter(), 7);
 }
 
 TEST_F(RestoredDevice, LosesNoChangeToTheManagerThatSavesIt) {

@@ -95,6 +95,9 @@ class Sharing {
       figures[host].kept = largest_owed_;
       figures[host].holds_back = holds_back_ ? 1 : 0;
       if (is_modest(host) && !insists_) figures[host].leave = 0;
+      // A host that is asked to move blocks may never claim them again, so for a rich one only busy peers
+      // are.
+      if (for_rich_ && (is_modest(host) || hosts_[host].pressing == 0)) figures[host].move = 0;
     }
     return figures;
   }
@@ -177,10 +180,9 @@ class Sharing {
         common_.leave = record.claim;
         insists_ = record.has(kInPlace | kSteady);
         common_.place = static_cast<DeviceIndex>(device);
-        // A host that is asked to move blocks may never claim them again, so nobody is asked for a rich one.
-        const bool moves = spread && hosts_[host].held + record.claim <= even_share(host);
+        for_rich_ = hosts_[host].held + record.claim > even_share(host);
         common_.move =
-            moves ? static_cast<float>((kMove * lack + kMoveAtLeast * record.claim) / yielding) : 0;
+            spread ? static_cast<float>((kMove * lack + kMoveAtLeast * record.claim) / yielding) : 0;
       }
     }
     count();
@@ -339,7 +341,8 @@ class Sharing {
   BlockCount capacity_ = 0;
   BlockCount reachable_ = 0;
   BlockCount free_ = 0;
-  bool insists_ = false;  // the placed claim does, so hosts below an even share give way too
+  bool insists_ = false;   // the placed claim does, so hosts below an even share give way too
+  bool for_rich_ = false;  // it would take its host above an even share
   BlockCount largest_owed_ = 0;
   Figures common_;
   unsigned modest_pressing_ = 0;

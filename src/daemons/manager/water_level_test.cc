@@ -226,6 +226,15 @@ TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
   EXPECT_EQ(share_room(pool)[0].move, 0);
 }
 
+TEST_F(WaterLevelTest, ABusyPeerMovesBlocksForAClaimAboveAnEvenShare) {
+  worker(0, {.held = 6000, .want = 1, .flags = kHungry | kEvicts});
+  worker(1, {.held = 4000, .claim = 1000, .flags = kPressed | kWaits | kFirm});
+  worker(2, {.held = 8, .flags = kListens});
+  run(4);
+  EXPECT_GT(figures[0].move, 0);
+  EXPECT_EQ(figures[2].move, 0);
+}
+
 TEST_F(WaterLevelTest, ACacheYieldsItsHostsQuotaToAClaimAndToAnOfferThatWouldFit) {
   worker(0, {.held = 1000, .flags = kCache | kListens});
   pool.hosts[0].quota = 1000;

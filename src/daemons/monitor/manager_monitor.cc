@@ -18,7 +18,8 @@ constexpr Duration kRest = 200ms;
 
 class ManagerSite {
  public:
-  ManagerSite(net::Loop& loop, const cluster::Config& config, const Key& key, const Mirror<History>& history)
+  ManagerSite(net::Loop& loop, const cluster::Config& config, const ManagersKey& key,
+              const Mirror<History>& history)
       : history_(history), client_(loop, config, key) {}
 
   Task<Page> scrape() {

@@ -10,7 +10,7 @@ constexpr Duration kInterval = 5min;  // since a worker makes no claims while it
 }  // namespace
 
 std::shared_ptr<const Findings> PeriodicLeakCheck::latest(const cluster::Config& config,
-                                                          const Key& managers_key) {
+                                                          const ManagersKey& managers_key) {
   const MutexLock lock(mutex_);
   if (Instant::clock::now() >= next_) {
     next_ = Instant::max();
@@ -20,7 +20,8 @@ std::shared_ptr<const Findings> PeriodicLeakCheck::latest(const cluster::Config&
   return latest_;
 }
 
-void PeriodicLeakCheck::inspect(const cluster::Config& config, const Key& key, const std::stop_token& stop) {
+void PeriodicLeakCheck::inspect(const cluster::Config& config, const ManagersKey& key,
+                                const std::stop_token& stop) {
   std::shared_ptr<const Findings> findings;
   try {
     findings = std::make_shared<Findings>(check(config, control::operator_credential(key), {.stop = stop}));

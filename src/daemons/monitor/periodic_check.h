@@ -11,10 +11,10 @@ namespace tenure::monitor {
 class PeriodicLeakCheck {
  public:
   // Starts a search on a thread of its own if one is due. Returns what the last one found, or null.
-  std::shared_ptr<const Findings> latest(const cluster::Config& config, const Key& managers_key);
+  std::shared_ptr<const Findings> latest(const cluster::Config& config, const ManagersKey& managers_key);
 
  private:
-  void inspect(const cluster::Config& config, const Key& key, const std::stop_token& stop);
+  void inspect(const cluster::Config& config, const ManagersKey& key, const std::stop_token& stop);
 
   Mutex mutex_;
   std::shared_ptr<const Findings> latest_ ABSL_GUARDED_BY(mutex_);

@@ -33,6 +33,8 @@ enum class Break : uint8_t {
 //   `length`
 //                       is their place in it. These come before the slot's opening, and before a loss
 //   worker loss         likewise, but `length` is the blocks that it held. These come before its host's fence
+//   revoke              `address` is the head's latest incarnation, `after.head()` the head, `length` its key
+//   floor
 struct Record {
   // Rises strictly through a device's log. It orders the accesses to each block, and each incarnation's and
   // slot's accesses against its fence.
@@ -79,8 +81,8 @@ constexpr bool is_event(const Record& record) {
 }
 
 // No access, but a note for operators, which is kept with the events.
-constexpr bool describes_worker(const Record& record) {
-  return record.op == Op::kWorkerName || record.op == Op::kWorkerLoss;
+constexpr bool is_note(const Record& record) {
+  return record.op == Op::kWorkerName || record.op == Op::kWorkerLoss || record.op == Op::kRevoke;
 }
 
 // Where a device's records go: the files of device/log/writer.h, or a test's vector. Called by one thread at

@@ -17,12 +17,16 @@ std::optional<Party> party_of(const Record& record) {
 
 const std::string* Source::host_of(const Record& record) const {
   const std::optional<Party> party = party_of(record);
-  if (!party || raw(party->head) >= hosts.size() || hosts[raw(party->head)].empty()) return nullptr;
-  if (const auto found = revocations.find(party->head); found != revocations.end()) {
-    const Record& fence = found->second;
-    if (record.stamp <= fence.stamp || party->incarnation == Incarnation{fence.address}) return nullptr;
-  }
-  return &hosts[raw(party->head)];
+  if (!party) return nullptr;
+  const auto found = revocations.find(party->head);
+  if (found != revocations.end() && party->incarnation == Incarnation{found->second.address}) return nullptr;
+  return host_of(party->head, record.stamp);
+}
+
+const std::string* Source::host_of(Head head, DeviceTime at) const {
+  if (raw(head) >= hosts.size() || hosts[raw(head)].empty()) return nullptr;
+  const auto found = revocations.find(head);
+  return found != revocations.end() && at <= found->second.stamp ? nullptr : &hosts[raw(head)];
 }
 
 Blocks blocks_of(const Record& record, const Source& source) {
@@ -65,13 +69,18 @@ Search::Coverage Search::add(DeviceIndex index, const Place& place) {
   const Reader& main = streams.back().reader;
   if (main.has_wrapped() && query_.since < main.retained_from()) coverage.kept_from = main.retained_from();
 
+  std::map<Head, uint32_t> floors;
   // This is read last, so that it knows every worker that the streams can mention.
   for (Reader events(place, Ring::kEvents); const auto batch = events.next();) {
     if (batch->gap == Break::kNewMemory) source.workers.forget_names(batch->gap_at);
     for (const Record& event : batch->records) {
       source.workers.add(event);
-      const bool revokes = event.op == Op::kFence && event.cause == FenceCause::kKeyRevoked;
-      if (revokes) source.revocations[event.after.head()] = event;
+      const Head head = event.after.head();
+      // New memory is given the same floor again. Logs of version 0.3 have only the fence.
+      const bool revokes = event.op == Op::kRevoke
+                               ? event.length > std::exchange(floors[head], event.length)
+                               : event.op == Op::kFence && event.cause == FenceCause::kKeyRevoked;
+      if (revokes) source.revocations[head] = event;
     }
   }
   streams_.splice(streams_.end(), streams);
@@ -110,7 +119,7 @@ bool Search::advance(Stream& stream) const {
 }
 
 bool Search::wants(const Record& record, const Source& source) const {
-  if (record.stamp < query_.since || describes_worker(record)) return false;
+  if (record.stamp < query_.since || is_note(record)) return false;
   if (query_.ring == Ring::kRejections && !is_rejection(record)) return false;
   if (query_.ring == Ring::kEvents && !is_event(record)) return false;
   if (query_.head) {

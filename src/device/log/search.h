@@ -32,10 +32,11 @@ struct Source {
   WorkerDirectory workers;
   std::vector<std::string> hosts;      // their names, by head; empty where there is none
   Duration wall_lead{};                // what was added to the stamps of the device's clock
-  std::map<Head, Record> revocations;  // the last fence of each head for a revoked key
+  std::map<Head, Record> revocations;  // the last sign that each head passed to another machine
 
   // Null if it has none, or if the head has since gone to another machine.
   const std::string* host_of(const Record& record) const;
+  const std::string* host_of(Head head, DeviceTime at) const;
 };
 
 // The blocks whose data a record touches, or whose words it tries to change.

@@ -123,8 +123,7 @@ class Writer final : public FileSink {
       put(Ring::kTraffic, slice, next);
       put(Ring::kRejections, select(slice, is_rejection), next);
       put(Ring::kEvents,
-          select(slice, [](const Record& record) { return is_event(record) || describes_worker(record); }),
-          next);
+          select(slice, [](const Record& record) { return is_event(record) || is_note(record); }), next);
       commit(next);
     } while (!records.empty());
   }

@@ -114,16 +114,15 @@ bool Arena::sweep() {
 }
 
 uint64_t Arena::pages_left() const {
-  if (limits_.budget == 0) return UINT64_MAX;
-  return std::max<int64_t>(static_cast<int64_t>(with_indexes(limits_.budget)) - used_, 0) / kPageBytes;
+  if (budget_ == 0) return UINT64_MAX;
+  return std::max<int64_t>(static_cast<int64_t>(with_indexes(budget_)) - used_, 0) / kPageBytes;
 }
 
 // What the last server had free is out of reach until it is swept. Stores get a little more in its place,
 // which they cannot use up before that, and so never wait for the count.
 bool Arena::may_grow() const {
-  const uint64_t extra = swept_ < counted_end_ ? std::max<uint64_t>(limits_.budget / 16, 64 << 20) : 0;
-  return limits_.budget == 0 ||
-         std::cmp_less_equal(resident_chunks_, (with_indexes(limits_.budget) + extra) / kChunkBytes);
+  const uint64_t extra = swept_ < counted_end_ ? std::max<uint64_t>(budget_ / 16, 64 << 20) : 0;
+  return budget_ == 0 || std::cmp_less_equal(resident_chunks_, (with_indexes(budget_) + extra) / kChunkBytes);
 }
 
 std::optional<Arena::Chunk> Arena::pop_ready() {
@@ -345,9 +344,14 @@ bool Arena::balance(DeviceTime now) {
   return true;
 }
 
+void Arena::set_budget(uint64_t bytes) {
+  const SpinGuard guard(lock_);
+  budget_ = bytes;
+}
+
 Backing Arena::backing() const {
   const SpinGuard guard(lock_);
-  const uint64_t budget = limits_.budget == 0 ? UINT64_MAX : limits_.budget;
+  const uint64_t budget = budget_ == 0 ? UINT64_MAX : budget_;
   return {static_cast<uint64_t>(std::max<int64_t>(used_, 0)), resident_chunks_ * kChunkBytes,
           std::min<uint64_t>(budget, room_)};
 }

@@ -61,6 +61,8 @@ class Arena {
   // One thread calls it.
   bool balance(DeviceTime now);
   Backing backing() const;
+  // What is in use above it stays, and nothing more is taken.
+  void set_budget(uint64_t bytes);
 
  private:
   enum class Chunk : uint64_t {};
@@ -105,6 +107,7 @@ class Arena {
   std::array<Stock, kMaxLanes> stocks_;
 
   mutable SpinLock lock_;
+  uint64_t budget_ ABSL_GUARDED_BY(lock_) = limits_.budget;
   std::deque<Chunk> ready_ ABSL_GUARDED_BY(lock_);  // the last is the likeliest to be in a cache
   // A bit for each free page, of the chunks that also have some in use.
   std::map<Chunk, uint64_t> free_pages_ ABSL_GUARDED_BY(lock_);

@@ -61,6 +61,7 @@ class Data {
   // One step of background work. Returns whether there is more. One thread calls it.
   bool tend(DeviceTime now, const Lanes& lanes);
   Backing backing() const { return arena_.backing(); }
+  void set_budget(uint64_t bytes) { arena_.set_budget(bytes); }
 
  private:
   Piece& root_at(Address address) const {

@@ -1,10 +1,12 @@
 #include "device/memory/device.h"
 
 #include "device/memory/latency.h"
+#include "device/memory/leases.h"
 #include "device/memory/mailbox.h"
 #include "device/memory/move.h"
 #include "device/memory/progress.h"
 #include "device/memory/request.h"
+#include "device/memory/rotation.h"
 #include "device/memory/table.h"
 #include "device/memory/upgrade.h"
 
@@ -54,6 +56,7 @@ struct Device::Parts {
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView bytes, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
+  void note_revocation(const Call& call, const Cas& cas);
   void await_older_requests(ByteView batch) const;
   void fence_host(Lane lane, const Identity& who, FenceCause cause, DeviceTime now);
   GateVerdict refuse_malformed(const Call& call, Op op);
@@ -79,7 +82,7 @@ struct Device::Parts {
 void Device::Parts::recover(DeviceTime now) {
   staging.recover([this](Lane lane, const log::Record& record) {
     if (record.result != Status::kOk) return true;
-    if (record.op == Op::kExpire) return true;  // it follows its CAS
+    if (record.op == Op::kExpire || record.op == Op::kRevoke) return true;  // it follows its CAS
     if (log::is_event(record)) return mailbox.is_committed(record);
     // Any other record that is not settled at once comes before an effect that has not begun.
     if (!log::is_table_cas(record, memory.layout())) return false;
@@ -128,6 +131,7 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
                           : is_summary(range)
                               ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
                               : control.load(call, range, out);
+    note_lease(memory, call, range);
     summaries.show_occupancy(range.address, out);
     if (status == Status::kOk) status = result;
   }
@@ -152,10 +156,21 @@ Status Device::Parts::swap(const Call& call, ByteView bytes, Answer& answer) {
     } else {
       control.swap(call, cas, index++, answer);
       if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);
+      if (answer.size() == missed && is_revocation(memory.layout(), cas)) note_revocation(call, cas);
     }
     if (call.chained && answer.size() > 0) break;
   }
   return call.standing;
+}
+
+// A head that is fenced already gets no other record of passing to another machine.
+void Device::Parts::note_revocation(const Call& call, const Cas& cas) {
+  const Head head = Head{} + memory.layout().policy.index_of(cas.address);
+  const Incarnation incarnation = get(memory.head(head).tenancy).number();
+  log::Record record =
+      call.record(Op::kRevoke, Status::kOk, raw(incarnation), std::bit_cast<Setting>(cas.desired).value());
+  record.after = Owner::offeree(head, incarnation);
+  staging.note(call, record);
 }
 
 void Device::Parts::note_expiry(const Call& call, const Cas& cas) {
@@ -200,6 +215,7 @@ void Device::Parts::fence_host(Lane lane, const Identity& who, FenceCause cause,
 
 Device::Device(const DeviceOptions& options, DeviceTime now) : parts_(std::make_unique<Parts>(options, now)) {
   note_address(parts_->memory, options.address, now);
+  put(parts_->memory.header().removed, options.removed_devices);
   if (!parts_->memory.is_new()) parts_->recover(now);
   parts_->publish_backing();
 }
@@ -229,6 +245,14 @@ Admission Device::admit(Lane lane, const Identity& identity, DeviceTime now, con
 }
 
 bool Device::is_rolled_back() const { return parts_->gate.device_id() == DeviceId{}; }
+
+std::optional<Key> Device::keep_old_root(const std::optional<Key>& old_root, uint64_t new_root) {
+  return device::keep_old_root(parts_->memory, old_root, new_root);
+}
+
+void Device::note_agents_root(Head head, bool is_new) {
+  device::note_agents_root(parts_->memory, head, is_new);
+}
 
 DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView payload, ReplyBuffer& reply,
                            DeviceTime now) {
@@ -262,6 +286,8 @@ DeviceTime Device::execute(Lane lane, const Session& session, Op op, ByteView pa
 }
 
 size_t Device::drain_log(log::Sink& sink, DeviceTime now) { return parts_->staging.drain(sink, now); }
+
+void Device::set_memory_budget(uint64_t bytes) { parts_->data.set_budget(bytes); }
 
 bool Device::tend_memory(DeviceTime now) {
   const bool more_data = parts_->data.tend(now, parts_->lanes);

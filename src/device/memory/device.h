@@ -32,8 +32,9 @@ struct DeviceOptions {
   Key mark_key{};        // signs its marks; no host may have it
   // How far the device's log has got in this boot. Memory that has not got as far is an older copy.
   DeviceTime logged_through{};
-  DeviceTime clock_origin{};  // the memory keeps it for the next server
-  uint64_t address = 0;       // a hash of where hosts are told that it is; 0 if unknown
+  DeviceTime clock_origin{};     // the memory keeps it for the next server
+  uint64_t address = 0;          // a hash of where hosts are told that it is; 0 if unknown
+  uint64_t removed_devices = 0;  // see ControlHeader::removed
   // Someone should be sent kRung: that head's agent, or with no head the managers. Called on any lane.
   std::function<void(std::optional<Head>)> ring;
   // Dates a fence once its barrier stands. Called on any lane. Without it, a request takes no time.
@@ -97,6 +98,12 @@ class Device {
   // device.
   bool is_rolled_back() const;
 
+  // Call it before serving, with the fingerprint of the newest root key, and the old root if the server has
+  // two. Returns the old root if it must be admitted, which it also must while a live host may still use it.
+  std::optional<Key> keep_old_root(const std::optional<Key>& old_root, uint64_t new_root);
+  // That head's agent has connected. One thread calls this.
+  void note_agents_root(Head head, bool is_new);
+
   // Runs one wholly received request, and commits one reply frame. `payload` must not change meanwhile.
   // Returns when the modelled hardware would have answered: hold the reply until then.
   // Waits if the lane's records have not been drained, which a single-threaded caller must prevent.
@@ -109,6 +116,7 @@ class Device {
   // Takes one step in making released memory ready, getting more or giving idle memory back. Returns whether
   // there are more. One thread calls this, every few milliseconds.
   bool tend_memory(DeviceTime now);
+  void set_memory_budget(uint64_t bytes);  // safe from any thread
 
  private:
   struct Parts;

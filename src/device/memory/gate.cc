@@ -49,6 +49,8 @@ Admission Gate::admit(const Identity& identity, const Hail& hail) {
   Session session{identity, ++sessions_};
   // A fenced worker's new connection must not replace that of the worker which has its slot now.
   if (check_tenancy(identity).status != Status::kOk) return {.session = session};
+  if (identity.role == Role::kAgent)
+    raise_to(memory_.tokens(identity.head).key_generation, identity.key_generation);
   HeadTokens::Seat* seat = hail.greeting.exclusive != 0 ? seat_of(identity) : nullptr;
   if (seat == nullptr && identity.role == Role::kAgent) return {.session = session};
 

@@ -157,7 +157,7 @@ Memory::Memory(const DeviceOptions& options)
       plan_(layout_),
       path_(options.memory),
       lock_(lock_file(options.memory)),
-      file_(open_file(fmt::format("/proc/self/fd/{}", lock_.get()), O_RDWR)),
+      file_(open_file(path_of(lock_.get()), O_RDWR)),
       is_new_(!can_resume(file_, options, plan_)) {
   keep_private(file_, path_, is_new_);
   if (is_new_) {

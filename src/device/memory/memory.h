@@ -38,6 +38,13 @@ struct Pause {
   DeviceTime before{};
 };
 
+// See rotation.h.
+struct Rotation {
+  uint64_t new_root = 0;  // its fingerprint; 0 if no rotation is under way
+  Key old_root{};
+  std::array<uint8_t, kMaxHeads> has_switched{};  // its agent's latest connection was under the new root
+};
+
 struct Superblock {
   Format format;
   DeviceInfo info;  // its id is 0 until the memory is whole
@@ -55,6 +62,7 @@ struct Superblock {
   std::array<Pause, 64> pauses{};  // the latest, by the number of the start that ended each
   uint64_t address = 0;            // see move.h
   DeviceTime moved_at{};           // not 0: no manager has connected since
+  Rotation rotation;
 };
 
 // What only the device knows of a head.
@@ -75,6 +83,8 @@ struct alignas(kPageBytes) HeadTokens {
   std::array<std::array<Seat, 2>, kMaxSlots> workers;  // for claims, and for bulk
   Seat agent;
   std::array<std::array<uint32_t, 2>, kMaxSlots> answers;  // that those workers' seats have been given
+  std::array<uint64_t, 64> leases;                         // see leases.h
+  uint32_t key_generation;  // the latest that the live incarnation's agent has proved
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
@@ -89,7 +99,7 @@ struct StagingRing {
   alignas(kLineBytes) Parities parities;  // of the generations that the last run of renewals found
 };
 
-static_assert(sizeof(Superblock) == 1224 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
+static_assert(sizeof(Superblock) == 2288 && sizeof(HeadNotes) == 40 && sizeof(HeadTokens) == kPageBytes);
 
 // Throws std::invalid_argument if the options are out of range.
 Layout checked_layout(const DeviceOptions& options);

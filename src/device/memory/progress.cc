@@ -29,7 +29,7 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
       id_(superblock_.info.id),
       started_(now),
       is_new_(memory.is_new()),
-      in_doubt_until_(memory.header().in_doubt_until),
+      header_(memory.header()),
       unheard_(witnesses_in(memory)) {
   Pause& pause = superblock_.pauses[superblock_.starts % superblock_.pauses.size()];
   put(pause.before, {});
@@ -40,7 +40,10 @@ Progress::Progress(Memory& memory, const Key& key, DeviceTime now)
 }
 
 void Progress::begin_wait(DeviceTime now) {
-  std::call_once(wait_began_, [&] { put(in_doubt_until_, is_new_ ? DeviceTime() : now + kLongestDoubt); });
+  std::call_once(wait_began_, [&] {
+    put(header_.restart, is_new_ ? DeviceTime() : now + kLongestDoubt);
+    put(header_.in_doubt_until, header_.restart);
+  });
 }
 
 // The input is shorter than the Identity which keys are derived from, so no signature is part of a key.
@@ -73,7 +76,7 @@ void Progress::judge(const ProgressMark& shown, std::optional<Head> beating) {
     // It takes most of them, since an agent that stopped just as a copy was made has no later mark either.
     const std::lock_guard lock(counting_);
     unheard_.reset(raw(*beating));
-    if (2 * unheard_.count() < witnesses_) put(in_doubt_until_, {});
+    if (2 * unheard_.count() < witnesses_) put(header_.in_doubt_until, {});
   }
 }
 

@@ -23,7 +23,7 @@ class Progress {
   // `beating`: the head whose agent shows it, on its connection for beats.
   void judge(const ProgressMark& shown, std::optional<Head> beating);
   // Whether the device has only just started, and too few agents have yet shown a mark.
-  bool is_in_doubt(DeviceTime now) const { return now < get(in_doubt_until_); }
+  bool is_in_doubt(DeviceTime now) const { return now < get(header_.in_doubt_until); }
   // Workers do not wait where no agent has had a mark, as when all are of version 0.2.0.
   bool holds_up_workers(DeviceTime now) const { return had_marked_beats_ && is_in_doubt(now); }
 
@@ -36,7 +36,7 @@ class Progress {
   const DeviceTime started_;
   const bool had_marked_beats_ = superblock_.has_marked_beats != 0;
   const bool is_new_;
-  DeviceTime& in_doubt_until_;
+  ControlHeader& header_;
   std::once_flag wait_began_;
   std::mutex counting_;
   std::bitset<kMaxHeads> unheard_;  // the witnesses that have shown no mark yet

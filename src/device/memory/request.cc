@@ -68,18 +68,18 @@ std::optional<Needs> needs_of_store(const Layout& layout, ByteView payload) {
 std::optional<Needs> needs_of_cas(const Layout& layout, ByteView payload) {
   const auto entries = batch_size<Cas>(payload);
   if (!entries) return std::nullopt;
-  uint32_t expiries = 0;  // each is logged as an event too
+  uint32_t notes = 0;  // second records
   for (uint32_t i = 0; i < *entries; ++i) {
     const auto cas = read_as<Cas>(payload, i);
     const Address address = cas.address;
     if (layout.table.contains(address) && raw(address) % sizeof(Word) == 0) continue;
-    expiries += is_expiry(layout, cas) ? 1 : 0;
+    notes += is_expiry(layout, cas) || is_revocation(layout, cas) ? 1 : 0;
     if (raw(address) % sizeof(Word) != 0 || address < layout.header.start ||
         (address >= layout.table.end() && !layout.marks.contains(address))) {
       return std::nullopt;
     }
   }
-  return Needs{*entries + expiries, *entries * sizeof(Miss)};
+  return Needs{*entries + notes, *entries * sizeof(Miss)};
 }
 
 bool is_well_formed(const Attach&) { return true; }
@@ -125,6 +125,7 @@ std::optional<Needs> needs_of(const Layout& layout, Op op, ByteView payload) {
     case Op::kExpire:
     case Op::kWorkerName:
     case Op::kWorkerLoss:
+    case Op::kRevoke:
       break;
   }
   return std::nullopt;

@@ -23,6 +23,12 @@ inline bool is_expiry(const Layout& layout, const Cas& cas) {
   return layout.offers.contains(cas.address) && blocks_expired(OfferState(cas.desired)) > 0;
 }
 
+inline bool is_revocation(const Layout& layout, const Cas& cas) {
+  return layout.policy.contains(cas.address) &&
+         cas.address ==
+             layout.policy.at(layout.policy.index_of(cas.address)) + offsetof(PolicyRecord, key_floor);
+}
+
 bool is_well_formed(const Identity& identity);
 
 }  // namespace tenure::device

@@ -1,5 +1,7 @@
 #include "device/memory/stale_lists.h"
 
+#include "device/memory/leases.h"
+
 namespace tenure::device {
 namespace {
 
@@ -8,14 +10,15 @@ constexpr uint32_t kMostSegmentsPassed = 16 * StaleBlock::kSegmentsPerLoad;
 
 }  // namespace
 
-bool StaleLists::is_stale(Stale kind, Owner owner) const {
+bool StaleLists::is_stale(Stale kind, Owner owner, DeviceTime now) const {
   const Standing incarnation = standing_of(owner, get(memory_.head(owner.head()).tenancy));
-  if (kind == Stale::kOfIncarnations) return incarnation == Standing::kFenced;
+  if (kind == Stale::kOfIncarnations)
+    return incarnation == Standing::kFenced && !is_leased(memory_, owner, now);
   return incarnation == Standing::kLive && owner.state() == BlockState::kOwned &&
          get(memory_.slot(owner.head(), owner.slot()).tenancy).standing() == Standing::kFenced;
 }
 
-void StaleLists::list(Stale kind, Answer& out, size_t entries) {
+void StaleLists::list(Stale kind, Answer& out, size_t entries, DeviceTime now) {
   const Layout& layout = memory_.layout();
   // Only owners that are not stale are remembered, since a fenced slot may be opened again at any time.
   std::array<Owner, 4096> spared{};
@@ -31,7 +34,7 @@ void StaleLists::list(Stale kind, Answer& out, size_t entries) {
       const Word word = get(words[index]);
       Owner& known = spared[(word.owner().bits() >> 2) % spared.size()];
       if (word.owner() == known || word.is_free()) continue;
-      if (is_stale(kind, word.owner())) {
+      if (is_stale(kind, word.owner(), now)) {
         out.append(StaleBlock{.block = first + index, .word = word});
         --entries;
       } else {

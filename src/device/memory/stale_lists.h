@@ -11,10 +11,10 @@ class StaleLists {
       : memory_(memory), is_in_use_(std::move(is_in_use)) {}
 
   // Appends up to `entries`, from where the last call on any lane left off.
-  void list(Stale kind, Answer& out, size_t entries);
+  void list(Stale kind, Answer& out, size_t entries, DeviceTime now);
 
  private:
-  bool is_stale(Stale kind, Owner owner) const;
+  bool is_stale(Stale kind, Owner owner, DeviceTime now) const;
 
   const Memory& memory_;
   const std::function<bool(Segment)> is_in_use_;

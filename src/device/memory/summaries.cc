@@ -177,7 +177,7 @@ Status Summaries::load(const Call& call, const Range& range, BlockCount free, st
   }
   for (const Stale kind : {Stale::kOfIncarnations, Stale::kOfSlots}) {
     const Region<StaleBlock>& entries = layout_.stale[raw(kind)];
-    if (entries.contains(range.address)) stale_.list(kind, answer, out.size() / sizeof(StaleBlock));
+    if (entries.contains(range.address)) stale_.list(kind, answer, out.size() / sizeof(StaleBlock), call.now);
     fill(entries, [](uint64_t) { return StaleBlock{}; });
   }
   return Status::kOk;

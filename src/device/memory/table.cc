@@ -1,6 +1,7 @@
 #include "device/memory/table.h"
 
 #include "core/base/prefetch.h"
+#include "device/memory/leases.h"
 
 namespace tenure::device {
 namespace {
@@ -326,6 +327,9 @@ Status Table::judge(const Call& call, OwnerChange& transfer) const {
     transfer.to_incarnation = standing_of(to, get(memory_.head(to.head()).tenancy));
   }
   if (!may_transfer(call.caller, transfer)) return Status::kDenied;
+  // A sweeper that reads the table cannot know of the lease, so this is a miss and no rejection.
+  if (transfer.from_incarnation == Standing::kFenced && is_leased(memory_, transfer.from, call.now))
+    return Status::kMismatch;
   // A chain renews a block only to put it back on offer.
   const bool renews = transfer.is_renewal() && !call.chained;
   if ((renews || transfer.from == Owner()) && census_.is_draining()) return Status::kDraining;

@@ -7,9 +7,18 @@
 
 namespace tenure::server {
 
+uint64_t memory_budget_for(const cluster::Config& config, unsigned index) {
+  const cluster::DeviceConfig& device = config.devices.at(index);
+  if (device.memory_budget != 0) return device.memory_budget;
+  return device::default_budget(device.blocks, cluster::devices_beside(config, index).size() + 1);
+}
+
 PoolOptions options_for(const cluster::Config& config, unsigned index) {
   const cluster::DeviceConfig& device = config.device(index);
   const unsigned neighbours = cluster::devices_beside(config, index).size() + 1;
+  uint64_t removed = 0;
+  for (size_t other = 0; other < config.devices.size(); ++other)
+    removed |= uint64_t{config.devices[other].removed} << other;
   return {.server = {.listen = device.listen,
                      .ring_socket = device.ring_socket,
                      .root_key = config.root_key(),
@@ -21,10 +30,9 @@ PoolOptions options_for(const cluster::Config& config, unsigned index) {
                      .first_block = device.first_block,
                      .blocks = device.blocks,
                      .latency = config.latency,
-                     .memory_budget = device.memory_budget != 0
-                                          ? device.memory_budget
-                                          : device::default_budget(device.blocks, neighbours),
-                     .address = std::hash<std::string>()(device.address) | 1},
+                     .memory_budget = memory_budget_for(config, index),
+                     .address = std::hash<std::string>()(device.address) | 1,
+                     .removed_devices = removed},
           .log = device.log,
           .log_bytes = device.log_bytes};
 }

@@ -9,4 +9,6 @@ namespace tenure::server {
 // Throws std::invalid_argument if there is no such device.
 PoolOptions options_for(const cluster::Config& config, unsigned index);
 
+uint64_t memory_budget_for(const cluster::Config& config, unsigned index);
+
 }  // namespace tenure::server

@@ -22,12 +22,6 @@ Duration rest_after_saving(size_t records) {
   return records >= 256 ? 2ms : 10ms;
 }
 
-std::vector<uint64_t> roots_of(const ServerOptions& server) {
-  std::vector roots = {cluster::fingerprint(server.root_key)};
-  if (server.next_root_key) roots.push_back(cluster::fingerprint(*server.next_root_key));
-  return roots;
-}
-
 // Calls `step` until stopped, resting after each call for as long as it says. A failure is reported once.
 void repeat(const char* job, const std::stop_token& stop, const std::function<Duration()>& step,
             std::atomic<bool>& failing) {
@@ -56,12 +50,12 @@ Pool::Pool(const PoolOptions& options)
       server_(complete(options.server)),
       device_(complete(options), device_now()),
       log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
-      memory_path_(options.device.memory),
+      memory_path_(options.removed_memory.value_or(options.device.memory)),
       ring_path_(options.server.ring_socket),
-      memory_file_(open_file(memory_path_, O_PATH)),
+      memory_file_(open_file(options.device.memory, O_PATH)),
       tells_of_rollback_until_(options.was_rolled_back ? device_now() + 10min : DeviceTime()),
       service_({options.log, device_.info().id, [this](Head head) { server_.ring(head); },
-                [this] { return problem(); }, roots_of(options.server)},
+                [this] { return problem(); }, settle_roots(options.server)},
                device_now()),
       saver_([this](const std::stop_token& stop) { save_log(stop); }),
       tender_([this](const std::stop_token& stop) { tend_memory(stop); }) {
@@ -109,8 +103,8 @@ std::string Pool::problem() const {
   }
   if (struct stat file{}; fstat(memory_file_.get(), &file) == 0 && file.st_nlink == 0) {
     return fmt::format(
-        "its memory, {}, was removed, so its claims last only until it stops; restart it when they can be "
-        "spared",
+        "its memory, {}, was removed, so its claims last only until it stops, or under `tenure up` until "
+        "that does; when they can be spared, make an empty file there and restart it",
         memory_path_.string());
   }
   if (memory_is_elsewhere_) {
@@ -140,8 +134,27 @@ std::string Pool::problem() const {
 }
 
 ServerOptions Pool::complete(ServerOptions server) {
-  server.on_admitted = std::bind_front(&Service::note_key, &service_);
+  server.on_admitted = [this](const Identity& who, bool under_next_root) {
+    // Only beats and polls tell which key a daemon has: a command can connect with a host's key too.
+    if (who.purpose != Purpose::kWatch || who.role == Role::kWorker) return;
+    if (who.role == Role::kAgent) device_.note_agents_root(who.head, under_next_root);
+    service_.note_key(who, under_next_root);
+  };
   return server;
+}
+
+std::vector<uint64_t> Pool::settle_roots(const ServerOptions& server) {
+  const Key newest = server.next_root_key.value_or(server.root_key);
+  // Copying a rotation's last files leaves the next root beside itself.
+  const std::optional<Key> given = newest != server.root_key ? std::optional(server.root_key) : std::nullopt;
+  const std::optional<Key> old = device_.keep_old_root(given, cluster::fingerprint(newest));
+  if (old && !given) {
+    spdlog::warn(
+        "a live host still has its old key, so the old keys are still admitted; run `tenure keys rotate`");
+  }
+  server_.set_root_keys(old.value_or(newest), old ? std::optional(newest) : std::nullopt);
+  if (!old) return {cluster::fingerprint(newest)};
+  return {cluster::fingerprint(*old), cluster::fingerprint(newest)};
 }
 
 device::DeviceOptions Pool::complete(const PoolOptions& options) {

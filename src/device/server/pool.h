@@ -14,6 +14,7 @@ namespace tenure::server {
 struct PoolOptions {
   ServerOptions server;
   device::DeviceOptions device;  // all but `lanes`, `id_if_new`, `ring` and those about time
+  std::optional<std::filesystem::path> removed_memory;  // its old name, if `device.memory` is a descriptor's
   std::filesystem::path log;
   uint64_t log_bytes = 0;
   bool was_rolled_back = false;  // so it has just lost its memory
@@ -34,6 +35,7 @@ class Pool : private Backend {
   void pass_time(Duration time) { log_unsaved_for_ += time.count(); }
   // Tells it of the places that it would use if it started now.
   void note_places(const std::filesystem::path& memory, const std::filesystem::path& ring_socket);
+  void set_memory_budget(uint64_t bytes) { device_.set_memory_budget(bytes); }
   std::string problem() const;  // empty if there is none
 
  private:
@@ -46,6 +48,8 @@ class Pool : private Backend {
 
   ServerOptions complete(ServerOptions server);
   device::DeviceOptions complete(const PoolOptions& options);
+  std::vector<uint64_t> settle_roots(
+      const ServerOptions& server);  // returns their fingerprints, oldest first
   void save_log(const std::stop_token& stop);
   void tend_memory(const std::stop_token& stop);
 

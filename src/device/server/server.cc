@@ -41,7 +41,7 @@ struct Server::Parts {
   explicit Parts(ServerOptions given);
   void assign(Arrival arrival);
 
-  const ServerOptions options;
+  ServerOptions options;
   const std::unique_ptr<const net::Cuts> cuts;
   Roster roster;
   BufferBudget buffers;
@@ -75,6 +75,11 @@ void Server::Parts::assign(Arrival arrival) {
 
 Server::Server(ServerOptions options) : parts_(std::make_unique<Parts>(std::move(options))) {}
 Server::~Server() { stop(); }
+
+void Server::set_root_keys(const Key& root, const std::optional<Key>& next) {
+  parts_->options.root_key = root;
+  parts_->options.next_root_key = next;
+}
 
 void Server::start(Backend& backend) {
   parts_->acceptor.emplace(parts_->options, backend, kAcceptorLane, parts_->cuts.get(),

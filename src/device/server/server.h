@@ -50,6 +50,9 @@ class Server {
   explicit Server(ServerOptions options);
   ~Server();
 
+  // In place of those in the options. Call it before start().
+  void set_root_keys(const Key& root, const std::optional<Key>& next);
+
   // Listens, or throws, and serves on threads of its own until stop(). Once only.
   void start(Backend& backend);
   // Closes every connection, and returns once the backend is out of use.

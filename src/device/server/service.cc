@@ -88,9 +88,7 @@ Status Service::serve(const Identity& caller, ByteView payload, DeviceTime now, 
   return Status::kOk;
 }
 
-// Only beats and polls tell which key a daemon has: a command can connect with a host's key too.
 void Service::note_key(const Identity& who, bool under_next_root) {
-  if (who.purpose != Purpose::kWatch || who.role == Role::kWorker) return;
   const MutexLock lock(mutex_);
   (under_next_root ? on_root_key_ : on_next_key_).erase({who.role, who.head});
   (under_next_root ? on_next_key_ : on_root_key_).emplace(who.role, who.head);

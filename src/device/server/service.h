@@ -28,7 +28,7 @@ class Service {
   void execute(const Identity& caller, Status standing, Op op, ByteView payload, device::ReplyBuffer& reply,
                DeviceTime now);
 
-  // Safe from any thread. That party has been admitted.
+  // Safe from any thread. That daemon has been admitted, for its beats or polls.
   void note_key(const Identity& who, bool under_next_root);
 
  private:

@@ -44,7 +44,7 @@ void Checker::feed(const Record& record) {
     ++findings_.rejections;
     return;
   }
-  if (log::describes_worker(record)) return;
+  if (log::is_note(record)) return;
   // A CAS that lost was still served, and shows what it saw.
   if (record.result != Status::kOk && record.op != Op::kCas) return;
   if (!is_possible(record)) return fail(Rule::kLogIntact, record, "cannot have been allowed as recorded");
@@ -69,6 +69,7 @@ void Checker::feed(const Record& record) {
     case Op::kExpire:
     case Op::kWorkerName:
     case Op::kWorkerLoss:
+    case Op::kRevoke:
       return;
   }
 }

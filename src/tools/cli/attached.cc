@@ -16,6 +16,8 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {
       if (status.policy.bans(host.head) || heads.of(host.head).tenancy.is_live()) continue;
+      // As after an interrupted `host replace`, which can be repeated only on a running pool.
+      if (is_revoked(config, host.head, status.policy)) continue;
       return fmt::format("{} is not attached to device {}", describe(host), device);
     }
   }

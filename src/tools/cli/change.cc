@@ -13,6 +13,22 @@ bool has_policy(const control::PoolStatus& status) {
   });
 }
 
+void refuse_if_a_host_is_forgotten(const cluster::Config& config, const control::PoolStatus& status) {
+  if (const std::optional<Head> head = control::forgotten_host(config, status))
+    refuse_unknown_head(config, *head);
+}
+
+void refuse_unknown_head(const cluster::Config& config, Head head) {
+  refuse_old_folder(
+      config.dir,
+      fmt::format("the pool has a host with head {} whose name or key this folder lacks", raw(head)));
+}
+
+bool is_revoked(const cluster::Config& config, Head head, const control::Policy& policy) {
+  const std::optional<uint32_t> generation = config.key_generation(head);
+  return generation && policy.heads.contains(head) && *generation < policy.heads.at(head).key_floor.value();
+}
+
 control::PoolStatus Console::status(Duration timeout) {
   control::PoolStatus status = loop.run(pool.status(timeout));
   require_a_device(status);

@@ -14,6 +14,13 @@ using control::or_null;
 // Whether a device that answered has it. One with new memory has not, until it admits hosts.
 bool has_policy(const control::PoolStatus& status);
 
+// For commands whose cluster.toml goes to other machines, where a host that it lacks could not restart.
+void refuse_if_a_host_is_forgotten(const cluster::Config& config, const control::PoolStatus& status);
+[[noreturn]] void refuse_unknown_head(const cluster::Config& config, Head head);
+
+// Whether the folder has a key for that head which the pool has revoked.
+bool is_revoked(const cluster::Config& config, Head head, const control::Policy& policy);
+
 // A command's connection to the pool, with the managers' key.
 struct Console {
   explicit Console(const Common& common) : config(cluster::load_config(common.dir)) {}

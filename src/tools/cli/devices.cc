@@ -1,5 +1,6 @@
 // `tenure device drain|undrain|remove`: retiring a device while the pool runs.
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <thread>
 
@@ -122,9 +123,11 @@ class DeviceConsole {
 };
 
 int drain(const Common& common, const DeviceFlags& flags) {
+  Fd lock = cluster::lock_drains(common.dir, LOCK_SH);  // or this could undo a removal
   DeviceConsole device(common, flags);
   device.refuse_if_removed();
   const control::ChangeOutcome outcome = device.require(Duty::kDraining);
+  lock = {};
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
         fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
@@ -153,6 +156,7 @@ int drain(const Common& common, const DeviceFlags& flags) {
 }
 
 int undrain(const Common& common, const DeviceFlags& flags) {
+  const Fd lock = cluster::lock_drains(common.dir, LOCK_SH);
   DeviceConsole device(common, flags);
   device.refuse_if_removed();
   if (!device.stop_asking()) {
@@ -205,9 +209,11 @@ void await_supervisor(const cluster::Path& dir, unsigned index) {
 
 int remove_device(const Common& common, const DeviceFlags& flags) {
   cluster::Editor editor(common.dir);
+  const Fd lock = cluster::lock_drains(common.dir, LOCK_EX);
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
   const control::PoolStatus pool = device.status();
+  refuse_if_a_host_is_forgotten(editor.config(), pool);
   control::Heads heads = pool.devices[device.index()].heads;
   if (!flags.force) refuse_if_held(heads, device.index());
   require_another(pool, device.index());

@@ -1,8 +1,8 @@
 // `tenure fence`, `tenure ban` and `tenure unban`.
 #include <fmt/core.h>
 
-#include "control/pool/sweep.h"
 #include "control/pool/within.h"
+#include "core/protocol/lease.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
@@ -27,21 +27,17 @@ int fence(const Common& common, const ChangeOptions& options) {
 Task<bool> sweep(control::Operator& pool, Head head, Duration timeout) {
   const control::PoolStatus status = co_await pool.status(timeout);
   for (size_t device = 0; device < status.devices.size(); ++device) {
-    const control::Heads& heads = status.devices[device].heads;
-    if (heads.of(head).stale == 0) continue;
-    control::ManagerPort& port = pool.port(DeviceIndex{} + device);
-    Channel bulk = port.pinned(heads.id, Purpose::kBulk);
-    co_await control::sweep_heads(bulk, port.layout, heads);
+    if (status.devices[device].heads.of(head).stale != 0) co_await pool.sweep(DeviceIndex{} + device, head);
   }
   co_return true;
 }
 
-// A banned host's agent may not sweep, and with no manager it may be the only daemon that is left.
+// A banned host's agent may not sweep, and may be the only daemon that is left, now or in a moment.
 Task<control::ChangeOutcome> ban_and_sweep(control::Operator& pool, Head head, Duration timeout) {
   control::ChangeOutcome outcome = co_await pool.ban(head, timeout);
-  if (outcome.recorded && !outcome.saved) {
+  if (outcome.complete() || (outcome.recorded && !outcome.saved)) {
     Task<std::optional<bool>> sweeping =
-        control::within(pool.runtime(), 2 * timeout, sweep(pool, head, timeout));
+        control::within(pool.runtime(), 2 * timeout + kSweepWaitsFor, sweep(pool, head, timeout));
     co_await sweeping;
   }
   co_return outcome;

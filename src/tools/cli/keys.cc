@@ -32,7 +32,12 @@ KeysInUse restart_those_behind(const Config& config, const KeyRotation& rotation
     if (use.is_caught_up() || Instant::clock::now() > deadline) return use;
     for (const DaemonId daemon : use.behind) {
       const std::optional<pid_t> pid = cluster::read_pids(config.dir).find(daemon);
-      if (pid && restarted.insert(daemon).second) kill(*pid, SIGTERM);
+      if (pid && restarted.insert(daemon).second) {
+        kill(*pid, SIGTERM);
+        // A device that restarted while this agent had its old key has kept the old root.
+        if (daemon.kind == Kind::kAgent)
+          std::erase_if(restarted, [](DaemonId each) { return each.kind == Kind::kDevice; });
+      }
       if (daemon.kind == Kind::kDevice) break;
     }
   }

@@ -61,13 +61,17 @@ class Inquiry {
   // False while a device may be restarting, or daemons may still be finding their way back to it.
   bool is_settled() const {
     if (!unreached().empty()) return false;
-    return stage_ < Stage::kSwitching || std::ranges::none_of(devices_, [this](const auto& entry) {
-             const DeviceKeys& device = entry.second;
-             return device.report.uptime < control::kStalledAfter &&
-                    std::ranges::any_of(members_, [&](DaemonId member) {
-                      return device.has_at_work(member) && !device.root_of(member);
-                    });
-           });
+    if (stage_ < Stage::kSwitching) return true;
+    const Daemons behind = users_of_old_keys();
+    return std::ranges::none_of(devices_, [&](const auto& entry) {
+      const DeviceKeys& device = entry.second;
+      return std::ranges::any_of(behind, [&](DaemonId member) {
+        if (!device.root_of(member))
+          return device.has_at_work(member) && device.report.uptime < control::kStalledAfter;
+        // An agent that must not restart says so in its next notice.
+        return member.kind == Kind::kAgent && device.report.uptime < 2 * kNoticeInterval;
+      });
+    });
   }
 
   KeysInUse outcome() const {
@@ -79,9 +83,7 @@ class Inquiry {
     if (use.behind.empty() && stage_ == Stage::kRetiring) {
       use.behind = devices_that([this](const DeviceKeys& device) { return device.admits(old_root_); });
     }
-    for (const DaemonId daemon : use.behind) {
-      if (daemon.kind == Kind::kDevice) check_restart(daemon.index);
-    }
+    for (const DaemonId daemon : use.behind) check_restart(daemon);
     for (const DaemonId member : members_) {
       const auto at_work = [member](const DeviceKeys& device) { return device.has_at_work(member); };
       if (devices_that(at_work).empty()) use.away.insert(member);
@@ -129,13 +131,24 @@ class Inquiry {
     return users;
   }
 
-  // One whose memory file has been removed, for example, would lose its claims.
-  void check_restart(unsigned index) const {
-    const std::string& problem = devices_.at(index).report.problem;
+  // A device whose memory file has been removed would lose claims, as would an agent without its workers'
+  // files.
+  void check_restart(DaemonId daemon) const {
+    for (const auto& [index, device] : devices_) {
+      if (daemon == DaemonId{Kind::kDevice, index}) {
+        refuse_restart(fmt::format("device {}", index), device.report.problem);
+      } else if (daemon.kind == Kind::kAgent) {
+        const Head head = Head{} + daemon.index;
+        refuse_restart("the agent of " + describe(config_.host(head)),
+                       control::last_heard({&device.report, 1}, Role::kAgent, head).problem);
+      }
+    }
+  }
+
+  static void refuse_restart(const std::string& name, const std::string& problem) {
     if (problem.empty()) return;
-    throw std::runtime_error(
-        fmt::format("device {} would have to restart, and is not ready: {}. Then run this again", index,
-                    printable(problem)));
+    throw std::runtime_error(fmt::format(
+        "{} would have to restart, and is not ready: {}. Then run this again", name, printable(problem)));
   }
 
   void check_folder() const {
@@ -143,9 +156,7 @@ class Inquiry {
       refuse_old_folder(config_.dir, "the pool has more devices than cluster.toml lists");
     }
     for (const cluster::HostConfig& host : config_.hosts) {
-      const uint32_t floor =
-          policy_.heads.contains(host.head) ? policy_.heads.at(host.head).key_floor.value() : 0;
-      if (config_.head_key(host.head).generation >= floor) continue;
+      if (!is_revoked(config_, host.head, policy_)) continue;
       refuse_old_folder(config_.dir,
                         fmt::format("the pool has revoked this folder's key of {}", describe(host)));
     }
@@ -168,10 +179,10 @@ class Inquiry {
                         fmt::format("device {} admits a root key that this folder lacks", index));
     }
     for (Head head{}; raw(head) < device.heads.records.size(); head = head + 1) {
-      if (!device.heads.of(head).tenancy.is_live() || config_.name_of(head)) continue;
-      refuse_old_folder(
-          config_.dir,
-          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+      if (!device.heads.of(head).tenancy.is_live()) continue;
+      // One that is away, and whose key a restored folder lacks, gets its new key from `host replace`.
+      if (config_.name_of(head) && config_.key_generation(head)) continue;
+      refuse_unknown_head(config_, head);
     }
   }
 

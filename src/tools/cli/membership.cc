@@ -1,12 +1,12 @@
 // `tenure host add|replace|drain|remove` and `tenure device add`: changes to a pool while it runs.
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "control/pool/operator.h"
 #include "core/config/deployment.h"
-#include "core/config/keys.h"
 #include "core/config/pids.h"
 #include "core/net/loop.h"
 #include "tools/cli/attached.h"
@@ -48,9 +48,12 @@ class HostOnPool {
     return blocks;
   }
 
+  uint32_t next_generation() {
+    return std::max(console_.config.key_generation(head_).value_or(0), policy().key_floor.value()) + 1;
+  }
+
   // Each throws if no device took the change. One that only some took is noted in shortfall().
-  uint32_t revoke(uint32_t generation) {
-    const uint32_t next = std::max(generation, policy().key_floor.value()) + 1;
+  uint32_t revoke_below(uint32_t next) {
     change(console_.pool.revoke_keys(head_, next));
     return next;
   }
@@ -134,9 +137,7 @@ void refuse_if_taken(const Config& config, Head head, HostOnPool& member, std::o
   for (const control::DeviceStatus& device : member.status().devices) {
     const Tenancy<Incarnation> tenancy = device.heads.of(head).tenancy;
     if (tenancy.in_use() || (!freed && (tenancy.number() != Incarnation{} || floor != 0))) {
-      refuse_old_folder(
-          config.dir,
-          fmt::format("the pool has a host with head {} that this folder does not know", raw(head)));
+      refuse_unknown_head(config, head);
     }
   }
 }
@@ -146,17 +147,22 @@ int add_host(const Common& common, const MembershipFlags& flags) {
   const Config& config = editor.config();
   const Head head = editor.choose_head(flags.head);
   HostOnPool member(config, head);
+  // `up` may not have seen the head's last host leave, and would then keep its agent, with the old key.
+  const cluster::Pids before = cluster::read_pids(config.dir);
   const HostConfig host = editor.add_host(flags.name, head, [&] {
-    std::optional<uint32_t> waiting;
-    if (exists(cluster::head_key_file(config.keys, head))) waiting = config.head_key(head).generation;
+    const std::optional<uint32_t> waiting = config.key_generation(head);
     const bool vouched = can_vouch(config, member.status(), flags.force);
     refuse_if_taken(config, head, member, waiting);
+    refuse_if_a_host_is_forgotten(config, member.status());
     if (!waiting || !vouched) return waiting.value_or(0);
     // Nothing here shows whether that key was given to a machine, which may be off now.
-    const uint32_t next = member.revoke(*waiting);
+    const uint32_t next = member.next_generation();
+    editor.write_key_of(head, next);  // first, or after an interruption the head would seem another folder's
+    member.revoke_below(next);
     member.start_afresh();
     return next;
   });
+  if (const auto agent = before.agent(head)) kill(*agent, SIGKILL);
   report(common, describe(config, host),
          fmt::format("Added {} as head {}. {}{}", host.name, raw(host.head),
                      member.complete() ? bring_up(config, host) : "", tell_managers(config)));
@@ -170,7 +176,8 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
   const std::string text = editor.renamed(old, flags.name.empty() ? old.name : flags.name);
 
   HostOnPool member(config, old.head);
-  editor.rekey(old, member.revoke(config.head_key(old.head).generation), text);
+  refuse_if_a_host_is_forgotten(config, member.status());
+  editor.rekey(old, member.revoke_below(member.next_generation()), text);
   const bool drained = member.policy().drained();
   if (drained) member.set_drained(false);
   // The supervisor starts it again, with the new key.
@@ -199,14 +206,16 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   member.set_drained(true);
   poll_until(flags.wait.value_or(60s), 100ms, [&member] {
     member.look();
-    return member.held() == 0;
+    return member.held() == 0 && member.all_reached();
   });
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
   report(common,
          {{"head", raw(host.head)}, {"name", host.name}, {"blocks", member.held()}, {"drained", drained}},
          fmt::format("{} now has a quota of 0, and holds {} blocks. {}", host.name, member.held(),
                      drained ? "It is drained."
-                             : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
+                     : !member.all_reached()
+                         ? "It may hold more on a device that does not answer."
+                         : "Stop its workers, wait longer, or take the blocks with `tenure fence`."));
   member.conclude();
   return drained ? 0 : 1;
 }
@@ -232,12 +241,14 @@ void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
 
 int remove_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
+  const Fd lock = cluster::lock_drains(common.dir, LOCK_EX);
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 
   HostOnPool member(editor.config(), host.head);
+  refuse_if_a_host_is_forgotten(editor.config(), member.status());
   if (!flags.force) refuse_unless_empty(member, host);
-  editor.rekey(host, member.revoke(editor.config().head_key(host.head).generation), text);
+  editor.rekey(host, member.revoke_below(member.next_generation()), text);
   member.start_afresh();
   report(common, {{"head", raw(host.head)}, {"name", host.name}},
          fmt::format("Removed {}, and revoked its key. Head {} is free.{}", host.name, raw(host.head),
@@ -253,6 +264,7 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   Console console(common);
   const control::PoolStatus status = console.loop.run(console.pool.status());
   can_vouch(config, status, flags.force);
+  refuse_if_a_host_is_forgotten(config, status);
   const size_t index = config.devices.size();
   if (!status.policy.pool.fits(index)) {
     refuse_old_folder(config.dir, "the pool has more devices than cluster.toml lists");
@@ -263,10 +275,6 @@ int add_device(const Common& common, const MembershipFlags& flags) {
   const cluster::Path folder = cluster::machine_folder(config, machine);
   std::string next = bring_up(config, config.hosts, machine, fmt::format("tenure-pool@{}", index));
   if (!folder.empty()) next += " Then copy cluster.toml to every other machine.";
-  for (const unsigned other : cluster::devices_beside(config, index)) {
-    if (config.devices[other].memory_budget != 0) continue;
-    next += fmt::format(" Device {} keeps its larger share of that machine's RAM until it restarts.", other);
-  }
   report(common,
          {{"index", index},
           {"address", device.address},

@@ -23,6 +23,7 @@ constexpr Duration kLookInterval = 250ms;
 struct PoolArguments {
   std::optional<unsigned> index;
   std::string cuts;
+  std::optional<unsigned> memory_fd;
 };
 
 void prepare_process() {
@@ -56,12 +57,19 @@ int run(const Common& common, const PoolArguments& arguments) {
   cluster::make_runtime_folder(config);
   create_directories(options.log);
   create_directories(options.device.memory.parent_path());
+  if (arguments.memory_fd) {
+    options.removed_memory =
+        std::exchange(options.device.memory, path_of(static_cast<int>(*arguments.memory_fd)));
+  }
 
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
   cluster::DeviceConfig edited = config.device(index);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
-    if (index < now.devices.size()) edited = now.devices[index];
+    if (index >= now.devices.size()) return;
+    edited = now.devices[index];
+    options.device.memory_budget = server::memory_budget_for(now, index);
+    running->pool.set_memory_budget(options.device.memory_budget);
   });
   std::string told;
   const Task<> tending = every(loop, kLookInterval, [&] {
@@ -83,6 +91,8 @@ int run(const Common& common, const PoolArguments& arguments) {
 const Command kPool("pool", "Run one device of the pool", run, [](CLI::App& app, PoolArguments& arguments) {
   add_count(app, "--index", arguments.index, "Which of the configured devices, counted from 0 (default: 0)");
   app.add_option("--cuts", arguments.cuts, "For fault tests: a file of switches that cut parties off");
+  add_count(app, "--memory-fd", arguments.memory_fd,
+            "For `up`: a descriptor of the memory, whose file was removed");
 });
 
 }  // namespace

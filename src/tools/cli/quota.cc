@@ -1,7 +1,9 @@
 // `tenure quota`: shows or sets the most that a host may hold, and shows the hosts' fair shares.
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include "core/base/text.h"
+#include "core/config/deployment.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
@@ -73,6 +75,7 @@ int list_all(const Common& common, Duration timeout) {
 int quota(const Common& common, const QuotaOptions& options) {
   if (options.default_size) return set_default(common, *options.default_size, options.timeout);
   if (options.host.empty() && !options.size) return list_all(common, options.timeout);
+  const Fd lock = options.size ? cluster::lock_drains(common.dir, LOCK_SH) : Fd();
   Console console(common);
   const cluster::HostConfig& host = console.config.host(options.host);
   std::optional<BlockCount> blocks;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/config/config_file.h"
+#include "core/config/folder_files.h"
 #include "core/config/runtime_folder.h"
 #include "core/net/loop.h"
 #include "tools/cli/attached.h"
@@ -66,14 +67,17 @@ void check_agreement(const UpFlags& flags, const Config& config) {
 }
 
 // The lock settles a race between two; the pid finds one whose folder was removed and made again.
+// It is on a private file, since whoever can open a file can lock it.
 Fd lock_folder(const Path& dir) {
   create_directories(dir);
-  Fd folder = open_file(dir, O_RDONLY | O_DIRECTORY);
-  if (flock(folder.get(), LOCK_EX | LOCK_NB) != 0 || cluster::read_pids(dir).supervisor()) {
+  const Path file = dir / ".up-lock";
+  Fd lock = open_file(file, O_RDWR | O_CREAT | O_NOFOLLOW);
+  cluster::give_to_folders_owner(file);
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 || cluster::read_pids(dir).supervisor()) {
     throw std::runtime_error(
         fmt::format("the cluster in {0} is already up; `tenure down --dir {0}` stops it", dir.string()));
   }
-  return folder;
+  return lock;
 }
 
 Config open_cluster(const Path& dir, const UpFlags& flags) {

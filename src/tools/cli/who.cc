@@ -27,6 +27,7 @@ struct Spell {
   std::optional<DeviceTime> until;  // none: the log does not say
   std::string end;                  // empty: it goes on
   std::optional<std::string> worker;
+  std::string host;  // empty if the head has since gone to another machine
 };
 
 struct BlockHistory {
@@ -41,6 +42,7 @@ struct Present {
   Owner owner;
   bool fenced = false;
   std::string worker;
+  std::string host;
 };
 
 std::string how_it_ended(const log::Record& change) {
@@ -63,8 +65,11 @@ BlockHistory history_of(const cluster::Config& config, DeviceIndex device, const
     const log::Record* change = hit.record;
     const auto begin = [&](Owner owner, std::optional<DeviceTime> from) {
       const std::string* name = hit.source->workers.name_of(owner, change->stamp);
-      spells.push_back(
-          {.owner = owner, .from = from, .worker = name != nullptr ? std::optional(*name) : std::nullopt});
+      const std::string* host = hit.source->host_of(owner.head(), from.value_or(DeviceTime()));
+      spells.push_back({.owner = owner,
+                        .from = from,
+                        .worker = name != nullptr ? std::optional(*name) : std::nullopt,
+                        .host = host != nullptr ? *host : ""});
     };
     if (change == nullptr) {
       history.has_gaps |= hit.gap != log::Break::kNewMemory;
@@ -108,24 +113,24 @@ Present present_of(const cluster::Config& config, DeviceIndex device, PoolBlock 
   return present;
 }
 
-nlohmann::json to_json(const cluster::Config& config, Owner owner) {
+nlohmann::json to_json(Owner owner, const std::string& host) {
   if (owner == Owner()) return {{"state", "free"}};
   const bool owned = owner.state() == BlockState::kOwned;
   nlohmann::json json = {{"state", owned ? "owned" : "offered"},
                          {"head", raw(owner.head())},
-                         {"host", config.name_of(owner.head()).value_or("")},
+                         {"host", host},
                          {"incarnation", owner.incarnation_bits()}};
   if (owned) json["slot"] = raw(owner.slot());
   return json;
 }
 
-nlohmann::json to_json(const cluster::Config& config, const Present& present, const BlockHistory& history) {
+nlohmann::json to_json(const Present& present, const BlockHistory& history) {
   nlohmann::json json = {{"state", "unknown"}, {"error", explain(present.status)}};
-  if (present.status == Status::kOk) json = to_json(config, present.owner);
+  if (present.status == Status::kOk) json = to_json(present.owner, present.host);
   if (json.contains("head")) json.update({{"fenced", present.fenced}, {"worker", present.worker}});
   json["history"] = nlohmann::json::array();
   for (const Spell& spell : history.spells) {
-    nlohmann::json& entry = json["history"].emplace_back(to_json(config, spell.owner));
+    nlohmann::json& entry = json["history"].emplace_back(to_json(spell.owner, spell.host));
     entry["from"] = spell.from ? nlohmann::json(log::format_time(*spell.from)) : nullptr;
     entry["until"] = spell.until ? nlohmann::json(log::format_time(*spell.until)) : nullptr;
     entry["worker"] = spell.worker ? nlohmann::json(*spell.worker) : nullptr;
@@ -137,17 +142,16 @@ nlohmann::json to_json(const cluster::Config& config, const Present& present, co
   return json;
 }
 
-std::string describe(const cluster::Config& config, Owner owner) {
-  const std::string name = config.name_of(owner.head()).value_or("");
+std::string describe(Owner owner, const std::string& name) {
   return log::format_owner(owner) + (owner == Owner() || name.empty() ? "" : " (" + name + ")");
 }
 
-void print_text(const cluster::Config& config, const Present& present, const BlockHistory& history) {
+void print_text(const Present& present, const BlockHistory& history) {
   if (present.status != Status::kOk) {
     fmt::print("unknown: {}", explain(present.status));
   } else {
     fmt::print("{}{}", present.owner.state() == BlockState::kOwned ? "held by " : "",
-               describe(config, present.owner));
+               describe(present.owner, present.host));
     if (!present.worker.empty()) fmt::print(", worker {:?}", present.worker);
     if (present.fenced) fmt::print(", which is fenced: it awaits a sweep");
   }
@@ -167,7 +171,8 @@ void print_text(const cluster::Config& config, const Present& present, const Blo
                spell.until         ? log::format_time(*spell.until)
                : spell.end.empty() ? "now"
                                    : "unknown",
-               describe(config, spell.owner), spell.worker ? fmt::format(", worker {:?}", *spell.worker) : "",
+               describe(spell.owner, spell.host),
+               spell.worker ? fmt::format(", worker {:?}", *spell.worker) : "",
                spell.end.empty() ? "" : "; " + spell.end);
   }
 }
@@ -177,15 +182,19 @@ int who(const Common& common, const WhoOptions& options) {
   const cluster::Config config = cluster::load_config(common.dir);
   const PoolBlock block = *options.block;
   const DeviceIndex device = device_with(config, block);
-  const Present present = present_of(config, device, block);
+  Present present = present_of(config, device, block);
   const BlockHistory history = history_of(config, device, options);
+  const bool may_have_left =
+      present.fenced && !history.spells.empty() && history.spells.back().owner == present.owner;
+  present.host =
+      may_have_left ? history.spells.back().host : config.name_of(present.owner.head()).value_or("");
   if (common.json) {
-    nlohmann::json json = to_json(config, present, history);
+    nlohmann::json json = to_json(present, history);
     json.update({{"block", block}, {"device", raw(device)}});
     fmt::print("{}", to_line(json));
   } else {
     fmt::print("Block {}, on device {}, is ", block, raw(device));
-    print_text(config, present, history);
+    print_text(present, history);
   }
   return present.status == Status::kOk && history.searched.whole ? 0 : 1;
 }

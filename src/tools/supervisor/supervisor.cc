@@ -43,6 +43,12 @@ std::set<DaemonId> daemons_of(const cluster::Config& config) {
   return daemons;
 }
 
+// Null if that is no device, or one that is not listed.
+const cluster::DeviceConfig* device_of(const cluster::Config& config, DaemonId daemon) {
+  return daemon.kind == Kind::kDevice && daemon.index < config.devices.size() ? &config.devices[daemon.index]
+                                                                              : nullptr;
+}
+
 std::string last_line(const Path& file) {
   std::ifstream lines(file);
   std::string last;
@@ -100,7 +106,7 @@ Supervisor::Supervisor(cluster::Config config)
   // A takeover that cannot write its files must fail before it stops anything.
   cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
-  cluster::publish_pids(config_.dir, cluster::read_pids(config_.dir));
+  cluster::publish_pids(config_.dir, default_runtime_, cluster::read_pids(config_.dir));
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
   }
@@ -126,16 +132,15 @@ void Supervisor::adopt_config() {
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
     if (entry.child) entry.child->stop(kDaemonPatience);
     pids_.processes.erase(daemon);
-    if (daemon.kind == Kind::kDevice && daemon.index < config_.devices.size())
-      remove_memory(config_.devices[daemon.index]);
+    if (const auto* device = device_of(config_, daemon)) remove_memory(*device);
   }
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
-  cluster::publish_pids(config_.dir, pids_);
+  cluster::publish_pids(config_.dir, default_runtime_, pids_);
 }
 
 void Supervisor::follow_config() {
   std::error_code gone;
-  const Path held = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", folder_.get()), gone);
+  const Path held = std::filesystem::read_symlink(path_of(folder_.get()), gone);
   // A move to another file system leaves the folder that is held here empty, or deletes it.
   const auto has_config = [&gone](const Path& dir) {
     return !dir.empty() && exists(dir / cluster::kConfigFile, gone);
@@ -143,15 +148,20 @@ void Supervisor::follow_config() {
   const Path dir = has_config(held)          ? held
                    : has_config(config_.dir) ? config_.dir
                                              : cluster::home_of(default_runtime_);
-  if (dir.empty()) return;
-  const std::pair version(dir, last_write_time(dir / cluster::kConfigFile, gone));
-  if (gone || std::exchange(config_seen_, version) == version) return;
+  // With the size, since a file that is written in place is emptied within the same tick.
+  const Path file = dir / cluster::kConfigFile;
+  const std::tuple version{dir, last_write_time(file, gone), file_size(file, gone)};
+  if (std::exchange(config_seen_, version) == version) return;
+  folder_is_usable_ = false;
+  if (dir.empty() || gone) return;
   try {
     // First, or whatever stands at the old path by now could make this folder seem a copy.
     if (dir != config_.dir) cluster::tie_runtime_folder(dir, default_runtime_);
     if (dir != held) folder_ = open_file(dir, O_PATH);
     const cluster::Config before = std::exchange(config_, cluster::load_config(dir));
+    folder_is_usable_ = true;
     adopt_config();
+    end_stand_in();
     // Workers could not follow sockets that have moved with the folder.
     if (config_.dir == before.dir || config_.runtime != before.runtime) return;
     // They would go on writing under the old path. A restart costs no claim.
@@ -162,11 +172,18 @@ void Supervisor::follow_config() {
   }
 }
 
+void Supervisor::end_stand_in() {
+  for (auto& [daemon, entry] : supervised_) {
+    if (std::exchange(entry.stands_in, false) && entry.child) entry.child->stop(kDaemonPatience);
+  }
+  stand_in_.remove();
+}
+
 void Supervisor::restore_runtime_folder(Instant now) {
   if (now < next_look_) return;
   next_look_ = now + kLookInterval;
   try {
-    if (cluster::are_pids_published(config_.dir) || !exists(config_.dir)) return;
+    if (cluster::are_pids_published(config_.dir) || !exists(config_.dir / cluster::kConfigFile)) return;
     if (!exists(default_runtime_)) spdlog::warn("{} was removed; making it again", default_runtime_.string());
     cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
     cluster::tie_runtime_folder(config_.dir, default_runtime_);
@@ -179,25 +196,39 @@ void Supervisor::restore_runtime_folder(Instant now) {
 void Supervisor::tend(Instant now) {
   follow_config();
   restore_runtime_folder(now);
+  bool launched = false;
   for (auto& [daemon, entry] : supervised_) {
+    if (const auto* device = device_of(config_, daemon)) entry.memory.follow(*device);
     if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
       ended(daemon, entry, *status, now);
     const bool may_start = daemon.kind == Kind::kDevice || phase_ != Phase::kStartingDevices;
-    if (!entry.child && may_start && now >= entry.start) launch(daemon, entry, now);
+    if (entry.child || !may_start || now < entry.start) continue;
+    launch(daemon, entry, now);
+    launched = true;
   }
+  if (launched) stand_in_.remember_keys(config_);
 }
 
 void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
   entry.start = now;
   try {
-    const Path output = output_file(config_.dir, daemon);
-    create_directory(output.parent_path());
-    entry.child = cluster::Child({cluster::own_executable(), std::string(spelling.command), "--dir",
-                                  config_.dir, std::string(spelling.option), std::to_string(daemon.index)},
-                                 {.output = output, .own_session = true, .die_with_parent = false});
+    entry.stands_in = !folder_is_usable_ && phase_ == Phase::kRunning;
+    const Path dir = entry.stands_in ? stand_in_.write(config_) : config_.dir;
+    std::vector<std::string> argv = {
+        cluster::own_executable(),    std::string(spelling.command), "--dir", dir,
+        std::string(spelling.option), std::to_string(daemon.index)};
+    cluster::ChildOptions options{
+        .output = output_file(dir, daemon), .own_session = true, .die_with_parent = false};
+    create_directory(options.output.parent_path());
+    const cluster::DeviceConfig* device = device_of(config_, daemon);
+    if (const auto memory = device != nullptr ? entry.memory.in_place_of(*device) : std::nullopt) {
+      argv.insert(argv.end(), {"--memory-fd", std::to_string(*memory)});
+      options.keep = {*memory};
+    }
+    entry.child = cluster::Child(argv, options);
     pids_.processes[daemon] = cluster::Process::of(entry.child->pid());
-    cluster::publish_pids(config_.dir, pids_);
+    cluster::publish_pids(config_.dir, default_runtime_, pids_);
   } catch (const std::system_error& error) {
     if (phase_ != Phase::kRunning) throw;
     spdlog::error("{}: {}", name_of(daemon), error.what());

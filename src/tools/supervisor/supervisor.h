@@ -5,6 +5,8 @@
 #include "core/base/system.h"
 #include "core/config/pids.h"
 #include "core/config/process.h"
+#include "tools/supervisor/held_memory.h"
+#include "tools/supervisor/stand_in.h"
 
 namespace tenure::supervisor {
 
@@ -29,10 +31,13 @@ class Supervisor {
     std::optional<cluster::Child> child;
     Instant start{};  // of the child, or if there is none of the next
     Duration backoff{};
+    bool stands_in = false;  // the child was started from the stand-in folder
+    HeldMemory memory;       // of a device
   };
 
   void adopt_config();
   void follow_config();
+  void end_stand_in();
   void restore_runtime_folder(Instant now);
   void launch(cluster::DaemonId daemon, Supervised& entry, Instant now);
   void ended(cluster::DaemonId daemon, Supervised& entry, int status, Instant now);
@@ -41,7 +46,9 @@ class Supervisor {
   cluster::Config config_;
   Fd folder_;  // tells where the folder is, once it has been moved
   const cluster::Path default_runtime_;
-  std::pair<cluster::Path, std::filesystem::file_time_type> config_seen_;
+  bool folder_is_usable_ = true;
+  StandIn stand_in_{default_runtime_};
+  std::tuple<cluster::Path, std::filesystem::file_time_type, uintmax_t> config_seen_;
   std::map<cluster::DaemonId, Supervised> supervised_;
   cluster::Pids pids_;
   Instant next_look_;

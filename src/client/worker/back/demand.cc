@@ -21,6 +21,8 @@ constexpr Duration kLongestPause = 300ms;  // in steady demand
 // The managers cannot see that the blocks where a claim is placed belong to workers that will not move them.
 // So when no more room has come for this long, it moves on to the next device, and wants as much again.
 constexpr Duration kPlaceStalls = 500ms;
+// A claim for which the managers have gathered no room for this long may never fit, so others get a turn.
+constexpr Duration kTurn = 1s;
 
 }  // namespace
 
@@ -60,14 +62,17 @@ void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
   pace_.stood = true;
   unbacked_ |= (flags & kInPlace) != 0;
   const Instant now = runtime_.now();
-  if (now >= claim_.until || blocks > claim_.blocks) {
+  const bool lapsed = now >= claim_.until;
+  const bool has_turn = (flags & kWaits) != 0 && blocks > kLargestRepeated && blocks != claim_.blocks &&
+                        now > claim_.placed_at + kTurn;
+  if (lapsed || has_turn || (blocks > claim_.blocks && !claim_.stands_in)) {
+    const bool stands_in = !lapsed && blocks < claim_.blocks;
     claim_ = {blocks, flags, device, now, now};
+    claim_.stands_in = stands_in;
     if (blocks > kLargestRepeated) urgent_();
   }
-  if (blocks < claim_.blocks) {
-    pace_.denied = blocks;
-    return;
-  }
+  if (blocks < claim_.blocks) pace_.denied = blocks;
+  if (blocks != claim_.blocks) return;
   if ((flags & kInPlace) != 0) claim_.device = device;
   claim_.flags |= flags | (now >= claim_.since + kRetriedAfter ? kAgain : 0);
   claim_.until = now + ((flags & kWaits) != 0 ? kWaitStands : kLately);
@@ -96,6 +101,7 @@ void Demand::offered(Head receiver, size_t device, BlockCount refused) {
 
 void Demand::review_place(const Figures& figures, bool placed) {
   const Instant now = runtime_.now();
+  if (placed) claim_.placed_at = now;
   const size_t place = raw(figures.place);
   const bool stalled = placed && (claim_.flags & kInPlace) == 0 && figures.free[place] <= claim_.most_free;
   if (stalled && now < claim_.rose_at + kPlaceStalls) return;

@@ -43,7 +43,7 @@ class Demand {
     BlockCount denied = 0;  // the latest claim that was, besides the standing one
     bool stood = false;     // a caller was refused, or waits
   };
-  // The largest claim that has lately found no room.
+  // The largest claim that has lately found no room, or one that stands in for it.
   struct Standing {
     BlockCount blocks = 0;
     unsigned flags = 0;
@@ -53,6 +53,8 @@ class Demand {
     Instant until;
     BlockCount most_free = 0;  // where it is placed, since `rose_at`
     size_t stalls = 0;
+    Instant placed_at = since;
+    bool stands_in = false;
   };
 
   BlockCount want_from(const Pace& pace, Duration over, BlockCount held, bool generous) const;

@@ -127,6 +127,15 @@ TEST_F(GivenFigures, AWorkerAtItsShareTakesIdleRoomOnEachDeviceDownToWhatOthersN
             std::pair(10 + 32UL, 50 + 32UL));
 }
 
+TEST_F(GivenFigures, ASmallDeviceKeepsAMarginTooForAWorkerThatIsOwedRoom) {
+  add_devices({158});
+  figures.shares[0] = 0;
+  figures.free = {158};
+  figures.kept = 1;
+  publish();
+  EXPECT_EQ(claim_all(1), 158 - 1 - 4);
+}
+
 TEST_F(GivenFigures, RoomThatOthersGaveUpIsLentOnlyToAWorkerThatMakesRoomUnasked) {
   add_devices({10000});
   std::vector<Handle> held{claim(10), claim(10)};
@@ -163,6 +172,25 @@ TEST_F(GivenFigures, WhatAWorkerFreesOnThePlacedDeviceCountsBeforeTheNextFigures
   core.release(large, 1s, [](const Result<bool>&) {});
   pool.pass(1ms);
   EXPECT_EQ(claim_all(10), 900);
+}
+
+TEST_F(GivenFigures, AWaitingClaimThatIsNeverPlacedGivesASmallerOneItsTurn) {
+  add_devices({1000});
+  figures.shares[0] = 0;
+  figures.cause = Figures::Cause::kMemory;
+  publish();
+  for (const BlockCount blocks : {900, 300}) {
+    core.claim({.blocks = blocks, .wait = true}, 20s, [](const Result<Handle>&) {});
+  }
+  publish(5);
+  EXPECT_EQ(record().claim, 900);
+  publish(10);
+  EXPECT_EQ(record().claim, 300);
+  figures.placed = 1;
+  for (int round = 0; round < 30; ++round) {
+    publish(1);
+    ASSERT_EQ(record().claim, 300);
+  }
 }
 
 TEST_F(GivenFigures, OnlyAClaimThatIsRefusedForAWhileCountsAsRetried) {

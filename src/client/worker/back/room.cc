@@ -19,8 +19,9 @@ constexpr Duration kFreeCountLasts = 5ms;
 constexpr BlockCount kMargin = 200;
 constexpr BlockCount kFarMargin = 128;
 constexpr BlockCount kFarUnwatchedMargin = 40;  // many workers go by one old count there
-constexpr size_t kFewDevices = 4;               // asking them all costs little more than asking its own two
-constexpr BlockCount kLargePart = 16;           // of the pool
+constexpr BlockCount kLeastMargin = 4;  // blocks, while a worker is owed room: the borrower's count is old
+constexpr size_t kFewDevices = 4;       // asking them all costs little more than asking its own two
+constexpr BlockCount kLargePart = 16;   // of the pool
 constexpr Duration kFarRoundTrip = 2ms;
 constexpr Duration kPatience = 250ms;  // for a quarter of a debt to be paid, and of a waiting claim
 constexpr Duration kAskAgain = 500ms;  // after a listener's last sign of life
@@ -110,7 +111,9 @@ std::optional<size_t> Room::borrow(const Need& need, DeviceSet tried) {
   DeviceSet idle;
   for (const size_t device : members(router_.prompt() & DeviceSet(figures_->counted) & ~tried)) {
     const BlockCount divisor = !far ? kMargin : device == choice_.usual() ? kFarMargin : kFarUnwatchedMargin;
-    idle[device] = choice_.free_on(device, seen) >= needed + router_.grant().devices[device].blocks / divisor;
+    const BlockCount margin = router_.grant().devices[device].blocks / divisor;
+    idle[device] =
+        choice_.free_on(device, seen) >= needed + std::max(margin, figures_->kept > 0 ? kLeastMargin : 0);
   }
   return choice_.choose(need, ~idle, seen);
 }

@@ -30,6 +30,7 @@ class Room {
 
   // How many blocks the worker may still claim, for a claim of that size. Negative while it owes.
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
+  bool is_managed() const { return figures() != nullptr; }
   bool has_share() const { return share().has_value(); }
   bool is_owed_much() const { return share().value_or(0) > held() + held() / 16; }
   // The cap on its reserve.

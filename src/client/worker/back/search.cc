@@ -73,10 +73,9 @@ bool Search::settle(Gather& claim, Instant now) {
 // A few hosts cannot make a quick link slow, so their late answers are taken for chance.
 bool Search::is_slow() const { return (hosts_ >= kCrowd ? round_trip_ : quickest_trip_) > kSlowTrip; }
 
-// The part of the device that the claim would give up. Misses on one that queues only lengthen the queue.
+// The part of the device that the claim would give up.
 BlockCount Search::last_part(const Need& need) const {
-  if (!need.outraced || !is_slow()) return kLastPart;
-  return round_trip_ / 2 > quickest_trip_ && need.since < raced_at_ + kRecall ? kTight : kSlowLastPart;
+  return need.outraced && is_slow() ? kSlowLastPart : kLastPart;
 }
 
 // REQUIRES: the last look was sent after the claim began. It took about half a round trip to arrive, or more.

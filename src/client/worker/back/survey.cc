@@ -6,9 +6,24 @@ void Survey::refresh(DeviceSet devices, Instant since, const Runtime::Callback& 
   for (const size_t device : members(devices & router_.answering())) {
     Search& search = router_.tenancy(device)->search;
     if (search.looked_at() < since) search.probe();
-    if (!has_read(device, since) && !reads_[device].running())
-      reads_[device] = read(device, heard).in_background();
+    ask(device, since, heard);
   }
+}
+
+void Survey::ask(size_t device, Instant since, const Runtime::Callback& heard) {
+  if (!has_read(device, since) && !reads_[device].running())
+    reads_[device] = read(device, heard).in_background();
+}
+
+std::optional<Backing> Survey::backing(Instant since) {
+  for (const size_t device : members(router_.serving() & router_.answering())) ask(device, since, [] {});
+  Backing sum{};
+  for (const size_t device : members(router_.serving())) {
+    if (!has_read(device, Instant::min())) return std::nullopt;
+    sum.used += facts_.at(device).reading.backing.used;
+    sum.budget += facts_.at(device).reading.backing.budget;
+  }
+  return sum;
 }
 
 Task<> Survey::read(size_t device, Runtime::Callback heard) {

@@ -16,6 +16,8 @@ class Survey {
       DeviceSet devices, Instant since, const Runtime::Callback& heard = [] {});
   bool knows(DeviceSet devices, Instant since) const;
   DeviceSet draining() const;
+  // The pool's backing memory as it was last read, if every device has been. It asks for what is older.
+  std::optional<Backing> backing(Instant since);
 
   // These go by the last readings and the worker's own claims and releases since, and are negative while the
   // host holds too much. The first REQUIRES that the device has been read.
@@ -37,6 +39,7 @@ class Survey {
     HeadReading reading{};
   };
 
+  void ask(size_t device, Instant since, const Runtime::Callback& heard);
   Task<> read(size_t device, Runtime::Callback heard);
   bool has_read(size_t device, Instant since) const;
   int64_t host_holds(size_t device) const;

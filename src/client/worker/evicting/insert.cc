@@ -12,6 +12,10 @@ constexpr Duration kShortestPoll = 50us;
 constexpr Duration kLongestPoll = 5ms;
 constexpr Duration kAskAgain = 25ms;  // in a wait: only a request shows that a device is late
 constexpr Duration kTimeForAMove = 1s;
+// A claim that waits for room asks after this long whether victims would now help. The time doubles, since
+// for a run that means reading tables.
+constexpr Duration kShortestWait = 300ms;
+constexpr Duration kLongestWait = 2400ms;
 // Rounds that the facts allowed, and that were refused because others were quicker. Each may cost victims.
 constexpr unsigned kMostSetbacks = 6;
 constexpr unsigned kWaryAfter = 2;  // it then counts on free blocks only if its own would not do
@@ -40,9 +44,11 @@ void add_to(Means& sum, const Means& means) {
 struct Insert::Round {
   bool last;
   Instant began;
+  Instant waits_until;  // after that, the refusal of a claim that waits is not its last answer
   std::vector<std::optional<size_t>> devices;  // by open claim, if the facts chose them. None: it sat out
   bool had_victims;
   BlockCount held;  // by the worker, as it began
+  BlockCount free;
   uint64_t grants;
 };
 
@@ -59,6 +65,7 @@ BlockCount Insert::lack(WorkerCore& core, Duration left) {
 
 Insert::Next Insert::decide(Duration left) {
   plan_ = {};
+  victims_.earmarks.clear();
   core_->room().set_gives_back();
   if (done() || left <= 0s || core_->closed() || setbacks_ == kMostSetbacks) return Next::kClaimLast;
   if (router().prompt().none()) return Next::kClaim;  // the orders wait for a device
@@ -70,8 +77,21 @@ Insert::Next Insert::decide(Duration left) {
     since_ = since_.value_or(router().runtime().now());
     next = decide_by_facts(left);
   }
-  if (next == Next::kEvict || next == Next::kWait) gathering_ = core_->gather(left);
+  if (next == Next::kEvict || next == Next::kWait) keep_victims(left);
   return *next;
+}
+
+// From rivals, and if need be from the worker's other claims: quick ones would take each victim as it ends.
+void Insert::keep_victims(Duration left) {
+  gathering_ = core_->gather(left);
+  const uint64_t grants = core_->claimer().grants();
+  if (!grants_) grants_ = grants;
+  const BlockCount blocks = blocks_of(open_);
+  if (grants == grants_ || victims_.gave_on().none() || blocks == 1) return;
+  for (const size_t device : members(router().prompt())) {
+    victims_.earmarks[device] =
+        router().tenancy(device)->outbox.earmark(blocks, router().runtime().now() + left);
+  }
 }
 
 // With no request, so that a full cache's insert takes one round trip.
@@ -155,8 +175,10 @@ Prospects Insert::prospects(Duration left, bool with_coming) const {
     const auto granted = granted_.find(device);
     const BlockCount kept = granted == granted_.end() ? 0 : granted->second.size();
     const BlockCount coming = with_coming ? tenancy.outbox.coming() : 0;
-    const Means means{static_cast<int64_t>(beyond(router().held(device), kept)),
-                      static_cast<int64_t>(tenancy.outbox.held().size() + coming), survey.part_left(device)};
+    const BlockCount given_up = tenancy.outbox.held().size() + coming;
+    const BlockCount for_others = std::min(given_up, tenancy.outbox.earmarked());
+    const Means means{static_cast<int64_t>(beyond(router().held(device), kept + for_others)),
+                      static_cast<int64_t>(given_up - for_others), survey.part_left(device)};
     add_to(everywhere, means);
     if (survey.draining()[device]) continue;
     add_to(all.share, means);
@@ -191,6 +213,7 @@ void Insert::add_runs(Prospect& prospect, bool hoping) const {
 // It decides anew, since another call may have used the victims.
 Cancel Insert::step(WorkerCore& core, Duration left, Done<Answers> done) {
   core_ = &core;
+  refusal_.reset();
   const Next next = decide(left);
   if (next == Next::kClaim || next == Next::kClaimLast)
     return claim(next == Next::kClaimLast, left, std::move(done));
@@ -225,11 +248,18 @@ Job Insert::wait(std::shared_ptr<Insert> /*self*/, std::shared_ptr<OpenCall<Answ
 }
 
 Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
+  const Instant now = router().runtime().now();
+  wait_ = last ? std::clamp(2 * wait_, kShortestWait, kLongestWait) : wait_;
+  const bool looks_again =
+      last && victims_.may_go_on() && setbacks_ < kMostSetbacks && left > wait_ + kShortestWait;
+  const Instant waits_until = looks_again ? now + wait_ : Instant::max();
   Round round{last,
-              router().runtime().now(),
+              now,
+              waits_until,
               last ? Plan().devices : plan_.devices,
               core_->claimer().held_back() > 0,
               router().held(),
+              router().free(),
               core_->claimer().grants()};
   std::vector<ClaimRequest> requests;
   std::vector<size_t> devices;
@@ -240,27 +270,31 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
   }
   if (round.devices.empty()) requests = open_;
   gathering_.reset();
+  for (const size_t device : members(victims_.gave_on() & core_->room().granting())) {
+    router().tenancy(device)->outbox.keep_spare();
+  }
   auto answer = [self = shared_from_this(), round = std::move(round),
                  done = std::move(done)](Result<Outcomes> outcomes) mutable {
     done(self->settle(round, std::move(outcomes.value())));
   };
   return core_->claim_many(requests, left, std::move(answer), last ? Customer::kCaller : Customer::kEvictor,
-                           devices);
+                           devices, waits_until);
 }
 
 Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   Answers answers;
   auto outcome = outcomes.begin();
   size_t kept = 0;
-  bool refused = false;
   for (size_t index = 0; index < open_.size(); ++index) {
     if (round.devices.empty() || round.devices[index]) {
       Result<Handle>& result = *outcome++;
-      if (round.last || result.ok() || result.error().failure() >= Failure::kFenced) {
+      const bool goes_on =
+          !round.last || (open_[index].wait && router().runtime().now() >= round.waits_until);
+      if (!goes_on || result.ok() || result.error().failure() >= Failure::kFenced) {
         answers.emplace_back(places_[index], std::move(result));
         continue;
       }
-      refused = true;
+      refusal_ = result.error().failure();
     }
     open_[kept] = open_[index];
     places_[kept++] = places_[index];
@@ -274,12 +308,15 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
     const Holding& holding = *result.value();
     for (const TableEntry& entry : holding.entries) granted_[holding.tenancy->device].push_back(entry.block);
   }
-  since_ = round.began;
+  since_ = round.last ? router().runtime().now() : round.began;
   maps_.clear();
-  if (refused && !round.devices.empty()) {
+  if (refusal_ && !round.devices.empty()) {
     // Victims that went to another of the worker's claims have spared that one its own.
-    const bool shared =
-        round.had_victims && core_->claimer().grants() > round.grants && router().held() >= round.held;
+    // A run frees its victims first, and those are not lost while they are free.
+    const bool kept =
+        (round.had_victims && router().held() >= round.held) ||
+        (shortest_run(open_) > 0 && router().held() + router().free() >= round.held + round.free);
+    const bool shared = kept && core_->claimer().grants() > round.grants;
     setbacks_ += shared ? 0 : 1;
   }
   return answers;

@@ -11,6 +11,7 @@
 //     what the worker holds goes by the last second's facts, and any other by facts from since the call
 //     began.
 //  2. The lack is reckoned on one device, and victims that are still being read or written count.
+//     Once other claims of its worker have had its victims, it earmarks the next.
 //  3. A claim that could have room goes on until it is granted, `evict` has no more, or the time is up.
 #pragma once
 
@@ -33,6 +34,8 @@ class Insert : public std::enable_shared_from_this<Insert> {
   // These need no lock, between steps.
   bool done() const { return open_.empty(); }
   Victims& victims() { return victims_; }
+  // Why the last step's claim is still open, if it was refused.
+  std::optional<Failure> refusal() const { return refusal_; }
 
   // How many blocks of victims should end before the next step.
   BlockCount lack(WorkerCore& core, Duration left);
@@ -47,6 +50,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Next decide(Duration left);
   std::optional<Next> decide_at_a_glance();
   Next decide_by_facts(Duration left);
+  void keep_victims(Duration left);
   bool has_just_become_late(DeviceSet devices) const;
   bool is_small(BlockCount blocks) const;
   DeviceSet unmapped() const;
@@ -66,11 +70,14 @@ class Insert : public std::enable_shared_from_this<Insert> {
   std::map<size_t, std::vector<Block>> granted_;  // by device. No victim can have them
   Victims victims_{Victims::kLateForClaim};
   std::shared_ptr<void> gathering_;
+  std::optional<uint64_t> grants_;  // the worker's, when it began to gather
 
   std::optional<Instant> since_;  // it goes by no facts from before. None: a glance has been enough so far
   std::map<size_t, RunMap> maps_;
   Plan plan_;
+  std::optional<Failure> refusal_;
   unsigned setbacks_ = 0;
+  Duration wait_{};  // for room, in the last round that did
 };
 
 }  // namespace tenure::worker

@@ -216,6 +216,48 @@ TEST(Insert, KeepsItsVictimsFromARivalWhileEvictIsSlow) {
   EXPECT_EQ(cache.victims, 16);
 }
 
+TEST(Insert, KeepsItsVictimsFromItsWorkersQuickerClaims) {
+  Cache cache(1);
+  cache.fill({1});
+  unsigned small = 0;
+  bool in_small = false;
+  cache.before_victim = [&] {
+    if (std::exchange(in_small, true)) return;
+    cache.pool.pass(3ms);
+    small += cache.insert({1}) ? 1 : 0;
+    in_small = false;
+  };
+  EXPECT_TRUE(cache.insert({100}));
+  EXPECT_LE(small, 2 * 100);
+  EXPECT_GE(cache.held.size(), Cache::kBlocks - 100);
+}
+
+TEST(Insert, KeepsWhatIsLeftOfAVictimForASecondWhileNoManagerRuns) {
+  Cache cache(1);
+  cache.fill({8});
+  for (int count = 0; count < 12; ++count, cache.pool.pass(200ms)) {
+    ASSERT_TRUE(cache.insert({1}));
+    ASSERT_EQ(cache.victims, count % 8 == 0 ? 1 : 0);
+    ASSERT_EQ(cache.pool.rigs[0].header().free, 0);
+  }
+  cache.pool.pass(1s);
+  EXPECT_EQ(cache.pool.rigs[0].header().free, 4);
+}
+
+TEST(Insert, ThatWaitsEvictsOnceThatWouldMakeRoomAndCountsAsNoRefusal) {
+  Cache cache(1);
+  for (uint32_t block = 0; block < 312; ++block) cache.rival_takes(0, block);
+  cache.fill({1});
+  const auto refusals = cache.core.tally().refusals;
+  const Runtime::Timer frees = cache.pool.after(1s, [&] {
+    EXPECT_EQ(cache.victims, 0);
+    for (uint32_t block = 0; block < 150; ++block) cache.rival_frees(0, block);
+  });
+  EXPECT_TRUE(cache.insert({.blocks = 250, .wait = true}));
+  EXPECT_EQ(cache.victims, 100);
+  EXPECT_EQ(cache.core.tally().refusals, refusals);
+}
+
 TEST(Insert, ReplacesARunWithARunThoughStrayBlocksAreFree) {
   Cache cache(1);
   for (uint32_t block = 0; block < 16; ++block) cache.rival_takes(0, block);

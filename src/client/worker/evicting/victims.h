@@ -1,7 +1,10 @@
 // Counts what one call's `evict` gives. It takes no lock, so it is for the caller's thread.
 #pragma once
 
+#include <map>
+
 #include "client/worker/front/holding.h"
+#include "client/worker/middle/earmark.h"
 
 namespace tenure::worker {
 
@@ -25,6 +28,8 @@ class Victims {
       ++late_;
     } else {
       gave_on_.set(victim->tenancy->device);
+      const auto earmark = earmarks.find(victim->tenancy->device);
+      if (earmark != earmarks.end()) earmark->second->blocks += victim->entries.size();
       return victim->entries.size();
     }
     return 0;
@@ -39,6 +44,8 @@ class Victims {
     late_ = 0;
     late_on_ = {};
   }
+
+  std::map<size_t, std::shared_ptr<Earmark>> earmarks;  // by device, if the victims are to be kept
 
  private:
   // Fenced and released ones cost nothing. This only stops an `evict` that never gives any other.

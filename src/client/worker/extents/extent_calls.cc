@@ -192,12 +192,9 @@ Job ExtentCalls::offer_again(Handle handle) {
                     .id = old.terms.id,
                     .tag = old.terms.tag,
                     .deadline = old.terms.deadline,
-                    .blanks = old.terms.is_extent()};
-  // Offsets mean nothing in an extent, and its id must be in some record at every moment.
-  if (!old.terms.is_extent()) {
-    proposal.gaps = gaps_of(*handle);
-    proposal.replaces = old;
-  }
+                    .blanks = old.terms.is_extent(),
+                    .replaces = old};
+  if (!old.terms.is_extent()) proposal.gaps = gaps_of(*handle);  // offsets mean nothing in an extent
   std::multiset<std::string>& returning = device_of(*handle).returning;
   const auto mark = returning.emplace(old.terms.tag.view());
   co_await handle->drained();
@@ -207,6 +204,11 @@ Job ExtentCalls::offer_again(Handle handle) {
   while (!taken.entries.empty()) {
     const Published outcome = co_await publish(*handle->tenancy, taken.entries, proposal);
     if (!leaves_blocks(outcome)) break;
+    if (session.claims().device_time() >= old.terms.deadline) {
+      discard(handle->tenancy, std::move(taken.entries));
+      co_await offers::withdraw(session.claims(), session.layout(), old, /*expired=*/true);
+      break;
+    }
     // With no room in the inbox, the blocks wait here for an accept of this worker. A close waits with them.
     std::vector<Miss> unblanked;
     if (proposal.blanks && waiting_for(old, taken) != nullptr) {
@@ -217,10 +219,6 @@ Job ExtentCalls::offer_again(Handle handle) {
       Handle again = hold(ledger_, handle->tenancy, taken, old, kMaxClaimBlocks);
       again->extras->origin->parts[0].listed = false;
       deliver(*waiting, std::move(again));
-      break;
-    }
-    if (session.claims().device_time() >= old.terms.deadline) {
-      discard(handle->tenancy, std::move(taken.entries));
       break;
     }
     co_await sleep(runtime_, kLookAgain);

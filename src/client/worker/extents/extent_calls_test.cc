@@ -96,6 +96,13 @@ class PutBack : public Offers {
     EXPECT_EQ(sibling.store(address_of(kBlock), "used"), Status::kOk);
     return handle;
   }
+  void fill_inbox() {
+    for (unsigned count = 1; count < kOffersPerHead; ++count) {
+      core.extents().give(claim(1), 0, "other", 60s, 1s,
+                          [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
+      pool.pass(10ms);
+    }
+  }
   std::string contents() const { return sibling.load(address_of(kBlock), 4).text(); }
 
   static constexpr Block kBlock{kSegmentBlocks - 1};
@@ -114,13 +121,27 @@ TEST_F(PutBack, AnExtentIsOnOfferAgainAndBlankOnADeviceThatDrains) {
   EXPECT_EQ(contents(), std::string(4, 0));
 }
 
+TEST_F(PutBack, AnExtentPastItsDeadlineExpiresAndIsNeverOnOfferAgain) {
+  const Handle handle = used_extent();
+  pool.pass(offers::kDefaultLifetime);
+  core.extents().put_back(handle);
+  pool.pass(10ms);
+  EXPECT_EQ(rig.header().free, kSegmentBlocks);
+  EXPECT_EQ(rig.record(0).offers_expired, 1);
+}
+
+TEST_F(PutBack, AnExtentThatFindsTheInboxFullOutlivesAClose) {
+  const Handle handle = used_extent();
+  fill_inbox();
+  core.extents().put_back(handle);
+  core.close(1s, [](const Result<>&) {});
+  pool.pass(2s);
+  EXPECT_EQ(rig.record(0).offered, kOffersPerHead);
+}
+
 TEST_F(PutBack, AnExtentThatFindsTheInboxFullIsBlankForTheNextAccept) {
   const Handle handle = used_extent();
-  for (unsigned count = 1; count < kOffersPerHead; ++count) {
-    core.extents().give(claim(1), 0, "other", 60s, 1s,
-                        [](const Result<>& given) { EXPECT_TRUE(given.ok()); });
-    pool.pass(10ms);
-  }
+  fill_inbox();
   core.extents().put_back(handle);
   const Handle again = accept("tag");
   ASSERT_TRUE(again);

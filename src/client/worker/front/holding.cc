@@ -9,15 +9,16 @@ namespace tenure::worker {
 // Room for some thousands of holdings, taken from the kernel and given back to it whole.
 struct HoldingSlab {
   static constexpr size_t kCapacity = 2048;
+  static constexpr size_t kBytes = kCapacity * sizeof(Holding);
 
-  explicit HoldingSlab(HoldingLedger& owner) : ledger(&owner) {}
+  HoldingSlab(HoldingLedger& owner, Mapping room) : memory(std::move(room)), ledger(&owner) {}
   HoldingSlab(const HoldingSlab&) = delete;
   HoldingSlab& operator=(const HoldingSlab&) = delete;
   ~HoldingSlab() { std::ranges::destroy(holdings()); }
 
   std::span<Holding> holdings() const { return {memory.as<Holding>(), made}; }
 
-  Mapping memory{kCapacity * sizeof(Holding)};
+  Mapping memory;
   size_t made = 0;
   size_t in_use = 0;
   HoldingLedger* ledger;  // null once the ledger is gone; the slab then goes with its last holding
@@ -56,10 +57,22 @@ HoldingLedger::~HoldingLedger() {
   }
 }
 
+bool HoldingLedger::map_ahead(size_t count) {
+  const size_t unmade = slabs_.empty() ? 0 : HoldingSlab::kCapacity - slabs_.back()->made;
+  try {
+    while (unmade + ahead_.size() * HoldingSlab::kCapacity < count) ahead_.emplace_back(HoldingSlab::kBytes);
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
+}
+
 Holding& HoldingLedger::take_spare() {
   if (spare_.empty()) {
     if (slabs_.empty() || slabs_.back()->made == HoldingSlab::kCapacity) {
-      slabs_.push_back(std::make_unique<HoldingSlab>(*this));
+      if (ahead_.empty()) ahead_.emplace_back(HoldingSlab::kBytes);
+      slabs_.push_back(std::make_unique<HoldingSlab>(*this, std::move(ahead_.back())));
+      ahead_.pop_back();
       ++empty_slabs_;
     }
     HoldingSlab& slab = *slabs_.back();
@@ -102,7 +115,7 @@ HoldingLedger::Iterator& HoldingLedger::Iterator::operator++() {
     if (rest_.empty()) rest_ = ledger_->slabs_[next_slab_++]->holdings();
     const SpinLock::Hold hold(ledger_->lock);
     for (; !rest_.empty() && !current_; rest_ = rest_.subspan(1)) {
-      if (!rest_.front().let_go) current_ = &rest_.front();
+      if (!rest_.front().let_go || (draining_too_ && rest_.front().accesses > 0)) current_ = &rest_.front();
     }
   }
   return *this;

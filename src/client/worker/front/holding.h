@@ -3,6 +3,7 @@
 
 #include "client/worker/device_tenancy.h"
 #include "client/worker/front/spin_lock.h"
+#include "core/base/system.h"
 
 namespace tenure::worker {
 
@@ -135,6 +136,10 @@ class HoldingLedger {
 
   Handle add(std::shared_ptr<DeviceTenancy> tenancy, Entries entries);
 
+  // Maps the memory for that many more now, since a failure later could not be undone. False if there is
+  // none.
+  bool reserve(size_t count) { return count <= spare_.size() || map_ahead(count - spare_.size()); }
+
   // Blank holdings, for the stock to fill in and to empty again on its callers' threads.
   std::vector<Holding*> lend_blanks(size_t count);
   static void return_blanks(std::span<Holding* const> blanks);
@@ -175,24 +180,30 @@ class HoldingLedger {
 
   class Iterator {
    public:
-    explicit Iterator(const HoldingLedger& ledger) : ledger_(&ledger) { ++*this; }
+    Iterator(const HoldingLedger& ledger, bool draining_too) : ledger_(&ledger), draining_too_(draining_too) {
+      ++*this;
+    }
     const Handle& operator*() const { return current_; }
     Iterator& operator++();
     bool operator==(std::default_sentinel_t /*end*/) const { return !current_; }
 
    private:
     const HoldingLedger* ledger_;
+    bool draining_too_;
     Handle current_;
     std::span<Holding> rest_;  // of the current slab
     size_t next_slab_ = 0;
   };
   struct Handles {
-    Iterator begin() const { return Iterator(ledger); }
+    Iterator begin() const { return {ledger, draining_too}; }
     static std::default_sentinel_t end() { return {}; }
     const HoldingLedger& ledger;
+    bool draining_too = false;
   };
   // Those that have not been let go, in no order. They may be let go during the walk.
   Handles handles() const { return {*this}; }
+  // The same, with those whose blocks cannot leave until an access has ended.
+  Handles handles_and_draining() const { return {*this, true}; }
 
   // It covers the moments at which a holding begins, is emptied, or is met by a walk. The stock shares it.
   alignas(64) mutable SpinLock lock;
@@ -209,11 +220,13 @@ class HoldingLedger {
     holding.handles.store(1, std::memory_order_relaxed);
     holding.let_go.store(false, std::memory_order_relaxed);
   }
+  bool map_ahead(size_t count);
   Holding& take_spare();
   void free_empty_slabs();
 
   uint64_t ids_ ABSL_GUARDED_BY(lock) = 0;
   alignas(64) std::vector<std::unique_ptr<HoldingSlab>> slabs_;
+  std::vector<Mapping> ahead_;   // for the next slabs
   std::vector<Holding*> spare_;  // the latest is used first, since it is still in cache
   size_t empty_slabs_ = 0;
 };

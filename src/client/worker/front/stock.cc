@@ -30,6 +30,7 @@ Stock::Taken Stock::take(BlockCount blocks, Instant uptime, bool evicts) {
   news_.largest = std::max(news_.largest, blocks);
   // A level that has risen is made up over many takes, so none is slow and no fault can wipe a cache.
   taken.lack = std::min<BlockCount>(std::max<int64_t>(-slack_, 0), 2 * blocks + terms_.owed);
+  taken.evicted = evicted();
   taken.wake = (fullest == nullptr || above_mark_ <= 0) && !std::exchange(woken_, true);
   if (taken.wake) news_.low = announce(true);
   return taken;
@@ -42,6 +43,9 @@ Stock::Duty Stock::drop(Drop drop) {
   if (gives_blocks && !holding.condemned && terms_.counted[holding.tenancy->device]) {
     slack_ += std::ssize(holding.entries);
     dropped_blocks_ += std::ssize(holding.entries);
+  }
+  if (gives_blocks && !holding.condemned && drop.evicted) {
+    evicted_.store(evicted() + holding.entries.size(), std::memory_order_relaxed);
   }
   const bool first = !std::exchange(watched_, true);
   const auto shelf = std::ranges::find(shelves_, holding.tenancy, &Shelf::tenancy);

@@ -20,6 +20,7 @@ class Stock {
   struct Taken {
     Holding* holding = nullptr;  // a detached Handle, or none if too few blocks were in hand
     BlockCount lack = 0;         // how many blocks of victims would keep the stock at its level
+    BlockCount evicted = 0;      // as `evicted()` was then
     bool wake = false;           // the middle has work that should not wait for its next tick
   };
   struct Drop {
@@ -66,6 +67,8 @@ class Stock {
     std::shared_ptr<void> library;  // the holding's, which the caller keeps until it has woken the middle
   };
   Duty drop(Drop drop);
+  // The blocks of all victims so far, whichever thread ended them.
+  BlockCount evicted() const { return evicted_.load(std::memory_order_relaxed); }
   bool has_news() const { return has_news_.load(std::memory_order_relaxed); }
   bool has_woken() const { return has_woken_.load(std::memory_order_relaxed); }
 
@@ -110,6 +113,7 @@ class Stock {
   int64_t above_mark_ ABSL_GUARDED_BY(ledger_.lock) = 0;
   int64_t slack_ ABSL_GUARDED_BY(ledger_.lock) = INT32_MAX;  // the stock, the drops and the credit
   int64_t dropped_blocks_ ABSL_GUARDED_BY(ledger_.lock) = 0;
+  std::atomic<BlockCount> evicted_ = 0;  // changed only under the lock
   News news_ ABSL_GUARDED_BY(ledger_.lock);
   std::vector<Shelf> shelves_ ABSL_GUARDED_BY(ledger_.lock);
   std::vector<Holding*> blanks_

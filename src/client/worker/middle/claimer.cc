@@ -47,6 +47,10 @@ std::optional<Failure> drop_misses(DeviceTenancy& tenancy, Entries& entries, siz
 
 Cancel Claimer::order(const Order& order, Done<Handle> done) {
   if (closed_) return fail(done, worker_closed());
+  // A stock has a holding for each block. The slack is for what needs one and places no order, as an accept.
+  constexpr size_t kSlack = 1024;
+  if (!ledger_.reserve(open_.size() + kSlack + (order.customer == Customer::kStock ? order.blocks : 0)))
+    return fail(done, unavailable("this process cannot map memory for another claim; release some"));
   const auto open = make_recycled<OpenOrder>(static_cast<Book&>(*this), order, std::move(done));
   open->place = open_.insert(open_.end(), open);
   open->serial = ++orders_;
@@ -79,7 +83,7 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
     if (own_blocks_would_do(*open)) {
       open->tried_own = true;
       need_reserve(*open, true);
-      while (reserve_.coming() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
+      while (reserve_.under_way() > 0 && !open->answered()) co_await sleep(runtime_, kRefillPoll);
       reserve_.give_way();
     } else if (room_.blames_quota(order.blocks, open->refusal) && order.customer != Customer::kStock &&
                open->quota_moves_left > 0) {
@@ -258,11 +262,14 @@ void Claimer::devices_changed() {
 
 bool Claimer::own_blocks_would_do(const OpenOrder& open) {
   if (open.order.customer != Customer::kCaller || open.tried_own || open.answered()) return false;
-  const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.coming());
+  const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.under_way());
   int64_t others = allowance(open.order.blocks);
   if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
   const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
-  return own > 0 && helps && own + others >= static_cast<int64_t>(open.order.blocks);
+  // An empty reserve may have had the quota when the device judged, and would take what is moved for the
+  // claim.
+  const bool rivals = reserve_.is_open() && open.refusal == Failure::kQuota;
+  return (own > 0 || rivals) && helps && own + others >= static_cast<int64_t>(open.order.blocks);
 }
 
 void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
@@ -277,7 +284,8 @@ void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
   const auto could_hold = [&](size_t device) {
     return router_.grant().devices[device].blocks >= order.blocks;
   };
-  if (!order.wait || open->answered() || std::ranges::none_of(members(router_.serving()), could_hold)) {
+  const bool waits = order.wait && runtime_.now() < order.waits_until;
+  if (!waits || open->answered() || std::ranges::none_of(members(router_.serving()), could_hold)) {
     return end(*open, error);
   }
   open->waited_out = error;
@@ -297,7 +305,8 @@ void Claimer::end(OpenOrder& open, Result<Handle> outcome) {
   const Customer customer = open.order.customer;
   if (outcome.ok() && customer != Customer::kStock) {
     tally_.granted(outcome.value()->tenancy->session.claims().heard_at() - open.order.began);
-  } else if (!outcome.ok() && customer == Customer::kCaller) {
+  } else if (!outcome.ok() && customer == Customer::kCaller &&
+             !open.order.goes_on(outcome.error(), runtime_.now())) {
     tally_.failed(outcome.error());
   }
   std::exchange(open.done, nullptr)(std::move(outcome));
@@ -385,7 +394,7 @@ DeviceSet Claimer::with_own_run(BlockCount blocks) const {
 int64_t Claimer::held_back() const {
   int64_t blocks = 0;
   for (const size_t device : members(router_.usable()))
-    blocks += std::ssize(router_.tenancy(device)->outbox.held());
+    blocks += static_cast<int64_t>(router_.tenancy(device)->outbox.spare());
   return blocks;
 }
 

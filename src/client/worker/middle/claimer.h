@@ -22,8 +22,9 @@ namespace tenure::worker {
 class IdleBlocks {
  public:
   virtual ~IdleBlocks() = default;
-  virtual BlockCount size() const = 0;  // in hand, on devices that can be used
-  virtual BlockCount coming() const = 0;
+  virtual bool is_open() const = 0;
+  virtual BlockCount size() const = 0;       // in hand, on devices that can be used
+  virtual BlockCount under_way() const = 0;  // in refills that will soon be answered
   // Moves what is in hand to the outboxes.
   virtual void give_way() = 0;
 };
@@ -49,7 +50,7 @@ class Claimer final : private OpenOrder::Book {
   // How many blocks of victims a claim needs first, by the last counts. None if by those no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
-  int64_t held_back() const;  // in the outboxes
+  int64_t held_back() const;  // in the outboxes, and spare
   // The devices on which the worker is known to hold a run of that length.
   DeviceSet with_own_run(BlockCount blocks) const;
   uint64_t grants() const { return grants_; }

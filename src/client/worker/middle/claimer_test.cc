@@ -1,5 +1,6 @@
 #include "client/worker/middle/claimer.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -103,6 +104,17 @@ class FullDevice : public testing::Test {
     std::set<uint32_t> blocks;
     while (first < end) blocks.insert(first++);
     pool.run(release(blocks));
+  }
+  // For the other worker's claim of 4 blocks, which has lost a race on another device.
+  size_t found_when_outraced() {
+    Entries found;
+    const auto find = [&]() -> Task<std::optional<Failure>> {
+      const auto wanted = [] { return true; };
+      Need need{.blocks = 4, .since = pool.now(), .outraced = true};
+      Search::Gather finding = other.placement().find(need, found, wanted);
+      co_return co_await finding;
+    };
+    return pool.run(find()) ? 0 : found.size();
   }
 
   control::TestPool pool;
@@ -388,15 +400,28 @@ TEST_F(FullDevice, AClaimThatLostARaceElsewhereIsNotRefusedOnOldNews) {
   EXPECT_EQ(other.claim(1).refusal(), "full");
   release_range(0, 1000);
   pool.pass(6ms);
-  Entries found;
-  const auto find = [&]() -> Task<std::optional<Failure>> {
-    const auto wanted = [] { return true; };
-    Need need{.blocks = 4, .since = pool.now(), .outraced = true};
-    Search::Gather finding = other.placement().find(need, found, wanted);
-    co_return co_await finding;
-  };
-  EXPECT_EQ(pool.run(find()), std::nullopt);
-  EXPECT_EQ(found.size(), 4);
+  EXPECT_EQ(found_when_outraced(), 4);
+}
+
+// A known issue.
+TEST_F(FullDevice, ExpectedToFailOnASlowLinkAClaimIsNotRefusedOnOldNews) {
+  pool.round_trip = 1ms;
+  other.placement().set_hosts(64);
+  for (int look = 0; look < 4; ++look) EXPECT_EQ(other.claim(1).refusal(), "full");
+  release_range(0, 1000);
+  pool.pass(6ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found_when_outraced(), 4), "");
+}
+
+TEST_F(FullDevice, AClaimThatLostARaceLeavesOnlyTheLastBlocksOfADeviceThatQueues) {
+  EXPECT_EQ(other.claim(1).refusal(), "full");
+  release_range(0, kBlocks / 200);
+  pool.round_trip = 1ms;
+  other.placement().set_hosts(64);
+  for (int look = 0; look < 4; ++look) EXPECT_EQ(other.claim(kBlocks).refusal(), "full");
+  Need lost{.blocks = 1, .since = pool.now()};
+  other.placement().missed(lost, 0);
+  EXPECT_EQ(found_when_outraced(), 4);
 }
 
 RC_GTEST_PROP(Marks, OfAnyValueCostNoBlock, (bool contiguous)) {

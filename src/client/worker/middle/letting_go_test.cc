@@ -171,6 +171,15 @@ TEST_F(StoreToASibling, DoesNotLandInTheBlocksNextClaim) {
   EXPECT_TRUE(stored() == Bytes(data.size()));
 }
 
+TEST_F(StoreToASibling, DoesNotLandInTheNextClaimOfABlockThatItFoundFree) {
+  ASSERT_EQ(rig().release(sibling, kFirst, 2), Status::kOk);
+  core.access_raw(address, Source(data), 10ms, [](const Result<>& result) { EXPECT_FALSE(result.ok()); });
+  pool.pass(20ms);
+  ASSERT_EQ(rig().claim(sibling, kFirst, 2), Status::kOk);
+  pool.pass(1s);
+  EXPECT_TRUE(stored() == Bytes(data.size()));
+}
+
 TEST_F(StoreToASibling, OutlastsAnOutageAndABrokenLink) {
   std::optional<Result<>> outcome;
   pool.down[0] = true;

@@ -21,8 +21,13 @@ struct Order {
   Instant began;
   Instant deadline;
   Customer customer = Customer::kCaller;
-  std::optional<size_t> renews_on{};   // the only device that it tries
-  std::optional<size_t> victims_on{};  // the device that it tries first, with all that the outboxes hold
+  Instant waits_until = Instant::max();  // its caller then looks for victims again, so that is no refusal yet
+  std::optional<size_t> renews_on{};     // the only device that it tries
+  std::optional<size_t> victims_on{};    // the device that it tries first, with all that the outboxes hold
+
+  bool goes_on(const Error& error, Instant now) const {
+    return wait && now >= waits_until && error.failure() < Failure::kFenced;
+  }
 };
 
 // An order that has begun, and how far it has got. It may come to have attempts under way on several devices.

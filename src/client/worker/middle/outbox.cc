@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/fair_records.h"
+
 namespace tenure::worker {
 namespace {
 
@@ -27,6 +29,10 @@ void Outbox::flush(Instant deadline, Done<bool> done) {
 
 bool Outbox::has(absl::FunctionRef<bool(const TableEntry&)> wanted) const {
   return std::ranges::any_of(held_.all(), wanted) || std::ranges::any_of(leaving_.all(), wanted);
+}
+
+void Outbox::for_each(absl::FunctionRef<void(const TableEntry&)> visit) const {
+  for (const EntryQueue* queue : {&held_, &leaving_}) std::ranges::for_each(queue->all(), visit);
 }
 
 void Outbox::send_and_answer(Instant deadline, Done<bool> done) {
@@ -58,26 +64,48 @@ void Outbox::let_leave(BlockCount blocks) {
 
 // A request is about to leave. True if the held blocks are to go with it.
 bool Outbox::let_held_ride() {
-  if (held_.size() == 0 || session_.runtime().now() <= renewed_at_ + kMemory) return false;
-  let_leave(held_.size());
+  if (spare() == 0 || session_.runtime().now() <= renewed_at_ + kMemory) return false;
+  let_leave(spare());
   return true;
 }
 
 BlockCount Outbox::send(BlockCount most) {
-  const BlockCount blocks = std::min(most, held_.size());
+  const BlockCount blocks = std::min(most, session_.lost() ? held_.size() : spare());
   let_leave(blocks);
   session_.lost() ? resolve(leaving_.size(), Status::kFenced) : fill_window();
   return blocks;
 }
 
-void Outbox::send_aged() {
+void Outbox::send_aged(bool keeps) {
   const BlockCount young = std::exchange(young_, 0);
-  send(search_.is_tight() ? held_.size() - std::min(young, held_.size()) : held_.size());
+  kept_ = keeps && session_.runtime().now() <= kept_at_ + kMemory ? std::min(kept_, held_.size()) : 0;
+  send(search_.is_tight() ? beyond(held_.size(), young + kept_) : held_.size());
+}
+
+void Outbox::keep_spare() {
+  kept_ = spare();
+  kept_at_ = session_.runtime().now();
+}
+
+std::shared_ptr<Earmark> Outbox::earmark(BlockCount most, Instant until) {
+  std::erase_if(earmarks_, [](const std::weak_ptr<Earmark>& each) { return each.expired(); });
+  auto made = std::make_shared<Earmark>(most, until, beyond(held_.size() + coming_, earmarked()));
+  earmarks_.push_back(made);
+  return made;
+}
+
+BlockCount Outbox::earmarked() const {
+  BlockCount blocks = 0;
+  for (const std::weak_ptr<Earmark>& each : earmarks_) {
+    const std::shared_ptr<Earmark> mark = each.lock();
+    if (mark && session_.runtime().now() < mark->until) blocks += std::min(mark->most, mark->blocks.load());
+  }
+  return blocks;
 }
 
 BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
   if (held_.size() == 0 || session_.runtime().now() < frees_until_) return 0;
-  const std::span<const TableEntry> oldest = held_.all().first(std::min(blocks, held_.size()));
+  const std::span<const TableEntry> oldest = held_.all().first(std::min(blocks, spare()));
   const auto apart = [](const TableEntry& one, const TableEntry& next) {
     return one.block + 1 != next.block;
   };
@@ -87,7 +115,11 @@ BlockCount Outbox::renewable(BlockCount blocks, bool contiguous) const {
 }
 
 Entries Outbox::take(BlockCount blocks) {
-  if (blocks > 0) expect_renewal();
+  if (blocks > 0) {
+    expect_renewal();
+    kept_ = beyond(kept_, blocks);
+    kept_at_ = renewed_at_;
+  }
   const std::span<const TableEntry> oldest = held_.pop(blocks);
   return {oldest.begin(), oldest.end()};
 }

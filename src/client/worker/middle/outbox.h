@@ -11,6 +11,7 @@
 #include "client/worker/back/search.h"
 #include "client/worker/call.h"
 #include "client/worker/front/entry_queue.h"
+#include "client/worker/middle/earmark.h"
 
 namespace tenure::worker {
 
@@ -26,11 +27,15 @@ class Outbox {
   void hold(std::span<const TableEntry> entries);
   // Lets all leave. The answer comes when they are free, as for `release`. REQUIRES: there are some.
   void flush(Instant deadline, Done<bool> done);
-  bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;  // held or leaving
-  // Lets the oldest held blocks leave, and returns how many.
+  bool has(absl::FunctionRef<bool(const TableEntry&)> wanted) const;      // held or leaving
+  void for_each(absl::FunctionRef<void(const TableEntry&)> visit) const;  // likewise
+  // Lets the oldest spare blocks leave, and returns how many.
   BlockCount send(BlockCount most = UINT64_MAX);
   // For a timer. On a tight device, blocks that were not held yet at its last ring stay until the next.
-  void send_aged();
+  // If it `keeps`, so do those of `keep_spare`.
+  void send_aged(bool keeps);
+  // What is spare now is left over from victims. It stays for later claims, until none has come for a second.
+  void keep_spare();
 
   // How many of that claim's blocks `take` can give.
   BlockCount renewable(BlockCount blocks, bool contiguous = false) const;
@@ -41,6 +46,11 @@ class Outbox {
   void stop_renewing();
 
   std::span<const TableEntry> held() const { return held_.all(); }
+  // It begins with the blocks that are spare or coming.
+  std::shared_ptr<Earmark> earmark(BlockCount most, Instant until);
+  void forget_earmarks() { earmarks_.clear(); }
+  BlockCount earmarked() const;
+  BlockCount spare() const { return earmarks_.empty() ? held_.size() : beyond(held_.size(), earmarked()); }
   // Blocks that will be held once the accesses to them have ended.
   BlockCount coming() const { return coming_; }
   void count_coming(int64_t blocks) { coming_ += blocks; }
@@ -72,7 +82,10 @@ class Outbox {
   EntryQueue held_;
   EntryQueue leaving_;
   BlockCount young_ = 0;  // held since send_aged
+  BlockCount kept_ = 0;
+  Instant kept_at_ = Instant::min();
   BlockCount coming_ = 0;
+  std::vector<std::weak_ptr<Earmark>> earmarks_;
   BlockCount in_flight_ = 0;  // the oldest of those that are leaving
   BlockCount window_ = kLargestWindow;
   uint64_t resolved_ = 0;  // blocks, ever

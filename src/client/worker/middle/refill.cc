@@ -202,7 +202,7 @@ void Refill::set_terms(int64_t growth) {
   for (const size_t device : members(usable)) {
     const DeviceTenancy& tenancy = *router_.tenancy(device);
     if (!tenancy.vouching.unwelcome()) terms.serves_until[device] = tenancy.vouching.until();
-    credit += static_cast<int64_t>(tenancy.outbox.held().size() + tenancy.outbox.coming());
+    credit += static_cast<int64_t>(tenancy.outbox.spare() + tenancy.outbox.coming());
   }
   const auto has_blocks = [this](size_t device) { return router_.held(device) > 0; };
   if (std::ranges::any_of(members(room_.granting()), has_blocks) && !open_.empty()) {
@@ -216,6 +216,10 @@ BlockCount Refill::coming() const {
   BlockCount blocks = batch_is_late_ ? 0 : claiming_;
   for (const size_t device : members(router_.usable())) blocks += renewing_[device];
   return blocks;
+}
+
+BlockCount Refill::under_way() const {
+  return coming() + (batch_is_late_ && router_.prompt() == router_.live() ? claiming_ : 0);
 }
 
 void Refill::shrink_to(BlockCount blocks, DeviceSet devices) {

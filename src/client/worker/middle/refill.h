@@ -43,13 +43,15 @@ class Refill final : public IdleBlocks {
   // more.
   Duration interval() const { return std::clamp<Duration>(8 * usual_wait_, 25ms, 250ms); }
 
+  bool is_open() const override { return !open_.empty(); }
   BlockCount size() const override { return stock_.size(router_.usable()); }
-  BlockCount coming() const override;
+  BlockCount under_way() const override;
   void give_way() override { shrink_to(0, router_.live()); }
 
   Jobs& jobs() { return jobs_; }
 
  private:
+  BlockCount coming() const;  // that takes can count on
   Job await_filling(Instant deadline, Done<> filled);
   void review(Instant now);
   int64_t pay(int64_t growth, Instant now);

@@ -139,18 +139,23 @@ class Transfer final : public Cancellable,
     unanswered_ += range.length;
   }
 
-  // A store that the host may not make goes whole, for the device to reject and to log.
+  // Of a store that the host may not make, one piece goes for the device to reject and to log. It expects a
+  // free word, since the host may hold the block by the time it arrives.
   void expect_words(std::span<const Word> words) {
     const Identity& me = session().identity();
     const auto is_the_hosts = [&me](Word word) {
       return word.owner().state() == BlockState::kOwned && word.owner().names(me.head, me.incarnation);
     };
-    if (!std::ranges::all_of(words, is_the_hosts)) return;
     const Address start = std::exchange(runs_, {}).front().range.address;
     uint64_t position = 0;
     for (const Word word : words) {
       const Address address = start + position;
       const uint64_t length = std::min(size_ - position, kBlockBytes - raw(address) % kBlockBytes);
+      if (!is_the_hosts(word)) {
+        size_ = piece_at(raw(address), length);
+        runs_ = {{position, {address, size_, Word(Owner(), 1)}, 0}};
+        return;
+      }
       runs_.push_back({position, {address, length, word}, position});
       position += length;
     }
@@ -195,7 +200,7 @@ class Transfer final : public Cancellable,
   const Handle handle_;  // none for a raw access
   const uint64_t start_;
   RawRuns runs_;
-  const uint64_t size_;
+  uint64_t size_;
   const Buffer buffer_;
   Done<> done_;
   RawStore raw_store_{*tenancy_};

@@ -1,8 +1,8 @@
 // Until when one device's stock may serve takes with no request.
 //
-// Safety needs none of this: a take that follows a fence gives a claim that is fenced. But a host that was
-// fenced for silence should get no take when it wakes. So a take is local only within a second of a request
-// that the device answered, and within the silence limit of a beat that is known to have arrived.
+// A take is local only within its lease (core/protocol/lease.h), so it never names another host's block. A
+// host that was fenced for silence should get no take at all, so it must also be within the silence limit of
+// a beat that is known to have arrived.
 #pragma once
 
 #include "client/worker/middle/outbox.h"

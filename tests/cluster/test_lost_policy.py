@@ -1,4 +1,4 @@
-"""Open bugs in fences and bans. Each test asks for the right behaviour, and so fails."""
+"""A disk or a device returns with a policy that the others have lost or left behind."""
 
 import contextlib
 import json
@@ -7,19 +7,15 @@ import time
 
 import pytest
 
-from faults import SILENCE, dead, paused
-from harness import wait_until
+from faults import dead, paused
+from harness import wait_until, watch
 from snapshots import Snapshot
 
 pytestmark = pytest.mark.release_only
 
 
-def watch(condition, seconds):
-    """Whether the condition comes true in that time."""
-    deadline = time.monotonic() + seconds
-    while not (met := condition()) and time.monotonic() < deadline:
-        time.sleep(0.2)
-    return met
+def open_bug(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(reason=reason, raises=AssertionError))
 
 
 def have_one_policy(managers):
@@ -32,7 +28,6 @@ def is_live(cluster, head):
     return done.returncode == 0 and json.loads(done.stdout)["hosts"][head]["state"] == "live"
 
 
-@pytest.mark.xfail(reason="agents that stopped just before the copy vouch for it", raises=AssertionError)
 def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(configure, tmp_path):
     cluster = configure(hosts=3, size="16MiB", managers=2)
     cluster.set_config("device", 0, log_size="4MiB")
@@ -58,8 +53,8 @@ def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(c
     assert not (ban.returncode == 0 and lifted), "a complete ban was lost"
 
 
-@pytest.mark.xfail(reason="a device that missed its removal counts as a survivor", raises=AssertionError)
-def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack):
+@pytest.mark.parametrize("told", ["d0 m0 h0 h1", open_bug("m0 h0 h1", "only agents know of the removal")])
+def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
     rack = start_rack(hosts=2, devices=2, managers=2)
     rack.daemons["m1"].kill()  # so it misses the new cluster.toml
     for name in ("m0", "h0", "h1"):  # so that no request of theirs waits at the paused device
@@ -68,7 +63,7 @@ def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack):
         for name in ("m0", "h0", "h1"):
             rack.start(name)
         rack.tenure("device", "remove", 1, "--force")
-        for name in ("d0", "m0", "h0", "h1"):
+        for name in told.split():
             rack.install(name)
         rack.tenure("ban", "h1", "--timeout", "60s")
         rack.daemons["m0"].kill()
@@ -78,8 +73,8 @@ def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack):
     assert not watch(lambda: rack.state_of(1) == "live", 8), "the banned host was admitted"
 
 
-@pytest.mark.xfail(reason="counters leap by only 256 for a device with new memory", raises=AssertionError)
-def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure):
+@pytest.mark.parametrize("leaps", [0, open_bug(1, "nothing shows which of two leaps was the later")])
+def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure, leaps):
     cluster = configure(devices=2, managers=2).start()
     away, file = cluster.managers[1], cluster.managers[1].disk / "policy.json"
     for command in ("ban", "unban"):
@@ -89,6 +84,9 @@ def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(conf
         # As 150 more bans and unbans would leave it, had they reached only device 0 and this manager.
         policy = json.loads(file.read_text())
         policy["heads"][0]["banned"]["counter"] += 300
+        if leaps:
+            floor = policy["pool"].setdefault("counter_floor", {"counter": 0, "author": 0, "value": 1})
+            floor["counter"] += 256 * leaps
         file.write_text(json.dumps(policy))
         with dead(cluster.devices[0]):
             cluster.devices[0].wipe_memory()
@@ -97,18 +95,6 @@ def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(conf
     assert not watch(lambda: is_live(cluster, 1), 5), "a complete ban was lost"
 
 
-@pytest.mark.xfail(reason="an agent with no worker waits only 1 s for a device", raises=AssertionError)
-def test_a_hand_over_waits_for_an_agent_that_was_stopped_while_its_device_stalled(configure):
-    cluster = configure().start()
-    cluster.connect(0).claim(4).give(1, "weights", lifetime=600)
-    with paused(cluster.devices[0]):
-        cluster.agents[1].process.terminate()
-        time.sleep(2.5)
-    cluster.agents[1].stop()
-    assert not watch(lambda: cluster.host(1)["last_fence"], 2 * SILENCE), "the hand-over was destroyed"
-
-
-@pytest.mark.xfail(reason="no order is too old for a head with a revoked key", raises=AssertionError)
 def test_a_returning_disk_repeats_no_fence_of_a_host_that_was_once_replaced(configure, tmp_path):
     cluster = configure().start()
     device, manager = cluster.devices[0], cluster.managers[0]

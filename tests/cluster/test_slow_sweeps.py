@@ -1,4 +1,4 @@
-"""An open bug of sweeps. The test asks for the right behaviour, and so fails."""
+"""Sweeps of the largest pool over a slow link."""
 
 import re
 import subprocess
@@ -25,7 +25,6 @@ def delayed(forward, seconds):
 
 
 @pytest.mark.long
-@pytest.mark.xfail(reason="a pass has lanes only for the heads that it began with", raises=AssertionError)
 def test_a_large_fence_just_after_a_small_one_is_free_in_time_on_a_slow_link(configure, monkeypatch):
     cluster = configure(hosts=3, size="8TiB", transport="tcp")
     cluster.set_config("device", 0, log_size="256MiB")

@@ -1,0 +1,30 @@
+#include "tools/supervisor/stand_in.h"
+
+#include "core/config/config_file.h"
+#include "core/config/keys.h"
+
+namespace tenure::supervisor {
+
+// None is forgotten, since a move may be removing them.
+void StandIn::remember_keys(const cluster::Config& config) {
+  std::error_code gone;
+  for (const cluster::Path& file : std::filesystem::directory_iterator(config.keys, gone)) {
+    try {
+      if (file.extension() == ".key") keys_[file.filename()] = cluster::read_key(file, "that key");
+    } catch (const std::runtime_error&) {  // the daemon that needs it will say why
+    }
+  }
+}
+
+const cluster::Path& StandIn::write(cluster::Config config) const {
+  config.keys = dir_ / "keys";
+  // What a manager saved anywhere but on its own disk would be lost, so it must confirm nothing.
+  for (cluster::ManagerConfig& manager : config.managers) manager.state = "/dev/null";
+  for (const auto& [name, key] : keys_) cluster::write_key(config.keys / name, key);
+  cluster::write_config(dir_, render(config));
+  return dir_;
+}
+
+void StandIn::remove() const { remove_all(dir_); }
+
+}  // namespace tenure::supervisor

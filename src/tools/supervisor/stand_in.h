@@ -1,0 +1,27 @@
+// A folder on tmpfs from which daemons can restart while the cluster's own is of no use: after a move to
+// another file system, which nobody has reported yet, or while its cluster.toml is spoilt.
+#pragma once
+
+#include <map>
+
+#include "core/config/config.h"
+
+namespace tenure::supervisor {
+
+class StandIn {
+ public:
+  explicit StandIn(const cluster::Path& runtime) : dir_(runtime / "stand-in") {}
+
+  // Call it while the folder is there.
+  void remember_keys(const cluster::Config& config);
+
+  // Returns the folder.
+  const cluster::Path& write(cluster::Config config) const;
+  void remove() const;
+
+ private:
+  const cluster::Path dir_;
+  std::map<cluster::Path, cluster::HeadKey> keys_;  // by the file's name
+};
+
+}  // namespace tenure::supervisor
