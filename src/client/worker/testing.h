@@ -42,9 +42,9 @@ struct WonBlocks {
 inline void claim_blocks(WorkerCore& core, ClaimRequest request, Duration timeout, Done<WonBlocks> done) {
   core.claim(request, timeout, [&core, done = std::move(done)](Result<Handle> claim) mutable {
     if (!claim.ok()) return done(claim.error());
-    Holding& holding = *claim.value();
-    core.ledger().remove(holding);
-    done(WonBlocks{holding.tenancy, holding.entries});
+    const Handle holding = std::move(claim).value();
+    core.ledger().remove(*holding);
+    done(WonBlocks{holding->tenancy, holding->entries});
   });
 }
 

@@ -105,9 +105,9 @@ Task<bool> list_hand_overs(DeviceTenancy& tenancy, const Askable& worker, Reques
 Task<> RequestReader::answer(std::shared_ptr<DeviceTenancy> tenancy, uint64_t asked) {
   const Identity& me = tenancy->session.identity();
   const offers::Answer word(me.incarnation, me.epoch, asked);
-  Bytes request =
-      copy_of(bytes_of(Range{offers::answer_of(tenancy->session.layout(), me.head, me.slot), sizeof word}));
-  append(request, bytes_of(word));
+  const Range range{offers::answer_of(tenancy->session.layout(), me.head, me.slot), sizeof word};
+  Bytes request(sizeof range + sizeof word);
+  std::ranges::copy(bytes_of(word), std::ranges::copy(bytes_of(range), request.begin()).out);
   const std::optional<Reply> stored = co_await tenancy->session.ask(Op::kStore, std::move(request));
   if (!stored || !stored->ok()) co_return;
   answering_ = tenancy;

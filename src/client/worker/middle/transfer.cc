@@ -146,7 +146,8 @@ class Transfer final : public Cancellable,
     const auto is_the_hosts = [&me](Word word) {
       return word.owner().state() == BlockState::kOwned && word.owner().names(me.head, me.incarnation);
     };
-    const Address start = std::exchange(runs_, {}).front().range.address;
+    const Address start = runs_.front().range.address;
+    runs_.clear();
     uint64_t position = 0;
     for (const Word word : words) {
       const Address address = start + position;
