@@ -76,7 +76,8 @@ def test_a_ban_that_succeeds_on_a_restored_device_holds(configure, tmp_path):
         shutil.copytree(restored.disk, tmp_path / "manager")
     for command in ("ban", "unban") * 3:
         cluster.tenure(command, 1, "--timeout", "60s")
-    wait_until(lambda: '"counter": 6' in (away.disk / "policy.json").read_text())
+    # One disk has the last change. Its counter is not known, since the first may have followed a leap.
+    wait_until(lambda: len({(each.disk / "policy.json").read_text() for each in (restored, away)}) == 1)
     with paused(away, *cluster.agents):
         with dead(device, restored):
             snapshot.put_back()

@@ -1,0 +1,8 @@
+# A test of bans waited for one counter
+
+Found by a run of CI on a crowded machine. It is a wrong test, and no fault of the product.
+
+`test_a_ban_that_succeeds_on_a_restored_device_holds` restarts a device, changes a ban six times, and then waited for the counter 6 on a manager's disk. The wait timed out.
+By reading, the first ban came before the device was sure, so the command made a leap, and the counter was 262. The disk was not kept, and 16 more runs did not show it again.
+
+The test now waits until both managers' disks are alike, since one of them has the last change. What it asserts is unchanged.
