@@ -32,6 +32,12 @@ void copy_words(const Memory& memory, Address address, std::span<std::byte> out)
   }
 }
 
+// A worker may still stand in for an agent that stopped long ago, and must not cut what a later one asked
+// for.
+DeviceTime grace_given(const Call& call, DeviceTime standing, DeviceTime asked) {
+  return std::min(call.caller.role == Role::kWorker ? std::max(standing, asked) : asked, call.now + kGrace);
+}
+
 }  // namespace
 
 SpinLock& ControlArea::lock_of(Address address) const {
@@ -89,13 +95,9 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   Status status = call.verdict(may_store(call.caller, memory_.layout(), range.address, range.length));
   if (status == Status::kOk && !memory_.back(range.address, range.length)) status = Status::kNoMemory;
   if (log(call, Op::kStore, status, range) != Status::kOk) return status;
-  copy_in(range.address, bytes);
+  copy_in(call, range.address, bytes);
   if (range.address == memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, beat)) {
     put(memory_.head(call.caller.head).heard_at, call.now);
-  }
-  if (memory_.layout().heads.contains(range.address)) {
-    DeviceTime& grace_until = memory_.head(call.caller.head).grace_until;
-    if (get(grace_until) > call.now + kGrace) put(grace_until, call.now + kGrace);
   }
   if (memory_.layout().records.contains(range.address)) {
     const Address record =
@@ -108,7 +110,8 @@ Status ControlArea::store(const Call& call, const Range& range, ByteView bytes) 
   return status;
 }
 
-void ControlArea::copy_in(Address address, ByteView bytes) {
+void ControlArea::copy_in(const Call& call, Address address, ByteView bytes) {
+  const Address grace = memory_.layout().heads.at(raw(call.caller.head)) + offsetof(HeadRecord, grace_until);
   const Address end = address + bytes.size();
   for (Address at = word_below(address); at < end; at = at + kWordBytes) {
     const uint64_t start = raw(std::max(at, address));
@@ -116,7 +119,12 @@ void ControlArea::copy_in(Address address, ByteView bytes) {
     uint64_t word = get(memory_.at<uint64_t>(at));
     std::memcpy(reinterpret_cast<std::byte*>(&word) + (start - raw(at)), &bytes[start - raw(address)],
                 raw(std::min(end, at + kWordBytes)) - start);
-    put(memory_.at<uint64_t>(at), word);
+    if (at == grace) {
+      DeviceTime& until = memory_.at<DeviceTime>(at);
+      put(until, grace_given(call, get(until), std::bit_cast<DeviceTime>(word)));
+    } else {
+      put(memory_.at<uint64_t>(at), word);
+    }
   }
 }
 

@@ -14,6 +14,22 @@ TEST(Grace, IsCutToItsLimitHoweverMuchIsAskedFor) {
   EXPECT_EQ(rig.record(0).grace_until, kStart + kGrace);
 }
 
+TEST(Grace, IsLengthenedByAWorkerAndShortenedOnlyByTheAgent) {
+  Rig rig;
+  const Address grace = rig.layout.heads.at(0) + offsetof(HeadRecord, grace_until);
+  const Client agent = rig.attach(0);
+  const Client worker = rig.join(agent);
+  const auto after_asking = [&](const Client& client, Duration length) {
+    EXPECT_EQ(client.send_store(grace, bytes_of(kStart + length)).status(), Status::kOk);
+    return rig.record(0).grace_until - kStart;
+  };
+  EXPECT_EQ(after_asking(agent, kGrace), kGrace);
+  EXPECT_EQ(after_asking(worker, kGraceStep), kGrace);
+  EXPECT_EQ(after_asking(agent, 1s), 1s);
+  EXPECT_EQ(after_asking(worker, kGraceStep), kGraceStep);
+  EXPECT_EQ(after_asking(worker, 24h), kGrace);
+}
+
 TEST(Grace, GoesToHostsThatHaveNotFollowedAMoveWhenAManagerHas) {
   Rig rig({.address = 1});
   rig.attach(0);
