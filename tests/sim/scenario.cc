@@ -141,6 +141,8 @@ class Scenario : Stage {
       if (!accepting || !on_offer()) continue;
       for (User* user : users()) user->accept_all();
       await_calls();
+      // An accept that timed out in its last step owns the blocks until it has put them back.
+      if (leaks()) scheduler.run_until(world.now() + 1s, [this] { return on_offer(); });
     } while (!scheduler.failed() && world.now() < end && on_offer());
   }
 

@@ -17,11 +17,8 @@ void Stage::census(unsigned promise) {
 }
 
 void Stage::await_reclaim(Duration limit) {
-  const auto leaks = [](const Server* server) { return server->witness.first_leak().has_value(); };
   const Time end = world.now() + limit;
-  while (!scheduler.failed() && world.now() < end && std::ranges::any_of(world.in_pool(), leaks)) {
-    scheduler.run_until(world.now() + 100ms);
-  }
+  while (!scheduler.failed() && world.now() < end && leaks()) scheduler.run_until(world.now() + 100ms);
 }
 
 void Stage::await_calls() {
@@ -29,6 +26,11 @@ void Stage::await_calls() {
   scheduler.run_until(world.now() + kSettling, [&] {
     return std::ranges::all_of(all, [](User* user) { return user->calls_open() == 0; });
   });
+}
+
+bool Stage::leaks() {
+  return std::ranges::any_of(world.in_pool(),
+                             [](const Server* server) { return server->witness.first_leak().has_value(); });
 }
 
 bool Stage::on_offer() {

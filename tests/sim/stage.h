@@ -16,6 +16,8 @@ struct Stage {
   void await_reclaim(Duration limit);
   void await_calls();
 
+  // Whether some block is neither free nor held.
+  bool leaks();
   bool on_offer();
   // No device may be draining. One that is also refuses hand-overs.
   bool all_grant();
