@@ -53,6 +53,14 @@ class InHand {
   uint64_t index_ = kNone;
 };
 
+Task<std::optional<Reply>> store_in_body(TableSession& session, const Offer& offer, uint64_t offset,
+                                         Bytes bytes) {
+  const Range range{session.layout().offer_bodies.at(offer.index) + offset, bytes.size(),
+                    Word(offer.state.bits())};
+  bytes.insert(bytes.begin(), bytes_of(range).begin(), bytes_of(range).end());
+  return session.ask(Op::kStore, std::move(bytes));
+}
+
 // Wins a record in the receiver's inbox, and stores the offer in it. It is kReady once both are done.
 Task<Published> write_record(TableSession& session, std::vector<Item> items, const Proposal& proposal,
                              OfferState::Party party, InHand& in_hand, Offer& offer) {
@@ -95,9 +103,7 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
     append(body, bytes_of_all(items));
     append(body, bytes_of(uint64_t{proposal.gaps.size()}));
     append(body, bytes_of_all(proposal.gaps));
-    const Range range{session.layout().offer_bodies.at(offer.index), body.size(), Word(offer.state.bits())};
-    body.insert(body.begin(), bytes_of(range).begin(), bytes_of(range).end());
-    const std::optional<Reply> stored = co_await session.ask(Op::kStore, std::move(body));
+    const std::optional<Reply> stored = co_await store_in_body(session, offer, 0, std::move(body));
     if (!stored) co_return Published::kLost;
     // An OfferCleaner that has seen the record without terms for kStepLimit may be about to end it.
     if (stored->ok() && stored->now - inbox->now < kStepLimit) co_return Published::kReady;
@@ -127,7 +133,9 @@ Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer
   }
   const auto owner_after = [&](size_t step) { return blanks && step % 2 == 0 ? session.owner() : to; };
   size_t done = 0;
+  bool begun = false;
   const auto step_done = [&] {
+    begun = true;
     entries[blanks ? done / 2 : done].word = before[done].word.passed_to(owner_after(done));
     ++done;
   };
@@ -143,12 +151,23 @@ Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer
     if (stop.status == Status::kMismatch) co_return Published::kBeaten;
     // The device pledges room for all of the words with the first. Only the end of the receiver or of the
     // record can refuse a later one.
-    if (stop.status != Status::kBroken) co_return done == 0 ? refusal(stop.status) : Published::kBeaten;
+    if (stop.status != Status::kBroken) co_return begun ? Published::kBeaten : refusal(stop.status);
 
     const std::optional<Snapshot> now = co_await look_again(session, offer.index, before);
     if (!now) co_return Published::kLost;
     // Only a giver can change its own word.
     while (done < before.size() && now->entries[done].word != before[done].word) step_done();
+    if (now->state == offer.state && blanks && done % 2 == 1) {
+      // The device was killed between a block's two steps, so a store may have come since. It takes both
+      // again.
+      TableEntry& offering = before[done];
+      before[--done] = offering;
+      offering.word = offering.word.passed_to(session.owner());
+      const Item item{offering.block, offering.word.passed_to(to).generation()};
+      const std::optional<Reply> stored = co_await store_in_body(
+          session, offer, sizeof(Terms) + done / 2 * sizeof item, copy_of(bytes_of(item)));
+      if (!stored || !stored->ok()) co_return Published::kBeaten;
+    }
     if (now->state == offer.state) continue;
 
     // A record that is in use again, or long over, was ready only if all of the words have passed.
@@ -157,7 +176,7 @@ Task<Published> commit_give(TableSession& session, Entries& entries, Offer offer
       while (done < before.size()) step_done();
       co_return Published::kReady;
     }
-    co_return done == 0 ? Published::kCalledOff : Published::kBeaten;
+    co_return begun ? Published::kBeaten : Published::kCalledOff;
   }
 }
 

@@ -1,7 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "client/worker/testing.h"
 #include "client/worker/worker_core.h"
+#include "control/offers/offer_cleaner.h"
 
 namespace tenure::worker {
 namespace {
@@ -54,6 +57,27 @@ TEST_F(Offers, AGiveAndAnAcceptEndByTheirTimeoutsAtWhicheverStepThoseCome) {
     if (!handle) handle = accept("tag");
     ASSERT_TRUE(handle);
   }
+}
+
+TEST_F(Offers, AHandOverWhoseAcceptsAreAllCutShortStandsUntilItsFirstDeadline) {
+  const device::Rig& rig = pool.rigs[0];
+  Channel manager(pool, pool.sites[0].endpoint, Credential{rig.manager.identity()});
+  offers::OfferCleaner cleaner(manager, rig.layout);
+  const Task<> cleaning = cleaner.run(std::nullopt);
+  const Instant deadline = pool.now() + 10s;
+  core.extents().give(claim(3), 0, "tag", 10s, 1s, [](const Result<>&) {});
+  for (pool.pass(1s); pool.now() < deadline; pool.pass(1s)) {
+    ASSERT_EQ(rig.record(0).offered, 3);
+    const Cancel accepting =
+        core.extents().accept("tag", 3, 1s, [](const Result<Handle>& result) { EXPECT_FALSE(result.ok()); });
+    pool.loses_reply = [&] {
+      if (const auto call = accepting.lock(); call && rig.record(0).owned > 0) call->cancel();
+      return false;
+    };
+    pool.pass(10ms);
+    pool.loses_reply = [] { return false; };
+  }
+  EXPECT_EQ(rig.header().free, kSegmentBlocks);
 }
 
 TEST_F(Offers, AReleaseByTagFindsItsOwnBlocksInAJoinedClaim) {
@@ -119,6 +143,28 @@ TEST_F(PutBack, AnExtentIsOnOfferAgainAndBlankOnADeviceThatDrains) {
   EXPECT_EQ(rig.record(0).offered, 1);
   ASSERT_TRUE(accept("tag"));
   EXPECT_EQ(contents(), std::string(4, 0));
+}
+
+TEST_F(PutBack, AnExtentIsBlankThoughItsDeviceWasKilledBetweenABlocksRenewalAndItsOffer) {
+  const Handle handle = used_extent();
+  const DeviceSession& session = handle->tenancy->session;
+  const auto is_written = [&] {
+    return std::ranges::any_of(std::views::iota(0U, kOffersPerHead), [&](uint32_t index) {
+      const auto state = rig.manager.read<OfferState>(rig.layout.offers.at(index));
+      return state.stage() == OfferStage::kWriting &&
+             rig.manager.read<offers::Terms>(rig.layout.offer_bodies.at(index)).belong_to(state);
+    });
+  };
+  core.extents().put_back(handle);
+  while (!is_written()) pool.pass(control::TestPool::kRoundTrip / 4);
+  // The chain is on its way, and only its first CAS runs.
+  pool.reset_links();
+  ASSERT_EQ(rig.pass(rig.connect(session.identity()), session.owner(), raw(kBlock)), Status::kOk);
+  rig.open();
+  ASSERT_EQ(rig.connect(sibling.identity()).store(address_of(kBlock), "late"), Status::kOk);
+  pool.pass(1s);
+  ASSERT_TRUE(accept("tag"));
+  EXPECT_EQ(rig.connect(sibling.identity()).load(address_of(kBlock), 4).text(), std::string(4, 0));
 }
 
 TEST_F(PutBack, AnExtentPastItsDeadlineExpiresAndIsNeverOnOfferAgain) {
