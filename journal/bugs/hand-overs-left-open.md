@@ -5,7 +5,6 @@ Found by the model that made those fixes, by reading.
 | Fault | Why it stays | Test |
 |---|---|---|
 | `extent release --tag` can say "Released." while a late worker of 0.3.0 holds a hand-over | That library neither answers nor records its accept, so it looks like any idle worker. Counting all such workers' blocks would keep every release by tag from ending | `test_open_extents.py` |
-| An id is refused after a part of its extent was put back | The new record has the smaller size, and no spare field for the first. The add changes nothing | The same |
 
 Two others break no promise. A hand-over that the program did have, and puts back in a full inbox, is released with its other claims if its `close` times out. And if the device is killed between a record's CAS and the next word,
 and that worker then dies and is replaced, the offer's blocks wait for its deadline.

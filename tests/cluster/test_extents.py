@@ -94,6 +94,19 @@ def test_adds_with_one_id_are_one_offer_even_at_once_and_after_it_is_accepted(co
     assert "names another offer" in other.stderr
 
 
+def test_an_id_keeps_its_size_after_parts_of_its_extent_were_put_back(cluster):
+    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
+    fabric.add(1, "kv", 4, id="job", lifetime=600)
+    claim = worker.accept("kv")
+    for left in (3, 2):
+        claim.release_blocks(claim.blocks[:1])
+        claim._put_back()
+        claim = worker.accept("kv")
+        assert fabric.add(1, "kv", 4, id="job").blocks == left
+        with pytest.raises(ValueError, match="names another offer, of 4 blocks"):
+            fabric.add(1, "kv", left, id="job")
+
+
 @pytest.mark.parametrize(
     ("arguments", "message"),
     [

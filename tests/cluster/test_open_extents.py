@@ -34,15 +34,3 @@ def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release(config
     cluster.connect(1).accept("kv").release()
     with paused(late):
         assert fabric.release(1, tag="kv", wait=0.2) == 4
-
-
-@pytest.mark.xfail(reason="the record has only the blocks that were put back", raises=ValueError)
-def test_an_id_can_be_repeated_after_a_part_of_its_extent_was_put_back(configure):
-    cluster = configure().start()
-    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
-    fabric.add(1, "kv", 4, id="job", lifetime=600)
-    claim = worker.accept("kv")
-    claim.release_blocks(claim.blocks[:1])
-    claim._put_back()
-    with worker.accept("kv"):
-        assert fabric.add(1, "kv", 4, id="job").blocks == 3

@@ -67,13 +67,17 @@ Task<std::optional<Extent>> ExtentOperator::earlier_add(Head head, const AddOrde
     });
     if (found == all.end()) co_return std::nullopt;
     const offers::Terms& terms = found->offer.terms;
-    if (terms.tag.view() != order.tag || terms.count != size_of(order)) {
-      throw std::invalid_argument(
-          fmt::format("the id \"{}\" names another offer, of {} blocks under the tag \"{}\"", order.id,
-                      terms.count, terms.tag.view()));
-    }
+    control::ManagerPort& on = pool_.port(found->device);
+    const std::optional<BlockCount> read = co_await offers::read_added(on.reader, on.layout, found->offer);
+    const BlockCount added = reached(read, raw(found->device));
     std::optional<Extent> extent = co_await describe(head, *found);
-    if (extent) co_return extent;
+    if (!extent) continue;  // its record has ended, so what was read may be another's
+    if (terms.tag.view() != order.tag || added != size_of(order)) {
+      throw std::invalid_argument(
+          fmt::format("the id \"{}\" names another offer, of {} blocks under the tag \"{}\"", order.id, added,
+                      terms.tag.view()));
+    }
+    co_return extent;
   }
 }
 

@@ -11,6 +11,10 @@ namespace {
 // A busy inbox always has a record that ends while it is read.
 constexpr unsigned kMostReads = 4;
 
+Address end_of_items(const Layout& layout, const Offer& offer) {
+  return layout.offer_bodies.at(offer.index) + sizeof(Terms) + offer.terms.count * sizeof(Item);
+}
+
 Task<> end_if_released(Channel& channel, const Layout& layout, Offer offer) {
   const std::optional<BlockCount> held = co_await count_held(channel, layout, offer);
   if (held == 0U) co_await withdraw(channel, layout, offer);
@@ -85,8 +89,7 @@ Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout
 }
 
 Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& layout, Offer offer) {
-  const Address start =
-      layout.offer_bodies.at(offer.index) + sizeof(Terms) + offer.terms.count * sizeof(Item);
+  const Address start = end_of_items(layout, offer);
   const Reply counted = co_await channel.load(start, sizeof(uint64_t));
   if (!counted.ok()) co_return std::nullopt;
   const auto count = read_as<uint64_t>(counted.payload);
@@ -100,6 +103,14 @@ Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& 
   const bool rising = std::ranges::adjacent_find(gaps, std::greater_equal(), &Gap::position) == gaps.end();
   if (!rising || gaps.back().position >= offer.terms.count + count) co_return std::nullopt;
   co_return gaps;
+}
+
+Task<std::optional<BlockCount>> read_added(Channel& channel, const Layout& layout, Offer offer) {
+  // An extent has no gaps, so this follows their count.
+  const Reply reply =
+      co_await channel.load(end_of_items(layout, offer) + sizeof(uint64_t), sizeof(BlockCount));
+  if (!reply.ok()) co_return std::nullopt;
+  co_return std::max<BlockCount>(read_as<BlockCount>(reply.payload), offer.terms.count);
 }
 
 Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer) {

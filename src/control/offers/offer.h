@@ -22,7 +22,8 @@ inline constexpr Duration kStepLimit = 3s;
 struct Offer {
   uint64_t index = 0;  // Layout::offer_index
   OfferState state;
-  Terms terms;  // zeros until the offerer has stored them
+  Terms terms;           // zeros until the offerer has stored them
+  BlockCount added = 0;  // from read_added, once an extent has been taken
 
   bool is_open() const { return state.stage() != OfferStage::kAccepted; }
   Word word_of(const Item& item) const { return {terms.offeree, item.generation}; }
@@ -55,6 +56,8 @@ Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offe
 Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer);
 // Also nothing if the gaps do not fit the offer.
 Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& layout, Offer offer);
+// The size with which an extent was added. It has fewer blocks if only a part of it was put back.
+Task<std::optional<BlockCount>> read_added(Channel& channel, const Layout& layout, Offer offer);
 // How many of an accepted offer's blocks its acceptor still holds.
 Task<std::optional<BlockCount>> count_held(Channel& channel, const Layout& layout, Offer offer);
 

@@ -103,6 +103,7 @@ Task<Published> write_record(TableSession& session, std::vector<Item> items, con
     append(body, bytes_of_all(items));
     append(body, bytes_of(uint64_t{proposal.gaps.size()}));
     append(body, bytes_of_all(proposal.gaps));
+    append(body, bytes_of(proposal.replaces ? proposal.replaces->added : BlockCount{0}));
     const std::optional<Reply> stored = co_await store_in_body(session, offer, 0, std::move(body));
     if (!stored) co_return Published::kLost;
     // An OfferCleaner that has seen the record without terms for kStepLimit may be about to end it.

@@ -62,12 +62,13 @@ struct Item {
 
 // A place in a given claim whose block was released on its own. The receiver's claim has the same gap, so
 // that offsets mean what they meant to the giver. The Items are followed by a uint64_t count of these, and
-// then by the gaps in order.
+// then by the gaps in order. Last comes a uint64_t: the size with which an extent that was put back had been
+// added, or 0.
 struct Gap {
   uint32_t position;
   Block block;
 };
 static_assert(sizeof(Terms) == 216 && sizeof(Gap) == sizeof(Item) &&
-              sizeof(Terms) + (kMaxClaimBlocks + 1) * sizeof(Item) <= kOfferBodyBytes);
+              sizeof(Terms) + (kMaxClaimBlocks + 2) * sizeof(Item) <= kOfferBodyBytes);
 
 }  // namespace tenure::offers

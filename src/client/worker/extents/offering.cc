@@ -131,11 +131,16 @@ void inherit_tags(Holding& joined, std::span<Holding* const> claims) {
 Task<Taken> take_offer(DeviceTenancy& tenancy, Offer& offer, std::function<bool()> wanted) {
   DeviceSession& session = tenancy.session;
   auto reading = offers::read_items(session.claims(), session.layout(), offer);
+  Task<std::optional<BlockCount>> sizing;
+  if (offer.terms.is_extent()) sizing = offers::read_added(session.claims(), session.layout(), offer);
   std::optional<std::vector<offers::Gap>> gaps =
       co_await offers::read_gaps(session.claims(), session.layout(), offer);
   const std::optional<std::vector<offers::Item>> items = co_await reading;
+  std::optional<BlockCount> added = 0;
+  if (offer.terms.is_extent()) added = co_await sizing;
+  offer.added = added.value_or(0);
   const bool sound =
-      items && gaps && !items->empty() && items->size() == offer.terms.count &&
+      added && items && gaps && !items->empty() && items->size() == offer.terms.count &&
       (gaps->empty() || !offer.terms.is_extent()) &&
       offer.terms.offeree == Owner::offeree(session.identity().head, session.identity().incarnation);
   if (!sound) co_return Taken{};
