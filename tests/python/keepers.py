@@ -17,6 +17,13 @@ def index_of(cluster):
     return cluster.runtime / "host-0.cache.index"
 
 
+def first_block(cluster):
+    """The pool's number for the block that the cache claimed first."""
+    with index_of(cluster).open("rb") as index:
+        index.seek(0x51008000)
+        return int.from_bytes(index.read(8), "little")
+
+
 def overwrite(cluster, offset, data):
     with index_of(cluster).open("r+b") as index:
         index.seek(offset)

@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from keepers import LARGE, WRITING, freeze, index_of, restart_keeper, stop_keeper
+from keepers import LARGE, WRITING, first_block, freeze, index_of, restart_keeper, stop_keeper
 from values import MIB, spawn_user, value_of
 
 import tenure
@@ -178,6 +178,20 @@ def test_sets_take_turns_with_a_batch_that_has_all_the_room(one_cluster, open_ca
 
     with ThreadPoolExecutor(4) as threads:
         assert [*threads.map(store, range(4))] == [[True] * 24] * 4
+
+
+@pytest.mark.parametrize("size", [BLOCK, BLOCK + BLOCK // 2])
+def test_a_batch_outlasts_the_giving_back_of_a_block_that_it_writes_to(tapped, open_cache, size):
+    cluster, tap = tapped(hosts=1, size="64MiB")
+    cache, writer = open_cache(cluster, capacity=3 * BLOCK), spawn_user(cluster, timeout=600)
+    trap = tap.trap("worker", "store", least=100_000)
+    writer.begin(f"result = cache.set_many((key, value_of(key, {size})) for key in 'abcdefgh')")
+    trap.wait()
+    block = first_block(cluster)
+    cluster.tenure("extent", "release", "--head", 0, "--range", f"{block}-{block}", "--wait", "60s")
+    trap.let_go()
+    assert writer.finish() == [True] * 8
+    assert cache.get_many(list("gh")) == [value_of(key, size) for key in "gh"]
 
 
 @pytest.mark.release_only

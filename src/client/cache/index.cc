@@ -194,6 +194,11 @@ bool Index::is_intact(EntryId id) const {
   return header().sealing == 0 || stored_checksum(id) == checksum(id);
 }
 
+bool Index::is_withdrawn(EntryRef ref) const {
+  const uint64_t word = entry(ref.id()).state;
+  return ref.is_current(word) && (word & state::kValid) == 0;
+}
+
 std::optional<Location> Index::locate(EntryRef ref) const {
   const IndexEntry& value = entry(ref.id());
   Location location{.entry = ref, .size = value.size};

@@ -74,6 +74,8 @@ class Index {
   // Whether the entry's key, size and pieces agree with its checksum, if the keeper writes any.
   bool is_intact(EntryId id) const;
   bool is_unfinished(EntryId id) const { return (entry(id).used & kUnfinished) != 0; }
+  // Whether the entry has been made invalid, and not yet reused.
+  bool is_withdrawn(EntryRef ref) const;
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to

@@ -105,7 +105,8 @@ void ValueMover<Byte>::finish(Value& value, Era era, uint64_t length, const Resu
   if (!result.ok()) {
     const bool unavailable = result.error().failure() == Failure::kUnavailable;
     const bool out_of_memory = unavailable && Unavailable(result.error()).reason() == "memory";
-    value.outcome = std::max(value.outcome, out_of_memory ? Moved::kOutOfMemory : Moved::kFailed);
+    const Moved failed = result.error().failure() == Failure::kNotOwner ? Moved::kRejected : Moved::kFailed;
+    value.outcome = std::max(value.outcome, out_of_memory ? Moved::kOutOfMemory : failed);
     value.failed_on = era;
     stalled_ |= unavailable && !out_of_memory;
   }

@@ -21,6 +21,7 @@ enum class Moved : uint8_t {
   kWhole,
   kSkipped,      // because another value's device did not answer
   kOutOfMemory,  // on the device
+  kRejected,     // because one of its blocks has been released. Stores to the others may yet land
   kFailed,       // so some of its stores may yet land
 };
 

@@ -9,7 +9,7 @@ constexpr uint64_t kBatchBytes =
     256 << 20;  // reserved at once, so that making room keeps nobody waiting long
 // The set that has the room may be one that a signal handler of this very thread has interrupted.
 constexpr int kMostAsksForRoom = 60;
-constexpr int kAttemptsOutOfMemory = 3;
+constexpr int kAttempts = 3;
 
 using Storer = ValueMover<const std::byte>;
 
@@ -22,7 +22,7 @@ class ValueWriter {
   void run(std::span<CacheSet> items) {
     link_ = host_.borrow_link();
     while (link_ && !items.empty()) items = items.subspan(write_some(items));
-    if (link_) host_.give_back(std::move(link_));
+    if (link_ && !unfinished_) host_.give_back(std::move(link_));
   }
 
  private:
@@ -38,10 +38,11 @@ class ValueWriter {
                           .index = index_.header().id,
                           .space = index_.id_of(options_.name_space),
                           .patience = options_.timeout / 2,
-                          .out_of_memory = std::exchange(out_of_memory_, {})};
+                          .out_of_memory = out_of_memory_};
     for (int asked = 1;; ++asked, request.out_of_memory = {}) {
       auto reserved =
           link_->ask<EntryRef>(request, bytes_of_all(wanted), options_.timeout, host_.interrupted());
+      unfinished_ = false;
       if (reserved[0] || reserved.size() == 1) return reserved;
       if (asked == kMostAsksForRoom || host_.interrupted()()) return {};
     }
@@ -49,10 +50,10 @@ class ValueWriter {
 
   // Returns how many items it is done with.
   size_t write_some(std::span<CacheSet> items) {
-    const bool repeats = out_of_memory_ != Era{};
     const std::vector<EntryRef> reserved = reserve(items);
     if (reserved.empty()) return items.size();
-    if (!reserved[0]) return repeats ? give_up(items) : 1;
+    if (!reserved[0]) return give_up(items);
+    out_of_memory_ = {};
     std::vector<Location> locations;
     for (const EntryRef ref : reserved) {
       std::optional<Location> location = index_.locate(ref);
@@ -64,29 +65,39 @@ class ValueWriter {
     for (const Location& location : locations) stores.push_back({&location, items[stores.size()].parts});
     Storer::move(worker_, stores, options_.timeout, host_.interrupted());
 
-    size_t done = stores.size();
-    bool may_land = false;
-    for (size_t at = 0; at < stores.size(); ++at) {
-      const Moved outcome = stores[at].outcome;
-      if (outcome != Moved::kWhole) index_.withdraw(reserved[at]);
-      may_land |= outcome == Moved::kFailed;
-      const bool finished = outcome != Moved::kFailed && index_.finish(reserved[at]);
-      if (outcome == Moved::kOutOfMemory && at < done) {
-        done = at;
-        out_of_memory_ = stores[at].failed_on;
-      }
-      items[at].stored = finished && outcome == Moved::kWhole && at < done;  // the rest are set again
-    }
-    if (may_land) link_.reset();
-    // The rest are set again once the keeper has freed some memory, unless that has been in vain.
+    const size_t done = finish(items, stores);
     attempts_ = done == 0 ? attempts_ + 1 : 0;
-    return attempts_ == kAttemptsOutOfMemory ? give_up(items) : done;
+    return attempts_ == kAttempts ? give_up(items) : done;
   }
 
-  // The device has no memory for the first item. Returns how many come before a smaller one.
+  // Returns how many come before the first that is worth setting again, because the keeper can free memory for
+  // it, or has given back its block. Those after it are set again too, so nobody may see them before that.
+  size_t finish(std::span<CacheSet> items, std::span<const Storer::Value> stores) {
+    const auto ends_call = [this](const Storer::Value& store) {
+      return store.outcome == Moved::kFailed ||
+             (store.outcome == Moved::kRejected && !index_.is_withdrawn(store.location->entry));
+    };
+    const bool ends = std::ranges::any_of(stores, ends_call);
+    size_t done = stores.size();
+    for (size_t at = 0; at < stores.size(); ++at) {
+      const Moved outcome = stores[at].outcome;
+      const EntryRef reserved = stores[at].location->entry;
+      if (!ends && outcome != Moved::kWhole) done = std::min(done, at);
+      if (outcome == Moved::kOutOfMemory && at == done) out_of_memory_ = stores[at].failed_on;
+      const bool keeps = outcome == Moved::kWhole && at < done;
+      if (!keeps) index_.withdraw(reserved);
+      const bool may_land = outcome >= Moved::kRejected;
+      unfinished_ |= may_land;
+      items[at].stored = !may_land && index_.finish(reserved) && keeps;
+    }
+    if (ends) link_.reset();
+    return done;
+  }
+
+  // On the first item, and if the device has no memory for it, on all that come before a smaller one.
   size_t give_up(std::span<const CacheSet> items) {
     attempts_ = 0;
-    out_of_memory_ = {};
+    if (std::exchange(out_of_memory_, {}) == Era{}) return 1;
     const auto is_smaller = [&](const CacheSet& item) {
       return size_of(item.parts) < size_of(items[0].parts);
     };
@@ -98,6 +109,7 @@ class ValueWriter {
   HostAccess& host_;
   const CacheOptions& options_;
   std::unique_ptr<KeeperLink> link_;
+  bool unfinished_ = false;  // some reservations are, and stand until the link's next request or its end
   Era out_of_memory_{};
   int attempts_ = 0;
 };
