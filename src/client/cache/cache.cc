@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
+#include "client/cache/call.h"
 #include "client/cache/host_socket.h"
 #include "client/cache/linked_socket.h"
 #include "client/cache/reading.h"
@@ -34,11 +35,29 @@ CacheOptions checked(CacheOptions options) {
   return options;
 }
 
+std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions& options) {
+  const std::shared_ptr<const cache::Index> index = host.view().index;
+  try {
+    std::unique_ptr<cache::KeeperLink> link = index ? host.borrow_link() : nullptr;
+    if (!link) return std::nullopt;
+    const cache::KeeperRequest request{.verb = cache::Verb::kStats,
+                                       .index = index->header().id,
+                                       .space = index->id_of(options.name_space)};
+    const CacheStats stats =
+        link->ask<CacheStats>(request, {}, options.timeout, host.interrupted())[0];
+    host.give_back(std::move(link));
+    return stats;
+  } catch (const std::runtime_error& error) {
+    host.lose_keeper(error);
+    return std::nullopt;
+  }
+}
+
 // One process's part in a Cache. A forked child needs one of its own.
 struct Membership {
   Membership(const CacheOptions& given, Duration patience)
       : options(given), host(cache::HostAccess::of(given.socket, given)) {
-    absl::Cleanup leave = [this] { host->leave(options); };  // if a callback throws
+    absl::Cleanup leave = [this] { host->leave(options); };
     host->join(options, patience);
     std::move(leave).Cancel();
   }
@@ -58,7 +77,18 @@ struct Cache::Parts {
   explicit Parts(const CacheOptions& given)
       : options(checked(given)), membership(new Membership(options, Duration::max())) {}
   Parts(const Parts&) = delete;
-  ~Parts() { delete membership; }
+  ~Parts() {
+    const library::CancellationHeldOff held_off;
+    delete membership;
+  }
+
+  // Returns `work(host)`.
+  template <typename Work>
+  auto call(Work work) {
+    std::invoke_result_t<Work, cache::HostAccess&> result{};
+    cache::Call::run(options, [&] { result = work(host()); });
+    return result;
+  }
 
   cache::HostAccess& host() {
     Membership* present = membership;
@@ -71,7 +101,7 @@ struct Cache::Parts {
 
   std::optional<uint64_t> find(std::string_view key, bool use) {
     check_key(key);
-    const std::shared_ptr<const cache::Index> index = host().view().index;
+    const auto index = call([](cache::HostAccess& own) { return own.view().index; });
     if (!index) return std::nullopt;
     const auto location = index->find(index->name_of(options.name_space, key), options.timeout / 2);
     if (!location) return std::nullopt;
@@ -83,7 +113,10 @@ struct Cache::Parts {
   std::atomic<Membership*> membership;
 };
 
-Cache::Cache(const CacheOptions& options) : parts_(std::make_unique<Parts>(options)) {}
+Cache::Cache(const CacheOptions& options) {
+  cache::Call::run(options, [&] { parts_ = std::make_unique<Parts>(options); });
+}
+
 Cache::Cache(Cache&&) noexcept = default;
 Cache& Cache::operator=(Cache&&) noexcept = default;
 Cache::~Cache() = default;
@@ -92,14 +125,12 @@ void Cache::check_key(std::string_view key) { check_length(key, "key"); }
 
 void Cache::set_many(std::span<CacheSet> items) {
   for (const CacheSet& item : items) check_key(item.key);
-  const cache::HostAccess::Call call(parts_->options);
-  cache::set_values(parts_->host(), parts_->options, items);
+  cache::Call::run(parts_->options, [&] { cache::set_values(parts_->host(), parts_->options, items); });
 }
 
 void Cache::get_many(std::span<CacheGet> items) {
   for (const CacheGet& item : items) check_key(item.key);
-  const cache::HostAccess::Call call(parts_->options);
-  cache::get_values(parts_->host(), parts_->options, items);
+  cache::Call::run(parts_->options, [&] { cache::get_values(parts_->host(), parts_->options, items); });
 }
 
 bool Cache::set(std::string_view key, std::span<const std::byte> value) {
@@ -137,33 +168,19 @@ std::optional<bool> Cache::erase(std::string_view key) {
   const std::string& name_space = parts_->options.name_space;
   bool found = false;
   const auto erase = [&](const cache::Index& index) { found = index.erase(index.name_of(name_space, key)); };
-  return parts_->host().erase_in(name_space, erase) ? std::optional(found) : std::nullopt;
+  return parts_->call([&](cache::HostAccess& host) {
+    return host.erase_in(name_space, erase) ? std::optional(found) : std::nullopt;
+  });
 }
 
 bool Cache::clear() {
   const std::string& name_space = parts_->options.name_space;
-  return parts_->host().erase_in(name_space,
-                                 [&](const cache::Index& index) { index.clear(index.id_of(name_space)); });
+  const auto clear = [&](const cache::Index& index) { index.clear(index.id_of(name_space)); };
+  return parts_->call([&](cache::HostAccess& host) { return host.erase_in(name_space, clear); });
 }
 
 std::optional<CacheStats> Cache::stats() {
-  const cache::HostAccess::Call call(parts_->options);
-  cache::HostAccess& host = parts_->host();
-  const std::shared_ptr<const cache::Index> index = host.view().index;
-  try {
-    std::unique_ptr<cache::KeeperLink> link = index ? host.borrow_link() : nullptr;
-    if (!link) return std::nullopt;
-    const cache::KeeperRequest request{.verb = cache::Verb::kStats,
-                                       .index = index->header().id,
-                                       .space = index->id_of(parts_->options.name_space)};
-    const CacheStats stats =
-        link->ask<CacheStats>(request, {}, parts_->options.timeout, host.interrupted())[0];
-    host.give_back(std::move(link));
-    return stats;
-  } catch (const std::runtime_error& error) {
-    host.lose_keeper(error);
-    return std::nullopt;
-  }
+  return parts_->call([this](cache::HostAccess& host) { return ask_stats(host, parts_->options); });
 }
 
 }  // namespace tenure

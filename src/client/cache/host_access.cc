@@ -5,6 +5,8 @@
 
 #include <map>
 
+#include "client/cache/call.h"
+
 namespace tenure::cache {
 namespace {
 
@@ -48,9 +50,7 @@ std::shared_ptr<HostAccess> HostAccess::of(const std::filesystem::path& agent_so
 HostAccess::HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command)
     : agent_socket_(std::move(agent_socket)),
       keeper_command_(std::move(keeper_command)),
-      interrupted_([this] {
-        return stopping_ || (calling_ != nullptr && calling_->interrupted && calling_->interrupted());
-      }),
+      interrupted_([this] { return stopping_ || Call::is_interrupted(); }),
       forks_at_birth_(forks) {}
 
 HostAccess::~HostAccess() {
@@ -66,7 +66,6 @@ HostAccess::~HostAccess() {
 bool HostAccess::is_inherited() const { return forks.load(std::memory_order_relaxed) != forks_at_birth_; }
 
 void HostAccess::join(const CacheOptions& options, Duration patience) {
-  const Call call(options);
   {
     const std::scoped_lock warning(warning_);
     members_.insert(&options);
@@ -233,7 +232,7 @@ void HostAccess::lose_keeper(const std::exception& why) {
       fmt::format("the cache at {} is out of reach for now: {}", agent_socket_.string(), why.what());
   const std::scoped_lock warning(warning_);
   for (const CacheOptions* member : std::set(members_)) {  // a `warn` may open or close another
-    if (members_.contains(member) && member->warn) member->warn(text);
+    if (members_.contains(member) && member->warn) Call::call_back([&] { member->warn(text); });
   }
 }
 

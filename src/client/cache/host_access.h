@@ -35,17 +35,6 @@ class HostAccess {
     const EntryRef reserved_;
   };
 
-  // While it lasts, this thread's waits ask that Cache's `interrupted`.
-  class Call {
-   public:
-    explicit Call(const CacheOptions& options) : outer_(std::exchange(calling_, &options)) {}
-    Call(const Call&) = delete;
-    ~Call() { calling_ = outer_; }
-
-   private:
-    const CacheOptions* const outer_;
-  };
-
   static std::shared_ptr<HostAccess> of(const std::filesystem::path& agent_socket,
                                         const CacheOptions& options);
   HostAccess(std::filesystem::path agent_socket, std::vector<std::string> keeper_command);
@@ -85,8 +74,6 @@ class HostAccess {
   bool tell_keeper() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void await_keeper(Duration timeout);
   void report_counts();
-
-  static inline thread_local const CacheOptions* calling_ = nullptr;
 
   const std::filesystem::path agent_socket_;
   const std::vector<std::string> keeper_command_;

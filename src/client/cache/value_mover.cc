@@ -39,11 +39,7 @@ void ValueMover<Byte>::wait_for_less_than(uint64_t bytes) {
       while (under_way_ >= bytes && Instant::clock::now() < end) mutex_.wait(changed_, end);
       if (under_way_ < bytes) return;
     }
-    try {
-      if (!interrupted_()) continue;
-    } catch (const std::exception&) {
-      // It must not unwind past the accesses under way, and counts as true.
-    }
+    if (!interrupted_()) continue;
     for (const std::function<void()>& stop : std::exchange(stops_, {})) stop();
   }
 }

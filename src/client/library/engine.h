@@ -2,29 +2,15 @@
 // asynchronous ones. A Worker and its Claims share one.
 #pragma once
 
-#include <pthread.h>
-
 #include <map>
 
 #include "client/agent_link/agent_link.h"
+#include "client/library/cancellation.h"
 #include "client/library/shared_loop.h"
 #include "client/worker/worker_core.h"
 #include "tenure/tenure.h"
 
 namespace tenure::library {
-
-// pthread_cancel takes effect only after this is gone. Inside a call it would strand the loop's other
-// threads.
-class CancellationHeldOff {
- public:
-  CancellationHeldOff() { pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &before_); }
-  CancellationHeldOff(const CancellationHeldOff&) = delete;
-  CancellationHeldOff& operator=(const CancellationHeldOff&) = delete;
-  ~CancellationHeldOff() { pthread_setcancelstate(before_, nullptr); }
-
- private:
-  int before_ = PTHREAD_CANCEL_ENABLE;
-};
 
 class Engine : public std::enable_shared_from_this<Engine> {
  public:
