@@ -5,6 +5,7 @@ import signal
 import stat
 
 import pytest
+from keepers import restart_keeper
 from values import MIB, forks, spawn_user
 
 from harness import BLOCK, is_running, pause, wait_until
@@ -223,3 +224,28 @@ result = os.wait()[1] == 0
 """)
     finally:
         one_cluster.agents[0].resume()
+
+
+@pytest.mark.release_only
+def test_thousands_of_open_caches_with_a_capacity_stop_no_set(one_cluster, open_cache):
+    first = open_cache(one_cluster, capacity=BLOCK)
+    others = [Cache(one_cluster.dir, 0, capacity=BLOCK, timeout=20) for _ in range(8200)]
+    restart_keeper(one_cluster, first)
+    assert others[-1].set("key", b"value") and first.stats().capacity == BLOCK
+
+
+@pytest.mark.release_only
+def test_a_namespace_too_many_with_a_capacity_is_refused_and_stops_no_other(one_cluster, open_cache):
+    first = open_cache(one_cluster, capacity=BLOCK)
+
+    def open_more(number):
+        return Cache(one_cluster.dir, 0, namespace=str(number), capacity=BLOCK, timeout=20)
+
+    others = [open_more(number) for number in range(8188)]
+    with pytest.raises(ValueError, match="8189 namespaces"):
+        open_more(8188)
+    restart_keeper(one_cluster, first)
+    assert others[-1].set("key", b"value") and others[-1].stats().capacity == BLOCK
+    first.close()
+    assert open_more(8188).set("key", b"value")
+    open_cache(one_cluster)  # which ends the keeper afterwards

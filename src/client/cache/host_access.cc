@@ -3,9 +3,8 @@
 #include <fmt/core.h>
 #include <pthread.h>
 
-#include <map>
-
 #include "client/cache/call.h"
+#include "core/net/socket.h"
 
 namespace tenure::cache {
 namespace {
@@ -15,6 +14,8 @@ constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kStartTimeout = 10s;  // for an interpreter to start on a busy machine
 constexpr Duration kJoinTimeout = 3s;
 constexpr Duration kReplyCheck = 10ms;  // another thread may take the reply that this one waits for
+// One hello states them all.
+constexpr size_t kMostCapacities = (net::kMaxMessageBytes - sizeof(KeeperRequest)) / sizeof(StatedCapacity);
 
 struct Accesses {
   Mutex mutex;
@@ -68,13 +69,17 @@ bool HostAccess::is_inherited() const { return forks.load(std::memory_order_rela
 void HostAccess::join(const CacheOptions& options, Duration patience) {
   {
     const std::scoped_lock warning(warning_);
-    members_.insert(&options);
     const MutexLock lock(mutex_);
-    warned_ = false;  // this one has not heard
     if (options.capacity) {
-      capacities_.emplace(options.name_space, *options.capacity);
+      if (capacities_.size() == kMostCapacities && !capacities_.contains(options.name_space)) {
+        throw std::invalid_argument(fmt::format(
+            "a process may have {} namespaces open with a capacity: close one first", kMostCapacities));
+      }
+      capacities_[options.name_space].insert(*options.capacity);
       opened_.insert(options.name_space);
     }
+    members_.insert(&options);
+    warned_ = false;  // this one has not heard
   }
   if (const std::scoped_lock joining(first_join_); !std::exchange(join_begun_, true)) {
     connect(options.timeout, patience);
@@ -87,10 +92,11 @@ void HostAccess::join(const CacheOptions& options, Duration patience) {
 
 void HostAccess::leave(const CacheOptions& options) {
   const std::scoped_lock warning(warning_);
-  members_.erase(&options);
-  if (!options.capacity) return;
+  if (members_.erase(&options) == 0 || !options.capacity) return;
   const MutexLock lock(mutex_);
-  capacities_.erase(capacities_.find({options.name_space, *options.capacity}));
+  std::multiset<uint64_t>& stated = capacities_.at(options.name_space);
+  stated.erase(stated.find(*options.capacity));
+  if (stated.empty()) capacities_.erase(options.name_space);
   untold_ = true;
   tell_keeper();
 }
@@ -164,7 +170,7 @@ void HostAccess::connect(Duration timeout, Duration patience) {
 
 std::vector<StatedCapacity> HostAccess::stated_capacities() const {
   std::vector<StatedCapacity> stated;
-  for (const auto& [name_space, bytes] : capacities_) stated.push_back({index_->id_of(name_space), bytes});
+  for (const auto& [name_space, all] : capacities_) stated.push_back({index_->id_of(name_space), *all.rbegin()});
   return stated;
 }
 

@@ -4,6 +4,7 @@
 // While the slot or the keeper is lacking, a thread keeps trying to get it, and no caller waits.
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
@@ -97,7 +98,7 @@ class HostAccess {
   // The capacities stand while this link does.
   std::shared_ptr<KeeperLink> anchor_ ABSL_GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<KeeperLink>> idle_ ABSL_GUARDED_BY(mutex_);
-  std::multiset<std::pair<std::string, uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);
+  std::map<std::string, std::multiset<uint64_t>> capacities_ ABSL_GUARDED_BY(mutex_);  // by namespace
   bool untold_ ABSL_GUARDED_BY(mutex_) = false;               // one has ended since the last hello
   std::set<std::string> opened_ ABSL_GUARDED_BY(mutex_);      // with a capacity, unknown to the keeper
   std::set<std::string> unanswered_ ABSL_GUARDED_BY(mutex_);  // of those, the ones that were sent
