@@ -1,6 +1,7 @@
 import os
 import socket
 import struct
+import signal
 import subprocess
 import sys
 import tracemalloc
@@ -305,6 +306,21 @@ def test_values_survive_restarts_and_the_service_gets_its_place_back(configure, 
     assert (stats.values, stats.value_bytes, stats.evictions) == (len(sizes), sum(sizes.values()), 0)
     assert cache.clear()
     wait_until(lambda: cluster.status()["free"] == 600)
+
+
+def test_a_hang_up_stops_only_a_service_and_costs_no_value(one_cluster, open_cache, start_service):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    on_demand = cache.stats().keeper_pid
+    os.kill(on_demand, signal.SIGHUP)
+    assert cache.set("other", b"value") and cache.stats().keeper_pid == on_demand
+    service = start_service(one_cluster, cache, ["env", "--default-signal=HUP", TENURE, "cache"])
+    service.send_signal(signal.SIGHUP)
+    assert service.wait() == 0
+    service = start_service(one_cluster, cache, ["env", "--ignore-signal=HUP", TENURE, "cache"])
+    service.send_signal(signal.SIGHUP)
+    assert cache.set("other", b"value") and cache.stats().keeper_pid == service.pid
+    assert cache.get("key") == b"value"
 
 
 def test_a_keeper_whose_predecessors_blocks_are_gone_starts_empty(one_cluster, open_cache, start_service):

@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "client/cache/host_socket.h"
 #include "client/cache/linked_socket.h"
 #include "client/cache/sessions.h"
@@ -52,6 +54,13 @@ Fd open_lock(const Path& agent_socket, const Path& path) {
   Fd lock = open_file(path, O_RDONLY | O_CREAT | O_NOFOLLOW);
   share_if_own(agent_socket, path);
   return lock;
+}
+
+// A hang-up would end the keeper with every value. A service stops as for SIGTERM, unless under nohup. A keeper
+// on demand has no terminal, and others rely on it.
+void survive_hangups(bool on_demand) {
+  if (std::signal(SIGHUP, SIG_IGN) == SIG_IGN || on_demand) return;
+  std::ignore = std::signal(SIGHUP, [](int /*number*/) { kill(getpid(), SIGTERM); });
 }
 
 // Tells whether a path still names the file that it named at first.
@@ -150,6 +159,7 @@ class Keeper {
 }  // namespace
 
 void run_keeper(const Path& named_socket, bool on_demand) {
+  survive_hangups(on_demand);
   poll_until(kDefaultTimeout, 20ms, [&] { return is_socket(named_socket); });  // the agent may be starting
   const Path agent_socket = real_socket(named_socket);
   unite_caches(named_socket, agent_socket);
