@@ -97,7 +97,10 @@ async def _on_own_thread(call: Callable[[], _T]) -> _T:
         except Exception as error:
             future.set_exception(error)
 
-    threading.Thread(target=run, name="tenure").start()
+    try:
+        threading.Thread(target=run, name="tenure").start()
+    except RuntimeError:  # the process is at its limit of threads, and a close must still release its blocks
+        run()
     return await asyncio.wrap_future(future)
 
 

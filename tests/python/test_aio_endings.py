@@ -93,6 +93,20 @@ def test_no_call_waits_for_the_loops_executor(one_cluster):
     asyncio.run(main())
 
 
+def test_a_close_releases_the_blocks_when_no_thread_can_be_started(one_cluster, monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    async def main():
+        with monkeypatch.context() as patch:
+            async with await tenure.aio.connect(one_cluster.dir, 0) as worker, await worker.reserve(4):
+                claim = await worker.claim()
+                patch.setattr(threading.Thread, "start", refuse)
+        assert claim.held_blocks == [] and one_cluster.status()["owned"] == 0
+
+    asyncio.run(main())
+
+
 def test_an_awaited_worker_has_every_member_of_a_blocking_one(one_cluster):
     for awaited, blocking in (
         (getattr(tenure.aio, name), getattr(tenure, name)) for name in ("Worker", "Claim", "Reserve")
