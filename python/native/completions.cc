@@ -391,6 +391,7 @@ py::object read_into(Completions& self, py::handle object, py::handle offset, py
 }  // namespace
 
 void bind_completions(py::module_& module) {
+  module.attr("LONGEST_STREAK") = std::chrono::duration<double>(kLongestStreak).count();
   py::class_<Completions>(module, "Completions", "Starts calls, and collects their outcomes.")
       .def(py::init<>())
       .def("fileno", &Completions::fileno, "Readable while drain() has something to do.")

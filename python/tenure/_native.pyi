@@ -11,6 +11,7 @@ from tenure.extents import Extent, Listing
 VERSION: str
 BLOCK_SIZE: int
 DEFAULT_TIMEOUT: float
+LONGEST_STREAK: float
 
 _Evict = Callable[[], Claim | aio.Claim | None] | None
 

@@ -14,6 +14,7 @@ import concurrent.futures
 import contextlib
 import functools
 import threading
+import time
 import weakref
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, TypeAlias, TypeVar, cast
@@ -184,12 +185,22 @@ class Reserve:
 
     def __init__(self, blocking: _native.Reserve) -> None:
         self.blocking = blocking
+        self._streak_ends: float | None = None  # for the takes since the loop last turned
+
+    def _end_streak(self) -> None:
+        self._streak_ends = None
 
     @property
     def block_count(self) -> int:
         return self.blocking.block_count
 
     async def take(self, blocks: int = 1, timeout: float = DEFAULT_TIMEOUT, *, evict: _Evict = None) -> Claim:
+        if self._streak_ends is None:
+            self._streak_ends = time.monotonic() + _native.LONGEST_STREAK
+            asyncio.get_running_loop().call_soon(self._end_streak)
+        elif time.monotonic() >= self._streak_ends:
+            self._end_streak()
+            await asyncio.sleep(0)
         if taken := self.blocking.try_take(blocks, evict=evict):
             return Claim(taken)
         return await Worker(self.blocking._worker).claim(blocks, timeout=timeout, evict=evict)

@@ -107,6 +107,19 @@ def test_a_close_releases_the_blocks_when_no_thread_can_be_started(one_cluster, 
     asyncio.run(main())
 
 
+def test_a_run_of_takes_from_a_reserve_lets_other_tasks_run(one_cluster):
+    async def main():
+        async with await tenure.aio.connect(one_cluster.dir, 0) as worker, await worker.reserve(64) as reserve:
+            ran = []
+            asyncio.get_running_loop().call_soon(ran.append, True)
+            for _ in range(3):
+                await reserve.take()
+                time.sleep(0.003)
+            assert ran
+
+    asyncio.run(main())
+
+
 def test_an_awaited_worker_has_every_member_of_a_blocking_one(one_cluster):
     for awaited, blocking in (
         (getattr(tenure.aio, name), getattr(tenure, name)) for name in ("Worker", "Claim", "Reserve")
