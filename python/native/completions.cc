@@ -182,10 +182,11 @@ class Completions {
     const Step* const step = std::get_if<Step>(&outcome);
     py::object result = step ? failure_of(*step) : py::none();
     if (!result) return;
-    auto call = calls_.extract(serial);
+    // A call whose step has failed is under way until its callback has run, which may use the spot.
+    auto call = step ? decltype(calls_)::node_type() : calls_.extract(serial);
     const py::object future = futures.attr("pop")(serial, py::none());
     // With nobody waiting the outcome is dropped here, which releases a claim.
-    if (!call || future.is_none() || py::bool_(future.attr("done")())) return;
+    if ((!call && !step) || future.is_none() || py::bool_(future.attr("done")())) return;
     py::list box;
     try {
       box.append(step ? std::move(result) : to_python(call.mapped(), outcome));

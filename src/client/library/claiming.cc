@@ -51,7 +51,7 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
     auto finish = [self = shared_from_this(), done = std::move(done),
                    executor = std::move(executor)](Result<Insert::Answers> answers) {
       if (self->settle(std::move(answers))) return done(std::move(self->results_));
-      if (executor) return executor([=] { self->start(done, executor); });
+      if (executor) return executor([=] { self->go_on(done, executor); });
       // This is a callback, so no caller is there to catch what `evict` throws.
       try {
         self->start(done, nullptr);
@@ -73,6 +73,19 @@ class Inserting : public std::enable_shared_from_this<Inserting> {
   }
 
  private:
+  // On the executor's thread, which gets what `evict` throws. `done` still runs, as callbacks do.
+  void go_on(const Callback<Claims>& done, const Executor& executor) {
+    try {
+      start(done, executor);
+    } catch (...) {
+      const auto fail = [](WorkerCore& /*core*/, Timeout /*left*/, worker::Done<> answer) {
+        return worker::fail(answer, unavailable("evict threw"));
+      };
+      engine_->start<std::monostate>(0s, fail, [done](const Result<>& result) { done(result.error()); });
+      throw;
+    }
+  }
+
   // Returns the time that is left.
   Timeout make_room() {
     library::Eviction eviction(*engine_, evict_, insert_->victims(), deadline_);
