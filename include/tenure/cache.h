@@ -1,8 +1,9 @@
 // Values by key, in the pool, for all processes of one host. See docs/cache.md.
 //
 // Any number of threads may use a Cache at once, and so may a forked child. Once it is open, only a bad
-// argument throws, or a callback of its options. A fence, a refusal, or a device or keeper that is out of reach
-// makes gets miss and sets fail. No call is a cancellation point, and none touches a buffer once it has ended.
+// argument throws, or a callback of its options. A fence, a refusal, or a device or keeper that is out of
+// reach makes gets miss and sets fail. No call is a cancellation point, and none touches a buffer once it has
+// ended.
 #pragma once
 
 #include <string_view>

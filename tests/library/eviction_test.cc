@@ -97,17 +97,19 @@ TEST(Library, ACallWhoseEvictThrowsOnItsExecutorStillRunsItsCallback) {
   FullCache cache;
   std::atomic<std::function<void()>*> step = nullptr;
   const auto run_steps = [&] {
-    for (const auto end = std::chrono::steady_clock::now() + kPatient; std::chrono::steady_clock::now() < end;) {
+    for (const auto end = std::chrono::steady_clock::now() + kPatient;
+         std::chrono::steady_clock::now() < end;) {
       const std::unique_ptr<std::function<void()>> next(step.exchange(nullptr));
       next ? (*next)() : std::this_thread::sleep_for(1ms);
     }
   };
   std::promise<bool> granted;
-  const std::vector<ClaimRequest> requests{{cache.worker.pool_blocks() / 2}};  // so the devices are asked first
+  const std::vector<ClaimRequest> requests{
+      {cache.worker.pool_blocks() / 2}};  // so the devices are asked first
   cache.worker.claim_many_async(
       requests, []() -> Victim { throw std::domain_error("no victim"); },
-      [&](const Result<std::vector<Result<Claim>>>& claims) { granted.set_value(claims.ok()); }, kPatient, nullptr,
-      [&](std::function<void()> next) { step = new std::function(std::move(next)); });
+      [&](const Result<std::vector<Result<Claim>>>& claims) { granted.set_value(claims.ok()); }, kPatient,
+      nullptr, [&](std::function<void()> next) { step = new std::function(std::move(next)); });
   EXPECT_THROW(run_steps(), std::domain_error);
   std::future<bool> outcome = granted.get_future();
   ASSERT_EQ(outcome.wait_for(kPatient), std::future_status::ready);

@@ -109,7 +109,10 @@ def test_a_close_releases_the_blocks_when_no_thread_can_be_started(one_cluster, 
 
 def test_a_run_of_takes_from_a_reserve_lets_other_tasks_run(one_cluster):
     async def main():
-        async with await tenure.aio.connect(one_cluster.dir, 0) as worker, await worker.reserve(64) as reserve:
+        async with (
+            await tenure.aio.connect(one_cluster.dir, 0) as worker,
+            await worker.reserve(64) as reserve,
+        ):
             ran = []
             asyncio.get_running_loop().call_soon(ran.append, True)
             for _ in range(3):

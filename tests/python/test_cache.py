@@ -1,7 +1,7 @@
 import os
+import signal
 import socket
 import struct
-import signal
 import subprocess
 import sys
 import tracemalloc

@@ -40,11 +40,9 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
   try {
     std::unique_ptr<cache::KeeperLink> link = index ? host.borrow_link() : nullptr;
     if (!link) return std::nullopt;
-    const cache::KeeperRequest request{.verb = cache::Verb::kStats,
-                                       .index = index->header().id,
-                                       .space = index->id_of(options.name_space)};
-    const CacheStats stats =
-        link->ask<CacheStats>(request, {}, options.timeout, host.interrupted())[0];
+    const cache::KeeperRequest request{
+        .verb = cache::Verb::kStats, .index = index->header().id, .space = index->id_of(options.name_space)};
+    const CacheStats stats = link->ask<CacheStats>(request, {}, options.timeout, host.interrupted())[0];
     host.give_back(std::move(link));
     return stats;
   } catch (const std::runtime_error& error) {

@@ -170,7 +170,8 @@ void HostAccess::connect(Duration timeout, Duration patience) {
 
 std::vector<StatedCapacity> HostAccess::stated_capacities() const {
   std::vector<StatedCapacity> stated;
-  for (const auto& [name_space, all] : capacities_) stated.push_back({index_->id_of(name_space), *all.rbegin()});
+  for (const auto& [name_space, all] : capacities_)
+    stated.push_back({index_->id_of(name_space), *all.rbegin()});
   return stated;
 }
 

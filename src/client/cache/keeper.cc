@@ -56,8 +56,8 @@ Fd open_lock(const Path& agent_socket, const Path& path) {
   return lock;
 }
 
-// A hang-up would end the keeper with every value. A service stops as for SIGTERM, unless under nohup. A keeper
-// on demand has no terminal, and others rely on it.
+// A hang-up would end the keeper with every value. A service stops as for SIGTERM, unless under nohup. A
+// keeper on demand has no terminal, and others rely on it.
 void survive_hangups(bool on_demand) {
   if (std::signal(SIGHUP, SIG_IGN) == SIG_IGN || on_demand) return;
   std::ignore = std::signal(SIGHUP, [](int /*number*/) { kill(getpid(), SIGTERM); });

@@ -70,8 +70,9 @@ class ValueWriter {
     return attempts_ == kAttempts ? give_up(items) : done;
   }
 
-  // Returns how many come before the first that is worth setting again, because the keeper can free memory for
-  // it, or has given back its block. Those after it are set again too, so nobody may see them before that.
+  // Returns how many come before the first that is worth setting again, because the keeper can free memory
+  // for it, or has given back its block. Those after it are set again too, so nobody may see them before
+  // that.
   size_t finish(std::span<CacheSet> items, std::span<const Storer::Value> stores) {
     const auto ends_call = [this](const Storer::Value& store) {
       return store.outcome == Moved::kFailed ||
