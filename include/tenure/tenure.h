@@ -1,8 +1,8 @@
 // Tenure's worker library: claims blocks of the pool, reads and writes them, and releases them.
 //
 // Any number of threads may call a Worker and its Claims at once. Every call ends by its timeout, and leaves
-// the caller's buffer alone once it has. In a forked child, workers and claims made before the fork are
-// inert.
+// the caller's buffer alone once it has. For a list of PermitRuns the timeout counts from the last progress.
+// In a forked child, workers and claims made before the fork are inert.
 //
 // An `_async` call returns at once, and its callback runs exactly once, with no lock held, on the library's
 // thread or on one that is inside a call to this worker. A callback may make any call, but must not throw.
@@ -142,8 +142,9 @@ class Victim {
 };
 
 // How a cache makes room for a claim. It is called only when the worker may not grow or a refill is late, and
-// only as often as it must be. It runs on the caller's thread, with no lock held. For an `_async` call it
-// runs inside that call, and if the devices had to be asked first, again as a callback does.
+// only as often as it must be: for the claim, to keep a reserve stocked, or to get down to the worker's
+// share. It runs on the caller's thread, with no lock held. For an `_async` call it runs inside that call,
+// and if the devices had to be asked first, again as a callback does.
 using Evict = std::function<Victim()>;
 
 // Has its argument run later, on a thread of the program's choice.
@@ -207,7 +208,7 @@ class Reserve {
   std::optional<Claim> try_take(uint64_t blocks = 1, const Evict& evict = nullptr);
   uint64_t block_count() const;  // in hand
 
-  // Releases the blocks in hand, unless another reserve is open. Claims that were taken stay as they are.
+  // Releases the blocks in hand, but for what other open reserves may hold. Claims that were taken stay.
   void close(Timeout timeout = kDefaultTimeout);
 
  private:
@@ -286,7 +287,7 @@ class Worker {
     return claim_many(requests, nullptr, timeout);
   }
   // With an `executor`, any later use of `evict` goes through that, so that an event loop can keep it on its
-  // own thread. What `evict` then throws comes out of the executor's function, and `done` never runs.
+  // own thread. What `evict` then throws comes out of the executor's function, and `done` gets Unavailable.
   void claim_many_async(std::span<const ClaimRequest> requests, Evict evict,
                         Callback<std::vector<Result<Claim>>> done, Timeout timeout = kDefaultTimeout,
                         std::function<void()>* stop = nullptr, Executor executor = nullptr);

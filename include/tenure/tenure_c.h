@@ -64,7 +64,8 @@ tenure_status tenure_worker_claim(tenure_worker* worker, uint64_t blocks, bool c
 
 /* Gives the claim to give up next, or NULL. That claim is dead at once, whatever becomes of the call. The
  * library takes its handle and frees it. It asks only when the worker may not grow or a refill is late, on
- * the caller's thread and with no lock held. */
+ * the caller's thread and with no lock held: for the claim, to keep a reserve stocked, or to get down to the
+ * worker's share. */
 typedef tenure_claim* (*tenure_evict)(void* context);
 
 /* Each `_evicting` call is the call of the same name, but makes room with `evict` unless that is NULL. */
