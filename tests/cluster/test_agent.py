@@ -227,7 +227,7 @@ def test_blocks_come_back_soon_when_the_workers_die_after_their_agent_stopped(da
 def test_an_agent_that_stops_while_a_device_is_away_keeps_its_grace(daemons, away, back):
     claim = daemons.connect(head=0).claim(blocks=1)
     getattr(daemons.devices[0], away)()
-    assert daemons.agents[0].stop() == 0
+    assert daemons.agents[0].dismiss() == 0
     getattr(daemons.devices[0], back)()
     time.sleep(7)
     assert (daemons.host(0)["state"], daemons.host(0)["in_grace"]) == ("live", True)

@@ -64,10 +64,10 @@ class Turn:
                 process.send_signal(signal.SIGCONT)
 
     @contextlib.contextmanager
-    def down(self, kind, target, daemon, **fields):
+    def down(self, kind, target, daemon, end=None, **fields):
         assert daemon.running, f"{daemon.output.stem} has ended by itself, with {daemon.process.returncode}"
         with self.fault(kind, target, **fields):
-            daemon.stop() if kind == "stop" else daemon.kill()
+            (end or (daemon.stop if kind == "stop" else daemon.kill))()
             yield
             self.stage.starter.submit(daemon.start).result()
             # The same program starts and reaches the devices, so this measures how long the daemon needs.

@@ -104,7 +104,7 @@ def stop_agent_while_a_device_is_away(turn):
         else:
             device.enter_context(turn.down("kill", "device", turn.device, device=turn.index))
         turn.linger(0.2, 0.5)
-        with turn.down("stop", "agent", turn.agent, head=turn.head):
+        with turn.down("stop", "agent", turn.agent, turn.agent.dismiss, head=turn.head):
             turn.linger(0.2, 1)
             device.close()
             time.sleep(7)
