@@ -1,5 +1,6 @@
 #include "daemons/agent/agent.h"
 
+#include "core/runtime/every.h"
 #include "daemons/agent/device_agent.h"
 
 namespace tenure::agent {
@@ -9,6 +10,7 @@ constexpr Duration kWorkerPoll = 100ms;
 constexpr Duration kStopPoll = 5ms;
 constexpr Duration kRollCall = 1s;  // a worker that is silent for this long is taken to be paused
 constexpr Duration kQuickStop = 1s;
+constexpr Duration kGrantRepeat = 1s;
 constexpr Duration kTokenGrace = 1ms;
 
 }  // namespace
@@ -176,8 +178,9 @@ Task<> Agent::send_grants() {
 }
 
 // An incarnation may begin or end meanwhile, as when the agent is stopped just after it started. If a device
-// is away and no worker can ask it for grace later, the agent keeps running until it reaches that device, for
-// at most the length of the grace.
+// on which it has attached is away, the agent keeps running until it reaches that device, for at most the
+// length of the grace. A hand-over may be waiting there, and the workers may end before they can ask for
+// grace.
 Task<> Agent::stop() {
   Runtime& runtime = context_->runtime;
   const Instant began = runtime.now();
@@ -186,15 +189,19 @@ Task<> Agent::stop() {
   while (!can_all_stand_in() && runtime.now() < began + kRollCall) co_await sleep(runtime, kStopPoll);
   stopping_ = true;
   const Instant called = runtime.now();
+  // Workers count their time to stand in from the last grant, and this wait must not use it up.
+  const Task<> renewing = every(runtime, kGrantRepeat, [this] {
+    if (can_all_stand_in()) sent_.clear();
+  });
   for (bool waits = true; waits;) {
     const Duration grace = state().members.empty() ? kTokenGrace : can_all_stand_in() ? kGraceStep : kGrace;
     waits = false;
-    for (const auto& device : devices_) {
+    for (size_t index = 0; index < devices_.size(); ++index) {
+      const auto& device = devices_[index];
       const bool told = device->keeper() != nullptr
                             ? device->keeper()->seek_grace(grace)
                             : device->obstacle() != Status::kOk && device->obstacle() != Status::kBroken;
-      // A hand-over may have come just as the device went away.
-      const bool matters = !can_all_stand_in() || (state().members.empty() && device->keeper() != nullptr);
+      const bool matters = !can_all_stand_in() || state().attachments.at(DeviceIndex{} + index).served;
       waits |= !told && runtime.now() < called + (matters ? kGrace : kQuickStop);
     }
     context_->grants_due.notify();

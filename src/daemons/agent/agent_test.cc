@@ -23,7 +23,10 @@ struct Host : AgentEnvironment {
     return !full;
   }
   bool lives(Use use) override { return living.contains(use); }
-  void grant(Use use, const Grant& grant) override { grants[use] = decode_grant(encode_grant(grant)); }
+  void grant(Use use, const Grant& grant) override {
+    grants[use] = decode_grant(encode_grant(grant));
+    if (stand_in) stand_in->update(grants[use]);
+  }
   void ping(Use use) override {
     if (!paused.contains(use)) pings.push_back(pool.after(0s, [this, use] { agent->hear_from(use); }));
   }
@@ -48,6 +51,7 @@ struct Host : AgentEnvironment {
   std::set<Use> paused;
   std::vector<Runtime::Timer> pings;
   std::map<Use, Grant> grants;
+  std::optional<StandIn> stand_in;
   std::optional<Agent> agent;
 };
 
@@ -194,6 +198,43 @@ TEST_F(AgentTest, WaitsForADeviceThatIsAwayIfItHasNoWorker) {
     ASSERT_EQ(each->pass(each->manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);
     EXPECT_GE(control::end_of_grace(each->record(0)), device::kStart + 29s + kGrace);
   }
+}
+
+// Its workers may end, or have no ticket for that device, so they cannot be relied on to tell it.
+TEST(StoppingAgent, WaitsForADeviceThatIsAwayWhateverItsWorkersDo) {
+  for (const std::string_view how : {"one leaves", "one joins", "it started meanwhile"}) {
+    SCOPED_TRACE(how);
+    control::TestPool pool;
+    device::Rig& rig = pool.add(1100);
+    Host host(pool);
+    pool.pass(1s);
+    if (how == "one leaves") host.join(1);
+    pool.down[0] = true;
+    if (how == "it started meanwhile") host.start();
+    const Task<> stopping = host.agent->stop();
+    pool.pass(1500ms);
+    host.living.clear();
+    if (how == "one joins") host.join(1);
+    pool.pass(1s);
+    ASSERT_TRUE(stopping.running());
+    pool.down[0] = false;
+    pool.pass(5s);
+    EXPECT_FALSE(stopping.running());
+    ASSERT_EQ(rig.pass(rig.manager, Owner::offeree(Head{0}, Incarnation{1}), 0, 2), Status::kOk);
+    EXPECT_GE(control::end_of_grace(rig.record(0)), device::kStart + 3s + kGrace);
+  }
+}
+
+TEST_F(AgentTest, ItsWaitForADeadDeviceUsesUpNoneOfTheWorkersTimeToStandIn) {
+  pool.add(1100);
+  host.start();
+  host.stand_in.emplace(pool);
+  host.join(1);
+  pool.down[1] = true;
+  pool.run(host.agent->stop());
+  host.agent.reset();
+  pool.pass(kGrace - 2s);
+  EXPECT_GT(rig.record(0).grace_until, device::kStart + pool.now().time_since_epoch());
 }
 
 TEST_F(AgentTest, StopsSoonBesideADeviceThatItNeverReached) {
