@@ -1,5 +1,7 @@
 #include "device/memory/leases.h"
 
+#include <algorithm>
+
 #include "core/protocol/lease.h"
 #include "device/memory/sync.h"
 
@@ -30,6 +32,12 @@ void note_lease(const Memory& memory, const Call& call, const Range& range) {
 bool is_leased(const Memory& memory, Owner owner, DeviceTime now) {
   const uint64_t lease = get(lease_of(memory, owner));
   return static_cast<uint16_t>(lease) == owner.incarnation_bits() && lease > lease_until(now, owner);
+}
+
+bool has_leases(const Memory& memory, Head head, DeviceTime now) {
+  return std::ranges::any_of(memory.tokens(head).leases, [&](const uint64_t& lease) {
+    return is_leased(memory, Owner::offeree(head, Incarnation{static_cast<uint16_t>(get(lease))}), now);
+  });
 }
 
 }  // namespace tenure::device

@@ -10,5 +10,7 @@ void note_lease(const Memory& memory, const Call& call, const Range& range);
 
 // Whether a take may yet name a block of the incarnation that `owner` names. REQUIRES: a backed head.
 bool is_leased(const Memory& memory, Owner owner, DeviceTime now);
+// The same, of any incarnation of the head.
+bool has_leases(const Memory& memory, Head head, DeviceTime now);
 
 }  // namespace tenure::device

@@ -44,6 +44,18 @@ TEST_F(Lease, OfALaterIncarnationDelaysNoSweepOfAnEarlierOne) {
   EXPECT_EQ(listed_at(kStart + kSweepWaitsFor), std::vector<uint32_t>{1});
 }
 
+TEST_F(Lease, KeepsOutTheLastIncarnationOfAWrapUntilThatCanSweep) {
+  lease(1, kStart);
+  for (uint32_t number = 2; number < 1U << kIncarnationBits; ++number) {
+    ASSERT_EQ(rig.try_attach(0), Status::kOk);
+    if (number % 1024 == 0) rig.drain();
+  }
+  const Attach attach{rig.record(0).tenancy, UINT64_MAX};
+  EXPECT_EQ(rig.newcomer(0).at(kStart + kTakeLease).command(Op::kAttach, attach), Status::kUnswept);
+  EXPECT_EQ(rig.newcomer(0).at(kStart + kSweepWaitsFor).command(Op::kAttach, attach), Status::kOk);
+  EXPECT_EQ(listed_at(kStart + kSweepWaitsFor), std::vector<uint32_t>{1});
+}
+
 TEST_F(Lease, IsNotRenewedOnceFenced) {
   const Client worker = lease(1, kStart);
   ASSERT_EQ(rig.fence(worker), Status::kOk);

@@ -1,5 +1,7 @@
 #include "device/memory/mailbox.h"
 
+#include "device/memory/leases.h"
+
 namespace tenure::device {
 namespace {
 
@@ -91,11 +93,13 @@ Status Mailbox::obstacle_to_attach(const Identity& agent) const {
 }
 
 // This goes by the device's own count of words, since any host can raise the sweep mark.
-bool Mailbox::reuses_unswept_bits(Head head) {
+bool Mailbox::must_await_sweep(Head head, DeviceTime now) {
   const Tenancy tenancy = get(memory_.head(head).tenancy);
   Incarnation& clear_through = memory_.notes(head).clear_through;
   if (get(memory_.head(head).stale) == 0) clear_through = tenancy.fenced_through();
-  return tenancy.number() + 1 > clear_through + kIncarnationsPerWrap;
+  const Incarnation last = clear_through + kIncarnationsPerWrap;  // any later would reuse unswept low bits
+  // The last may be the only party left to sweep, so it begins only once it can do that at once.
+  return tenancy.number() + 1 == last ? has_leases(memory_, head, now) : tenancy.number() + 1 > last;
 }
 
 Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& command, Answer& answer) {
@@ -115,7 +119,7 @@ Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& co
   }
   if (const Status status = obstacle_to_attach(agent); status != Status::kOk) return refuse(status);
   if (before != command.expect) return refuse(Status::kMismatch);
-  if (reuses_unswept_bits(head)) return refuse(Status::kUnswept);
+  if (must_await_sweep(head, call.now)) return refuse(Status::kUnswept);
   if (!memory_.back(head)) return refuse(Status::kNoMemory);
   if (before.is_live()) fence_head(call, head, FenceCause::kReattached);
 

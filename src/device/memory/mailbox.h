@@ -27,7 +27,7 @@ class Mailbox {
  private:
   Status attach(const Call& call, const Identity& agent, const Attach& command, Answer& answer);
   Status obstacle_to_attach(const Identity& agent) const;
-  bool reuses_unswept_bits(Head head);
+  bool must_await_sweep(Head head, DeviceTime now);
   Status fence(const Call& call, const Fence& command);
   void fence_head(Call call, Head head, FenceCause cause);
   void note_losses(const Call& call, Head head);
