@@ -9,8 +9,9 @@ import pytest
 
 from harness import Cluster, run
 from racks import Rack
+from wiretap import Wiretap
 
-__all__ = ["cluster", "configure", "daemons", "start_rack", "transport"]
+__all__ = ["cluster", "configure", "daemons", "start_rack", "tapped", "transport"]
 
 
 @pytest.fixture(params=["tcp", "shm"])
@@ -43,6 +44,19 @@ def cluster(configure, transport):
 def daemons(configure, transport):
     """The same, started daemon by daemon: .devices, .managers and .agents can be killed and paused."""
     return configure(transport=transport).start()
+
+
+@pytest.fixture
+def tapped(configure):
+    """Starts a cluster over TCP, and returns it with its Wiretap."""
+    with contextlib.ExitStack() as stack:
+
+        def start(**shape):
+            cluster = configure(transport="tcp", **shape)
+            tap = stack.enter_context(contextlib.closing(Wiretap(cluster)))
+            return cluster.start(), tap
+
+        yield start
 
 
 @pytest.fixture

@@ -7,7 +7,6 @@ import pytest
 import tenure
 from harness import wait_until
 from monitoring import address, beside, elsewhere, get, leak, scatter, wait_ready
-from wiretap import *  # noqa: F403
 
 CHURN = """
 import os, random, threading

@@ -10,7 +10,7 @@ import pytest
 import tenure
 from harness import TENURE, Daemon, copy_live, run, wait_until
 from test_outage import has_problems
-from wiretap import Link, tapped  # noqa: F401
+from wiretap import Link
 
 
 def copy_of(cluster, folder):
@@ -215,7 +215,7 @@ def test_a_suspension_lasts_as_long_by_every_devices_clock(configure, tmp_path, 
     wait_until(lambda: cluster.host(1)["state"] == "fenced")
 
 
-def test_a_path_that_loses_large_packets_is_named(tapped, monkeypatch):  # noqa: F811
+def test_a_path_that_loses_large_packets_is_named(tapped, monkeypatch):
     cluster, _ = tapped()
     forward = Link._forward
     monkeypatch.setattr(

@@ -25,7 +25,6 @@ from faults import (
 )
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from hints import GARBAGE, homes_offset
-from wiretap import *  # noqa: F403
 
 # Each write is acknowledged before the next begins, so whatever is read back must be the last, whole.
 REWRITE = """

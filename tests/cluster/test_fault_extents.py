@@ -13,7 +13,6 @@ import pytest
 import tenure
 from faults import Load, claim_when_free, settles_at
 from harness import BLOCK, TENURE, native_env, wait_until
-from wiretap import *  # noqa: F403
 
 PATIENT = 60
 

@@ -8,7 +8,6 @@ import pytest
 
 from faults import SILENCE, STALLS, Load, claim_when_free, dead, is_swept, measure, paused
 from harness import wait_until
-from wiretap import *  # noqa: F403
 
 # Which request, how much of it reaches the device, and how many such go before it.
 STEPS = {

@@ -7,7 +7,6 @@ import pytest
 import tenure
 from faults import STALLS, Load, claim_when_free, is_swept, paused, settles_at
 from harness import wait_until
-from wiretap import *  # noqa: F403
 
 POOL = 2048
 BIG = 2000  # bytes: more than any request of the background load

@@ -13,7 +13,6 @@ import tenure.aio
 from faults import settles_at
 from harness import BLOCK, wait_until
 from monitoring import address, get
-from wiretap import *  # noqa: F403
 
 
 def stamped(worker, blocks=3):

@@ -13,7 +13,6 @@ import pytest
 import tenure
 import tenure.aio
 from harness import wait_until, watch
-from wiretap import *  # noqa: F403
 
 
 def given(giver, tag="kv"):

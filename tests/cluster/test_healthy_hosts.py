@@ -15,7 +15,6 @@ from harness import TENURE, run, wait_until
 from remote import RemoteWorker
 from test_agent import dial, query
 from test_copies import complaints, edit_config, second_machine
-from wiretap import *  # noqa: F403
 
 GRACE_STEP = 5
 

@@ -1,20 +1,22 @@
 """`tenure host` and `tenure device` check before they change, and exit with 0 only for what happened."""
 
 import contextlib
-import fcntl
 import os
 import re
 import shutil
 import signal
+import struct
 import subprocess
-from pathlib import Path
 
 import pytest
 
 import tenure
+from faults import dead
 from harness import BLOCK, TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
+from monitoring import elsewhere
 from remote import pause
 from supervised import pids, supervisor_of
+from wiretap import Trap
 
 
 def drop_last_host(rack):
@@ -154,29 +156,51 @@ def started(folder, *arguments):
             command.kill()
 
 
-def waits_for_a_lock(command):
-    return re.search(rf"-> FLOCK .* {command.pid} ", Path("/proc/locks").read_text())
+def test_a_removal_spares_a_claim_that_another_folders_command_would_let_in(tapped, tmp_path):
+    cluster, tap = tapped()
+    worker, other = cluster.connect(1), elsewhere(cluster, tmp_path / "other", "managers.key")
+    first_floor = struct.pack("<QQ", 0, 1)
+    revocation = Trap(lambda link, frame: link.role == "manager" and frame[16:] == first_floor, 0, 0)
+    tap.traps.append(revocation)
+    with started(cluster.dir, "host", "remove", "1") as removal:
+        revocation.wait()
+        pause(removal.pid)
+        for done in (other("quota", 1, "none"), cluster.tenure("quota", 1, "none", check=False)):
+            assert (done.returncode, "is being removed" in done.stderr) == (1, True)
+        with pytest.raises(tenure.Refused):
+            worker.claim(1, timeout=30)
+        revocation.let_go()
+
+
+def interrupt_a_removal(cluster, kind):
+    """Kills `tenure KIND remove 1` once it has drained, as it waits for a manager's disk."""
+    with dead(cluster.managers[0]), started(cluster.dir, kind, "remove", "1") as removal:
+        wait_until(lambda: is_drained(cluster), timeout=60)
+        assert removal.poll() is None
+
+
+def is_drained(cluster):
+    status = cluster.status()
+    return status["hosts"][1]["quota"] == 0 or status["devices"][1]["state"] == "draining"
 
 
 @pytest.mark.parametrize(
-    ("words", "lock"),
+    ("kind", "refused"),
     [
-        ("device undrain 1", fcntl.LOCK_EX),
-        ("device drain 1", fcntl.LOCK_EX),
-        ("quota 1 none", fcntl.LOCK_EX),
-        ("device remove 1", fcntl.LOCK_SH),
-        ("host remove 1", fcntl.LOCK_SH),
+        ("host", ["host drain 1", "host replace 1", "quota 1 none"]),
+        ("device", ["device drain 1", "device undrain 1"]),
     ],
 )
-def test_a_removal_and_the_end_of_a_drain_wait_for_each_other(configure, words, lock):
+def test_the_drain_of_a_removal_ends_only_by_force_or_by_that_removal(configure, kind, refused):
     cluster = configure(devices=2).start()
-    with (cluster.dir / "keys" / "root.key").open() as other_command:
-        fcntl.flock(other_command, lock)
-        with started(cluster.dir, *words.split()) as command:
-            wait_until(lambda: command.poll() is not None or waits_for_a_lock(command))
-            assert command.poll() is None
-            fcntl.flock(other_command, fcntl.LOCK_UN)
-            assert command.wait(timeout=120) == 0
+    interrupt_a_removal(cluster, kind)
+    for words in refused:
+        assert f"`tenure {kind} remove 1`" in cluster.tenure(*words.split(), check=False).stderr
+    assert is_drained(cluster)
+    cluster.tenure(*refused[-1].split(), "--force")
+    assert not is_drained(cluster)
+    interrupt_a_removal(cluster, kind)
+    cluster.tenure(kind, "remove", 1)
 
 
 @pytest.mark.release_only

@@ -10,7 +10,6 @@ import pytest
 
 import wiretap
 from harness import TENURE, wait_until
-from wiretap import *  # noqa: F403
 
 
 def delayed(forward, seconds):

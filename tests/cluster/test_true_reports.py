@@ -18,7 +18,7 @@ from fixtures import run_with_own_mounts
 from harness import BLOCK, TENURE, copy_live, native_env, run, wait_until
 from monitoring import address, get
 from racks import rotate_to_the_end
-from wiretap import Link, tapped  # noqa: F401
+from wiretap import Link
 
 
 @pytest.mark.parametrize("command", ["status", "health", "check", "audit", "who 0", "extent list", "quota"])
@@ -208,7 +208,7 @@ def test_a_device_whose_disk_hangs_is_named_and_no_host_is_blamed(configure, tmp
 
 
 @pytest.mark.release_only
-def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):  # noqa: F811
+def test_a_path_that_loses_only_large_replies_is_named(tapped, monkeypatch):
     cluster, _ = tapped()
     send = Link._send
 

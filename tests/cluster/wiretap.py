@@ -7,10 +7,6 @@ import struct
 import threading
 import time
 
-import pytest
-
-__all__ = ["tapped"]
-
 HELLO, PROOF = 88, 32 + 72  # with its greeting
 ROLES = {1: "manager", 2: "agent", 3: "worker"}
 OPS = {"load": 1, "store": 2, "cas": 3, "attach": 4, "fence": 5}
@@ -182,16 +178,3 @@ class Wiretap:
                 client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 self.links.append(Link(self, client))
                 threading.Thread(target=self.links[-1].carry_requests, daemon=True).start()
-
-
-@pytest.fixture
-def tapped(configure):
-    """Starts a cluster over TCP, and returns it with its Wiretap."""
-    with contextlib.ExitStack() as stack:
-
-        def start(**shape):
-            cluster = configure(transport="tcp", **shape)
-            tap = stack.enter_context(contextlib.closing(Wiretap(cluster)))
-            return cluster.start(), tap
-
-        yield start

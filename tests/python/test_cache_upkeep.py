@@ -14,7 +14,6 @@ from keepers import ENTRY, NEXT, OFFERS, PIECE, SIZE, index_of, overwrite, stop_
 from values import MIB, spawn_user, value_of
 
 from harness import BLOCK, TENURE, pause, wait_until
-from wiretap import *  # noqa: F403
 
 
 def fullest_device(cluster):

@@ -32,14 +32,19 @@ uint32_t quota_value(std::optional<BlockCount> blocks) {
 // Gives a setting a value. It does so again if a device that returns turns out to have a higher counter.
 class Assignment {
  public:
-  void apply(const Policy& policy, Setting& setting, uint32_t value) {
-    const bool stands =
-        made_ && setting.value() == value && setting.counter() > policy.pool.counter_floor.counter();
-    if (!stands) setting = policy.successor(setting, raw(kOperator), value);
+  explicit Assignment(uint8_t author = raw(kOperator)) : author_(author) {}
+
+  // Returns whether it changed the setting.
+  bool apply(const Policy& policy, Setting& setting, uint32_t value) {
+    const bool stands = made_ && setting.value() == value && setting.author() == author_ &&
+                        setting.counter() > policy.pool.counter_floor.counter();
+    if (!stands) setting = policy.successor(setting, author_, value);
     made_ = true;
+    return !stands;
   }
 
  private:
+  uint8_t author_;
   bool made_ = false;
 };
 
@@ -154,7 +159,7 @@ Task<ChangeOutcome> Operator::unban(Head head, Duration timeout) {
 }
 
 Task<ChangeOutcome> Operator::set_quota(Head head, std::optional<BlockCount> blocks, Duration timeout) {
-  return change(assign(head, &HeadPolicy::quota, quota_value(blocks)), true, timeout, {head});
+  return change_quota(head, assign(head, &HeadPolicy::quota, quota_value(blocks)), timeout);
 }
 
 Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks, Duration timeout) {
@@ -164,13 +169,7 @@ Task<ChangeOutcome> Operator::set_default_quota(std::optional<BlockCount> blocks
 }
 
 Task<ChangeOutcome> Operator::set_drained(Head head, bool drained, Duration timeout) {
-  check(head);
-  auto edit = [=, assignment = Assignment()](Policy& policy, const Copies& /*copies*/) mutable {
-    Setting& quota = policy.heads[head].quota;
-    const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
-    assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own);
-  };
-  return change(edit, true, timeout, {head});
+  return change_quota(head, assign_drain(head, drained, raw(kOperator)), timeout);
 }
 
 Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Duration timeout) {
@@ -186,8 +185,38 @@ Task<ChangeOutcome> Operator::revoke_keys(Head head, uint32_t generation, Durati
 }
 
 Task<ChangeOutcome> Operator::set_duty(DeviceIndex device, Duty duty, Duration timeout) {
-  const auto setting = [=](Policy& policy) -> Setting& { return policy.devices.at(raw(device)).duty; };
-  return change(assign(setting, raw(duty)), true, timeout);
+  return change_duty(device, duty, raw(kOperator), timeout);
+}
+
+Task<ChangeOutcome> Operator::drain_for_removal(Head head) {
+  return change_quota(head, assign_drain(head, true, kRemoval), kTimeout);
+}
+
+Task<ChangeOutcome> Operator::drain_for_removal(DeviceIndex device) {
+  return change_duty(device, Duty::kDraining, kRemoval, kTimeout);
+}
+
+void Operator::refuse_to_undo_removal(const Policy& policy, Head head) const {
+  if (!policy.heads.contains(head) || !is_anothers_removal(policy.heads.at(head).quota)) return;
+  throw std::runtime_error(fmt::format(
+      "head {0} is being removed. If that was interrupted, finish it with `tenure host remove {0}`, "
+      "or call it off with `tenure quota {0} SIZE --force`",
+      raw(head)));
+}
+
+void Operator::refuse_to_undo_removal(const Policy& policy, DeviceIndex device) const {
+  const Setting duty = policy.devices.at(raw(device)).duty;
+  // Agents never come back to a device that they have seen removed.
+  if (duty.value() == raw(Duty::kRemoved)) {
+    throw std::runtime_error(
+        fmt::format("the pool has removed device {0} for good; finish that with `tenure device remove {0}`",
+                    raw(device)));
+  }
+  if (!is_anothers_removal(duty)) return;
+  throw std::runtime_error(fmt::format(
+      "device {0} is being removed. If that was interrupted, finish it with `tenure device remove "
+      "{0}`, or call it off with `tenure device undrain {0} --force`",
+      raw(device)));
 }
 
 Task<ChangeOutcome> Operator::set_silence(Duration silence, Duration timeout) {
@@ -231,23 +260,54 @@ Task<Status> Operator::sweep(DeviceIndex device, Head head) {
   }
 }
 
-Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout,
-                                     std::vector<Head> limited) {
+void Operator::note_own(Setting made) {
+  if (is_of_a_removal(made)) overruled_ = std::max(overruled_, made.counter());
+}
+
+Operator::Edit Operator::assign_drain(Head head, bool drained, uint8_t author) {
+  check(head);
+  return [=, this, assignment = Assignment(author)](Policy& policy, const Copies& /*copies*/) mutable {
+    Setting& quota = policy.heads[head].quota;
+    const uint32_t own = quota.value() & ~HeadPolicy::kDrained;
+    if (assignment.apply(policy, quota, drained ? own | HeadPolicy::kDrained : own)) note_own(quota);
+  };
+}
+
+// A look beforehand would not do: a change that was made from an earlier reading can have the higher counter.
+// But each write to a device is conditional on a reading, and so on a veto.
+Task<ChangeOutcome> Operator::change_quota(Head head, Edit edit, Duration timeout) {
+  return change(std::move(edit), true, timeout, {head},
+                [=, this](const Policy& policy) { refuse_to_undo_removal(policy, head); });
+}
+
+Task<ChangeOutcome> Operator::change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout) {
+  auto edit = [=, this, assignment = Assignment(author)](Policy& policy, const Copies& /*copies*/) mutable {
+    Setting& setting = policy.devices.at(raw(device)).duty;
+    if (assignment.apply(policy, setting, raw(duty))) note_own(setting);
+  };
+  return change(edit, true, timeout, {}, [=, this](const Policy& policy) {
+    if (duty != Duty::kRemoved) refuse_to_undo_removal(policy, device);
+  });
+}
+
+Task<ChangeOutcome> Operator::change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited,
+                                     Replicas::Veto veto) {
   ChangeOutcome outcome;
   for (const unsigned device : cluster::in_pool(replicas_.sites()))
     outcome.unreached.push_back({DeviceIndex{} + device});
   Task<std::optional<bool>> pursuit =
-      within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, outcome));
+      within(runtime_, timeout, pursue(std::move(edit), needs_disk, limited, std::move(veto), outcome));
   co_await pursuit;
   co_return outcome;
 }
 
-Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome) {
+Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Replicas::Veto veto,
+                            ChangeOutcome& outcome) {
   Policy policy;
   bool saved = false;
   bool has_reread = !needs_disk;
   for (;;) {
-    const Copies copies = co_await replicas_.settle(policy);
+    const Copies copies = co_await replicas_.settle(policy, veto);
     if (!policy.pool.fits(copies.size())) {
       throw std::runtime_error(
           fmt::format("the pool has {} devices, but cluster.toml lists {}; bring it up to date",

@@ -87,6 +87,15 @@ class Operator {
   Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);
   // A draining device grants no claims. Those that it has stay.
   Task<ChangeOutcome> set_duty(DeviceIndex device, Duty duty, Duration timeout = kTimeout);
+  // No other Operator changes such a drain, or the quota or duty that it is part of: the call throws
+  // std::runtime_error. So does one that would bring back a removed device.
+  Task<ChangeOutcome> drain_for_removal(Head head);
+  Task<ChangeOutcome> drain_for_removal(DeviceIndex device);
+  // Throw as those calls would.
+  void refuse_to_undo_removal(const Policy& policy, Head head) const;
+  void refuse_to_undo_removal(const Policy& policy, DeviceIndex device) const;
+  // Lets this one change the drain of any removal, for when that is known to have ended.
+  void overrule_removals() { overruled_ = UINT32_MAX; }
   Task<ChangeOutcome> set_silence(Duration silence, Duration timeout = kTimeout);
   // Nobody is fenced for silence for `period` from now. 0 ends a suspension.
   Task<ChangeOutcome> suspend_silence(Duration period, Duration timeout = kTimeout);
@@ -105,12 +114,22 @@ class Operator {
   using Edit = std::function<void(Policy&, const std::vector<Replica>&)>;
 
   // `limited` are the heads whose quota it changes.
-  Task<ChangeOutcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {});
-  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, ChangeOutcome& outcome);
+  Task<ChangeOutcome> change(Edit edit, bool needs_disk, Duration timeout, std::vector<Head> limited = {},
+                             Replicas::Veto veto = {});
+  Task<bool> pursue(Edit edit, bool needs_disk, std::vector<Head> limited, Replicas::Veto veto,
+                    ChangeOutcome& outcome);
   Task<bool> ask_for_disk(const std::vector<Replica>& copies);
+  Task<ChangeOutcome> change_quota(Head head, Edit edit, Duration timeout);
+  Task<ChangeOutcome> change_duty(DeviceIndex device, Duty duty, uint8_t author, Duration timeout);
+  Edit assign_drain(Head head, bool drained, uint8_t author);
+  void note_own(Setting made);
+  bool is_anothers_removal(Setting drain) const {
+    return is_of_a_removal(drain) && drain.counter() > overruled_;
+  }
 
   Runtime& runtime_;
   Replicas replicas_;
+  uint32_t overruled_ = 0;  // a removal's drain with a counter up to this may be changed
 };
 
 }  // namespace tenure::control

@@ -18,6 +18,10 @@ inline constexpr Duration kDefaultSilence = 3s;
 inline constexpr Duration kShortestSilence = 1s;
 inline constexpr Duration kLongestSilence = 24h;
 
+// The author of the drain, a `quota` or a `duty`, that a removal relies on until it is done.
+inline constexpr uint8_t kRemoval = raw(kOperator) + 1;
+inline bool is_of_a_removal(Setting drain) { return drain.author() == kRemoval; }
+
 struct HeadPolicy {
   static constexpr uint32_t kDrained = 1U << 31;  // in `quota`: the limit is 0 until this is cleared
 

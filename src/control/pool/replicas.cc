@@ -85,9 +85,10 @@ class Settlement {
     }
   }
 
-  Task<std::vector<Replica>> run() {
+  Task<std::vector<Replica>> run(Replicas::Veto veto) {
     for (unsigned round = 1; round <= kMostRounds; ++round) {
       co_await read_all();
+      if (veto) veto(devices_policy());
       review();
       last_round_ = round == kMostRounds;
       unsettled_ = false;
@@ -137,6 +138,14 @@ class Settlement {
     answered |= copy.ok();
     copies_[device] = std::move(copy);
     ended.notify();
+  }
+
+  Policy devices_policy() const {
+    Policy policy;
+    for (const Replica& copy : copies_) {
+      if (copy.ok()) policy.merge(copy.policy());
+    }
+    return policy;
   }
 
   void review() {
@@ -480,9 +489,9 @@ void Replicas::extend(std::span<const Site> sites) {
   }
 }
 
-Task<std::vector<Replica>> Replicas::settle(Policy& policy) {
+Task<std::vector<Replica>> Replicas::settle(Policy& policy, Veto veto) {
   Settlement settlement(*this, policy, credential_.identity.head, managers_);
-  std::vector<Replica> copies = co_await settlement.run();
+  std::vector<Replica> copies = co_await settlement.run(std::move(veto));
   co_return copies;
 }
 

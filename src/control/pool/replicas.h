@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "control/pool/policy.h"
 #include "control/pool/read.h"
@@ -80,7 +81,9 @@ class Replicas {
   // carries out the fences that the policy calls for. Returns each device's copy: all that is done on those
   // that serve. A device that has stalled delays the others only briefly. It only lowers shares; share_out()
   // raises them. `policy` must outlive the task.
-  Task<std::vector<Replica>> settle(Policy& policy);
+  // `veto` may throw to stop it. It sees what the devices have after each reading, before any is written to.
+  using Veto = std::function<void(const Policy&)>;
+  Task<std::vector<Replica>> settle(Policy& policy, Veto veto = {});
 
  private:
   Runtime& runtime_;

@@ -249,14 +249,6 @@ Config create_deployment(const Path& dir, const DeploymentSpec& spec) {
   return config;
 }
 
-// Not the editors' lock, which a rotation holds for long.
-Fd lock_drains(const Path& dir, int kind) {
-  const Path root = load_config(dir).keys / kRootFile;
-  Fd file(open(root.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file) checked(flock(file.get(), kind), "cannot lock " + root.string());
-  return file;
-}
-
 Editor::Editor(const Path& dir)
     : lock_(lock_keys(dir)),
       text_(read_file(canonical_folder(dir) / kConfigFile)),

@@ -32,10 +32,6 @@ Path machine_folder(const Config& config, std::string_view machine);
 // file does not say where managers run, so a machine keeps the managers' key if it has it.
 void write_machine_keys(const Config& config);
 
-// A removal without force relies on its drain, so it holds this with LOCK_EX, and whatever can end a drain
-// holds it with LOCK_SH. A folder without the root key can remove nothing, and has no lock.
-Fd lock_drains(const Path& dir, int kind);
-
 // Holds the folder against other editors. A change that would spoil cluster.toml throws, and changes nothing.
 class Editor {
  public:

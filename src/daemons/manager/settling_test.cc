@@ -177,6 +177,67 @@ TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
   EXPECT_TRUE(is_banned());
 }
 
+// Of a host, or else of a device.
+class Removal : public Settling, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr DeviceIndex kDevice{1};
+
+  static Task<control::ChangeOutcome> drain(control::Operator& by) {
+    return GetParam() ? by.drain_for_removal(kHead) : by.drain_for_removal(kDevice);
+  }
+  static Task<control::ChangeOutcome> undo(control::Operator& by) {
+    return GetParam() ? by.set_quota(kHead, std::nullopt) : by.set_duty(kDevice, Duty::kServing);
+  }
+  bool is_drained() {
+    control::Policy policy = pool.run(op.status()).policy;
+    return GetParam() ? policy.heads[kHead].drained() : policy.drains(raw(kDevice));
+  }
+  // What is sent after so many round trips arrives late.
+  void delay_after(int round_trips, Duration delay) {
+    pool.pass(round_trips * control::TestPool::kRoundTrip);
+    pool.lag.fill(delay);
+    pool.pass(control::TestPool::kRoundTrip);
+    pool.lag = {};
+  }
+
+  const std::unique_ptr<Manager> manager = start(disk);
+};
+
+// Two changes that were made from readings older than the drain give the second a higher counter than it has.
+TEST_P(Removal, KeepsItsDrainAgainstCommandsThatReadEarlier) {
+  op.overrule_removals();
+  for (int trips = 0; trips < 36; ++trips) {
+    control::Operator removal(pool, pool.sites, {});
+    control::Operator rival(pool, pool.sites, {});
+    Task<control::ChangeOutcome> draining = drain(removal);
+    delay_after(trips / 6, 20ms);
+    {
+      const Task<control::ChangeOutcome> first = undo(rival);
+      pool.pass(10ms);
+    }
+    const Task<control::ChangeOutcome> second = undo(rival);
+    delay_after(trips % 6, 2s);
+    ASSERT_TRUE(pool.run(std::move(draining)).complete());
+    pool.pass(2500ms);
+    EXPECT_TRUE(is_drained()) << trips;
+    ASSERT_TRUE(pool.run(undo(op)).complete());
+  }
+}
+
+TEST_P(Removal, MayEndItsOwnDrainUnlessAnotherHasTakenOver) {
+  ASSERT_TRUE(pool.run(drain(op)).complete() && pool.run(undo(op)).complete());
+  EXPECT_FALSE(is_drained());
+  ASSERT_TRUE(pool.run(drain(op)).complete());
+  control::Operator next(pool, pool.sites, {});
+  EXPECT_THROW(pool.run(drain(next)), std::runtime_error);
+  next.overrule_removals();
+  ASSERT_TRUE(pool.run(drain(next)).complete());
+  EXPECT_THROW(pool.run(undo(op)), std::runtime_error);
+  EXPECT_TRUE(is_drained());
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, Removal, testing::Bool());
+
 // One device and two managers. The second manager's disk has changes that the device has lost.
 class RestoredDevice : public testing::Test {
  protected:

@@ -1,6 +1,5 @@
 // `tenure device drain|undrain|remove`: retiring a device while the pool runs.
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include <thread>
 
@@ -36,6 +35,11 @@ void require_complete(const Common& common, const control::ChangeOutcome& outcom
     throw std::runtime_error("not complete. " + explain_shortfall(common.dir, outcome));
 }
 
+control::ChangeOutcome recorded(control::ChangeOutcome outcome) {
+  if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
+  return outcome;
+}
+
 // One device of the running pool.
 class DeviceConsole {
  public:
@@ -48,20 +52,14 @@ class DeviceConsole {
   control::ChangeOutcome set_duty(Duty duty) {
     return console_.loop.run(console_.pool.set_duty(index_, duty));
   }
-  // Throws unless some device has the change.
-  control::ChangeOutcome require(Duty duty) {
-    control::ChangeOutcome outcome = set_duty(duty);
-    if (!outcome.recorded) throw std::runtime_error(outcome.shortfall());
-    return outcome;
+  // Each throws unless some device has the change.
+  control::ChangeOutcome require(Duty duty) { return recorded(set_duty(duty)); }
+  control::ChangeOutcome drain_for_removal() {
+    return recorded(console_.loop.run(console_.pool.drain_for_removal(index_)));
   }
+  void overrule_removals() { console_.pool.overrule_removals(); }
   control::PoolStatus status() { return console_.loop.run(console_.pool.status()); }
-  Duty duty_in(const control::PoolStatus& pool) const { return duty_of(pool, index()); }
-  // Agents never come back to a device that they have seen removed.
-  void refuse_if_removed() {
-    if (duty_in(status()) != Duty::kRemoved) return;
-    throw std::runtime_error(fmt::format(
-        "the pool has removed device {0} for good; finish that with `tenure device remove {0}`", index()));
-  }
+  void refuse_to_undo_removal() { console_.pool.refuse_to_undo_removal(status().policy, index_); }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
   // Asks each incarnation once. One that is only offered blocks so far hears the request when it accepts
@@ -123,11 +121,8 @@ class DeviceConsole {
 };
 
 int drain(const Common& common, const DeviceFlags& flags) {
-  Fd lock = cluster::lock_drains(common.dir, LOCK_SH);  // or this could undo a removal
   DeviceConsole device(common, flags);
-  device.refuse_if_removed();
   const control::ChangeOutcome outcome = device.require(Duty::kDraining);
-  lock = {};
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
         fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
@@ -156,9 +151,9 @@ int drain(const Common& common, const DeviceFlags& flags) {
 }
 
 int undrain(const Common& common, const DeviceFlags& flags) {
-  const Fd lock = cluster::lock_drains(common.dir, LOCK_SH);
   DeviceConsole device(common, flags);
-  device.refuse_if_removed();
+  if (flags.force) device.overrule_removals();
+  device.refuse_to_undo_removal();
   if (!device.stop_asking()) {
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(Status::kBroken)));
   }
@@ -190,11 +185,14 @@ void require_another(const control::PoolStatus& pool, unsigned index) {
 }
 
 // The device can grant a claim after any look, so the one that counts comes once it drains.
-control::Heads empty_out(DeviceConsole& device, Duty duty, bool force) {
-  if (duty == Duty::kServing) device.require(Duty::kDraining);
+control::Heads empty_out(DeviceConsole& device, Setting before, bool force) {
+  const auto duty = static_cast<Duty>(before.value());
+  const bool had_begun = control::is_of_a_removal(before);
+  if (had_begun) device.overrule_removals();
+  const bool has_order = duty == Duty::kRemoved || !device.is_among(device.drain_for_removal().unreached);
   control::Heads heads = device.look();
-  if (!force && (!heads.ok() || heads.held() > 0 || heads.grants())) {
-    if (duty == Duty::kServing) device.set_duty(Duty::kServing);
+  if (!force && (!heads.ok() || heads.held() > 0 || heads.grants() || !has_order)) {
+    if (duty != Duty::kRemoved && !had_begun) device.set_duty(duty);
     refuse_if_held(heads, device.index());
     throw std::runtime_error(fmt::format("device {} has not begun to drain; try again", device.index()));
   }
@@ -209,7 +207,6 @@ void await_supervisor(const cluster::Path& dir, unsigned index) {
 
 int remove_device(const Common& common, const DeviceFlags& flags) {
   cluster::Editor editor(common.dir);
-  const Fd lock = cluster::lock_drains(common.dir, LOCK_EX);
   DeviceConsole device(common, flags);
   const std::string text = editor.without_device(device.index());
   const control::PoolStatus pool = device.status();
@@ -217,7 +214,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   control::Heads heads = pool.devices[device.index()].heads;
   if (!flags.force) refuse_if_held(heads, device.index());
   require_another(pool, device.index());
-  if (heads.ok()) heads = empty_out(device, device.duty_in(pool), flags.force);
+  if (heads.ok()) heads = empty_out(device, pool.policy.devices[device.index()].duty, flags.force);
   // A device that seems dead may come back before every host has the new file, and must then grant nothing.
   control::ChangeOutcome outcome = device.require(Duty::kRemoved);
   std::erase_if(outcome.unreached, [&](const auto& each) { return raw(each.device) == device.index(); });
@@ -252,7 +249,12 @@ const Command kDrain("device drain", "Stop new claims on a device, and ask for i
                                 "How long to wait until it is empty (default: 60s)");
                      });
 
-const Command kUndrain("device undrain", "Let a drained device grant claims again", undrain, which_device);
+const Command kUndrain("device undrain", "Let a drained device grant claims again", undrain,
+                       [](CLI::App& app, DeviceFlags& flags) {
+                         which_device(app, flags);
+                         app.add_flag("--force", flags.force,
+                                      "Even if its removal has begun, once that was interrupted");
+                       });
 
 const Command kRemove("device remove", "Take a device out of the pool", remove_device,
                       [](CLI::App& app, DeviceFlags& flags) {

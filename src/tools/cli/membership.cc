@@ -1,6 +1,5 @@
 // `tenure host add|replace|drain|remove` and `tenure device add`: changes to a pool while it runs.
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -57,13 +56,17 @@ class HostOnPool {
     change(console_.pool.revoke_keys(head_, next));
     return next;
   }
-  // Returns whether it is in force on every device.
-  bool set_drained(bool drained) {
-    const control::ChangeOutcome outcome = change(console_.pool.set_drained(head_, drained));
+  void set_drained(bool drained) { change(console_.pool.set_drained(head_, drained)); }
+  // Returns whether it is in force on every device. It goes on from a removal that had already begun.
+  bool drain_for_removal() {
+    if (control::is_of_a_removal(policy().quota)) console_.pool.overrule_removals();
+    const control::ChangeOutcome outcome = change(console_.pool.drain_for_removal(head_));
     return outcome.unreached.empty() && !outcome.unshared;
   }
+  void refuse_to_undo_removal() const { console_.pool.refuse_to_undo_removal(status_.policy, head_); }
   // For the next host on this head.
   void start_afresh() {
+    console_.pool.overrule_removals();
     if (policy().quota.value() != 0) change(console_.pool.set_quota(head_, std::nullopt));
     if (policy().banned.value() != 0) change(console_.pool.unban(head_));
   }
@@ -177,6 +180,7 @@ int replace_host(const Common& common, const MembershipFlags& flags) {
 
   HostOnPool member(config, old.head);
   refuse_if_a_host_is_forgotten(config, member.status());
+  member.refuse_to_undo_removal();
   editor.rekey(old, member.revoke_below(member.next_generation()), text);
   const bool drained = member.policy().drained();
   if (drained) member.set_drained(false);
@@ -225,11 +229,11 @@ void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
   const auto is_empty = [&member] { return member.held() == 0 && member.all_reached(); };
   bool empty = is_empty();
   if (empty) {
-    const bool was_drained = member.policy().drained();
-    const bool holds = member.set_drained(true);
+    const control::HeadPolicy before = member.policy();
+    const bool holds = member.drain_for_removal();
     member.look();
     empty = holds && is_empty();
-    if (!empty && !was_drained) member.set_drained(false);
+    if (!empty && !control::is_of_a_removal(before.quota)) member.set_drained(before.drained());
   }
   if (empty) return;
   throw std::runtime_error(fmt::format(
@@ -241,7 +245,6 @@ void refuse_unless_empty(HostOnPool& member, const HostConfig& host) {
 
 int remove_host(const Common& common, const MembershipFlags& flags) {
   cluster::Editor editor(common.dir);
-  const Fd lock = cluster::lock_drains(common.dir, LOCK_EX);
   const HostConfig host = editor.config().host(flags.host);
   const std::string text = editor.without(host);
 

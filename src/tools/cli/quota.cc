@@ -1,9 +1,7 @@
 // `tenure quota`: shows or sets the most that a host may hold, and shows the hosts' fair shares.
 #include <fmt/core.h>
-#include <sys/file.h>
 
 #include "core/base/text.h"
-#include "core/config/deployment.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
@@ -12,6 +10,7 @@ namespace {
 struct QuotaOptions : ChangeOptions {
   std::optional<std::string> size;
   std::optional<std::string> default_size;
+  bool force = false;
 };
 
 std::optional<BlockCount> parse_quota(const std::string& text) {
@@ -75,8 +74,8 @@ int list_all(const Common& common, Duration timeout) {
 int quota(const Common& common, const QuotaOptions& options) {
   if (options.default_size) return set_default(common, *options.default_size, options.timeout);
   if (options.host.empty() && !options.size) return list_all(common, options.timeout);
-  const Fd lock = options.size ? cluster::lock_drains(common.dir, LOCK_SH) : Fd();
   Console console(common);
+  if (options.force) console.pool.overrule_removals();
   const cluster::HostConfig& host = console.config.host(options.host);
   std::optional<BlockCount> blocks;
   control::ChangeOutcome outcome{.recorded = true, .saved = true};
@@ -102,6 +101,8 @@ const Command kQuota(
       add_text(app, "--default", options.default_size, "Set the quota of every host that has none of its own")
           ->type_name("SIZE")
           ->excludes(host);
+      app.add_flag("--force", options.force,
+                   "Even if the host's removal has begun, once that was interrupted");
       options.add_timeout(app);
     });
 
