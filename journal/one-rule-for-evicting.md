@@ -36,5 +36,5 @@ An insert that is refused, or is large and needs victims, takes one more round t
 
 ## Test
 
-`src/client/worker/evicting/insert_test.cc` builds 200 seeded pools, over devices, quotas, drains, sizes, runs, batches, emptied victims and victims that are being read. It compares each
+`src/client/worker/evicting/insert_test.cc` builds 200 seeded pools, over devices, quotas, drains, sizes, runs, batches, emptied victims and victims that are being read. A second form adds reserves, release requests, a quota's share and another thread's hopeless claims. It compares each
 insert with the tables. `tests/python/test_evict_rule.py` has the cases on real processes.

@@ -132,7 +132,7 @@ void WorkerCore::tick() {
   std::exchange(busy_, false) ? tick_within(hold()) : stock_.stop_watching();
   collect();
   refill_.tend(true);
-  const bool gathers = !gathering_.expired() && runtime_.now() < gathering_until_;
+  const bool gathers = gathering_.stands(runtime_.now());
   for (const size_t device : members(router_.live())) {
     Outbox& outbox = router_.tenancy(device)->outbox;
     // With no manager, nothing would give back what a rival gained from each victim.
@@ -150,10 +150,7 @@ std::optional<BlockCount> WorkerCore::lack(BlockCount blocks, bool contiguous) {
 
 std::shared_ptr<void> WorkerCore::gather(Duration most) {
   for (const size_t device : members(router_.live())) router_.tenancy(device)->outbox.expect_renewal();
-  std::shared_ptr<void> token = gathering_.lock();
-  gathering_until_ = std::max(token ? gathering_until_ : Instant::min(), runtime_.now() + most);
-  if (!token) gathering_ = token = std::make_shared<std::monostate>();
-  return token;
+  return gathering_.make(runtime_.now() + most);
 }
 
 Cancel WorkerCore::claim(ClaimRequest request, Duration timeout, Done<Handle> done) {

@@ -122,8 +122,7 @@ class WorkerCore : public Accesses {
   Runtime::Timer ticker_;
   Instant next_tick_ = Instant::max();
   Duration tick_delay_{};  // that it was set with
-  std::weak_ptr<void> gathering_;
-  Instant gathering_until_;
+  Plea gathering_;
   Stock::Dropped dropped_;  // only its room is kept
 
   Router router_{runtime_, when(devices_changed_)};

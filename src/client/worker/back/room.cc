@@ -35,7 +35,28 @@ void Room::close() {
 
 std::optional<BlockCount> Room::share() const {
   const uint32_t share = figures() ? figures_->shares[raw(router_.grant().slot)] : Figures::kNoShare;
-  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share);
+  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share + moved_off());
+}
+
+// The managers take the blocks on a draining device off the quota, and see late that some have left. Those
+// would seem a debt once they were claimed elsewhere. Counting them twice is harmless: devices hold the
+// quota.
+BlockCount Room::moved_off() const {
+  if (figures_->cause != Figures::Cause::kQuota) return 0;
+  BlockCount blocks = 0;
+  for (const size_t device : members(router_.serving() & ~DeviceSet(figures_->counted))) {
+    blocks += beyond(std::max(held_lately_[device], held_earlier_[device]), router_.held(device));
+  }
+  return blocks;
+}
+
+void Room::note_held() {
+  if (runtime_.now() >= period_ends_) {
+    period_ends_ = runtime_.now() + kFiguresLast;
+    held_earlier_ = std::exchange(held_lately_, {});
+  }
+  for (const size_t device : members(router_.serving()))
+    held_lately_[device] = std::max(held_lately_[device], router_.held(device));
 }
 
 BlockCount Room::held() const {
@@ -226,8 +247,7 @@ void Room::recount(size_t device) {
 }
 
 bool Room::blames_quota(BlockCount blocks, std::optional<Failure> from_devices) const {
-  const bool binds = share() && figures_->cause == Figures::Cause::kQuota;
-  return from_devices == Failure::kQuota || (binds && std::cmp_less(allowance(blocks), blocks));
+  return from_devices == Failure::kQuota || (is_bound_by_quota() && std::cmp_less(allowance(blocks), blocks));
 }
 
 Task<bool> Room::await_quota(QuotaWait::Want want) {
@@ -339,6 +359,7 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   review_debt();
   const bool was_ample = !std::exchange(figures_, fresh);
   figures_until_ = until;
+  note_held();
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
   // With no listener only victims move, and one that is renewed is not a victim again for long. So such a

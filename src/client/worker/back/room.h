@@ -32,6 +32,7 @@ class Room {
   int64_t allowance(BlockCount blocks) const { return figures() ? bounded_allowance(blocks) : kNoLimit; }
   bool is_managed() const { return figures() != nullptr; }
   bool has_share() const { return share().has_value(); }
+  bool is_bound_by_quota() const { return has_share() && figures_->cause == Figures::Cause::kQuota; }
   bool is_owed_much() const { return share().value_or(0) > held() + held() / 16; }
   // The cap on its reserve.
   BlockCount most_reserved() const;
@@ -80,6 +81,8 @@ class Room {
     return figures_ && runtime_.now() < figures_until_ ? &*figures_ : nullptr;
   }
   std::optional<BlockCount> share() const;
+  BlockCount moved_off() const;
+  void note_held();
   BlockCount held() const;
   BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
   bool has_placed_claim() const;
@@ -117,6 +120,11 @@ class Room {
   Instant figures_until_;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
+
+  // The most that it held on each device as figures came: in this period, and in the one before.
+  std::array<BlockCount, kMaxDevices> held_lately_{};
+  std::array<BlockCount, kMaxDevices> held_earlier_{};
+  Instant period_ends_;
 
   size_t recounts_ = 0;
   bool lacked_a_run_ = false;  // the last refusal did

@@ -94,6 +94,11 @@ void Search::missed(Need& need, BlockCount blocks) {
     shelf.found.drop_if([](const auto&) { return true; });
 }
 
+void Search::refused(BlockCount blocks) {
+  change_ += static_cast<int64_t>(blocks);
+  if (in_flight_) in_flight_->change += static_cast<int64_t>(blocks);  // it was sent after their CASes
+}
+
 void Search::freed(std::span<const TableEntry> entries) {
   if (!is_tight()) return;
   // A worker that evicts runs for runs gets them back whole.

@@ -48,6 +48,8 @@ class Search final : private Runtime::Alarm {
   }
   // That many of the claim's CASes missed.
   void missed(Need& need, BlockCount blocks);
+  // The device refused that many, which stay free.
+  void refused(BlockCount blocks);
 
   // Call the first as a release is queued, and the second with its free words when it has been answered.
   void releasing(BlockCount blocks) { change_ += static_cast<int64_t>(blocks); }

@@ -119,28 +119,40 @@ std::optional<Insert::Next> Insert::decide_at_a_glance() {
 bool Insert::is_small(BlockCount blocks) const {
   BlockCount held = 0;
   for (const size_t device : members(core_->room().granting())) held += router().held(device);
-  return blocks * kSmallDivisor <= held;
+  return blocks * kSmallDivisor + core_->refill().size() <= held;
 }
 
 Insert::Next Insert::decide_by_facts(Duration left) {
   if (!core_->room().survey().knows(router().prompt(), since_.value()) || unmapped().any())
     return Next::kWait;
-  plan_ = reckon(prospects(left, true), open_);
+  plan_ = plan(left, Counting::kComing);
+  if (needs_reserve(left)) {
+    empty_reserve_ = core_->refill().stay_empty(left);
+    plan_ = plan(left, Counting::kComing);
+  }
+  if (empty_reserve_ && core_->refill().under_way() > 0) return Next::kWait;
   if (plan_.lack > 0 && victims_.may_go_on()) {
+    evicted_for_ = plan_;
     const bool waits = plan_.lack > Claimer::kLargestImpatient && has_just_become_late(victims_.gave_on());
     return waits ? Next::kWait : Next::kEvict;
   }
   const auto is_coming = [this](size_t device) { return router().tenancy(device)->outbox.coming() > 0; };
   if (std::ranges::any_of(members(router().prompt()), is_coming)) {
-    Plan at_once = reckon(prospects(left, false), open_);
+    Plan at_once = plan(left, Counting::kHeld);
     if (at_once.lack > plan_.lack) return Next::kWait;
     plan_ = std::move(at_once);
   }
-  const bool hopeful = std::ranges::any_of(plan_.devices, &std::optional<size_t>::has_value);
-  if (hopeful && plan_.lack == 0) return Next::kClaim;
+  if (plan_.hopeful() > 0 && plan_.lack == 0) return Next::kClaim;
   // A late device may have the room, or the victims that have ended.
   const bool may_evict_again = victims_.may_go_on() || victims_.held_up_by().any();
   return may_evict_again && has_just_become_late(router().live()) ? Next::kWait : Next::kClaimLast;
+}
+
+// Its blocks may lie in any run, and so may those of its next refill.
+bool Insert::needs_reserve(Duration left) const {
+  if (!core_->refill().is_open()) return false;
+  if (!maps_.empty() && plan_.hopeful() > 0 && plan_.lack > 0) return true;
+  return plan(left, Counting::kReserve).hopeful() > plan_.hopeful();
 }
 
 bool Insert::has_just_become_late(DeviceSet devices) const {
@@ -164,7 +176,11 @@ DeviceSet Insert::unmapped() const {
   return devices;
 }
 
-Prospects Insert::prospects(Duration left, bool with_coming) const {
+Plan Insert::plan(Duration left, Counting counting) const {
+  return reckon(prospects(left, counting), open_, evicted_for_);
+}
+
+Prospects Insert::prospects(Duration left, Counting counting) const {
   const Room& room = core_->room();
   const Survey& survey = room.survey();
   const BlockCount largest = std::ranges::max(open_, {}, &ClaimRequest::blocks).blocks;
@@ -174,14 +190,16 @@ Prospects Insert::prospects(Duration left, bool with_coming) const {
     const DeviceTenancy& tenancy = *router().tenancy(device);
     const auto granted = granted_.find(device);
     const BlockCount kept = granted == granted_.end() ? 0 : granted->second.size();
-    const BlockCount coming = with_coming ? tenancy.outbox.coming() : 0;
+    const BlockCount coming = counting >= Counting::kComing ? tenancy.outbox.coming() : 0;
     const BlockCount given_up = tenancy.outbox.held().size() + coming;
     const BlockCount for_others = std::min(given_up, tenancy.outbox.earmarked());
-    const Means means{static_cast<int64_t>(beyond(router().held(device), kept + for_others)),
+    const BlockCount reserved =
+        counting == Counting::kReserve ? 0 : core_->stock().size(DeviceSet().set(device));
+    const Means means{static_cast<int64_t>(beyond(router().held(device), kept + for_others + reserved)),
                       static_cast<int64_t>(given_up - for_others), survey.part_left(device)};
     add_to(everywhere, means);
+    if (!survey.draining()[device] || room.is_bound_by_quota()) add_to(all.share, means);
     if (survey.draining()[device]) continue;
-    add_to(all.share, means);
     all.devices.push_back({device, means, static_cast<int64_t>(room.free_for(device, largest)),
                            setbacks_ >= kWaryAfter || tenancy.search.is_raced_for(),
                            !room.should_free(device)});
@@ -193,6 +211,9 @@ Prospects Insert::prospects(Duration left, bool with_coming) const {
     all.movable = quota->movable && router().prompt() == router().serving();
     if (left >= kTimeForAMove)
       all.worth_a_move = static_cast<int64_t>(QuotaWait::always_waits_from(quota->blocks));
+    // Victims on a draining device free only the quota. The next ones may all lie there too.
+    if (survey.draining().any() && everywhere.left + everywhere.victims >= all.worth_a_move)
+      all.worth_a_move = 0;
   }
   return all;
 }
@@ -270,6 +291,7 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
   }
   if (round.devices.empty()) requests = open_;
   gathering_.reset();
+  if (last) empty_reserve_.reset();
   for (const size_t device : members(victims_.gave_on() & core_->room().granting())) {
     router().tenancy(device)->outbox.keep_spare();
   }
@@ -301,7 +323,10 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   }
   open_.resize(kept);
   places_.resize(kept);
-  if (done()) return answers;
+  if (done()) {
+    empty_reserve_.reset();
+    return answers;
+  }
 
   for (auto& [place, result] : answers) {
     if (!result.ok()) continue;
@@ -310,6 +335,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   }
   since_ = round.last ? router().runtime().now() : round.began;
   maps_.clear();
+  evicted_for_ = {};
   if (refusal_ && !round.devices.empty()) {
     // Victims that went to another of the worker's claims have spared that one its own.
     // A run frees its victims first, and those are not lost while they are free.

@@ -12,6 +12,7 @@
 //     began.
 //  2. The lack is reckoned on one device, and victims that are still being read or written count.
 //     Once other claims of its worker have had its victims, it earmarks the next.
+//     No `evict` can give the reserve's blocks, so if they may be needed they go first.
 //  3. A claim that could have room goes on until it is granted, `evict` has no more, or the time is up.
 #pragma once
 
@@ -46,15 +47,20 @@ class Insert : public std::enable_shared_from_this<Insert> {
 
  private:
   enum class Next : uint8_t { kEvict, kWait, kClaim, kClaimLast };
+  // What it counts on, besides its claims: blocks that are held, coming, or in the reserve. Each includes
+  // the one before it.
+  enum class Counting : uint8_t { kHeld, kComing, kReserve };
 
   Next decide(Duration left);
   std::optional<Next> decide_at_a_glance();
   Next decide_by_facts(Duration left);
+  bool needs_reserve(Duration left) const;
   void keep_victims(Duration left);
   bool has_just_become_late(DeviceSet devices) const;
   bool is_small(BlockCount blocks) const;
   DeviceSet unmapped() const;
-  Prospects prospects(Duration left, bool with_coming) const;
+  Plan plan(Duration left, Counting counting) const;
+  Prospects prospects(Duration left, Counting counting) const;
   void add_runs(Prospect& prospect, bool hoping) const;
 
   Job wait(std::shared_ptr<Insert> self, std::shared_ptr<OpenCall<Answers>> call, Instant deadline);
@@ -70,11 +76,13 @@ class Insert : public std::enable_shared_from_this<Insert> {
   std::map<size_t, std::vector<Block>> granted_;  // by device. No victim can have them
   Victims victims_{Victims::kLateForClaim};
   std::shared_ptr<void> gathering_;
+  std::shared_ptr<void> empty_reserve_;
   std::optional<uint64_t> grants_;  // the worker's, when it began to gather
 
   std::optional<Instant> since_;  // it goes by no facts from before. None: a glance has been enough so far
   std::map<size_t, RunMap> maps_;
   Plan plan_;
+  Plan evicted_for_;  // in this round
   std::optional<Failure> refusal_;
   unsigned setbacks_ = 0;
   Duration wait_{};  // for room, in the last round that did

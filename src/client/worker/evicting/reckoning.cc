@@ -30,12 +30,13 @@ class Reckoning {
     for (Prospect& prospect : prospects_.devices) places_.push_back({&prospect});
   }
 
-  std::optional<size_t> add(const ClaimRequest& request) {
+  std::optional<size_t> add(const ClaimRequest& request, std::optional<size_t> only_on) {
     const auto blocks = static_cast<int64_t>(request.blocks);
     const auto fits = [&](const Means& means) { return could_hold(means, planned_ + blocks); };
     if (!fits(prospects_.share) || !fits(prospects_.quota.value_or(prospects_.share))) return std::nullopt;
     std::optional<Option> best;
     for (Place& place : places_) {
+      if (only_on && place.prospect->device != only_on) continue;
       const std::optional<Option> option = option_on(place, request);
       if (option && (!best || option->cost < best->cost)) best = option;
     }
@@ -99,14 +100,26 @@ class Reckoning {
   int64_t planned_ = 0;
 };
 
-}  // namespace
-
-Plan reckon(Prospects prospects, std::span<const ClaimRequest> requests) {
+Plan place(Prospects prospects, std::span<const ClaimRequest> requests,
+           std::span<const std::optional<size_t>> only_on) {
   Reckoning reckoning(std::move(prospects));
   Plan plan;
-  for (const ClaimRequest& request : requests) plan.devices.push_back(reckoning.add(request));
+  for (size_t index = 0; index < requests.size(); ++index) {
+    plan.devices.push_back(reckoning.add(requests[index], only_on.empty() ? std::nullopt : only_on[index]));
+  }
   plan.lack = reckoning.lack();
   return plan;
+}
+
+}  // namespace
+
+size_t Plan::hopeful() const { return std::ranges::count_if(devices, &std::optional<size_t>::has_value); }
+
+Plan reckon(const Prospects& prospects, std::span<const ClaimRequest> requests, const Plan& earlier) {
+  Plan cheapest = place(prospects, requests, {});
+  if (cheapest.hopeful() >= earlier.hopeful()) return cheapest;
+  Plan kept = place(prospects, requests, earlier.devices);
+  return kept.hopeful() > cheapest.hopeful() ? kept : cheapest;
 }
 
 }  // namespace tenure::worker

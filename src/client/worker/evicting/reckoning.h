@@ -44,9 +44,12 @@ struct Prospects {
 struct Plan {
   BlockCount lack = 0;                         // no fewer would do, but more may be needed
   std::vector<std::optional<size_t>> devices;  // by claim. None: no number of victims would make room
+
+  size_t hopeful() const;  // how many claims could have room
 };
 
-// Earlier claims go first. The lack includes what the worker holds above its share.
-Plan reckon(Prospects prospects, std::span<const ClaimRequest> requests);
+// Earlier claims go first. The lack includes what the worker holds above its share. They stay on the devices
+// of an `earlier` plan for them, if cheaper ones would leave no room for a claim that victims have ended for.
+Plan reckon(const Prospects& prospects, std::span<const ClaimRequest> requests, const Plan& earlier);
 
 }  // namespace tenure::worker

@@ -33,6 +33,7 @@ std::optional<Failure> drop_misses(DeviceTenancy& tenancy, Entries& entries, siz
       tenancy.outbox.hold({&entries[index], 1});
     } else {
       tenancy.session.set_mine(entries[index].block, false);
+      if (miss->status == Status::kQuota) tenancy.search.refused(1);
       if (miss->status == Status::kQuota) failure = miss->over_share ? Failure::kFull : Failure::kQuota;
       if (miss->status == Status::kBadRequest) failure = Failure::kUnavailable;
     }
@@ -172,10 +173,19 @@ Task<> Claimer::attempt(OpenOrder& open, Source source) {
   for (size_t first = 0; first < order.blocks && wanted(); first = won.size()) {
     need.blocks = order.blocks - won.size();
     if (need.blocks > 0) {
-      searched_for_ += static_cast<int64_t>(need.blocks);
-      Search::Gather finding = tenancy->search.find(need, won, wanted);
+      // A search that may well find nothing keeps none of the share from other orders. It gives way instead.
+      const auto sought = static_cast<int64_t>(need.blocks);
+      const bool likely = need.blocks <= tenancy->search.free() &&
+                          (!order.contiguous || order.customer == Customer::kEvictor);
+      const bool gives_way = !likely && allowance(order.blocks) >= sought;
+      const auto searches = [&] {
+        moves_on = gives_way && allowance(order.blocks) < sought;
+        return wanted();
+      };
+      searched_for_ += likely ? sought : 0;
+      Search::Gather finding = tenancy->search.find(need, won, searches);
       failure = co_await finding;
-      searched_for_ -= static_cast<int64_t>(need.blocks);
+      searched_for_ -= likely ? sought : 0;
       if (failure) break;
     }
     DeviceSession::AwaitedChange taking = session.pass(std::span(won).subspan(first), session.owner());
@@ -265,11 +275,10 @@ bool Claimer::own_blocks_would_do(const OpenOrder& open) {
   const int64_t own = held_back() + static_cast<int64_t>(reserve_.size() + reserve_.under_way());
   int64_t others = allowance(open.order.blocks);
   if (open.refusal == Failure::kFull) others = std::min<int64_t>(others, router_.free());
-  const bool helps = open.refusal.value_or(Failure::kFull) != Failure::kFragmented || !open.order.contiguous;
   // An empty reserve may have had the quota when the device judged, and would take what is moved for the
   // claim.
   const bool rivals = reserve_.is_open() && open.refusal == Failure::kQuota;
-  return (own > 0 || rivals) && helps && own + others >= static_cast<int64_t>(open.order.blocks);
+  return (own > 0 || rivals) && own + others >= static_cast<int64_t>(open.order.blocks);
 }
 
 void Claimer::refuse(const std::shared_ptr<OpenOrder>& open) {
@@ -323,6 +332,12 @@ void Claimer::time_out(OpenOrder& open) {
 void Claimer::close() {
   closed_ = true;
   while (!open_.empty()) end(*open_.front(), worker_closed());
+}
+
+// A search may find nothing, so it can use up the share, but is no debt.
+int64_t Claimer::allowance(BlockCount blocks) const {
+  const int64_t left = room_.allowance(blocks);
+  return left - std::clamp<int64_t>(left, 0, searched_for_);
 }
 
 int64_t Claimer::growth(BlockCount blocks) {

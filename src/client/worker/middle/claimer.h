@@ -46,7 +46,7 @@ class Claimer final : private OpenOrder::Book {
 
   // By how many blocks the worker may grow, as far as it knows. Negative while it owes.
   int64_t growth(BlockCount blocks);
-  int64_t allowance(BlockCount blocks) { return room_.allowance(blocks) - searched_for_; }  // by its share
+  int64_t allowance(BlockCount blocks) const;  // by its share
   // How many blocks of victims a claim needs first, by the last counts. None if by those no number would do.
   std::optional<BlockCount> lack(BlockCount blocks, bool contiguous);
   BlockCount renewable(size_t device, BlockCount blocks, bool contiguous = false) const;
@@ -108,7 +108,7 @@ class Claimer final : private OpenOrder::Book {
   std::array<Window, kMaxDevices> windows_;
   std::optional<Runtime::Timer> next_turns_;
   std::optional<Runtime::Timer> next_look_;
-  int64_t searched_for_ = 0;  // blocks that attempts will hold once their searches end
+  int64_t searched_for_ = 0;  // blocks that attempts are likely to hold once their searches end
   size_t needing_reserve_ = 0;
   // What the worker could hold when the devices last refused it, or it lost a slow race. With no share, this
   // alone says when to renew. It is never the ground for a refusal.

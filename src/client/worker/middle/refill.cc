@@ -69,6 +69,11 @@ void Refill::close_all() {
   if (watching_) extents_.unwatch_requests(*std::exchange(watching_, {}));
 }
 
+std::shared_ptr<void> Refill::stay_empty(Duration most) {
+  give_way();
+  return staying_empty_.make(runtime_.now() + most);
+}
+
 void Refill::count(const Stock::News& news) {
   asked_ += news.asked;
   level_.count(news.asked, news.largest);
@@ -80,7 +85,7 @@ void Refill::tend(bool hold_ends) {
   review(now);
   const BlockCount level = level_.blocks();
   int64_t growth = pay(claimer_.growth(1), now);
-  const bool may_refill = now >= resting_until_ && growth >= 0 && !claimer_.needs_reserve();
+  const bool may_refill = !rests() && growth >= 0 && !claimer_.needs_reserve();
   if (size() <= level / (now < hurried_until_ ? 2 : 4) && opening_ == 0) hurried_until_ = now + kHurryLasts;
   batch_is_late_ |= claiming_ > 0 && now < hurried_until_ && now >= claiming_since_ + interval() / 4;
 
@@ -170,7 +175,7 @@ void Refill::order(BlockCount blocks, std::optional<size_t> renews_on) {
 void Refill::keep(Holding& batch, const Order& order, BlockCount asked_before) {
   DeviceTenancy& tenancy = *batch.tenancy;
   ledger_.remove(batch);
-  if (open_.empty() || runtime_.now() < resting_until_) {
+  if (open_.empty() || rests()) {
     tenancy.outbox.hold(batch.entries);
     tenancy.outbox.send();
     return;
@@ -206,8 +211,7 @@ void Refill::set_terms(int64_t growth) {
   }
   const auto has_blocks = [this](size_t device) { return router_.held(device) > 0; };
   if (std::ranges::any_of(members(room_.granting()), has_blocks) && !open_.empty()) {
-    const bool resting = runtime_.now() < resting_until_;
-    terms.credit = std::min<int64_t>(credit - (resting ? 0 : static_cast<int64_t>(level)), terms.credit);
+    terms.credit = std::min<int64_t>(credit - (rests() ? 0 : static_cast<int64_t>(level)), terms.credit);
   }
   stock_.set_terms(terms);
 }

@@ -9,6 +9,7 @@
 #include "client/worker/front/stock.h"
 #include "client/worker/middle/claimer.h"
 #include "client/worker/middle/level.h"
+#include "client/worker/middle/plea.h"
 
 namespace tenure::worker {
 
@@ -47,11 +48,14 @@ class Refill final : public IdleBlocks {
   BlockCount size() const override { return stock_.size(router_.usable()); }
   BlockCount under_way() const override;
   void give_way() override { shrink_to(0, router_.live()); }
+  // Gives way, and takes nothing back while the token lives, for that time at most.
+  std::shared_ptr<void> stay_empty(Duration most);
 
   Jobs& jobs() { return jobs_; }
 
  private:
   BlockCount coming() const;  // that takes can count on
+  bool rests() const { return runtime_.now() < resting_until_ || staying_empty_.stands(runtime_.now()); }
   Job await_filling(Instant deadline, Done<> filled);
   void review(Instant now);
   int64_t pay(int64_t growth, Instant now);
@@ -85,6 +89,7 @@ class Refill final : public IdleBlocks {
   Instant hurried_until_;  // takes outrun the claims
   Instant resting_until_;  // the worker has been asked for blocks
   Instant failed_until_;   // a batch got neither blocks nor a refusal
+  Plea staying_empty_;
   std::optional<Instant> owing_since_;
 };
 
