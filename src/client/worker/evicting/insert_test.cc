@@ -9,7 +9,7 @@
 namespace tenure::worker {
 namespace {
 
-// One worker's cache beside another host's blocks. No manager runs.
+// One worker's cache beside another host's blocks. No manager runs, unless `manage` stands in for one.
 class Cache {
  public:
   static constexpr BlockCount kBlocks = 512;  // of each device
@@ -37,8 +37,53 @@ class Cache {
     part = each;
     for (const device::Rig& rig : pool.rigs) {
       rig.set_policy(0, offsetof(PolicyRecord, quota), each * pool.rigs.size() + 1);
-      const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
-      ASSERT_EQ(rig.manager.swap(share, 0, Share().changed_to(each).bits()), Status::kOk);
+      set_part(rig, each);
+    }
+  }
+  // As a manager does under a quota: it moves what is left of that to one device, and publishes a share that
+  // leaves out the blocks on those that drain. REQUIRES: there is a quota.
+  Task<> manage() {
+    quota = std::exchange(part, kBlocks) * pool.rigs.size();
+    for (;; co_await sleep(pool, kLookInterval)) {
+      const DeviceTime now = device::kStart + pool.now().time_since_epoch();
+      Figures figures{.polled = now, .most_reserved = 16, .cause = Figures::Cause::kQuota};
+      figures.quota = figures.shares[0] = quota;
+      BlockCount left = quota;
+      for (size_t device = 0; const device::Rig& rig : pool.rigs) {
+        left = beyond(left, rig.record(0).owned);
+        if (rig.header().is_draining()) {
+          figures.shares[0] = beyond(figures.shares[0], rig.record(0).owned);
+        } else {
+          figures.counted |= 1U << device;
+          figures.free[device] = rig.header().free;
+        }
+        ++device;
+      }
+      const auto record = pool.rigs[0].manager.read<WorkerRecord>(pool.rigs[0].layout.records.at(0));
+      const size_t roomiest = std::ranges::max_element(figures.free) - figures.free.begin();
+      const size_t place = record.has(WorkerRecord::kInPlace) ? raw(record.device) : roomiest;
+      for (size_t device = 0; const device::Rig& rig : pool.rigs) {
+        set_part(rig, rig.record(0).owned + (device++ == place ? left : 0));
+        rig.manager.send_store(
+            control::ManagersBoard::at(rig.layout, offsetof(control::ManagersBoard, tended)), bytes_of(now));
+        rig.manager.send_store(rig.layout.figures.at(0), bytes_of(figures));
+      }
+    }
+  }
+  // As a release request does.
+  void ask_for(const Handle& claim) {
+    std::vector<PoolBlock> blocks;
+    for (const TableEntry& entry : claim->entries)
+      blocks.push_back(claim->tenancy->session.pool_block(entry.block));
+    claim->tenancy->search.avoid(blocks, pool.now() + 1s);
+  }
+  // Another thread's claim, which is larger than any device.
+  Task<> retry_in_vain() {
+    for (;; co_await sleep(pool, 50us)) {
+      Future<bool> refused(pool);
+      core.claim({kBlocks + 1}, 10s,
+                 [set = refused.setter()](const Result<Handle>& claim) { set(!claim.ok()); });
+      EXPECT_TRUE(co_await refused);
     }
   }
   bool add(ClaimRequest request) {
@@ -80,6 +125,8 @@ class Cache {
   // By the tables: the largest claim that would fit if the worker kept nothing but those.
   BlockCount room_beside(const std::deque<Handle>& kept, bool contiguous) {
     BlockCount most = 0;
+    BlockCount quota_left = quota;
+    for (const Handle& claim : kept) quota_left = beyond(quota_left, claim->held().size());
     for (size_t device = 0; device < pool.rigs.size(); ++device) {
       if (pool.rigs[device].header().is_draining()) continue;
       std::vector<bool> usable;
@@ -99,17 +146,23 @@ class Cache {
         most = std::max(most, std::min(blocks, left));
       }
     }
-    return most;
+    return std::min(most, quota_left);
   }
 
   control::TestPool pool;
   std::deque<Handle> held;
   BlockCount part = kBlocks;
-  unsigned victims = 0;  // of the last insert
+  BlockCount quota = UINT32_MAX;  // if its parts move
+  unsigned victims = 0;           // of the last insert
   std::function<void()> before_victim = [] {};
   WorkerCore core{pool};
 
  private:
+  static void set_part(const device::Rig& rig, BlockCount blocks) {
+    const Address share = rig.layout.policy.at(0) + offsetof(PolicyRecord, share);
+    const auto old = rig.manager.read<Share>(share);
+    ASSERT_EQ(rig.manager.swap(share, old.bits(), old.changed_to(blocks).bits()), Status::kOk);
+  }
   BlockCount evict(Insert& insert) {
     if (held.empty()) return insert.victims().count(nullptr);
     before_victim();
@@ -167,6 +220,38 @@ class AnyCache : public testing::TestWithParam<unsigned> {
     cache.pool.pass(500us);
   }
 
+  // `exact`: it must not end one victim too many.
+  void insert_and_judge(bool exact) {
+    std::vector<ClaimRequest> requests(one_in(3) ? up_to(4) : 1);
+    for (ClaimRequest& request : requests)
+      request = {up_to(one_in(2) ? 16 : one_in(2) ? 200 : 600), one_in(3)};
+    const bool scattered = std::ranges::none_of(requests, is_run);
+    std::vector<BlockCount> room;  // before each victim
+    cache.before_victim = [&] { room.push_back(cache.room_beside(cache.held, !scattered)); };
+
+    const BlockCount held = cache.core.router().held();
+    Outcomes outcomes = cache.insert(requests);
+    std::deque<Handle> granted;
+    BlockCount blocks = 0;
+    for (Result<Handle>& outcome : outcomes) {
+      if (!outcome.ok()) continue;
+      granted.push_back(outcome.value());
+      blocks += outcome.value()->entries.size();
+    }
+    for (size_t index = 0; index < requests.size(); ++index) {
+      if (outcomes[index].ok()) continue;
+      EXPECT_LT(outcomes[index].error().failure(), Failure::kFenced);
+      EXPECT_LT(cache.room_beside(granted, requests[index].contiguous), requests[index].blocks);
+    }
+    EXPECT_TRUE(blocks > 0 || cache.victims == 0);
+    EXPECT_TRUE(!exact || !scattered || cache.victims == 0 || room.back() < blocks);
+    // A run asks for an eighth more blocks at a time, and a small one tries its luck first.
+    if (exact && !scattered && requests.size() == 1 && room.size() > 4 && blocks * 16 > held) {
+      EXPECT_LT(room[room.size() * 3 / 4 - 3], blocks);
+    }
+    cache.held.insert(cache.held.end(), granted.begin(), granted.end());
+  }
+
   std::mt19937 dice{GetParam()};
   Cache cache{up_to(4)};
   std::vector<Runtime::Timer> reads;
@@ -178,31 +263,37 @@ TEST_P(AnyCache, AnInsertIsGrantedIfItCouldHaveRoomAndOtherwiseEndsNoClaim) {
     const bool rested = count == 0 || one_in(2);
     cache.pool.pass(rested ? 1100ms : 60ms);
     if (one_in(3)) trouble_the_oldest();
-    std::vector<ClaimRequest> requests(one_in(3) ? up_to(4) : 1);
-    for (ClaimRequest& request : requests)
-      request = {up_to(one_in(2) ? 16 : one_in(2) ? 200 : 600), one_in(3)};
-    const bool scattered = std::ranges::none_of(requests, is_run);
-    BlockCount room_at_last_victim = 0;
-    cache.before_victim = [&] { room_at_last_victim = cache.room_beside(cache.held, false); };
-
-    Outcomes outcomes = cache.insert(requests);
-    std::deque<Handle> granted;
-    BlockCount blocks = 0;
-    for (Result<Handle>& outcome : outcomes) {
-      if (!outcome.ok()) continue;
-      granted.push_back(outcome.value());
-      blocks += outcome.value()->entries.size();
-    }
-    for (size_t index = 0; index < requests.size(); ++index) {
-      if (outcomes[index].ok()) continue;
-      EXPECT_LT(outcomes[index].error().failure(), Failure::kFenced) << count;
-      EXPECT_LT(cache.room_beside(granted, requests[index].contiguous), requests[index].blocks) << count;
-    }
-    EXPECT_TRUE(blocks > 0 || cache.victims == 0) << count;
-    EXPECT_TRUE(!rested || !scattered || cache.victims == 0 || room_at_last_victim < blocks) << count;
-    cache.held.insert(cache.held.end(), granted.begin(), granted.end());
+    SCOPED_TRACE(count);
+    insert_and_judge(rested);
   }
   cache.pool.pass(60ms);
+}
+
+TEST_P(AnyCache, SoIsOneBesideAReserveRequestsSharesAndHopelessClaims) {
+  const Task<> beating = keep_beating(cache.pool, 0);
+  const bool managed = cache.part < Cache::kBlocks;
+  const bool reserves = one_in(2);
+  const bool asked = one_in(2);
+  const bool retries = one_in(3);
+  SCOPED_TRACE(testing::Message() << managed << reserves << asked << retries);
+  const Task<> managing = managed ? cache.manage() : Task<>();
+  if (reserves) cache.core.refill().open(16, true, 1s, [](const Result<>&) {});
+  for (int count = 0; count < 8; ++count) {
+    SCOPED_TRACE(count);
+    for (int drops = 0; reserves && drops < 2 && !cache.held.empty(); ++drops) {
+      cache.core.drop(std::move(cache.held.back()));
+      cache.held.pop_back();
+    }
+    for (int round = 0; round < 11; ++round, cache.pool.pass(100ms)) {
+      if (Handle taken = cache.core.take(1)) cache.core.drop(std::move(taken));
+    }
+    for (const Handle& claim : cache.held) {
+      if (asked && one_in(4)) cache.ask_for(claim);
+    }
+    const Task<> retrying = retries ? cache.retry_in_vain() : Task<>();
+    insert_and_judge(!managed && !reserves && !retries);
+  }
+  cache.pool.pass(1s);
 }
 
 TEST(Insert, KeepsItsVictimsFromARivalWhileEvictIsSlow) {
@@ -305,7 +396,61 @@ TEST(Take, IsAskedForNoVictimWhileTheCacheLiesOnADrainingDevice) {
   }
 }
 
+TEST(Take, PaysNothingForAnotherThreadsHopelessClaim) {
+  Cache cache(1);
+  const Task<> beating = keep_beating(cache.pool, 0);
+  cache.set_quota(400);
+  ASSERT_TRUE(cache.add({200}));
+  cache.core.refill().open(16, true, 1s, [](const Result<>&) {});
+  cache.pool.round_trip = 1ms;
+  const Task<> retrying = cache.retry_in_vain();
+  const auto most_lack = [&] {
+    BlockCount most = 0;
+    for (int count = 0; count < 1000; ++count, cache.pool.pass(300us)) {
+      cache.core.refill().tend();
+      const Stock::Taken taken = cache.core.stock().take(1, cache.pool.uptime(), true);
+      most = std::max(most, taken.lack);
+      if (taken.holding != nullptr) cache.core.drop(Handle::adopt(taken.holding));
+    }
+    return most;
+  };
+  EXPECT_EQ(most_lack(), 0);
+  const Task<> managing = cache.manage();
+  EXPECT_LE(most_lack(), 2) << "a share began to bind during a search";
+}
+
+TEST(Insert, MovesACacheAtItsQuotaOffADrainingDeviceAndKeepsItsSize) {
+  for (const BlockCount blocks : {1, 4, 64}) {
+    Cache cache(2);
+    cache.set_quota(192);
+    for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_takes(1, block);
+    const Task<> managing = cache.manage();
+    cache.fill({blocks});
+    for (uint32_t block = 0; block < Cache::kBlocks; ++block) cache.rival_frees(1, block);
+    cache.drain(0);
+    cache.pool.pass(1s);
+    for (BlockCount inserted = 0; inserted < 2 * 384; inserted += blocks, cache.pool.pass(1ms)) {
+      ASSERT_TRUE(cache.insert({blocks})) << blocks;
+      ASSERT_GE(cache.held.size() * blocks, 384 - 384 / 8) << blocks;
+    }
+    EXPECT_EQ(cache.core.router().held(0), 0);
+  }
+}
+
+TEST(Claim, OfARunGetsTheRoomOfTheReserve) {
+  Cache cache(1);
+  const Task<> beating = keep_beating(cache.pool, 0);
+  while (cache.held.size() < 64) ASSERT_TRUE(cache.add({4}));
+  cache.core.refill().open(8, true, 1s, [](const Result<>&) {});
+  cache.pool.pass(10ms);
+  for (const Handle& claim : cache.held) cache.core.release(claim, 1s, [](const Result<bool>&) {});
+  cache.pool.pass(100ms);
+  ASSERT_GT(cache.core.refill().size(), 0);
+  EXPECT_TRUE(cache.add({500, true}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyCache, testing::Range(0U, 200U));
+INSTANTIATE_TEST_SUITE_P(SeedsThatFailed, AnyCache, testing::Values(402U, 1150U, 1321U, 1469U, 1880U, 2284U));
 
 }  // namespace
 }  // namespace tenure::worker
