@@ -44,6 +44,7 @@ void add_to(Means& sum, const Means& means) {
 struct Insert::Round {
   bool last;
   Instant began;
+  Instant deadline;
   Instant waits_until;  // after that, the refusal of a claim that waits is not its last answer
   std::vector<std::optional<size_t>> devices;  // by open claim, if the facts chose them. None: it sat out
   bool had_victims;
@@ -276,6 +277,7 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
   const Instant waits_until = looks_again ? now + wait_ : Instant::max();
   Round round{last,
               now,
+              now + left,
               waits_until,
               last ? Plan().devices : plan_.devices,
               core_->claimer().held_back() > 0,
@@ -303,6 +305,14 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
                            devices, waits_until);
 }
 
+// A claim that waits ends with its latest refusal, in whichever round that came.
+void Insert::note_wait(size_t place, Result<Handle>& failed, Instant deadline) {
+  const Failure failure = failed.error().failure();
+  if (failure < Failure::kFenced) waited_out_.insert_or_assign(place, failed.error());
+  const bool timed_out = failure == Failure::kUnavailable && router().runtime().now() >= deadline;
+  if (timed_out && waited_out_.contains(place)) failed = waited_out_.at(place);
+}
+
 Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   Answers answers;
   auto outcome = outcomes.begin();
@@ -310,6 +320,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   for (size_t index = 0; index < open_.size(); ++index) {
     if (round.devices.empty() || round.devices[index]) {
       Result<Handle>& result = *outcome++;
+      if (open_[index].wait && !result.ok()) note_wait(places_[index], result, round.deadline);
       const bool goes_on =
           !round.last || (open_[index].wait && router().runtime().now() >= round.waits_until);
       if (!goes_on || result.ok() || result.error().failure() >= Failure::kFenced) {

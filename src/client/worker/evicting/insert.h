@@ -66,6 +66,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Job wait(std::shared_ptr<Insert> self, std::shared_ptr<OpenCall<Answers>> call, Instant deadline);
   Cancel claim(bool last, Duration left, Done<Answers> done);
   struct Round;
+  void note_wait(size_t place, Result<Handle>& failed, Instant deadline);
   Answers settle(const Round& round, Outcomes outcomes);
 
   const Router& router() const { return core_->router(); }
@@ -84,6 +85,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Plan plan_;
   Plan evicted_for_;  // in this round
   std::optional<Failure> refusal_;
+  std::map<size_t, Error> waited_out_;  // by place
   unsigned setbacks_ = 0;
   Duration wait_{};  // for room, in the last round that did
 };

@@ -349,6 +349,15 @@ TEST(Insert, ThatWaitsEvictsOnceThatWouldMakeRoomAndCountsAsNoRefusal) {
   EXPECT_EQ(cache.core.tally().refusals, refusals);
 }
 
+TEST(Insert, ThatWaitsEndsWithItsLatestRefusalThoughTheDeviceHasStalledSince) {
+  Cache cache(1);
+  for (uint32_t block = 0; block < 500; ++block) cache.rival_takes(0, block);
+  cache.fill({1});
+  const Runtime::Timer stalls = cache.pool.after(1200ms, [&] { cache.pool.down[0] = true; });
+  const ClaimRequest request{.blocks = 100, .wait = true};
+  EXPECT_EQ(cache.insert({&request, 1}, 3s)[0].error().failure(), Failure::kFull);
+}
+
 TEST(Insert, ReplacesARunWithARunThoughStrayBlocksAreFree) {
   Cache cache(1);
   for (uint32_t block = 0; block < 16; ++block) cache.rival_takes(0, block);
