@@ -61,7 +61,13 @@ def more_patience(case, call, device):
         f.start for f in case.history.select("device", "pause", device=device) if f.start <= call.latest
     )
     slow = case.derive(slow_links)(call.process, device).between(start - 2.5, start - 1e-6)
-    return ON_A_SLOW_LINK if slow and slow[-1][1] - slow[0][0] > 0.5 else 0
+    if not slow or slow[-1][1] - slow[0][0] <= 0.5:
+        return 0
+    # The link is as slow as the shorter of two replies that were held up, half a second apart. A pause
+    # holds up one, but a damaged link may hold up any number.
+    lengths = [end - start for start, end in slow]
+    lengths += [end - start for start, end in case.excuses.host_hindered(call.head) & Spans(slow)]
+    return min(ON_A_SLOW_LINK, 3 * sorted([0, *lengths])[-2])
 
 
 def slow_links(case):

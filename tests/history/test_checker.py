@@ -1972,13 +1972,17 @@ def overdue_device_is_not_late(s, bad):
     s.a.call("late", claim=claim, value=not bad)
 
 
-def overdue_after(s, faults, late):
-    claim = s.a.claim(1)
+def pause_after(s, faults, length):
     for fault in faults:
-        s.fault(fault, "device", 0.4, device=0)
-        s.wait(0.4)
+        s.fault(fault, "device", length, device=0)
+        s.wait(0.8 - length)
     s.fault("pause", "device", 2, meanwhile=True, device=0)
     s.wait(0.2)
+
+
+def overdue_after(s, faults, late, length=0.4):
+    claim = s.a.claim(1)
+    pause_after(s, faults, length)
     for value in late:
         s.a.read(claim, takes=0.2, timeout=0.2, error="Unavailable")
         s.a.call("late", claim=claim, value=value)
@@ -1992,6 +1996,11 @@ def one_slow_reply_is_no_slow_link(s, bad):
 @story("late-is-true")
 def restarts_are_no_slow_link(s, bad):
     overdue_after(s, ["stop" if bad else "pause"] * 2, [False, False, True])
+
+
+@story("late-is-true")
+def two_blips_are_no_slow_link(s, bad):
+    overdue_after(s, ["pause"] * 2, [False, False, True], 0.034 if bad else 0.4)
 
 
 @story("late-is-true")
@@ -2014,6 +2023,14 @@ def insert_waits_out_the_silence(s, bad):
     s.fault("pause", "device", 2, meanwhile=True, device=0)
     s.wait(0.2)
     s.a.insert(9, victims=[victim], takes=0.5 if bad else 0.06)
+
+
+@story("inserts-pass-silent-devices")
+def insert_waits_longer_only_on_a_slow_link(s, bad):
+    start_caching(s, s.a)
+    victim = s.a.claim(9)
+    pause_after(s, ["pause"] * 2, 0.034 if bad else 0.4)
+    s.a.insert(9, victims=[victim], takes=0.5)
 
 
 @story("takes-need-an-answer")
