@@ -9,4 +9,4 @@ Found by the model that made those fixes, by reading.
 Two others break no promise. A hand-over that the program did have, and puts back in a full inbox, is released with its other claims if its `close` times out. And if the device is killed between a record's CAS and the next word,
 and that worker then dies and is replaced, the offer's blocks wait for its deadline.
 
-`handover.pml` has offers of several requests, with their pledges. No model has provisional accepts, or an add that is sent once. The history check has no offer of several requests; the simulation has.
+`handover.pml` has offers of several requests, with their pledges. No model has provisional accepts, or an add that is sent once. The simulation and the history check have offers of several requests.

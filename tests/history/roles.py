@@ -19,6 +19,7 @@ import zlib
 from concurrent.futures import Future
 
 import brim_load
+import bulk_load
 import insert_load
 import inspector
 import share_load
@@ -76,6 +77,7 @@ def join(tape, options, phases):
 
     kind = wide_load.WideLoad if options.wide else brim_load.BrimLoad if options.brim else Load
     kind = tenant_load.TenantLoad if options.tenant else kind
+    kind = bulk_load.BulkLoad if options.bulk else kind
     kind = share_load.ShareLoad if options.habit else kind
     kind = insert_load.InsertLoad if options.origin else kind
     return kind(tape, keep_trying(tape, phases, "connect", connect, timeout=1.0), options, phases)
@@ -100,7 +102,8 @@ def worker(tape, options, phases):
 
 def census(tape, options, phases):
     load = join(tape, options, phases)
-    leave(load, User(load, 0).take_all(512 if options.brim or options.habit or options.origin else 65536))
+    is_large = options.brim or options.habit or options.origin or options.bulk
+    leave(load, User(load, 0).take_all(512 if is_large else 65536))
 
 
 def cache(tape, options, phases):
@@ -173,6 +176,7 @@ def operator(tape, options, phases):
 
     def add(head, tag, name):
         count, contiguous = chance.randint(1, 4), chance.random() < 0.3
+        count = bulk_load.several_requests(chance) if options.bulk else count
         lifetime = 0.5 if tag == "late" else 3.0
         how = {"contiguous": contiguous, "id": name, "lifetime": lifetime, "timeout": 1.0}
         for _ in range(2 if tag == "late" else 1):
@@ -202,7 +206,7 @@ def operator(tape, options, phases):
     watching = start_all([watch])
     without_offers = options.brim or options.tenant or options.habit or options.origin
     for number in itertools.count():
-        if phases.resting.wait(None if without_offers else 0.08):
+        if phases.resting.wait(None if without_offers else 1.5 if options.bulk else 0.08):
             break
         add(chance.choice(heads), chance.choice(["extent", "extent", "late"]), f"{tape.name}.{number}")
         tape.call("list", lambda: fabric.list(1.0), listed, timeout=1.0)
@@ -247,7 +251,7 @@ def end_with_parent():
 def main():
     threading.Thread(target=end_with_parent, daemon=True).start()
     loads = dict.fromkeys(
-        ("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves", "origin", "hurries"), False
+        ("wide", "tight", "brim", "tenant", "roomy", "habit", "reserves", "origin", "hurries", "bulk"), False
     )
     options = argparse.Namespace(**(loads | json.loads(sys.argv[1])))
     tape = Tape(options.out, options.name, options.role, options.head)

@@ -29,6 +29,11 @@ class HurriedStage(Stage):
     more_options = MappingProxyType({"hurries": True})
 
 
+class BulkStage(Stage):
+    workers = 1
+    more_options = MappingProxyType({"bulk": True})
+
+
 class WideStage(Stage):
     def __init__(self, cluster, out, seed, grows_by=0, budget=None, workers=2, pace=0.008):
         """`budget` is each device's, in blocks."""

@@ -49,6 +49,7 @@ CROWDED = [("tcp", 2, "768MiB", 51), ("shm", 1, "768MiB", 52)]
 BRIMFUL = [("tcp", 1, "8GiB", 61), ("tcp", 3, "24GiB", 62), ("shm", 2, "16GiB", 63), ("shm", 1, "128GiB", 64)]
 BRIMFUL += [("tcp", 2, "16GiB", 65, RESERVES), ("shm", 1, "8GiB", 66, RESERVES)]
 LIMITED = [("tcp", 3, "3GiB", 71), ("shm", 1, "1GiB", 72)]
+BULKY = [("tcp", 1, "192GiB", 121), ("shm", 2, "192GiB", 122)]
 RECOVERING = [("tcp", 2, "2GiB", 81), ("shm", 3, "3GiB", 82)]
 # And whether the device that is removed is dead.
 MAINTAINED = [("tcp", 3, "576MiB", 91, False), ("shm", 3, "576MiB", 92, True)]
@@ -170,6 +171,16 @@ def test_tenants_under_quotas_keep_every_promise(configure, tmp_path, shape):
     missed = exercise(configure, tmp_path / "history", shape, 120, **how)
     wanted = set(all_promises(["tenants"])) - ({"quota-parts-move"} if shape[1] == 1 else set())
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("shape", BULKY, ids=name)
+def test_offers_of_several_requests_keep_every_promise(configure, tmp_path, shape):
+    missed = exercise(configure, tmp_path / "history", shape, 120, QUICK_TOPICS, make=scenarios.BulkStage)
+    gifts = ["hand-over-whole", "hand-over-arrives", "refused-give-keeps"]
+    assert not missed.intersection(
+        [*ALWAYS_EXERCISED, *gifts, "extent-arrives", "extent-as-offered", "add-repeats"]
+    )
 
 
 @pytest.mark.long

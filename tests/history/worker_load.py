@@ -402,11 +402,14 @@ class User:
         fields = {"claim": claim.id, "blocks": blocks, "timeout": timeout}
         self.call("release_blocks", lambda: claim.release_blocks(blocks, timeout), **fields)
 
+    def receiver(self):
+        return self.random.choice(self.load.options.heads or range(self.worker.pool_hosts))
+
     def give(self, claim, timeout=None):
         if self.write(claim, cells.HEAD, 1, 0.5):
             self.release(claim, 0.5)
         else:
-            head = self.random.choice(self.load.options.heads or range(self.worker.pool_hosts))
+            head = self.receiver()
             tag, timeout = self.random.choice(["gift", "gift", "hasty"]), timeout or self.timeout()
             fields = {"claim": claim.id, "to": head, "tag": tag, "timeout": timeout}
             _, failure = self.call("give", lambda: claim.give(head, tag, timeout), **fields)
