@@ -1,5 +1,4 @@
-// Methods that Python calls directly. pybind11's dispatch costs more than a take does. It also aborts unless
-// a thread's calls end in order, and an `evict` may switch to another greenlet.
+// Methods that Python calls directly. pybind11's dispatch costs more than a take does.
 #pragma once
 
 #include <fmt/format.h>

@@ -1,4 +1,6 @@
 
+#include <unordered_map>
+
 #include "binding.h"
 
 namespace tenure::python {
@@ -46,15 +48,33 @@ PyObject* dispatch_guarded(PyObject* self, PyObject* arguments, PyObject* keywor
   return function_cast<PyCFunctionWithKeywords>(dispatcher)(self, arguments, keywords);
 }
 
-// Has each function of a module or a class begin with an ExitGuard. pybind11's own call guards begin too
-// late, and end too soon.
+// pybind11 links a thread's calls in a list, and aborts unless they end in order. Among greenlets they need
+// not, since the program's code may switch inside a call. So the list is empty while a function's body runs.
+using Record = py::detail::function_record;
+// It is never destroyed, since a daemon thread may call during the exit.
+auto& bodies = *new std::unordered_map<const Record*, decltype(Record::impl)>;
+
+py::handle run_unlisted(py::detail::function_call& call) {
+  const auto list = py::detail::get_local_internals().loader_life_support_tls_key;
+  const absl::Cleanup restore = [list, top = PyThread_tss_get(list)] { PyThread_tss_set(list, top); };
+  PyThread_tss_set(list, nullptr);
+  return bodies.at(&call.func)(call);
+}
+
+// Has each function of a module or a class begin with an ExitGuard, and run unlisted. pybind11's own call
+// guards begin too late, and end too soon.
 void guard_functions(py::handle scope) {
   for (const auto& [name, value] : py::dict(scope.attr("__dict__"))) {
     if (PyType_Check(value.ptr())) guard_functions(value);
     const py::handle function = py::detail::get_function(py::getattr(value, "fget", value));
     if (!PyCFunction_Check(function.ptr())) continue;
     PyCFunction& entry = reinterpret_cast<PyCFunctionObject*>(function.ptr())->m_ml->ml_meth;
-    if (entry == dispatcher) entry = function_cast<PyCFunction>(dispatch_guarded);
+    if (entry != dispatcher) continue;
+    entry = function_cast<PyCFunction>(dispatch_guarded);
+    auto* record =
+        py::reinterpret_borrow<py::capsule>(PyCFunction_GET_SELF(function.ptr())).get_pointer<Record>();
+    for (; record != nullptr; record = record->next)
+      bodies[record] = std::exchange(record->impl, run_unlisted);
   }
 }
 

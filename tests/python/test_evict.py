@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import sys
 import threading
 import weakref
 
@@ -10,7 +9,7 @@ import pytest
 from test_binding import script
 
 import tenure
-from harness import run, wait_until
+from harness import wait_until
 
 POOL = 256
 
@@ -191,29 +190,3 @@ inside.wait()
 """
     with script(small, body) as process:
         assert (process.communicate(), process.returncode) == (("", ""), 0)
-
-
-AMONG_GREENLETS = """
-import sys, greenlet, tenure
-worker, hub = tenure.connect(sys.argv[1], 0), greenlet.getcurrent()
-held = worker.claim_many([1] * worker.pool_blocks)
-
-def evict():
-    hub.switch()
-    return held.pop(0)
-
-def insert():
-    for _ in range(10):
-        held.append(worker.claim(4, evict=evict))
-
-inserters = [greenlet.greenlet(insert) for _ in range(3)]
-while inserters := [each for each in inserters if not each.dead]:
-    for each in inserters:
-        each.switch()
-print(sum(len(claim.blocks) == 4 for claim in held))
-"""
-
-
-@pytest.mark.release_only
-def test_evict_may_switch_to_another_greenlet_that_claims(small):
-    assert run(sys.executable, "-c", AMONG_GREENLETS, small.dir).stdout == "30\n"

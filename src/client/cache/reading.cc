@@ -33,7 +33,7 @@ absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, co
       again.push_back(item);
     }
   }
-  absl::InlinedVector<Loader::Value, 1> loads;
+  std::vector<Loader::Value> loads;
   for (const auto& [item, location] : found) loads.push_back({&location, item->parts});
   Loader::move(worker, loads, options.timeout, interrupted);
   for (size_t at = 0; at < found.size(); ++at) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <memory>
 
 #include "client/cache/index.h"
 #include "client/cache/keeper_link.h"
@@ -36,8 +37,10 @@ class ValueMover {
     Era failed_on{};
   };
 
+  // The library's thread writes to the mover and to `values`. Neither may be on the stack, which
+  // `interrupted` may swap for a greenlet's.
   static void move(Worker& worker, std::span<Value> values, Timeout timeout, const Interrupted& interrupted) {
-    ValueMover(worker, timeout, interrupted).run(values);
+    std::unique_ptr<ValueMover>(new ValueMover(worker, timeout, interrupted))->run(values);
   }
 
  private:

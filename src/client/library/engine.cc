@@ -97,19 +97,17 @@ void Engine::close(Timeout timeout, bool interruptible) {
   const Inside inside(*this);
   timeout = checked_timeout(timeout);
   set_listener(nullptr);
-  CallerFlag flag;
-  SharedLoop::BlockingCall closed(flag);
   {
     const MutexLock lock(shared_loop_.mutex);
     if (std::exchange(closing_, true)) return;
-    core_.close(timeout, [&](const Result<>&) {
+    core_.close(timeout, [this](const Result<>&) {
       shared_loop_.mutex.assume_held();
-      shared_loop_.finish(closed);
+      shared_loop_.finish(closed_);
     });
   }
-  const Wait wait = interruptible ? perform(closed) : Wait();
+  const Wait wait = interruptible ? perform(closed_) : Wait();
   if (!wait.done) prompt([](worker::WorkerCore& core) { core.end_close(); });
-  shared_loop_.wait(closed);
+  shared_loop_.wait(closed_);
   {
     const MutexLock lock(shared_loop_.mutex);
     agent_.reset();

@@ -28,9 +28,10 @@ class Engine : public std::enable_shared_from_this<Engine> {
   template <typename T, typename Begin>
   Result<T> block(Timeout timeout, Begin begin) {
     const Inside inside(*this);
-    CallerFlag flag;
+    // Nothing that another thread writes is on this stack, which `interrupted` may swap for a greenlet's.
+    const auto flag = std::make_unique<CallerFlag>();
     auto call =
-        std::make_unique<BlockedCall<T, Begin>>(flag, *this, checked_timeout(timeout), std::move(begin));
+        std::make_unique<BlockedCall<T, Begin>>(*flag, *this, checked_timeout(timeout), std::move(begin));
     const Wait wait = perform(*call);
     if (!wait.done) {
       const bool answered = cut_short(call);
@@ -232,7 +233,9 @@ class Engine : public std::enable_shared_from_this<Engine> {
   std::shared_ptr<Listener> listener_ ABSL_GUARDED_BY(shared_loop_.mutex);
   std::map<std::string, uint64_t> counts_ ABSL_GUARDED_BY(shared_loop_.mutex);
   CallerFlag joined_flag_;
+  CallerFlag closed_flag_;
   SharedLoop::BlockingCall joined_{joined_flag_};
+  SharedLoop::BlockingCall closed_{closed_flag_};
   std::string join_obstacle_ ABSL_GUARDED_BY(shared_loop_.mutex) = "no answer";
   Runtime::Timer join_deadline_ ABSL_GUARDED_BY(shared_loop_.mutex);
   bool closing_ ABSL_GUARDED_BY(shared_loop_.mutex) = false;
