@@ -81,9 +81,9 @@ Task<std::optional<Extent>> ExtentOperator::earlier_add(Head head, const AddOrde
   }
 }
 
-// Each of two adds with one id writes its record before it looks, so at least one sees the other and backs
-// off. In a full inbox an extent is put back in its own record, which for a moment has no terms.
-Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
+// The records that may have that id. In a full inbox an extent is put back in its own record, which for a
+// moment has no terms.
+Task<size_t> ExtentOperator::count_adds(Head head, std::string id) {
   const auto may_be_put_back = [head](const offers::Offer& offer) {
     const Owner party = Owner::from_bits(offer.state.party());
     return offer.state.stage() == OfferStage::kWriting && party.state() == BlockState::kOwned &&
@@ -98,6 +98,13 @@ Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
         std::ranges::count_if(inbox.offers, [&](const auto& offer) { return offer.terms.id.view() == id; });
     adds += std::ranges::count_if(inbox.unwritten, may_be_put_back);
   }
+  co_return adds;
+}
+
+// Each of two adds with one id writes its record before it looks, so at least one sees the other and backs
+// off.
+Task<bool> ExtentOperator::is_only_add(Head head, std::string id) {
+  const size_t adds = co_await count_adds(head, std::move(id));
   co_return adds == 1;
 }
 
@@ -176,6 +183,11 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     } else {
       error = unavailable(explain(outcome));
     }
+  }
+  // The earlier add may have been unfinished or on its way back, and may be what left no room.
+  if (strict) {
+    const size_t adds = co_await count_adds(head, order.id);
+    if (adds > 0) co_return std::nullopt;
   }
   error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
 }

@@ -62,6 +62,26 @@ TEST_P(UnansweredAdd, AddsNothingMoreOnceItsExtentHasComeAndGone) {
   EXPECT_EQ(rig.record(0).offered, 0);
 }
 
+class RepeatedAdd : public UnansweredAdd {};
+
+TEST_P(RepeatedAdd, FindsAnExtentThatIsBeingPutBackInAFullInbox) {
+  outcome();
+  accept();
+  for (uint32_t count = 1; count < kOffersPerHead; ++count)
+    pool.run(extents.add(Head{0}, {.tag = "other", .blocks = 1}));
+  offers::Entries entries{{block, rig.word(raw(block))}};
+  const auto stall = [this]() -> Task<bool> {
+    co_await sleep(pool, 100ms);
+    co_return true;
+  };
+  const Task<offers::Published> returning = offers::publish(
+      session, entries, {.id = offer.terms.id, .tag = offer.terms.tag, .confirm = stall, .replaces = offer});
+  pool.pass(10ms);
+  const Extent extent = pool.run(extents.add(Head{0}, {.tag = "tag", .blocks = 1, .id = GetParam()}));
+  EXPECT_EQ(extent.ranges.at(0).first, raw(block));
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAnId, RepeatedAdd, testing::Values("id"));
 INSTANTIATE_TEST_SUITE_P(WithAndWithoutAnId, UnansweredAdd, testing::Values("", "id"));
 
 }  // namespace

@@ -66,6 +66,7 @@ class ExtentOperator {
   Task<> list_device(DeviceIndex device, control::Heads heads, std::set<uint32_t>* orders, Listing& listing);
 
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
+  Task<size_t> count_adds(Head head, std::string id);
   Task<bool> is_only_add(Head head, std::string id);
   Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
