@@ -1,6 +1,7 @@
 """Restarts, outages and other users' troubles cost the cache no value."""
 
 import fcntl
+import mmap
 import socket
 import struct
 import subprocess
@@ -8,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from keepers import LARGE, WRITING, first_block, freeze, index_of, restart_keeper, stop_keeper
+from keepers import ENTRY, LARGE, WRITING, first_block, freeze, index_of, restart_keeper, stop_keeper
 from values import MIB, spawn_user, value_of
 
 import tenure
@@ -206,6 +207,32 @@ def test_a_set_waits_past_its_timeout_for_a_slow_writer_that_has_its_room(tapped
         time.sleep(4.5)
         trap.let_go()
         assert stored.result() and slow.finish()
+
+
+def test_later_sets_leave_a_waiting_one_its_room_and_use_what_is_left(one_cluster, open_cache):
+    cache = open_cache(one_cluster, capacity=16 * BLOCK)
+    assert cache.set("key", bytes(16 * BLOCK)) and cache.set("small", b"value")
+    with index_of(one_cluster).open("r+b") as file, mmap.mmap(file.fileno(), ENTRY + 4096) as index:
+        (number,) = struct.unpack_from("<16xQ", index)
+        (space,) = struct.unpack_from("<24xQ", index, ENTRY)
+
+        def ask(*blocks):
+            keeper = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+            keeper.connect(str(one_cluster.runtime / "host-0.cache.sock"))
+            request = struct.pack("<IIQQqQ", 2, 3, number, space, 600 * 10**9, 0)
+            keeper.send(request + b"".join(struct.pack("<3Q", 1, 1, count * BLOCK) for count in blocks))
+            cache.stats()  # by now the keeper has read it
+            return keeper
+
+        with ask(10) as first:
+            (entry,) = struct.unpack("<I4x", first.recv(8))
+            # Its time of use lies ahead, so it counts as running.
+            struct.pack_into("<Q", index, ENTRY - 64 + entry % (1 << 24) * 64 + 32, 3 << 62)
+            with ask(12) as large, ask(*[1] * 6) as later:
+                granted = later.recv(4096)
+                assert granted.strip(b"\0") and len(granted) // 8 <= 2  # half of what the large one leaves
+                first.close()
+                assert large.recv(16).strip(b"\0")
 
 
 def test_a_large_value_costs_no_round_trip_for_each_block(tapped, open_cache):

@@ -166,18 +166,40 @@ void Sessions::try_to_reserve(UserSession& session) {
   const Instant since = std::min(unanswered_since.value_or(now), wanted.since);
   if (session.reserved.empty() && (crowded || unanswered_since) && now - since < wanted.request.patience)
     return;
-  session.asks_again = crowded && follows_running_writer(session, wanted.request.patience);
+  session.asks_again = crowded && has_running_writer(std::max(wanted.request.patience, kRunningWithin));
+  if (!session.asks_again) session.contention.reset();
   session.waiting.reset();
   const std::vector<EntryRef> none(session.asks_again ? 2 : 1);
   if (reply(session, bytes_of_all(session.reserved.empty() ? none : session.reserved))) return;
   shutdown(session.socket.get(), SHUT_RDWR);  // its watch then ends the session
 }
 
-bool Sessions::follows_running_writer(const UserSession& session, Duration patience) const {
+bool Sessions::has_running_writer(Duration within) const {
   return std::ranges::any_of(sessions_ | std::views::values, [&](const UserSession& other) {
-    return other.turn < session.turn && !other.reserved.empty() &&
-           Instant::clock::now() < other.last_sign_of_life + std::max(patience, kRunningWithin);
+    return !other.reserved.empty() && Instant::clock::now() < other.last_sign_of_life + within;
   });
+}
+
+uint64_t Sessions::allowance(const UserSession& session, NamespaceId space) const {
+  uint64_t allowed = UINT64_MAX;
+  for (const UserSession& earlier : sessions_ | std::views::values) {
+    if (!earlier.contention || earlier.turn >= session.turn) continue;
+    const auto& [only_in, spare] = *earlier.contention;
+    // Nobody waits for a paused user, whether that is about to ask again or has the room.
+    const bool is_gone =
+        !earlier.waiting && Instant::clock::now() > earlier.last_sign_of_life + kRunningWithin;
+    if (only_in.value_or(space) != space || is_gone || !has_running_writer(kRunningWithin)) continue;
+    uint64_t left = spare / 2;  // since the gaps between values may be of no use to a large one
+    for (const UserSession& later : sessions_ | std::views::values) {
+      if (later.turn <= earlier.turn) continue;
+      for (const EntryRef reserved : later.reserved) {
+        const IndexEntry& entry = index_.entry(reserved.id());
+        if (!only_in || entry.space == *only_in) left -= std::min<uint64_t>(left, entry.size);
+      }
+    }
+    allowed = std::min(allowed, left);
+  }
+  return allowed;
 }
 
 bool Sessions::abandon_paused_writers() {
@@ -197,13 +219,18 @@ bool Sessions::reserve(UserSession& session, const RoomRequest& wanted) {
   const KeeperRequest& request = wanted.request;
   const auto values = std::span(wanted.values).first(std::min(wanted.values.size(), kMaxBatch));
   const bool any_silent = upkeep_.avoid_silent_devices(request.patience);
+  session.contention.reset();
   if (request.out_of_memory != Era{}) {
     holder_.set_patience(request.patience, true);
     if (!upkeep_.free_memory(request.out_of_memory, values)) return false;
   }
   holder_.set_patience(request.patience, false);
   const Instant enough = Instant::clock::now() + std::min(request.patience / 2, kTick);
+  uint64_t allowed = any_silent ? UINT64_MAX : allowance(session, request.space);
+  if (values[0].size > allowed && store_.contention(request.space, values[0].size)) return true;
   for (const Wanted& value : values) {
+    if (value.size > allowed && !session.reserved.empty()) break;
+    allowed -= std::min(allowed, value.size);
     const HashedKey name{value.hash, request.space};
     std::optional<EntryRef> reserved = store_.reserve(name, value.size);
     if (!reserved && session.reserved.empty() && value.size <= store_.capacity(name.space) &&
@@ -215,8 +242,9 @@ bool Sessions::reserve(UserSession& session, const RoomRequest& wanted) {
     if (Instant::clock::now() > enough) break;
   }
   const auto writes = [](const UserSession& other) { return !other.reserved.empty(); };
-  return session.reserved.empty() && !any_silent && store_.may_fit_later(request.space, values[0].size) &&
-         std::ranges::any_of(sessions_ | std::views::values, writes);
+  if (session.reserved.empty() && !any_silent && std::ranges::any_of(sessions_ | std::views::values, writes))
+    session.contention = store_.contention(request.space, values[0].size);
+  return session.contention.has_value();
 }
 
 Bytes Sessions::stats(NamespaceId space) const {

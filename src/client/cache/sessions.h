@@ -37,9 +37,10 @@ class Sessions {
     std::vector<StatedCapacity> capacities;
     std::vector<EntryRef> reserved;
     Instant last_sign_of_life{};
-    std::optional<RoomRequest> waiting;  // for a device to answer the keeper's claims, or for other writers
-    uint64_t turn = 0;                   // of its latest set, among all
-    bool asks_again = false;             // and so keeps its turn
+    std::optional<RoomRequest> waiting;    // for a device to answer the keeper's claims, or for other writers
+    uint64_t turn = 0;                     // of its latest set, among all
+    bool asks_again = false;               // and so keeps its turn
+    std::optional<Contention> contention;  // while other sets have its room
   };
 
   void accept();
@@ -54,7 +55,9 @@ class Sessions {
   void try_to_reserve(UserSession& session);
   // True if it got no room only because other sets have it for now.
   bool reserve(UserSession& session, const RoomRequest& wanted);
-  bool follows_running_writer(const UserSession& session, Duration patience) const;
+  // How many bytes it may reserve, and still leave the room for which earlier sets wait.
+  uint64_t allowance(const UserSession& session, NamespaceId space) const;
+  bool has_running_writer(Duration within) const;
   bool abandon_paused_writers();
   bool reply(UserSession& session, ByteView bytes);
   Bytes stats(NamespaceId space) const;

@@ -120,9 +120,11 @@ bool Store::is_reserved_beyond(NamespaceId space, uint64_t size) const {
   return own != namespaces_.end() && own->second.reserved_bytes + size > most_bytes_in(space);
 }
 
-bool Store::may_fit_later(NamespaceId space, uint64_t size) const {
-  return size <= capacity(space) &&
-         (is_reserved_beyond(space, size) || size <= answering_blocks() * kBlockBytes);
+std::optional<Contention> Store::contention(NamespaceId space, uint64_t size) const {
+  if (size > capacity(space)) return std::nullopt;
+  if (is_reserved_beyond(space, size)) return Contention{space, most_bytes_in(space) - size};
+  const uint64_t held = answering_blocks() * kBlockBytes;
+  return size <= held ? std::optional(Contention{.spare = held - size}) : std::nullopt;
 }
 
 std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {

@@ -36,6 +36,12 @@ class BlockSupply {
 
 using Capacities = std::map<NamespaceId, uint64_t>;  // in bytes
 
+// What a value that waits for room competes for.
+struct Contention {
+  std::optional<NamespaceId> only_in;  // unless it is the whole cache's room
+  uint64_t spare = 0;                  // how much of that it does not need
+};
+
 class Store {
  public:
   // Carries on with the index's values, as far as they lie in the blocks of `held`.
@@ -45,8 +51,8 @@ class Store {
   // Room for a value, which its writer fills and then finishes. Grows where it can, and evicts where it may
   // not.
   std::optional<EntryRef> reserve(const HashedKey& name, uint64_t size);
-  // After reserve() has failed: whether the value could fit if no reservation stood.
-  bool may_fit_later(NamespaceId space, uint64_t size) const;
+  // After reserve() has failed. Nothing unless the value could fit if no reservation stood.
+  std::optional<Contention> contention(NamespaceId space, uint64_t size) const;
   // Ends a reservation if its writer has finished, and says whether it had.
   bool settle(EntryRef reserved);
   // Ends a reservation whether or not its writer has finished.
