@@ -531,6 +531,26 @@ result = os.wait()[1] == 0
     assert cache.get("key") == b"value"
 
 
+@forks
+def test_a_forked_childs_connector_leaves_the_parent_its_completions(one_cluster, open_cache):
+    open_cache(one_cluster)
+    assert spawn_user(one_cluster).execute(f"""
+import select
+from tenure.plugins.lmcache import Connector
+connector = Connector(namespace="rev-1", directory={str(one_cluster.dir)!r}, head=0, timeout=20)
+bell = connector.event_fd()
+connector.submit_batch_exists(["key"])
+select.select([bell], [], [], 25)
+connector._cache._lock.acquire()  # as one of its threads may have
+if os.fork() == 0:
+    inherited = connector.drain_completions()
+    connector.submit_batch_exists(["key"])
+    select.select([bell], [], [], 25)
+    os._exit(inherited != [] or connector.drain_completions() != [(2, True, "", [False])])
+result = [os.wait()[1], select.select([bell], [], [], 0)[0] == [bell], len(connector.drain_completions())]
+""") == [0, True, 1]
+
+
 def test_pages_that_version_0_2_0_stored_miss(one_cluster, make_storage, make_tier):
     """Its keys, which are these for the fixtures, told neither byte orders nor adapters apart."""
     for namespace, key in {

@@ -9,7 +9,7 @@ import threading
 from collections.abc import Callable
 from typing import Any
 
-from tenure.plugins import Threads, weights_namespace
+from tenure.plugins import Threads, call_in_forked_children, weights_namespace
 from tenure.plugins.prompts import PromptCache
 
 # The future's id; whether the whole batch succeeded; why not; and each key's outcome, except for a set.
@@ -29,7 +29,8 @@ class Connector:
         self._ids = itertools.count(1)
         self._lock = threading.Lock()  # guards the next two
         self._ready: list[Completion] = []
-        self._bell: int = _os.eventfd(0, _os.EFD_NONBLOCK | _os.EFD_CLOEXEC)
+        self._bell = _new_bell()
+        call_in_forked_children(self._forget_parent)
 
     def event_fd(self) -> int:
         """Readable while drain_completions() has something to return."""
@@ -82,6 +83,13 @@ class Connector:
                 os.close(self._bell)
             self._bell = -1
 
+    def _forget_parent(self) -> None:
+        self._lock, self._ready = threading.Lock(), []
+        if self._bell >= 0:  # the program may have its number
+            own = _new_bell()
+            os.dup2(own, self._bell, inheritable=False)
+            os.close(own)
+
     def _submit(self, batch: Callable[[], _Outcome]) -> int:
         future_id = next(self._ids)
         self._threads.submit(self._run, future_id, batch)
@@ -95,6 +103,10 @@ class Connector:
         with self._lock:
             self._ready.append((future_id, *outcome))
             _os.eventfd_write(self._bell, 1)
+
+
+def _new_bell() -> int:
+    return int(_os.eventfd(0, _os.EFD_NONBLOCK | _os.EFD_CLOEXEC))
 
 
 def _verdict(failures: int, done: str) -> tuple[bool, str]:

@@ -10,6 +10,7 @@ from typing import Any
 
 from tenure._types import Buffer
 from tenure.cache import Cache, Key
+from tenure.plugins import call_in_forked_children
 
 REMEMBERED = 1 << 16  # keys, of the latest lookups
 
@@ -25,6 +26,7 @@ class PromptCache(Cache):
         super().__init__(**options)
         self._lock = threading.Lock()
         self._previous: OrderedDict[Key, Key] = OrderedDict()  # in its prompt
+        call_in_forked_children(self._forget_parent)
 
     def find(self, keys: Sequence[Key], before: Sequence[Key] = ()) -> list[bool]:
         found = self.touch_many(keys[::-1])[::-1]
@@ -49,6 +51,9 @@ class PromptCache(Cache):
         stored = self.set_many(zip(reversed(keys), reversed(pages), strict=True))
         self._touch_head(keys, before)
         return stored[::-1]
+
+    def _forget_parent(self) -> None:
+        self._lock = threading.Lock()
 
     def _touch_head(self, keys: Sequence[Key], before: Sequence[Key]) -> None:
         if before:

@@ -14,7 +14,15 @@ from vllm.v1.kv_offload.base import LookupResult, RequestOffloadingContext  # ty
 from vllm.v1.kv_offload.file_mapper import FileMapper  # type: ignore[import]
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager  # type: ignore[import]
 
-from tenure.plugins import CACHE_OPTIONS, Threads, describe, digest, version_of, weights_namespace
+from tenure.plugins import (
+    CACHE_OPTIONS,
+    Threads,
+    call_in_forked_children,
+    describe,
+    digest,
+    version_of,
+    weights_namespace,
+)
 from tenure.plugins.prompts import PromptCache
 
 # vLLM repeats a load at every step for as long as the lookup hits, so after a failed one it misses this long.
@@ -53,6 +61,7 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._loaders = Threads(num_workers, "tenure-vllm-load")
         self._storers = Threads(num_workers, "tenure-vllm-store")
         self._jobs: set[Future[Any]] = set()
+        call_in_forked_children(self._forget_parent)
 
     def lookup(self, key: bytes, req_context: Any = None) -> Any:
         key = self._format + key
@@ -97,6 +106,9 @@ class TenureTier(SecondaryTierManager):  # type: ignore[misc]
         self._jobs.clear()
         self._cache.close()
         self._memory.release()  # or vLLM could not unmap its memory
+
+    def _forget_parent(self) -> None:
+        self._jobs.clear()
 
     def _store(self, given: list[bytes], views: list[memoryview]) -> list[bool]:
         """A key is a hash of its tokens, so a chunk that is there already need not be written again."""
