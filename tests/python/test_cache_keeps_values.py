@@ -266,3 +266,5 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache,
     assert all(cache.set_many((key, b"x" * MIB) for key in keys))
     assert not cache.set("large", b"x" * (72 * MIB))
     assert sum(cache.exists_many(keys)) == len(keys)
+    # This one has memory only without the others.
+    assert cache.set("large", b"x" * (56 * MIB)) or all(cache.exists_many(keys))

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/protocol/fair_records.h"
+
 namespace tenure::cache {
 namespace {
 
@@ -110,6 +112,11 @@ BlockCount Store::answering_blocks() const {
   return count;
 }
 
+BlockCount Store::blocks_in_use() const {
+  return block_count_ -
+         std::ranges::count_if(free_.empty_blocks(), [this](BlockId id) { return is_held(id); });
+}
+
 // A namespace that is over its capacity, as when a larger one has ended, only stops growing.
 uint64_t Store::most_bytes_in(NamespaceId space) const {
   return capacities_.contains(space) ? std::max(capacity(space), bytes_in(space)) : UINT64_MAX;
@@ -130,18 +137,24 @@ std::optional<Contention> Store::contention(NamespaceId space, uint64_t size) co
 std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
   // Reservations cannot be evicted, so evicting the values beside them would be in vain.
   if (size > capacity(name.space) || is_reserved_beyond(name.space, size)) return std::nullopt;
-  const uint64_t most_bytes = most_bytes_in(name.space);
-  // The figure may be old, so such a value is still tried if that costs no other.
-  const bool lacks_memory = size > block_count_ * kBlockBytes && size > supply_.most_memory();
-  if (lacks_memory && bytes_in(name.space) + size > most_bytes) return std::nullopt;
+  uint64_t most_bytes = most_bytes_in(name.space);
+  // No memory is freed later for a value that is larger than the cache, so it evicts only if it then has
+  // enough. The figure may be old, so it is still tried where that costs no other value.
+  const bool is_largest = size > value_bytes_ && size > blocks_in_use() * kBlockBytes;
+  const uint64_t memory = is_largest ? supply_.most_memory() : UINT64_MAX;
+  if (const uint64_t own = bytes_in(name.space); own + size > most_bytes) {
+    const uint64_t backed = beyond(memory, beyond(value_bytes_, own));
+    if (size > backed) return std::nullopt;
+    most_bytes =
+        std::clamp(beyond(backed, 2 * kBlockBytes), size, most_bytes);  // blocks are not filled exactly
+  }
   absl::InlinedVector<ValuePiece, 4> pieces;
   for (uint64_t missing = size;;) {
     if (missing > 0) {
       if (const std::optional<ValuePiece> piece = free_.take(missing, shortest_piece(size))) {
         pieces.push_back(*piece);
         missing -= piece->length();
-      } else if (lacks_memory ? grow(name.space, blocks_for(missing)).has_value()
-                              : !make_room(name.space, size, missing, most_bytes)) {
+      } else if (!make_room(name.space, size, missing, most_bytes, memory)) {
         break;
       }
     } else if (bytes_in(name.space) + size > most_bytes) {
@@ -159,7 +172,8 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
   return std::nullopt;
 }
 
-bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes) {
+bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes,
+                      uint64_t memory) {
   if (!erased_chunks_.empty()) {
     collect_some_erased();
     return true;
@@ -174,7 +188,7 @@ bool Store::make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64
   if (denial == Denial::kRefused) refused_until_ = now + kRefusalStands;
   if (now >= refused_until_) return false;
   // Evicting everything in vain would turn one value that cannot fit into an empty cache.
-  if (size > answering_blocks() * kBlockBytes) return false;
+  if (size > answering_blocks() * kBlockBytes || block_count_ * kBlockBytes > memory) return false;
   const uint64_t obtainable = value_bytes_ + free_.free_bytes();
   if (missing > obtainable + free_.spoiled_bytes()) return free_discarded(0s);
   if (missing > obtainable) return free_discarded(0s) || renew_spoiled_block();

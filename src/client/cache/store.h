@@ -118,12 +118,13 @@ class Store {
   void count_as_stored(EntryRef ref);
   bool evict_oldest(EvictionOrder& order);
   bool evict_oldest_in(NamespaceId space);
-  bool make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes);
+  bool make_room(NamespaceId space, uint64_t size, uint64_t missing, uint64_t most_bytes, uint64_t memory);
   bool renew_spoiled_block();
   // Nothing if it has grown by a block.
   std::optional<Denial> grow(NamespaceId space, BlockCount wanted);
   BlockCount most_blocks(NamespaceId space) const;
   BlockCount answering_blocks() const;
+  BlockCount blocks_in_use() const;
 
   // REQUIRES: the entry is stored.
   void discard(EntryRef ref, bool spare_readers = true);
