@@ -119,6 +119,36 @@ def test_a_long_stall_of_its_only_device_costs_a_stopping_keeper_no_value(one_cl
 
 
 @pytest.mark.release_only
+@pytest.mark.parametrize("during", ["give", "accept"])
+def test_after_a_long_outage_of_all_devices_a_keeper_waits_for_the_slower(tapped, open_cache, during):
+    cluster, tap = tapped(hosts=1, devices=2, size="64MiB")
+    cache, keys = open_cache(cluster), [str(number) for number in range(24)]
+    assert all(cache.set_many((key, bytes(BLOCK)) for key in keys))
+    if during == "accept":
+        stop_keeper(cache)()
+        trap = tap.trap("worker", "load")
+    cluster.devices[1].pause()
+    if during == "give":
+        cluster.devices[0].pause()
+        stop_keeper(cache)
+    keeper = subprocess.Popen([TENURE, "cache", "--dir", cluster.dir, "--head", "0"])
+    try:
+        if during == "accept":  # the keeper needs one device to join its agent
+            trap.wait()
+            cluster.devices[0].pause()
+            trap.let_go()
+        for device, seconds in zip(cluster.devices, [31, 8], strict=True):
+            time.sleep(seconds)
+            device.resume()
+        cache = open_cache(cluster)
+        wait_until(cache.stats)
+        assert cache.stats().values == len(keys)
+    finally:
+        keeper.kill()
+        keeper.wait()
+
+
+@pytest.mark.release_only
 def test_a_user_takes_no_slot_until_the_keeper_has_one(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert cache.set("key", b"value")

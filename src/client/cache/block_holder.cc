@@ -25,7 +25,7 @@ constexpr Duration kGiveTimeout = 3s;  // at least
 constexpr int kProbesWithoutOffer = 30;
 constexpr Duration kHandOverPause = 100ms;
 // How long each of the two keepers waits for a silent device, whose values are lost otherwise. The shorter
-// time is for when the values on other devices wait too.
+// time counts from when another device answers, since the values on that one then wait too.
 constexpr Duration kLongestOutage = 30s;
 constexpr Duration kLongestTotalOutage = kDefaultOfferLifetime;
 
@@ -183,11 +183,11 @@ bool BlockHolder::hand_over() {
   // that a keeper serves.
   index_.header().offers = std::max<size_t>(groups.size(), 1);
   uint32_t offers = 0;
-  const Instant end = Instant::clock::now() + kLongestOutage;
   const auto answers = [this](const std::vector<Claim>& group) { return !is_silent(group[0].permit(0)); };
   const Instant last = Instant::clock::now() + kLongestTotalOutage;
   while (!groups.empty() && std::ranges::none_of(groups, answers) && Instant::clock::now() < last)
     std::this_thread::sleep_for(kHandOverPause);
+  const Instant end = Instant::clock::now() < last ? Instant::clock::now() + kLongestOutage : last;
   for (std::vector<Claim>& group : groups) {
     try {
       Claim joined = worker_.join(group);
@@ -240,7 +240,7 @@ std::map<BlockId, Permit> BlockHolder::take_over() {
     if (index_.permit(id).word != 0) awaited[index_.permit(id).era][index_.permit(id).block] = id;
   }
   std::map<BlockId, Permit> permits;
-  const Instant began = Instant::clock::now();
+  Instant end = Instant::clock::now() + kLongestTotalOutage;
   for (uint32_t left = index_.header().offers; left > 0;) {
     std::vector<Permit> probes;
     for (const auto& [era, blocks] : awaited) {
@@ -248,9 +248,9 @@ std::map<BlockId, Permit> BlockHolder::take_over() {
       const SharedPermit& shared = index_.permit(blocks.begin()->second);
       probes.push_back({shared.block, shared.word, raw(era)});
     }
-    const Instant end = began + (permits.empty() ? kLongestTotalOutage : kLongestOutage);
     std::optional<Claim> accepted = probes.empty() ? std::nullopt : accept(probes, end);
     if (!accepted) break;
+    if (permits.empty()) end = Instant::clock::now() + kLongestOutage;
     const auto claim = std::make_shared<Claim>(std::move(*accepted));
     std::vector<uint64_t> unknown;
     for (uint32_t place = 0; place < claim->block_count(); ++place) {
