@@ -31,12 +31,13 @@ struct WorkerRecord {
     kPressed = 32,  // one has found none lately, or did before the worker went on claiming
     kActive = 64,   // it has claimed since its last record
     kReserves = 128,
-    kWaits = 256,      // the claim does
-    kForQuota = 512,   // the claim fits its host's quota, but no part of it that it could use
-    kInPlace = 1024,   // the claim needs its room on `device`, and nowhere else
-    kAgain = 2048,     // the claim is being retried, and has found no room since the last record
-    kSteady = 4096,    // it has been pressed with no pause for seconds, or the claim has waited long
-    kUnbacked = 8192,  // a write has found no backing memory since it became pressed
+    kWaits = 256,         // the claim does
+    kForQuota = 512,      // the claim fits its host's quota, but no part of it that it could use
+    kInPlace = 1024,      // the claim needs its room on `device`, and nowhere else
+    kAgain = 2048,        // the claim is being retried, and has found no room since the last record
+    kSteady = 4096,       // it has been pressed with no pause for seconds, or the claim has waited long
+    kUnbacked = 8192,     // a write has found no backing memory since it became pressed
+    kWriteFails = 16384,  // one has just found none
   };
   static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;
   bool has(unsigned any) const { return (flags & any) != 0; }

@@ -84,11 +84,7 @@ Task<> FairShares::play_round() {
   // Hosts whose records were missed would seem to hold nothing.
   if (read_from_.size() < pool.hosts.size()) co_return;
   co_await on_each(&FairShares::read_slots, pool);
-  WorkerRecord anyone;
-  for (const HostUse& host : pool.hosts) {
-    for (const WorkerUse& worker : host.workers) anyone.flags |= worker.record.flags;
-  }
-  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device, anyone));
+  for (size_t device = 0; device < seen_.size(); ++device) pool.devices.push_back(use_of(device));
   std::vector<BlockCount> quotas;
   for (HostUse& host : pool.hosts) {
     quotas.push_back(host.quota.value_or(0));
@@ -217,25 +213,14 @@ Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
   co_return true;
 }
 
-DeviceUse FairShares::use_of(size_t device, const WorkerRecord& anyone) const {
+DeviceUse FairShares::use_of(size_t device) const {
   const Seen& seen = seen_[device];
   if (runtime_.now() > seen.polled + kSilentCounts || seen.heads.header.admitting != ControlHeader::kServing)
     return {};
   const BlockCount blocks = replicas_.sites()[device].blocks;
   const BlockCount free = std::min(blocks, seen.heads.header.free + seen.heads.stale());
-  const auto [used, resident, budget] = seen.backing;
-  // Blocks that nobody writes need no memory, and giving them back would free none. And before half of the
-  // budget is used, the blocks in use say too little about the rest.
-  if (!anyone.has(WorkerRecord::kUnbacked) || 2 * used <= budget)
-    return {true, seen.answers, false, blocks, free};
-  const BlockCount taken = blocks - free;
-  // The blocks in reserves are about to be written, and until then make the average use seem less.
-  const uint64_t usable =
-      anyone.has(WorkerRecord::kReserves) ? budget - 2 * budget / kReservesOfPool : std::max(budget, used);
-  const auto backed = static_cast<BlockCount>(static_cast<double>(usable) / static_cast<double>(used) *
-                                              static_cast<double>(taken));
-  const BlockCount capacity = std::min(blocks, backed);
-  return {true, seen.answers, capacity < blocks, capacity, beyond(capacity, taken)};
+  return {
+      .counted = true, .answers = seen.answers, .capacity = blocks, .free = free, .backing = seen.backing};
 }
 
 void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
@@ -258,7 +243,7 @@ void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
       continue;
     }
     host.offered += record.offered;
-    const BlockCount yields = record.owned * yielding / std::max<BlockCount>(held, 1);
+    const BlockCount yields = record.owned * yielding / std::max<BlockCount>({held, record.owned, 1});
     pool.devices[device].yielding += yields;
     pool.devices[device].firm += record.owned - yields;
   }

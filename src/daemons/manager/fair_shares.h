@@ -41,7 +41,7 @@ class FairShares {
   bool may_be_home(Head head, size_t device) const;
   Task<bool> read_records(size_t device, PoolUse& pool);
   Task<bool> read_slots(size_t device, PoolUse& pool);
-  DeviceUse use_of(size_t device, const WorkerRecord& anyone) const;  // with all workers' flags
+  DeviceUse use_of(size_t device) const;
   void add_counts(HostUse& host, PoolUse& pool) const;
   void note_quota_wants(const PoolUse& pool);
 

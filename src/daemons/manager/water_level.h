@@ -6,22 +6,21 @@
 #include <vector>
 
 #include "core/protocol/fair_records.h"
+#include "core/protocol/records.h"
 
 namespace tenure::manager {
 
 inline constexpr BlockCount kShortDivisor =
     10;  // room is short while less than this part of the pool is free
 
-inline constexpr BlockCount kReservesOfPool = 50;  // the part of it that all reserves together may hold
-
 struct DeviceUse {
   bool counted = false;  // it grants claims, or did until it lately fell silent
   bool answers = false;
-  bool unbacked = false;  // `capacity` and `free` are what its memory can back, which is less than its size
   BlockCount capacity = 0;
   BlockCount free = 0;      // or about to be swept
   BlockCount yielding = 0;  // held by workers that are not firm: an estimate
   BlockCount firm = 0;      // likewise. Both are older than `free`
+  Backing backing{};
 };
 
 struct WorkerUse {

@@ -13,7 +13,8 @@ constexpr BlockCount kFirstWantDivisor = 200;  // of the pool: the most that one
 // A retried claim counts only once if it is larger than this, and than a sixteenth of what the worker holds.
 constexpr BlockCount kLargestRepeated = 16;
 constexpr Duration kLately = 1s;
-constexpr Duration kWaitStands = 250ms;  // a waiting claim tries again much sooner
+constexpr Duration kWaitStands = 250ms;     // a waiting claim tries again much sooner
+constexpr Duration kFailureStands = 250ms;  // of a write: long enough for the debt to be heard of
 constexpr Duration kBusyLasts = 2s;
 constexpr Duration kRetriedAfter = 50ms;  // a program that evicts when it is refused has its claim sooner
 constexpr Duration kSteadyAfter = 4s;
@@ -60,8 +61,8 @@ bool Demand::is_steady() const {
 void Demand::stand(BlockCount blocks, unsigned flags, size_t device) {
   press();
   pace_.stood = true;
-  unbacked_ |= (flags & kInPlace) != 0;
   const Instant now = runtime_.now();
+  if ((flags & kInPlace) != 0) write_failed_at_ = now;
   const bool lapsed = now >= claim_.until;
   const bool has_turn = (flags & kWaits) != 0 && blocks > kLargestRepeated && blocks != claim_.blocks &&
                         now > claim_.placed_at + kTurn;
@@ -164,8 +165,9 @@ WorkerRecord Demand::next_record(BlockCount held, std::optional<int64_t> allowan
   const bool competes = record.has(kPressed) && record.has(kActive | kWaits);
   if (competes && std::exchange(competed_at_, now) + kLongestPause < now) competes_since_ = now;
   if (competes && is_steady()) record.flags |= kSteady;
-  if (!record.has(kPressed)) unbacked_ = false;
-  if (unbacked_) record.flags |= kUnbacked;
+  if (!record.has(kPressed)) write_failed_at_.reset();
+  if (write_failed_at_)
+    record.flags |= kUnbacked | (now < *write_failed_at_ + kFailureStands ? kWriteFails : 0);
   return record;
 }
 

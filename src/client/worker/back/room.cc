@@ -357,6 +357,7 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   const Instant until = sent + kFiguresLast - (reply.now - fresh.polled);
   if (figures_ && (until <= figures_until_ || fresh.polled == figures_->polled)) co_return;
   review_debt();
+  choice_.note(fresh, until);
   const bool was_ample = !std::exchange(figures_, fresh);
   figures_until_ = until;
   note_held();
