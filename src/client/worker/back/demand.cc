@@ -124,7 +124,7 @@ BlockCount Demand::want_from(const Pace& pace, Duration over, BlockCount held, b
   };
   const BlockCount cap =
       claim_.blocks == 0 ? pool : held + pool / kFirstWantDivisor + router_.devices() * pace.largest;
-  return std::max(std::min(ramp(beyond(pace.asked, pace.single)), cap),
+  return std::max(std::min(ramp(beyond(pace.asked, pace.single + pace.withdrawn)), cap),
                   ramp(beyond(pace.granted, pace.largest_granted)));
 }
 

@@ -12,6 +12,8 @@ class Demand {
 
   void asked(BlockCount blocks, BlockCount largest);
   void granted(BlockCount blocks);
+  // One that it asked for lacked only a run, so no room is wanted for it.
+  void withdraw(BlockCount blocks) { pace_.withdrawn += blocks; }
   BlockCount let_go(BlockCount blocks) { return pace_.let_go += blocks; }  // since the last record
   // Some claim has found no room.
   void press();
@@ -35,6 +37,7 @@ class Demand {
   // Since the last record.
   struct Pace {
     BlockCount asked = 0;
+    BlockCount withdrawn = 0;
     BlockCount largest = 0;
     BlockCount single = 0;  // the most by which one claim exceeded the last grant
     BlockCount granted = 0;

@@ -29,9 +29,10 @@ class GivenFigures : public testing::Test {
     }
   }
   // Null if it is refused.
-  Handle claim(BlockCount blocks) {
+  Handle claim(BlockCount blocks, bool contiguous = false) {
     std::optional<Handle> answer;
-    core.claim({blocks}, 10s, [&](Result<Handle> claim) { answer = claim.ok() ? claim.value() : Handle(); });
+    core.claim({blocks, contiguous}, 10s,
+               [&](Result<Handle> claim) { answer = claim.ok() ? claim.value() : Handle(); });
     while (!answer) pool.pass(1ms);
     return *answer;
   }
@@ -202,6 +203,20 @@ TEST_F(GivenFigures, OnlyAClaimThatIsRefusedForAWhileCountsAsRetried) {
   EXPECT_FALSE(claim(20));
   pool.pass(kLookInterval);
   EXPECT_TRUE(record().has(WorkerRecord::kAgain));
+}
+
+TEST_F(GivenFigures, RetriesOfAClaimThatLacksOnlyARunAreNoWant) {
+  add_devices({1000});
+  std::vector<Handle> held;
+  while (held.size() < 10) held.push_back(claim(100));
+  EXPECT_FALSE(claim(200, true));
+  publish(1);
+  for (size_t index = 0; index < held.size(); index += 2) core.drop(std::move(held[index]));
+  for (int round = 0; round < 25; ++round) {
+    for (int tries = 0; tries < 10; ++tries) ASSERT_FALSE(claim(200, true));
+    publish(1);
+    ASSERT_LE(record().want, round < 10 ? 200 : 1) << round;
+  }
 }
 
 TEST_F(GivenFigures, ASecondShortageIsRecordedAtOnceThoughTheWorkerNeverPaused) {

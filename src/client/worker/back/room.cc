@@ -266,6 +266,7 @@ Task<bool> Room::await_quota(QuotaWait::Want want) {
 void Room::denied(const Need& need, bool waits, Instant began) {
   const unsigned waiting = kWaits | (runtime_.now() > began + kPatience ? kSteady : 0);
   if (!lacked_a_run_) demand_.stand(need.blocks, waits ? waiting : 0, choice_.usual());
+  if (lacked_a_run_ && !waits) demand_.withdraw(need.blocks);
 }
 
 void Room::let_go(BlockCount blocks) {
