@@ -341,6 +341,7 @@ class Sharing {
       if (!record.has(kPressed) || record.want + record.claim == 0) continue;
       if (recorded && record.held >= figures.shares[raw(slot)]) continue;
       all_.owed_room = hosts_[host].owed_room = true;
+      makes_room_ |= record.want > 1 || record.claim > 0;
       largest_owed_ = std::max<BlockCount>({largest_owed_, record.largest, record.claim});
     }
   }
@@ -371,7 +372,10 @@ class Sharing {
         // Asking one that is content for the sake of a worker that has its share would never end.
         const bool helps = record.has(kPressed) ? everyone.pressed > own.pressed : everyone.owed_room;
         share = helps || over_quota ? share + unclaimed : Figures::kNoShare;
-        holds_back_ |= appetite_of(record).most > share;
+        // One that has just paid may be asked again, and a borrower would hear of that too late.
+        const bool is_next =
+            makes_room_ && record.held > 0 && !record.has(kFirm) && share != Figures::kNoShare;
+        holds_back_ |= appetite_of(record).most > share || is_next;
       } else if (siblings.waiting > own.waiting && (!is_modest(index) || siblings.steady > own.steady)) {
         continue;
       } else if (everyone.pressed == siblings.pressed) {
@@ -394,6 +398,7 @@ class Sharing {
   Figures common_;
   unsigned modest_pressing_ = 0;
   unsigned modest_steady_ = 0;
+  bool makes_room_ = false;  // for a worker that is below its share, and growing
   bool holds_back_ = false;  // a worker that gives back. Others must not take what that one leaves
   Tally all_;
   std::vector<Tally> hosts_;

@@ -293,6 +293,18 @@ TEST_F(WaterLevelTest, BlocksThatWereJustFreedDoNotMakeAHopelessClaimFit) {
   EXPECT_GT(share_room(pool)[1].shares[0], 11000);
 }
 
+TEST_F(WaterLevelTest, NothingIsLentBetweenTwoPaymentsOfACacheToItsSibling) {
+  worker(0, {.held = 4000, .flags = kCache | kListens | kPressed});
+  WorkerRecord& sibling = worker(0, {.held = 500, .want = 1400, .flags = kHungry | kFirm});
+  WorkerRecord& borrower = worker(1, {.held = 6000, .want = 9000, .flags = kHungry | kFirm});
+  run();
+  ASSERT_GE(share(0), 4000);
+  EXPECT_EQ(figures[1].holds_back, 1);
+  sibling.want = borrower.want = 1;
+  run();
+  EXPECT_EQ(figures[1].holds_back, 0);
+}
+
 // A budget that backs 200 of a cache's blocks.
 class AtTheBudget : public WaterLevelTest {
  protected:
