@@ -10,7 +10,6 @@ import pytest
 import tenure
 from evicting import Evicting
 from harness import wait_until
-from releases import build
 
 pytestmark = pytest.mark.release_only
 
@@ -97,17 +96,3 @@ def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster.tenure("quota", 0, "1GiB")
     cluster.managers[0].stop()
     assert isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim)
-
-
-@pytest.mark.xfail(reason="old managers leave a share below what a host rightly holds", raises=AssertionError)
-def test_under_managers_of_the_previous_release_a_cache_within_its_quota_renews(configure):
-    cluster = configure(hosts=1, size="6GiB", devices=3)
-    cluster.managers[0].argv[0] = build() / "bin" / "tenure"
-    worker = cluster.start().connect(0)
-    cache = Evicting(worker, [worker.claim(512)])
-    cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")
-    for _ in range(50):
-        blocks = cache[0].blocks
-        cache.put(512)
-        assert [claim.blocks for claim in cache] == [blocks]
-        time.sleep(0.1)

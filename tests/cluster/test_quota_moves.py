@@ -7,7 +7,9 @@ import time
 
 import pytest
 
+from evicting import Evicting
 from harness import BLOCK, wait_until
+from releases import build
 
 import tenure  # isort: skip
 
@@ -114,3 +116,17 @@ def test_few_claims_within_the_quota_wait_for_it_to_move(under_quota):
         held.append(under_quota.claim(blocks))
         waited.append(time.monotonic() - began > 0.04)
     assert sum(waited) < len(waited) / 100
+
+
+@pytest.mark.release_only
+def test_under_managers_of_the_previous_release_a_cache_within_its_quota_renews(configure):
+    cluster = configure(hosts=1, size="6GiB", devices=3)
+    cluster.managers[0].argv[0] = build() / "bin" / "tenure"
+    worker = cluster.start().connect(0)
+    cache = Evicting(worker, [worker.claim(512)])
+    cluster.tenure("quota", 0, "1GiB", "--timeout", "60s")
+    for _ in range(50):
+        blocks = cache[0].blocks
+        cache.put(512)
+        assert [claim.blocks for claim in cache] == [blocks]
+        time.sleep(0.1)

@@ -79,7 +79,8 @@ struct ControlHeader {
   uint64_t
       admitting;      // managers CAS: one of the above once it has the policy; until then Attach is kNotReady
   BlockCount wanted;  // hint, anyone live: the size of a contiguous claim that failed although there was room
-  std::array<uint64_t, 118> managers;  // managers store and CAS; the device gives these no meaning
+  std::array<uint64_t, 118> managers;          // managers store and CAS; the device reads only the next one
+  static constexpr size_t kDefaultQuota = 15;  // of those: as PolicyRecord::quota, for a head that has none
   uint64_t removed;    // device: a bit for each device that its cluster.toml had as removed when it started
   DeviceTime restart;  // device: what `in_doubt_until` was when it last started
   DeviceTime looked;   // hint, anyone live: when an agent last took its turn to look for blocks to sweep
@@ -151,7 +152,7 @@ class Share {
 struct PolicyRecord {
   Setting banned;     // not 0: Attach is kBanned
   Setting key_floor;  // keys of a lower generation are refused
-  Setting quota;      // over the whole pool, plus one; 0 is no limit. The device does not read it
+  Setting quota;      // over the whole pool, plus one; 0 is no limit. The device reads it for renewals
   Share share;        // what this device enforces of the quota
   Setting fence;      // the last fence ordered for the whole pool, and the incarnation that it means here
 };

@@ -17,10 +17,13 @@ class Census {
 
   bool is_draining() const { return get(memory_.header().admitting) == ControlHeader::kDraining; }
 
+  // Managers of version 0.3 leave a share below what a head holds even within its quota.
   bool is_above_share(Head head) const {
     const BlockCount limit = get(memory_.policy(head).share).limit();
+    if (limit == Share::kNoLimit) return false;
     const HeadRecord& record = memory_.head(head);
-    return limit != Share::kNoLimit && get(record.owned) + get(record.offered) > limit;
+    const BlockCount held = get(record.owned) + get(record.offered);
+    return held > limit && (limit == 0 || held >= quota_plus_one(head));
   }
 
   bool has_quota(const OwnerChange& transfer) const;
@@ -46,6 +49,12 @@ class Census {
   BlockCount free() const;
 
  private:
+  uint32_t quota_plus_one(Head head) const {
+    const uint32_t own = get(memory_.policy(head).quota).value();
+    return own != 0 ? own
+                    : static_cast<uint32_t>(get(memory_.header().managers[ControlHeader::kDefaultQuota]));
+  }
+
   struct alignas(2 * kLineBytes) LaneCount {
     int64_t taken = 0;  // from the free blocks, less those given back
   };
