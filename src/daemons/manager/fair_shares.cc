@@ -243,6 +243,8 @@ void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
       continue;
     }
     host.offered += record.offered;
+    host.lacks[device] = !record.tenancy.is_live();
+    host.held_on[device] = record.owned;
     const BlockCount yields = record.owned * yielding / std::max<BlockCount>({held, record.owned, 1});
     pool.devices[device].yielding += yields;
     pool.devices[device].firm += record.owned - yields;

@@ -108,7 +108,12 @@ class Sharing {
       return BlockCount{worker.record.held} + worker.record.claim > share;
     });
     const auto [placed_host, placed_slot] = place_largest_claim();
+    const std::optional<size_t> confined = place_for_confined_host();
     figures = divide();
+    if (confined) {
+      figures[*confined].leave = 0;
+      figures[*confined].move = 0;
+    }
     if (placed_slot != 0) figures[placed_host].placed = placed_slot;
     for (size_t host = 0; host < figures.size(); ++host) count_rivals(host, figures[host]);
     for (size_t host = 0; host < figures.size(); ++host) lift_idle_limits(host, figures[host]);
@@ -228,6 +233,36 @@ class Sharing {
     }
     count();
     return placed;
+  }
+
+  // A host that is not attached to every device can have its share only if others move there. Returns it.
+  std::optional<size_t> place_for_confined_host() {
+    std::optional<size_t> confined;
+    if (common_.leave > 0) return confined;  // a claim is placed
+    for (size_t index = 0; index < pool_.hosts.size(); ++index) {
+      const HostUse& host = pool_.hosts[index];
+      BlockCount elsewhere = 0;
+      BlockCount movable = 0;
+      size_t place = 0;
+      for (size_t device = 0; device < pool_.devices.size(); ++device) {
+        const BlockCount others = beyond(pool_.devices[device].yielding, host.held_on[device]);
+        if (host.lacks[device]) {
+          elsewhere += common_.free[device];
+        } else if (pool_.devices[device].answers && others > movable) {
+          std::tie(movable, place) = std::pair(others, device);
+        }
+      }
+      const Tally& sum = hosts_[index];
+      const BlockCount due = beyond(std::min(sum.demand, host_shares_[index]), sum.held);
+      const BlockCount lack = std::min({beyond(due, free_ - elsewhere), elsewhere, movable});
+      if (sum.steady == 0 || lack <= common_.leave) continue;
+      confined = index;
+      insists_ = true;
+      common_.place = static_cast<DeviceIndex>(place);
+      common_.leave = lack;
+      common_.move = static_cast<float>(kMove * static_cast<double>(lack) / static_cast<double>(movable));
+    }
+    return confined;
   }
 
   // What a host leaves free of that share, while another is claiming.

@@ -2,6 +2,7 @@
 // docs/policy.md has the rule.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct HostUse {
   BlockCount offered = 0;           // to it
   bool refused = false;             // within the last second
   std::vector<WorkerUse> workers;
+  std::bitset<kMaxDevices> lacks;  // the devices to which it is not attached
+  std::array<BlockCount, kMaxDevices> held_on{};
 };
 
 struct PoolUse {

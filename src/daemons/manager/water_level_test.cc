@@ -305,6 +305,22 @@ TEST_F(WaterLevelTest, NothingIsLentBetweenTwoPaymentsOfACacheToItsSibling) {
   EXPECT_EQ(figures[1].holds_back, 0);
 }
 
+TEST_F(WaterLevelTest, OthersMoveOffTheDevicesOfAHostThatLacksOneWhileItsDemandIsSteady) {
+  worker(0, {.held = 7000, .want = 100, .flags = kHungry | kEvicts});
+  WorkerRecord& confined = worker(1, {.held = 4000, .want = 1500, .flags = kHungry | kEvicts});
+  pool.hosts[1].lacks.set(2);
+  pool.hosts[1].held_on = {3000, 1000};
+  pool.devices.assign(3, {.counted = true, .answers = true, .capacity = 4000, .yielding = 4000});
+  pool.devices[2].yielding = 3000;
+  pool.devices[2].free = 1000;
+  EXPECT_EQ(share_room(pool)[0].leave, 0);
+  confined.flags |= kSteady;
+  figures = share_room(pool);
+  EXPECT_EQ(std::pair(figures[0].place, figures[0].leave), std::pair(DeviceIndex{1}, 1000U));
+  EXPECT_NEAR(figures[0].move * 3000, 500, 1);
+  EXPECT_EQ(std::pair(figures[1].leave, figures[1].move), std::pair(0U, 0.F));
+}
+
 // A budget that backs 200 of a cache's blocks.
 class AtTheBudget : public WaterLevelTest {
  protected:
