@@ -1,6 +1,6 @@
 # Starvation that is left open
 
-Found by models that tested room and refusals. Each is a refusal that loses nothing, and has a test in `tests/cluster/test_open_room.py` that is expected to fail. No fix was tried for these.
+Found by models that tested room and refusals. Each is a refusal that loses nothing, and has a test in `tests/cluster/test_open_room.py` that is expected to fail. A fix was tried only for the first.
 
 | How it shows | Cause | What a fix would need |
 |---|---|---|
@@ -8,3 +8,7 @@ Found by models that tested room and refusals. Each is a refusal that loses noth
 | An add of 8 blocks is refused for the quota, which the host's own cache fills | Wants are in workers' records, and an operator has none | A record for the operator, which is a change of format |
 | An add of 200 blocks is refused under an unused quota of 512 on four devices | The same, so no part is moved | The command could run a round of its own, since it has the managers' key |
 | With no manager, a claim of 200 is refused under that quota | Only the managers' key can move a part | Nothing safe: [a device would have to trust a host with its own limit](../moving-a-quota.md#moving-the-parts) |
+
+For the run, workers that evict were made to read the defragmenter's requests, to free their victims in those places, and to claim there last. In a second try the waiting run also kept its share while it lacked only a run.
+Either way it was still refused after 15 s, in four runs each with 7,000 to 310,000 inserts. The likely reason, by reading: the defragmenter names two places at a time, and the shares free enough for one, so the cache has to claim in them again.
+A fix would have it keep to one place, and would leave that room idle until the cache has turned over, however long that takes.
