@@ -25,9 +25,9 @@ saw a false leak there. `test_under_load_it_finds_the_leaks_and_nothing_else`, o
 | Release | 1 | 0 of 120 |
 | Narrow | 1 | 15 of 120 |
 | Narrow | 2 | 0 of 360 |
-| Narrow | 3, chosen | 0 of 360 |
+| Narrow | 3 | 0 of 360 |
 
-Every build waits for three, which costs 0.3 s, and only when something has leaked.
+Three [did not do on overloaded cores](bugs/false-leak-in-the-narrow-build.md), so every build waits for five. That costs 1.5 s, and only when something has leaked.
 
 How the question reaches a host is in [a device's service](device-service.md).
 

@@ -13,7 +13,7 @@ constexpr BlockCount kPieceBlocks = (1 << 20) / sizeof(Word);  // of the table, 
 constexpr Duration kFirstPause = 50ms;
 constexpr Duration kLongestPause = 1s;
 // A generation that wraps, as the narrow build's does, can make a busy word look unchanged in one round.
-constexpr unsigned kFewestRounds = 3;
+constexpr unsigned kFewestRounds = 5;
 
 struct Suspect {
   PoolBlock block = 0;
