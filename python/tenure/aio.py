@@ -180,26 +180,34 @@ class Claim(_Memory):
             await self.release()
 
 
+class _Streak(threading.local):
+    """The takes since this thread's loop last turned."""
+
+    ends: float | None = None
+
+    def end(self) -> None:
+        self.ends = None
+
+
+_streak = _Streak()
+
+
 class Reserve:
     """`tenure.Reserve` with calls to await. `blocking` is that reserve itself."""
 
     def __init__(self, blocking: _native.Reserve) -> None:
         self.blocking = blocking
-        self._streak_ends: float | None = None  # for the takes since the loop last turned
-
-    def _end_streak(self) -> None:
-        self._streak_ends = None
 
     @property
     def block_count(self) -> int:
         return self.blocking.block_count
 
     async def take(self, blocks: int = 1, timeout: float = DEFAULT_TIMEOUT, *, evict: _Evict = None) -> Claim:
-        if self._streak_ends is None:
-            self._streak_ends = time.monotonic() + _native.LONGEST_STREAK
-            asyncio.get_running_loop().call_soon(self._end_streak)
-        elif time.monotonic() >= self._streak_ends:
-            self._end_streak()
+        if _streak.ends is None:
+            _streak.ends = time.monotonic() + _native.LONGEST_STREAK
+            asyncio.get_running_loop().call_soon(_streak.end)
+        elif time.monotonic() >= _streak.ends:
+            _streak.end()
             await asyncio.sleep(0)
         if taken := self.blocking.try_take(blocks, evict=evict):
             return Claim(taken)

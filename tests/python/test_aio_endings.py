@@ -107,7 +107,8 @@ def test_a_close_releases_the_blocks_when_no_thread_can_be_started(one_cluster, 
     asyncio.run(main())
 
 
-def test_a_run_of_takes_from_a_reserve_lets_other_tasks_run(one_cluster):
+@pytest.mark.parametrize("shared", [False, True])
+def test_a_run_of_takes_from_a_reserve_lets_other_tasks_run(one_cluster, shared):
     async def main():
         async with (
             await tenure.aio.connect(one_cluster.dir, 0) as worker,
@@ -118,6 +119,9 @@ def test_a_run_of_takes_from_a_reserve_lets_other_tasks_run(one_cluster):
             for _ in range(3):
                 await reserve.take()
                 time.sleep(0.003)
+                if shared:
+                    with concurrent.futures.ThreadPoolExecutor() as threads:
+                        threads.submit(asyncio.run, reserve.take()).result()
             assert ran
 
     asyncio.run(main())
