@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 
 import pytest
@@ -249,17 +250,23 @@ def test_up_restarts_daemons_straight_after_a_move_to_another_file_system(config
     wait_until(lambda: not (cluster.runtime / "stand-in").exists())
 
 
-def test_up_restarts_an_agent_while_its_configuration_is_spoilt(configure):
-    cluster = configure().up()
-    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
-    claim, agent = kept_claim(cluster.connect(1)), pids(cluster)[-1]
+def spoil(cluster):
+    """Returns what mends it."""
     file = cluster.dir / "cluster.toml"
     good = file.read_text()
     file.write_text("?")
     wait_until(lambda: "carrying on" in (cluster.dir / "logs" / "up.log").read_text())
+    return lambda: file.write_text(good)
+
+
+def test_up_restarts_an_agent_while_its_configuration_is_spoilt(configure):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, agent = kept_claim(cluster.connect(1)), pids(cluster)[-1]
+    mend = spoil(cluster)
     stand_in = kill_and_await_the_next(cluster, agent)
     tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60).close()
-    file.write_text(good)
+    mend()
     wait_until(lambda: not is_running(stand_in))
     assert is_kept(kept_claim(cluster.connect(1, timeout=60)))
     assert is_kept(claim)
@@ -309,3 +316,120 @@ def test_a_rotation_restarts_no_agent_whose_workers_would_lose_their_claims(conf
         assert is_kept(claim)
     wait_until(lambda: cluster.tenure("health", check=False).returncode == 0)
     cluster.tenure("keys", "rotate", timeout=300)
+
+
+def test_stand_ins_are_stopped_in_an_order_that_holds_up_none_of_them(configure):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, (device, _, *agents) = kept_claim(cluster.connect(0)), pids(cluster)
+    mend = spoil(cluster)
+    stand_ins = [kill_and_await_the_next(cluster, pid) for pid in (device, *agents)]
+    with tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60) as worker:
+        worker.claim(blocks=1).release()
+    mend()
+    wait_until(lambda: not is_running(stand_ins[0]))
+    assert not any(map(is_running, stand_ins))  # an agent that outlived the device would wait for it
+    assert is_kept(claim)
+
+
+def test_up_reads_its_configuration_again_although_its_time_and_size_are_the_same(configure):
+    cluster = configure().up()
+    cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    file, draft, agent = cluster.dir / "cluster.toml", cluster.dir / "draft", pids(cluster)[-1]
+    good = file.read_text()
+
+    def install(text):
+        draft.write_text(text)
+        os.utime(draft, (0, 0))
+        draft.replace(file)
+
+    install("?" + good[1:])
+    wait_until(lambda: "carrying on" in (cluster.dir / "logs" / "up.log").read_text())
+    stand_in = kill_and_await_the_next(cluster, agent)
+    install(good)
+    wait_until(lambda: not is_running(stand_in))
+
+
+ON_A_READ_ONLY_DISK = """
+import os, signal, sys
+from harness import Cluster, is_kept, kept_claim, run, wait_until
+from supervised import pids
+cluster = Cluster(sys.argv[1], size="1GiB")
+try:
+    cluster.up().tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claim, old = kept_claim(cluster.connect(0)), pids(cluster)[1:]  # a device needs to write its access log
+    run("mount", "--bind", cluster.dir, cluster.dir)
+    run("mount", "-o", "remount,ro,bind", cluster.dir)
+    try:
+        for pid in old:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: len(list(cluster.runtime.glob("logs/*"))) == len(old))
+        assert is_kept(kept_claim(cluster.connect(1, timeout=60)))
+        assert is_kept(claim)
+    finally:
+        run("umount", "-l", cluster.dir)
+finally:
+    cluster.close()
+"""
+
+
+@pytest.mark.release_only
+def test_up_restarts_daemons_while_its_folder_is_read_only(tmp_path):
+    run_with_own_mounts(ON_A_READ_ONLY_DISK, tmp_path / "pool")
+
+
+def test_up_starts_no_manager_until_it_has_started_every_agent(configure):
+    cluster = configure(hosts=8).up()
+    rows = [line.split() for line in (cluster.runtime / "pids").read_text().splitlines()[1:]]
+    (manager,), agents = ([int(row[3]) for row in rows if row[0] == kind] for kind in "23")
+    assert manager >= max(agents)  # in clock ticks
+
+
+def test_a_takeover_with_a_torn_key_stops_nothing(configure):
+    cluster = configure().up()
+    claim, old, key = kept_claim(cluster.connect(1)), pids(cluster), cluster.dir / "keys" / "head-1.key"
+    end_supervisor(cluster)
+    key.write_text(key.read_text()[:20])
+    done = cluster.tenure("up", "--detach", check=False)
+    assert (done.returncode, "head-1.key" in done.stderr) == (1, True)
+    assert all(map(is_running, old))
+    assert is_kept(claim)
+
+
+def test_up_does_not_take_a_worker_that_beats_for_an_agent_that_has_started(configure):
+    cluster = configure().up()
+    claim, file = kept_claim(cluster.connect(1)), cluster.dir / "cluster.toml"
+    good, taken = file.read_text(), cluster.runtime / "taken.sock"
+    end_supervisor(cluster, signal.SIGTERM)
+    cluster.set_config("host", 1, socket=str(taken))
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as other:  # the agent gives up after a second
+        other.bind(str(taken))
+        other.listen(100)
+        assert "agent 1 could not start" in cluster.tenure("up", "--detach", check=False).stderr
+    file.write_text(good)
+    cluster.up()
+    assert is_kept(claim)
+
+
+@pytest.mark.parametrize("other_runs", [True, False])
+def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, tmp_path, other_runs):
+    cluster, other = configure().up(), configure()
+    for each in [cluster, other.up()] if other_runs else [cluster]:
+        each.tenure("silence", "--suspend", "1h", "--timeout", "60s")
+    claims = [kept_claim(cluster.connect(0))] + ([kept_claim(other.connect(0))] if other_runs else [])
+    old, path, cluster.dir = pids(cluster), cluster.dir, tmp_path / "elsewhere"
+    copy_without_log(path, cluster.dir)  # what `mv` does
+    wait_until(lambda: shutil.rmtree(path, ignore_errors=True) or not path.exists())
+    other.dir = other.dir.rename(path)
+    wait_until(lambda: not any(map(is_running, old)))
+    with tenure.connect(socket=cluster.runtime / "host-1.sock", timeout=60) as worker:
+        assert is_kept(kept_claim(worker))
+    if other_runs:
+        assert is_kept(kept_claim(other.connect(1, timeout=60)))
+    else:
+        assert not {"logs", "device-0", "manager-0"} & {file.name for file in path.iterdir()}
+    assert str(other.runtime) in (path / ".runtime").read_text()
+    assert all(map(is_kept, claims))
+
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    assert all(map(is_kept, claims))

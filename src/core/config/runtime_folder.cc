@@ -126,7 +126,8 @@ void tie_runtime_folder(const Path& dir, const Path& runtime) {
 void report_move(const Path& dir) try {
   const Path runtime = default_runtime_folder(dir);
   const Path home = home_of(runtime);
-  if (home.empty() || home == dir || exists(home / kConfigFile)) return;
+  if (home.empty() || home == dir) return;
+  if (exists(home / kConfigFile) && default_runtime_folder(home) == runtime) return;
   if (read_pids_in(runtime).supervisor()) write_note(runtime / kHomeNote, dir);
 } catch (const std::runtime_error&) {  // as for a worker of another user
 }

@@ -2,20 +2,33 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+#include <map>
+
 #include "device/memory/memory.h"
 #include "tools/cli/change.h"
 
 namespace tenure::cli {
 namespace {
 
+// When each device's memory was first seen, by its own clock.
+using FirstSeen = std::map<DeviceId, DeviceTime>;
+
+// A host stays live for a while without its agent, and its workers may beat for it, though only with a grace.
+bool has_agent(const HeadRecord& record, DeviceTime since) {
+  return record.tenancy.is_live() && record.heard_at > since && record.grace_until == DeviceTime();
+}
+
 // Empty if nothing is.
-std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status) {
+std::string what_is_missing(const cluster::Config& config, const control::PoolStatus& status,
+                            FirstSeen& seen) {
+  for (const auto& device : status.devices) seen.try_emplace(device.heads.id, device.heads.now);
   for (const unsigned device : in_pool(config.devices)) {
     const control::Heads& heads = status.devices[device].heads;
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
     for (const cluster::HostConfig& host : config.hosts) {
-      if (status.policy.bans(host.head) || heads.of(host.head).tenancy.is_live()) continue;
+      if (status.policy.bans(host.head) || has_agent(heads.of(host.head), seen.at(heads.id))) continue;
       // As after an interrupted `host replace`, which can be repeated only on a running pool.
       if (is_revoked(config, host.head, status.policy)) continue;
       return fmt::format("{} is not attached to device {}", describe(host), device);
@@ -37,7 +50,7 @@ std::string which_device_is_missing(const cluster::Config& config, const control
   return "";
 }
 
-using Missing = std::string (*)(const cluster::Config&, const control::PoolStatus&);
+using Missing = std::function<std::string(const cluster::Config&, const control::PoolStatus&)>;
 
 Task<> until_none_is(Missing find_missing, Runtime& runtime, cluster::Config config, Duration patience) {
   control::PoolView view(runtime, config, config.managers_key());
@@ -67,7 +80,10 @@ Task<> until_own_devices_answer(Runtime& runtime, cluster::Config config, Durati
 }
 
 Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience) {
-  return until_none_is(what_is_missing, runtime, std::move(config), patience);
+  Missing find_missing = [seen = FirstSeen()](const auto& wanted, const auto& status) mutable {
+    return what_is_missing(wanted, status, seen);
+  };
+  return until_none_is(std::move(find_missing), runtime, std::move(config), patience);
 }
 
 }  // namespace tenure::cli

@@ -10,8 +10,8 @@ namespace tenure::cli {
 // this machine, or after `patience`.
 Task<> until_own_devices_answer(Runtime& runtime, cluster::Config config, Duration patience);
 
-// Ends once each of `config.hosts` is live on every device, or is banned. After `patience`, throws, and says
-// what is missing.
+// Ends once each of `config.hosts` has an agent that beats on every device, or is banned. After `patience`,
+// throws, and says what is missing.
 Task<> until_attached(Runtime& runtime, cluster::Config config, Duration patience);
 
 }  // namespace tenure::cli

@@ -80,16 +80,29 @@ Fd lock_folder(const Path& dir) {
   return lock;
 }
 
+bool has_daemons(const Path& dir) {
+  return std::ranges::any_of(cluster::read_pids(dir).processes,
+                             [](const auto& entry) { return entry.second.alive(); });
+}
+
+// Before a takeover stops the daemons that could not then be started again.
+void check_keys(const Config& config) {
+  config.root_key();
+  config.next_root_key();
+  config.managers_key();
+  for (const cluster::HostConfig& host : config.hosts) config.head_key(host.head);
+}
+
 Config open_cluster(const Path& dir, const UpFlags& flags) {
   if (exists(dir / cluster::kConfigFile)) {
     Config config = cluster::load_config(dir);
     check_agreement(flags, config);
-    if (!flags.configure_only) cluster::refuse_to_displace(config);
+    if (flags.configure_only) return config;
+    cluster::refuse_to_displace(config);
+    if (has_daemons(dir)) check_keys(config);
     return config;
   }
-  const bool runs = std::ranges::any_of(cluster::read_pids(dir).processes,
-                                        [](const auto& entry) { return entry.second.alive(); });
-  if (runs || cluster::is_in_use(cluster::default_runtime_folder(dir))) {
+  if (has_daemons(dir) || cluster::is_in_use(cluster::default_runtime_folder(dir))) {
     throw std::runtime_error(fmt::format(
         "a cluster that was in {0} still has its memory or its daemons: restore its {1}, run `tenure up` "
         "where its folder is now, or end its claims with `tenure down --dir {0}`",

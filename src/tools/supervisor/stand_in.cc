@@ -25,6 +25,17 @@ const cluster::Path& StandIn::write(cluster::Config config) const {
   return dir_;
 }
 
+cluster::Config StandIn::as_home_of(cluster::Config config) const {
+  constexpr uint64_t kLogBytes = 4 << 20;  // on tmpfs it takes room from the pool
+  for (cluster::DeviceConfig& device : config.devices) {
+    if (!device.log.native().starts_with((config.dir / "").native())) continue;
+    device.log = dir_ / device.log.lexically_relative(config.dir);
+    device.log_bytes = kLogBytes;
+  }
+  config.dir = write(config);
+  return config;
+}
+
 void StandIn::remove() const { remove_all(dir_); }
 
 }  // namespace tenure::supervisor

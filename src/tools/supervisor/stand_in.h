@@ -12,11 +12,15 @@ class StandIn {
  public:
   explicit StandIn(const cluster::Path& runtime) : dir_(runtime / "stand-in") {}
 
+  const cluster::Path& dir() const { return dir_; }
+
   // Call it while the folder is there.
   void remember_keys(const cluster::Config& config);
 
   // Returns the folder.
   const cluster::Path& write(cluster::Config config) const;
+  // The same cluster with none of its files at its folder's path, which another cluster has taken.
+  cluster::Config as_home_of(cluster::Config config) const;
   void remove() const;
 
  private:

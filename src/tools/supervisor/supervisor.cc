@@ -4,10 +4,12 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <set>
 
+#include "core/config/config_file.h"
 #include "core/config/runtime_folder.h"
 
 namespace tenure::supervisor {
@@ -67,9 +69,9 @@ void signal_and_wait(std::vector<cluster::Process>& processes, int number, Durat
   });
 }
 
-size_t stop_kind(const Path& dir, Kind kind, int asking, Duration patience) {
+size_t stop_kind(const cluster::Pids& pids, Kind kind, int asking, Duration patience) {
   std::vector<cluster::Process> running;
-  for (const auto& [daemon, process] : cluster::read_pids(dir).processes) {
+  for (const auto& [daemon, process] : pids.processes) {
     if (daemon.kind == kind && process.pid != getpid() && process.alive()) running.push_back(process);
   }
   const size_t count = running.size();
@@ -77,6 +79,29 @@ size_t stop_kind(const Path& dir, Kind kind, int asking, Duration patience) {
   signal_and_wait(running, SIGKILL, patience);
   if (!running.empty()) throw std::runtime_error(fmt::format("cannot stop process {}", running[0].pid));
   return count;
+}
+
+// Managers first, so that they fence nobody; devices last, so that agents can take their leave.
+size_t stop_daemons(const cluster::Pids& pids) {
+  size_t stopped = 0;
+  for (const Kind kind : {Kind::kManager, Kind::kAgent, Kind::kDevice}) {
+    stopped += stop_kind(pids, kind, SIGTERM, kDaemonPatience);
+  }
+  return stopped;
+}
+
+// A daemon must start although the folder's disk is full or read-only.
+Path writable_output(const Path& dir, const Path& runtime, DaemonId daemon) {
+  Path file = output_file(dir, daemon);
+  try {
+    create_directory(file.parent_path());
+    open_file(file, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
+  } catch (const std::system_error& error) {
+    file = output_file(runtime, daemon);
+    spdlog::warn("{}; {} writes to {}", error.what(), name_of(daemon), file.string());
+    create_directory(file.parent_path());
+  }
+  return file;
 }
 
 }  // namespace
@@ -91,18 +116,15 @@ Path output_file(const Path& dir, DaemonId daemon) {
 }
 
 size_t stop_all(const Path& dir) {
-  size_t stopped = stop_kind(dir, Kind::kSupervisor, SIGINT, kSupervisorPatience);
-  // Managers first, so that they fence nobody; devices last, so that agents can take their leave.
-  for (const Kind kind : {Kind::kManager, Kind::kAgent, Kind::kDevice}) {
-    stopped += stop_kind(dir, kind, SIGTERM, kDaemonPatience);
-  }
-  return stopped;
+  const size_t stopped = stop_kind(cluster::read_pids(dir), Kind::kSupervisor, SIGINT, kSupervisorPatience);
+  return stopped + stop_daemons(cluster::read_pids(dir));
 }
 
 Supervisor::Supervisor(cluster::Config config)
     : config_(std::move(config)),
       folder_(open_file(config_.dir, O_PATH)),
-      default_runtime_(cluster::default_runtime_folder(config_.dir)) {
+      default_runtime_(cluster::default_runtime_folder(config_.dir)),
+      pool_name_(config_.pool_name()) {
   // A takeover that cannot write its files must fail before it stops anything.
   cluster::make_runtime_folder({.dir = config_.dir, .runtime = default_runtime_});
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
@@ -116,7 +138,7 @@ Supervisor::Supervisor(cluster::Config config)
 
 Supervisor::~Supervisor() {
   try {
-    stop_all(config_.dir);
+    stop_daemons(pids_);
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
   }
@@ -127,10 +149,10 @@ void Supervisor::adopt_config() {
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
   const std::set<DaemonId> wanted = daemons_of(config_);
   for (const DaemonId daemon : wanted) supervised_.try_emplace(daemon);
-  for (auto& [daemon, entry] : supervised_) {
+  stop_each([&wanted](DaemonId daemon) { return !wanted.contains(daemon); });
+  for (const auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
-    if (entry.child) entry.child->stop(kDaemonPatience);
     pids_.processes.erase(daemon);
     if (const auto* device = device_of(config_, daemon)) remove_memory(*device);
   }
@@ -138,49 +160,77 @@ void Supervisor::adopt_config() {
   cluster::publish_pids(config_.dir, default_runtime_, pids_);
 }
 
-void Supervisor::follow_config() {
+void Supervisor::stop_each(const std::function<bool(DaemonId)>& is_chosen) const {
+  cluster::Pids chosen = pids_;
+  std::erase_if(chosen.processes, [&is_chosen](const auto& entry) {
+    return entry.first.kind == Kind::kSupervisor || !is_chosen(entry.first);
+  });
+  stop_daemons(chosen);
+}
+
+void Supervisor::follow_config(Instant now) {
+  if (now < next_reading_) return;
   std::error_code gone;
   const Path held = std::filesystem::read_symlink(path_of(folder_.get()), gone);
   // A move to another file system leaves the folder that is held here empty, or deletes it.
-  const auto has_config = [&gone](const Path& dir) {
-    return !dir.empty() && exists(dir / cluster::kConfigFile, gone);
+  const auto has_config = [&](const Path& dir) {
+    return !dir.empty() && dir != stand_in_.dir() && exists(dir / cluster::kConfigFile, gone);
   };
-  const Path dir = has_config(held)          ? held
-                   : has_config(config_.dir) ? config_.dir
-                                             : cluster::home_of(default_runtime_);
-  // With the size, since a file that is written in place is emptied within the same tick.
-  const Path file = dir / cluster::kConfigFile;
-  const std::tuple version{dir, last_write_time(file, gone), file_size(file, gone)};
-  if (std::exchange(config_seen_, version) == version) return;
-  folder_is_usable_ = false;
-  if (dir.empty() || gone) return;
+  const std::array places = {held, config_.dir, cluster::home_of(default_runtime_)};
+  const auto dir = std::ranges::find_if(places, has_config);
+  const bool was_usable = std::exchange(folder_is_usable_, false);
+  if (dir == places.end()) return;
   try {
-    // First, or whatever stands at the old path by now could make this folder seem a copy.
-    if (dir != config_.dir) cluster::tie_runtime_folder(dir, default_runtime_);
-    if (dir != held) folder_ = open_file(dir, O_PATH);
-    const cluster::Config before = std::exchange(config_, cluster::load_config(dir));
+    std::string text = read_file(*dir / cluster::kConfigFile);
+    if (!was_usable || *dir != held || held != config_.dir || text != text_) {
+      if (*dir != held) take_hold_of(*dir, text);
+      // First, or whatever stands at the old path by now could make this folder seem a copy.
+      if (*dir != config_.dir) cluster::tie_runtime_folder(*dir, default_runtime_);
+      switch_to(cluster::parse_config(*dir, text));
+      stand_in_.remove();
+    }
+    text_ = std::move(text);
     folder_is_usable_ = true;
-    adopt_config();
-    end_stand_in();
-    // Workers could not follow sockets that have moved with the folder.
-    if (config_.dir == before.dir || config_.runtime != before.runtime) return;
-    // They would go on writing under the old path. A restart costs no claim.
-    spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
-    stop_all(config_.dir);
+    failure_.clear();
   } catch (const std::exception& error) {
-    spdlog::error("carrying on with the daemons as they are: {}", error.what());
+    next_reading_ = now + kLookInterval;
+    if (std::exchange(failure_, error.what()) != error.what()) {
+      spdlog::error("carrying on with the settings as they were: {}", failure_);
+    }
   }
 }
 
-void Supervisor::end_stand_in() {
-  for (auto& [daemon, entry] : supervised_) {
-    if (std::exchange(entry.stands_in, false) && entry.child) entry.child->stop(kDaemonPatience);
+// Only the path says that this is the cluster's folder, and another cluster's may have been put there.
+void Supervisor::take_hold_of(const Path& dir, std::string_view text) {
+  const Path runtime = cluster::default_runtime_folder(dir);
+  if ((runtime == default_runtime_ || !cluster::is_in_use(runtime)) &&
+      (pool_name_ == 0 || cluster::parse_config(dir, text).pool_name() == pool_name_)) {
+    folder_ = open_file(dir, O_PATH);
+    cluster::tie_runtime_folder(dir, default_runtime_);
+    return;
   }
-  stand_in_.remove();
+  // The daemons would follow that cluster's settings, and write among its files.
+  if (dir == config_.dir) {
+    config_ = stand_in_.as_home_of(config_);
+    stop_daemons(pids_);
+  }
+  throw std::runtime_error(fmt::format("{} is now another cluster's folder", dir.string()));
+}
+
+void Supervisor::switch_to(cluster::Config config) {
+  const cluster::Config before = std::exchange(config_, std::move(config));
+  // They would go on writing under the old path. A restart costs no claim, but workers could not follow
+  // sockets that have moved with the folder.
+  if (config_.dir != before.dir && config_.runtime == before.runtime) {
+    spdlog::info("the folder has moved to {}; restarting the daemons there", config_.dir.string());
+    for (auto& [daemon, entry] : supervised_) entry.is_astray = true;
+  }
+  adopt_config();
+  stop_each([this](DaemonId daemon) { return supervised_.at(daemon).is_astray; });
 }
 
 void Supervisor::restore_runtime_folder(Instant now) {
-  if (now < next_look_) return;
+  if (now < next_look_ || config_.dir == stand_in_.dir()) return;
   next_look_ = now + kLookInterval;
   try {
     if (cluster::are_pids_published(config_.dir) || !exists(config_.dir / cluster::kConfigFile)) return;
@@ -194,33 +244,33 @@ void Supervisor::restore_runtime_folder(Instant now) {
 }
 
 void Supervisor::tend(Instant now) {
-  follow_config();
+  follow_config(now);
   restore_runtime_folder(now);
-  bool launched = false;
+  std::vector<DaemonId> due;
   for (auto& [daemon, entry] : supervised_) {
     if (const auto* device = device_of(config_, daemon)) entry.memory.follow(*device);
     if (const auto status = entry.child ? entry.child->poll() : std::nullopt)
       ended(daemon, entry, *status, now);
     const bool may_start = daemon.kind == Kind::kDevice || phase_ != Phase::kStartingDevices;
-    if (entry.child || !may_start || now < entry.start) continue;
-    launch(daemon, entry, now);
-    launched = true;
+    if (!entry.child && may_start && now >= entry.start) due.push_back(daemon);
   }
-  if (launched) stand_in_.remember_keys(config_);
+  // Managers last, or they would count the silence of hosts whose agents are yet to be started.
+  std::ranges::stable_partition(due, [](DaemonId daemon) { return daemon.kind != Kind::kManager; });
+  for (const DaemonId daemon : due) launch(daemon, supervised_.at(daemon), now);
+  if (!due.empty() && folder_is_usable_) stand_in_.remember_keys(config_);
 }
 
 void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
   const Spelling& spelling = kSpellings.at(raw(daemon.kind));
   entry.start = now;
   try {
-    entry.stands_in = !folder_is_usable_ && phase_ == Phase::kRunning;
-    const Path dir = entry.stands_in ? stand_in_.write(config_) : config_.dir;
+    entry.is_astray = !folder_is_usable_ && phase_ == Phase::kRunning;
+    const Path dir = entry.is_astray ? stand_in_.write(config_) : config_.dir;
+    entry.output = writable_output(dir, default_runtime_, daemon);
     std::vector<std::string> argv = {
         cluster::own_executable(),    std::string(spelling.command), "--dir", dir,
         std::string(spelling.option), std::to_string(daemon.index)};
-    cluster::ChildOptions options{
-        .output = output_file(dir, daemon), .own_session = true, .die_with_parent = false};
-    create_directory(options.output.parent_path());
+    cluster::ChildOptions options{.output = entry.output, .own_session = true, .die_with_parent = false};
     const cluster::DeviceConfig* device = device_of(config_, daemon);
     if (const auto memory = device != nullptr ? entry.memory.in_place_of(*device) : std::nullopt) {
       argv.insert(argv.end(), {"--memory-fd", std::to_string(*memory)});
@@ -239,9 +289,8 @@ void Supervisor::launch(DaemonId daemon, Supervised& entry, Instant now) {
 void Supervisor::ended(DaemonId daemon, Supervised& entry, int status, Instant now) {
   entry.child.reset();
   if (phase_ != Phase::kRunning && status != 0 && status < kSignalled) {
-    const Path output = output_file(config_.dir, daemon);
-    throw std::runtime_error(
-        fmt::format("{} could not start; {} ends:\n{}", name_of(daemon), output.string(), last_line(output)));
+    throw std::runtime_error(fmt::format("{} could not start; {} ends:\n{}", name_of(daemon),
+                                         entry.output.string(), last_line(entry.output)));
   }
   spdlog::warn("{} ended with status {}; restarting it", name_of(daemon), status);
   postpone(entry, now);

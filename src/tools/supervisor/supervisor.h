@@ -2,6 +2,8 @@
 // and follows changes to cluster.toml. The daemons outlive it if it is killed.
 #pragma once
 
+#include <functional>
+
 #include "core/base/system.h"
 #include "core/config/pids.h"
 #include "core/config/process.h"
@@ -31,13 +33,16 @@ class Supervisor {
     std::optional<cluster::Child> child;
     Instant start{};  // of the child, or if there is none of the next
     Duration backoff{};
-    bool stands_in = false;  // the child was started from the stand-in folder
-    HeldMemory memory;       // of a device
+    bool is_astray = false;  // the child was started from the stand-in, or from where the folder was before
+    cluster::Path output;
+    HeldMemory memory;  // of a device
   };
 
   void adopt_config();
-  void follow_config();
-  void end_stand_in();
+  void stop_each(const std::function<bool(cluster::DaemonId)>& is_chosen) const;
+  void follow_config(Instant now);
+  void take_hold_of(const cluster::Path& dir, std::string_view text);
+  void switch_to(cluster::Config config);
   void restore_runtime_folder(Instant now);
   void launch(cluster::DaemonId daemon, Supervised& entry, Instant now);
   void ended(cluster::DaemonId daemon, Supervised& entry, int status, Instant now);
@@ -46,9 +51,12 @@ class Supervisor {
   cluster::Config config_;
   Fd folder_;  // tells where the folder is, once it has been moved
   const cluster::Path default_runtime_;
+  const uint32_t pool_name_;
   bool folder_is_usable_ = true;
   StandIn stand_in_{default_runtime_};
-  std::tuple<cluster::Path, std::filesystem::file_time_type, uintmax_t> config_seen_;
+  std::string text_;  // of the cluster.toml that was last adopted
+  std::string failure_;
+  Instant next_reading_;
   std::map<cluster::DaemonId, Supervised> supervised_;
   cluster::Pids pids_;
   Instant next_look_;
