@@ -10,4 +10,5 @@ Found by the models that tested the fixes, each of which also read the changes t
 Three are put back. The simulation judges the refusals of an insert's inner rounds, the tests of placement count them, and neither takes a wait for pressure.
 `test_an_added_device_gives_a_host_at_its_quota_no_more` gives the parts 4 s to return, where it gave 30.
 
-The simulation also excuses a fence for silence from the time of a ban, as it does after a revoked key. A host that reboots while banned cannot attach, and its old incarnation was once fenced for silence before the ban's own fence came.
+The simulation also excuses a fence for silence of a host that has rebooted, for as long as it was banned. Such a host cannot attach, and its old incarnation was once fenced for silence before the ban's own fence came.
+At first any ban was an excuse, even after an unban and for a host that could beat. The model that read the change narrowed it.

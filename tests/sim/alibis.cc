@@ -14,6 +14,18 @@ void Alibis::impair(Head head, std::optional<DeviceIndex> device, Time end) {
   if (!strict_) impairments_.push_back({head, device, scheduler_.now(), end});
 }
 
+void Alibis::booted(Head head) {
+  ++warrants_[{head, FenceCause::kReattached}].count;
+  last_boots_[head] = scheduler_.now();
+}
+
+void Alibis::set_ban(DeviceId memory, Head head, bool banned) {
+  std::vector<Ban>& bans = bans_[{memory, head}];
+  const bool was_banned = !bans.empty() && bans.back().end == Time::max();
+  if (banned && !was_banned) bans.push_back({scheduler_.now()});
+  if (!banned && was_banned) bans.back().end = scheduler_.now();
+}
+
 void Alibis::ordered(Head head, FenceCause cause, Time until, unsigned orders) {
   Warrant& warrant = warrants_[{head, cause}];
   warrant = {warrant.count + orders, until};
@@ -57,6 +69,10 @@ void Alibis::judge_fence(const Identity& agent, FenceCause cause, Time attached,
   for (const Impairment& each : impairments_) {
     if (each.head != agent.head || each.device.value_or(agent.device_index) != agent.device_index) continue;
     impaired += since_last_beat(each.begin, each.end);
+  }
+  // A ban stops no beat, but a host that has rebooted cannot attach while it lasts.
+  if (last_boots_[agent.head] > attached) {
+    for (const Ban& ban : bans_[{agent.device, agent.head}]) impaired += since_last_beat(ban.begin, ban.end);
   }
   if (impaired >= kExcuse) return;
   scheduler_.fail("promise 8: {} was fenced for silence, but was held up for only {} ms since its last beat",

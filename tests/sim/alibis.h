@@ -15,7 +15,9 @@ class Alibis {
   void impair(Head head, std::optional<DeviceIndex> device, Time end);
   // From now on nothing excuses a fence for silence.
   void accept_none() { strict_ = true; }
-  void booted(Head head) { ++warrants_[{head, FenceCause::kReattached}].count; }
+  void booted(Head head);
+  // That memory has the head as banned, or as not.
+  void set_ban(DeviceId memory, Head head, bool banned);
   // A command may fence any incarnation that begins by `until`. Managers finish its `orders` later, each
   // once.
   void ordered(Head head, FenceCause cause, Time until, unsigned orders);
@@ -28,7 +30,7 @@ class Alibis {
   void seated(const Identity& worker, Pid pid);
   void died(Pid pid) { dead_.insert(pid); }
 
-  // No agent can resume or attach from the time that its key was `revoked`, or its host banned.
+  // An agent cannot beat from the time that its key was `revoked`.
   void judge_fence(const Identity& agent, FenceCause cause, Time attached, Time last_beat, Time revoked);
   void judge_slot_fence(const Identity& worker);
 
@@ -38,6 +40,10 @@ class Alibis {
     std::optional<DeviceIndex> device;
     Time begin{};
     Time end{};
+  };
+  struct Ban {
+    Time begin{};
+    Time end = Time::max();
   };
   struct Warrant {
     unsigned count = 0;  // for each device's memory
@@ -51,6 +57,8 @@ class Alibis {
   Scheduler& scheduler_;
   bool strict_ = false;
   std::vector<Impairment> impairments_;
+  std::map<std::pair<DeviceId, Head>, std::vector<Ban>> bans_;
+  std::map<Head, Time> last_boots_;
   std::map<std::pair<Head, FenceCause>, Warrant> warrants_;
   std::map<std::tuple<DeviceId, Head, FenceCause>, unsigned> used_;
   std::map<Seat, Pid> seats_;

@@ -102,8 +102,7 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
     } else {
       values_[cas.address] = cas.desired;
       making_.erase(cas.address);
-      if (layout_.policy.contains(cas.address))
-        note_revocation(Head{} + layout_.policy.index_of(cas.address));
+      if (layout_.policy.contains(cas.address)) note_policy(Head{} + layout_.policy.index_of(cas.address));
       if (layout_.offers.contains(cas.address) && caller.identity.role == Role::kManager &&
           caller.identity.head == kOperator && OfferState(cas.desired).stage() == OfferStage::kUnused &&
           OfferState(cas.expect).stage() != OfferStage::kReady) {
@@ -114,12 +113,12 @@ void Witness::cases(const Caller& caller, ByteView request, ByteView misses) {
   }
 }
 
-void Witness::note_revocation(Head head) {
-  const std::optional<Identity> agent = live(head);
+void Witness::note_policy(Head head) {
   const auto banned =
       static_cast<uint32_t>(value_at(layout_.policy.at(raw(head)) + offsetof(PolicyRecord, banned)));
-  if (agent && (banned != 0 || is_shut_out(*agent)))
-    heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
+  alibis_.set_ban(id_, head, banned != 0);
+  const std::optional<Identity> agent = live(head);
+  if (agent && is_shut_out(*agent)) heads_[head].revoked = std::min(heads_[head].revoked, scheduler_.now());
 }
 
 void Witness::change(const Caller& caller, Block block, Word before, Word after, bool chained) {

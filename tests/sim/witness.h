@@ -99,7 +99,7 @@ class Witness {
     Time last_beat{};
     uint64_t beat = 0;
     Pid beaten_by{};
-    Time revoked = Time::max();  // when its key was, or it was banned
+    Time revoked = Time::max();  // when its key was
     Time offers_spoilt{};        // when an acceptor last ended, or the operator last cut one short
     BlockCount blocks = 0;
     std::array<Epoch, kMaxSlots> fenced_epochs{};
@@ -120,7 +120,7 @@ class Witness {
   }
 
   void beat(const Caller& caller, uint64_t value);
-  void note_revocation(Head head);
+  void note_policy(Head head);
   void access(const Caller& caller, const Range& range);
   void cases(const Caller& caller, ByteView request, ByteView misses);
   void change(const Caller& caller, Block block, Word before, Word after, bool chained);
