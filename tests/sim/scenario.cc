@@ -113,9 +113,9 @@ class Scenario : Stage {
       if (in_grace(twin.head)) scheduler.run_until(world.now() + kGrace);
       world.disturb(world.now() + kSilence);
     }
-    if (world.trading) clear_offers();
+    const Time quiet_since = world.trading ? clear_offers() : world.now();
     const bool offers_were_left = on_offer();
-    scheduler.run_until(world.now() + kSettling);
+    scheduler.run_until(quiet_since + kSettling);
     for (const User* user : users()) {
       if (user->calls_open() > 0) scheduler.fail("a call of {} was never answered", user->process.name);
     }
@@ -124,8 +124,7 @@ class Scenario : Stage {
       for (const Server* server : world.in_pool()) {
         if (server->witness.first_leak(true)) census(5);
       }
-      clear_offers();
-      scheduler.run_until(world.now() + kSettling);
+      scheduler.run_until(clear_offers() + kSettling);
     }
     census(5);
     for (User* user : users()) user->read_every_claim();
@@ -133,17 +132,22 @@ class Scenario : Stage {
   }
 
   // What nobody accepts goes back only after a minute, which would take most of each run.
-  void clear_offers() {
+  // Returns when its last round ended, so that its wait for a put-back gives a leak no more time.
+  Time clear_offers() {
     const bool accepting = !chance.one_in(16);
     const Time end = world.now() + offers::kDefaultLifetime;
+    Time ended{};
     do {
       scheduler.run_until(world.now() + 1s);
+      ended = world.now();
       if (!accepting || !on_offer()) continue;
       for (User* user : users()) user->accept_all();
       await_calls();
+      ended = world.now();
       // An accept that timed out in its last step owns the blocks until it has put them back.
       if (leaks()) scheduler.run_until(world.now() + 1s, [this] { return on_offer(); });
     } while (!scheduler.failed() && world.now() < end && on_offer());
+    return ended;
   }
 
   // The first claim may be of all that there is. Then every other worker must show that it has a way in.
