@@ -183,15 +183,18 @@ TEST(Store, NeverReusesBytesWhoseStoresMayYetLand) {
   const PermitRun late = cache.index->locate(abandoned)->runs[0];
   cache.store->abandon(abandoned, Store::Stores::kMayLand);
   EXPECT_FALSE(cache.index->finish(abandoned));
+  const auto is_clear = [&](const std::string& key) {
+    return std::ranges::all_of(cache.find(key)->runs, [&](const PermitRun& run) {
+      return run.permit.word != late.permit.word || run.offset >= late.offset + late.length ||
+             run.offset + run.length <= late.offset;
+    });
+  };
   ASSERT_TRUE(cache.set("c", 100));
+  EXPECT_TRUE(is_clear("c"));
   EXPECT_EQ(cache.present("abc"), "ac");
   for (int key = 0; key < 5000; ++key) {  // so that the cache turns over
     ASSERT_TRUE(cache.set(std::to_string(key), key % 2 == 0 ? 100 : 20'000));
-    const Location location = *cache.find(std::to_string(key));
-    for (const PermitRun& run : location.runs) {
-      ASSERT_TRUE(run.permit.word != late.permit.word || run.offset >= late.offset + late.length ||
-                  run.offset + run.length <= late.offset);
-    }
+    ASSERT_TRUE(is_clear(std::to_string(key)));
   }
 }
 
