@@ -50,14 +50,6 @@ def test_an_extent_gets_room_from_its_hosts_cache(configure):
     wait_until(answered_and_added, timeout=5)
 
 
-@pytest.mark.xfail(reason="an add has no part of a quota moved", raises=AssertionError)
-def test_an_extent_that_fits_the_quota_is_added(configure):
-    cluster = configure(devices=4, size="16GiB").start()
-    cluster.tenure("quota", 1, "1GiB")
-    fabric = tenure.Fabric(cluster.dir)
-    wait_until(lambda: added(fabric, 1, 200), timeout=5)
-
-
 @pytest.mark.xfail(reason="only the managers' key can move a quota's parts", raises=AssertionError)
 def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster = configure(devices=4, size="16GiB").start()

@@ -130,3 +130,18 @@ def test_under_managers_of_the_previous_release_a_cache_within_its_quota_renews(
         cache.put(512)
         assert [claim.blocks for claim in cache] == [blocks]
         time.sleep(0.1)
+
+
+@pytest.mark.parametrize("managed", [True, False])
+def test_an_extent_that_fits_the_quota_is_added(configure, managed):
+    cluster = configure(devices=4, size="16GiB").start()
+    cluster.tenure("quota", 1, "1GiB", "--timeout", "60s")
+    if not managed:
+        for manager in cluster.managers:
+            manager.stop()
+    fabric = tenure.Fabric(cluster.dir)
+    fabric.add(1, "first", 200)
+    fabric.add(1, "second", 312)
+    with pytest.raises(tenure.Refused, match="quota"):
+        fabric.add(1, "third", 1)
+    assert cluster.status()["offered"] == QUOTA

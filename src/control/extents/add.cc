@@ -14,6 +14,7 @@ namespace {
 using offers::Published;
 
 constexpr Duration kLongestBackoff = 50ms;
+constexpr unsigned kMostQuotaMoves = 8;  // a manager may undo one, or the host use it up
 
 BlockCount size_of(const AddOrder& order) {
   BlockCount blocks = order.blocks;
@@ -50,10 +51,10 @@ Task<Extent> ExtentOperator::add(Head head, AddOrder order) {
   const bool strict = !order.id.empty();
   if (!strict) order.id = fmt::format("{:016x}", runtime_.random());
   check(order);
-  for (;;) {
+  for (unsigned moves_left = kMostQuotaMoves;;) {
     std::optional<Extent> extent;
     if (strict) extent = co_await earlier_add(head, order);
-    if (!extent) extent = co_await try_add(head, order, strict);
+    if (!extent) extent = co_await try_add(head, order, strict, moves_left);
     if (extent) co_return *extent;
     co_await sleep(runtime_, Duration(runtime_.random() % kLongestBackoff.count()));
   }
@@ -126,8 +127,9 @@ std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const con
   return devices;
 }
 
-// Returns nothing if it lost a race, and may be tried again.
-Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict) {
+// Returns nothing if it lost a race or has moved the quota, and may be tried again.
+Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict,
+                                                    unsigned& moves_left) {
   const control::PoolStatus status = co_await pool_.status();
   // An earlier add may lie on a device that this folder does not know of.
   if (const auto unlisted = status.policy.unlisted(devices_); strict && !unlisted.empty()) {
@@ -136,6 +138,7 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
         .raise();
   }
   std::optional<Error> error;
+  std::optional<size_t> over_part;  // a device that had the blocks
   for (const size_t device : devices_for(order, status)) {
     if (status.devices[device].heads.header.is_draining()) {
       if (!error) error = refused(Failure::kFull, size_of(order));
@@ -178,6 +181,7 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     if (session.lost() || outcome == Published::kBeaten || outcome == Published::kCalledOff) {
       co_return std::nullopt;
     }
+    if (outcome == Published::kQuota) over_part = over_part.value_or(device);
     if (failure || outcome == Published::kQuota) {
       error = refused(failure.value_or(Failure::kQuota), size_of(order));
     } else {
@@ -188,6 +192,11 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
   if (strict) {
     const size_t adds = co_await count_adds(head, order.id);
     if (adds > 0) co_return std::nullopt;
+  }
+  if (over_part && moves_left > 0 && devices_ > 1 && status.unreached.empty()) {
+    --moves_left;
+    const bool moved = co_await pool_.move_quota(head, static_cast<DeviceIndex>(*over_part), size_of(order));
+    if (moved) co_return std::nullopt;
   }
   error.value().raise();  // NOLINT(bugprone-unchecked-optional-access): there is at least one device
 }

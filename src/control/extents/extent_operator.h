@@ -68,7 +68,7 @@ class ExtentOperator {
   Task<std::optional<Extent>> earlier_add(Head head, const AddOrder& order);
   Task<size_t> count_adds(Head head, std::string id);
   Task<bool> is_only_add(Head head, std::string id);
-  Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict);
+  Task<std::optional<Extent>> try_add(Head head, const AddOrder& order, bool strict, unsigned& moves_left);
   std::vector<size_t> devices_for(const AddOrder& order, const control::PoolStatus& status);
 
   using OffersSeen = std::set<std::pair<DeviceIndex, DeviceTime>>;  // with their deadlines

@@ -349,6 +349,22 @@ Task<bool> Operator::pursue(Edit edit, bool needs_disk, std::vector<Head> limite
   }
 }
 
+Task<bool> Operator::move_quota(Head head, DeviceIndex device, BlockCount blocks) {
+  Policy policy;
+  const Copies copies = co_await replicas_.settle(policy);
+  BlockCount held = 0;
+  for (const Replica& copy : copies) {
+    if (!copy.serves() && !copy.heads.is_removed()) co_return false;
+    held += copy.heads.of(head).owned + copy.heads.of(head).offered;
+  }
+  if (held + blocks > policy.limit(head).value_or(0)) co_return false;
+  QuotaWants wants;
+  wants.emplace(head, QuotaWant{blocks, raw(device)});
+  Task<bool> round = share_out(replicas_, policy, copies, std::vector(1, head), wants);
+  co_await round;
+  co_return true;
+}
+
 // Managers have no address, so they learn of the question through a device, and answer it there.
 Task<bool> Operator::ask_for_disk(const Copies& copies) {
   const auto copy = std::ranges::find_if(copies, &Replica::serves);
