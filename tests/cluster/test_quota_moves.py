@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -145,3 +146,17 @@ def test_an_extent_that_fits_the_quota_is_added(configure, managed):
     with pytest.raises(tenure.Refused, match="quota"):
         fabric.add(1, "third", 1)
     assert cluster.status()["offered"] == QUOTA
+
+
+@pytest.mark.release_only
+def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure):
+    cluster = configure(hosts=1, size="10GiB", devices=5).start()
+    cluster.tenure("quota", 0, "3GiB", "--timeout", "60s")
+
+    def keep_to_a_third(worker):
+        held = []
+        for blocks in sizes_within_quota(held):
+            held.append(worker.claim(blocks))
+
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(keep_to_a_third, [cluster.connect(0) for _ in range(3)]))

@@ -1,6 +1,7 @@
 #include "client/worker/middle/claimer.h"
 
 #include <algorithm>
+#include <climits>
 
 namespace tenure::worker {
 namespace {
@@ -11,7 +12,8 @@ constexpr Duration kLookAgain = 25ms;  // at the orders that wait for a device
 constexpr Duration kCeilingLasts = 250ms;
 constexpr Duration kOwedCeilingLasts = 10ms;  // room that is made for it would be lent to others meanwhile
 constexpr Duration kRestFromRaces = 1s;
-constexpr BlockCount kTightPart = 8;  // of a device, that is free
+constexpr BlockCount kTightPart = 8;    // of a device, that is free
+constexpr unsigned kMostLateMoves = 2;  // of a quota, since each may be a long wait
 constexpr Duration kRefillPoll = 500us;
 // Victims beyond a claim's size, at most, so that one device has enough of them to renew.
 constexpr int64_t kMostSpareVictims = 64;
@@ -91,7 +93,8 @@ Job Claimer::serve(std::shared_ptr<OpenOrder> open) {
       QuotaWait::Want want{.blocks = order.blocks, .insists = order.victims_on.has_value()};
       if (order.contiguous) want.runs_on = open->over_part;
       const bool moved = co_await room_.await_quota(want);
-      open->quota_moves_left = moved ? open->quota_moves_left - 1 : 0;
+      const unsigned most = runtime_.now() < order.began + kPatience ? UINT_MAX : kMostLateMoves;
+      open->quota_moves_left = moved ? std::min(open->quota_moves_left - 1, most) : 0;
       if (!moved) refuse(open);
       if (!moved) break;
     } else {

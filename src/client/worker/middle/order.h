@@ -70,7 +70,7 @@ struct OpenOrder final : Cancellable, Runtime::Alarm {
   std::optional<Failure> refusal;   // the gravest of this round
   std::optional<Error> waited_out;  // the latest refusal of an order that waits for room
   bool outraced = false;            // in this round
-  unsigned quota_moves_left = 3;    // another of the host's workers may take what was moved
+  unsigned quota_moves_left = 24;   // another of the host's workers may take what was moved
   bool paused = false;              // it waits for room, for its quota or for the reserve: not for a device
   bool tried_own;                   // the reserve and the outbox have given way to it
   bool needs_reserve = false;       // no refill may take that room again
