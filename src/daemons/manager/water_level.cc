@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "control/pool/fair_level.h"
 
@@ -386,7 +387,9 @@ class Sharing {
   void lift_idle_limits(size_t index, Figures& figures) {
     const HostUse& host = pool_.hosts[index];
     const Tally& sum = hosts_[index];
-    const bool over_quota = host.quota && sum.held > *host.quota;
+    // A record also counts the blocks of a claim that the device is about to refuse.
+    const BlockCount owned = std::reduce(host.held_on.begin(), host.held_on.end());
+    const bool over_quota = host.quota && std::min(sum.held, owned) > *host.quota;
     const Tally siblings = full_ || host.quota ? sum : Tally();
     const Tally& everyone = full_ ? all_ : siblings;
     // Firm blocks may hold the level below an even share. What is free is then not kept for idle hosts'

@@ -41,8 +41,11 @@ class WaterLevelTest : public testing::Test {
   }
   void lay_out(size_t devices) {
     DeviceUse use{.counted = true, .answers = true, .capacity = kBlocks / devices, .free = kBlocks / devices};
-    for (const HostUse& host : pool.hosts) {
+    for (HostUse& host : pool.hosts) {
+      host.held_on = {};
       for (const WorkerUse& each : host.workers) {
+        for (size_t device = 0; device < devices; ++device)
+          host.held_on[device] += each.record.held / devices;
         use.free -= each.record.held / devices;
         use.yielding += each.record.has(kFirm) ? 0 : each.record.held / devices;
       }
@@ -255,6 +258,14 @@ TEST_F(WaterLevelTest, WhatLiesAboveAQuotaIsAskedForThoughNobodyIsRefused) {
   pool.hosts[0].quota = 400;
   run();
   EXPECT_EQ(share(0), 400);
+}
+
+TEST_F(WaterLevelTest, AClaimThatTheQuotaIsAboutToRefuseIsNoDebt) {
+  WorkerRecord& cache = worker(0, {.held = 128, .want = 9, .claim = 1, .flags = kHungry | kCache | kListens});
+  pool.hosts[0].quota = 128;
+  lay_out(1);
+  cache.held = 129;
+  EXPECT_EQ(share_room(pool)[0].shares[0], kNone);
 }
 
 TEST_F(WaterLevelTest, ASilentDeviceCountsInSharesButNotForReservesAndADrainingOneInNeither) {
