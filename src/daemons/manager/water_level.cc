@@ -109,12 +109,8 @@ class Sharing {
       return BlockCount{worker.record.held} + worker.record.claim > share;
     });
     const auto [placed_host, placed_slot] = place_largest_claim();
-    const std::optional<size_t> confined = place_for_confined_host();
+    const bool for_a_host = placed_slot == 0 && place_for_confined_host();
     figures = divide();
-    if (confined) {
-      figures[*confined].leave = 0;
-      figures[*confined].move = 0;
-    }
     if (placed_slot != 0) figures[placed_host].placed = placed_slot;
     for (size_t host = 0; host < figures.size(); ++host) count_rivals(host, figures[host]);
     for (size_t host = 0; host < figures.size(); ++host) lift_idle_limits(host, figures[host]);
@@ -125,6 +121,7 @@ class Sharing {
       // A host that is asked to move blocks may never claim them again, so for a rich one only busy peers
       // are.
       if (for_rich_ && (is_modest(host) || hosts_[host].pressing == 0)) figures[host].move = 0;
+      if (for_a_host && !may_move(host)) std::tie(figures[host].leave, figures[host].move) = std::pair(0, 0);
     }
     return figures;
   }
@@ -236,34 +233,39 @@ class Sharing {
     return placed;
   }
 
-  // A host that is not attached to every device can have its share only if others move there. Returns it.
-  std::optional<size_t> place_for_confined_host() {
-    std::optional<size_t> confined;
-    if (common_.leave > 0) return confined;  // a claim is placed
+  // It can claim on any device, and is claiming, so what it frees it will soon have again elsewhere.
+  bool may_move(size_t host) const { return pool_.hosts[host].lacks.none() && hosts_[host].pressing > 0; }
+
+  // A host that is not attached to every device can have its share only if others move off those that it has.
+  bool place_for_confined_host() {
+    std::array<BlockCount, kMaxDevices> movable{};
     for (size_t index = 0; index < pool_.hosts.size(); ++index) {
-      const HostUse& host = pool_.hosts[index];
+      for (size_t device = 0; device < pool_.devices.size() && may_move(index); ++device) {
+        movable[device] =
+            std::min(movable[device] + pool_.hosts[index].held_on[device], pool_.devices[device].yielding);
+      }
+    }
+    for (size_t index = 0; index < pool_.hosts.size(); ++index) {
       BlockCount elsewhere = 0;
-      BlockCount movable = 0;
+      BlockCount most = 0;
       size_t place = 0;
       for (size_t device = 0; device < pool_.devices.size(); ++device) {
-        const BlockCount others = beyond(pool_.devices[device].yielding, host.held_on[device]);
-        if (host.lacks[device]) {
+        if (pool_.hosts[index].lacks[device]) {
           elsewhere += common_.free[device];
-        } else if (pool_.devices[device].answers && others > movable) {
-          std::tie(movable, place) = std::pair(others, device);
+        } else if (pool_.devices[device].answers && movable[device] > most) {
+          std::tie(most, place) = std::pair(movable[device], device);
         }
       }
       const Tally& sum = hosts_[index];
-      const BlockCount due = beyond(std::min(sum.demand, host_shares_[index]), sum.held);
-      const BlockCount lack = std::min({beyond(due, free_ - elsewhere), elsewhere, movable});
+      const BlockCount due = beyond(std::min({sum.demand, host_shares_[index], even_share(index)}), sum.held);
+      const BlockCount lack = std::min({beyond(due, free_ - elsewhere), elsewhere, most});
       if (sum.steady == 0 || lack <= common_.leave) continue;
-      confined = index;
       insists_ = true;
       common_.place = static_cast<DeviceIndex>(place);
       common_.leave = lack;
-      common_.move = static_cast<float>(kMove * static_cast<double>(lack) / static_cast<double>(movable));
+      common_.move = static_cast<float>(kMove * static_cast<double>(lack) / static_cast<double>(most));
     }
-    return confined;
+    return common_.leave > 0;
   }
 
   // What a host leaves free of that share, while another is claiming.

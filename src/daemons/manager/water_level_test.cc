@@ -320,6 +320,7 @@ TEST_F(WaterLevelTest, OthersMoveOffTheDevicesOfAHostThatLacksOneWhileItsDemandI
   worker(0, {.held = 7000, .want = 100, .flags = kHungry | kEvicts});
   WorkerRecord& confined = worker(1, {.held = 4000, .want = 1500, .flags = kHungry | kEvicts});
   pool.hosts[1].lacks.set(2);
+  pool.hosts[0].held_on = {1000, 3000, 3000};
   pool.hosts[1].held_on = {3000, 1000};
   pool.devices.assign(3, {.counted = true, .answers = true, .capacity = 4000, .yielding = 4000});
   pool.devices[2].yielding = 3000;
@@ -330,6 +331,20 @@ TEST_F(WaterLevelTest, OthersMoveOffTheDevicesOfAHostThatLacksOneWhileItsDemandI
   EXPECT_EQ(std::pair(figures[0].place, figures[0].leave), std::pair(DeviceIndex{1}, 1000U));
   EXPECT_NEAR(figures[0].move * 3000, 500, 1);
   EXPECT_EQ(std::pair(figures[1].leave, figures[1].move), std::pair(0U, 0.F));
+}
+
+TEST_F(WaterLevelTest, NobodyMovesForSuchAHostWhoCouldNotOrWouldNotClaimAgain) {
+  WorkerRecord& other = worker(0, {.held = 2000, .want = 100, .flags = kHungry | kListens});
+  worker(1, {.held = 2000, .want = 1500, .flags = kHungry | kEvicts | kSteady});
+  pool.hosts[0].held_on = pool.hosts[1].held_on = {2000};
+  pool.hosts[0].lacks = pool.hosts[1].lacks = 0b10;
+  pool.devices = {{.counted = true, .answers = true, .capacity = 4000, .yielding = 4000},
+                  {.counted = true, .answers = true, .capacity = 8000, .free = 8000}};
+  EXPECT_EQ(share_room(pool)[0].move, 0);
+  pool.hosts[0].lacks.reset();
+  EXPECT_GT(share_room(pool)[0].move, 0);
+  other = {.held = 2000, .flags = kListens};
+  EXPECT_EQ(share_room(pool)[0].move, 0);
 }
 
 // A budget that backs 200 of a cache's blocks.
