@@ -100,8 +100,9 @@ class Sharing {
 
   // Room is made only for a claim that would then be granted.
   std::vector<Figures> run() {
-    drop_claims(
-        [this](size_t, const WorkerUse& worker) { return worker.recorded && !device_for(worker.record); });
+    drop_claims([this](size_t host, const WorkerUse& worker) {
+      return worker.recorded && !device_for(host, worker.record);
+    });
     std::vector<Figures> figures = divide();
     drop_claims([&](size_t host, const WorkerUse& worker) {
       const BlockCount share =
@@ -186,13 +187,14 @@ class Sharing {
   }
 
   // Counting from the device that the worker names makes every manager agree.
-  std::optional<size_t> device_for(const WorkerRecord& record) const {
+  std::optional<size_t> device_for(size_t host, const WorkerRecord& record) const {
     for (size_t step = 0; step < (record.has(kInPlace) ? 1 : pool_.devices.size()); ++step) {
       const size_t device = (raw(record.device) + step) % pool_.devices.size();
       const DeviceUse& use = pool_.devices[device];
       // Blocks that were freed after `yielding` was counted are in both.
       const BlockCount most = std::min(use.free + use.yielding, beyond(use.capacity, use.firm));
-      if (use.counted && use.answers && most >= record.claim) return device;
+      if (use.counted && use.answers && !pool_.hosts[host].lacks[device] && most >= record.claim)
+        return device;
     }
     return std::nullopt;
   }
@@ -200,11 +202,15 @@ class Sharing {
   // Returns its host, and the bit of its slot.
   std::pair<size_t, uint32_t> place_largest_claim() {
     std::pair<size_t, uint32_t> placed;
-    const BlockCount most_free = std::ranges::max(common_.free);
     for (size_t host = 0; host < pool_.hosts.size(); ++host) {
+      BlockCount most_free = 0;
+      for (size_t device = 0; device < pool_.devices.size(); ++device) {
+        if (!pool_.hosts[host].lacks[device])
+          most_free = std::max<BlockCount>(most_free, common_.free[device]);
+      }
       for (auto& [slot, recorded, record] : pool_.hosts[host].workers) {
         if (!recorded || record.claim == 0 || record.has(kForQuota)) continue;
-        const size_t device = device_for(record).value();
+        const size_t device = device_for(host, record).value();
         const BlockCount at_hand = record.has(kInPlace) ? common_.free[device] : most_free;
         const bool spread = at_hand < record.claim && record.claim <= free_;
         if (record.claim <= kLargestUnplaced && !(spread && record.has(kInPlace))) {

@@ -229,6 +229,17 @@ TEST_F(WaterLevelTest, AClaimIsPlacedWhereBlocksCanBeMoved) {
   EXPECT_EQ(share_room(pool)[0].move, 0);
 }
 
+TEST_F(WaterLevelTest, AClaimIsPlacedOnlyOnADeviceThatItsHostHas) {
+  worker(0, {.held = kBlocks, .flags = kListens});
+  worker(1, {.claim = 2000, .flags = kPressed | kWaits | kFirm, .device = DeviceIndex{1}});
+  pool.hosts[1].lacks = 0b10;
+  lay_out(2);
+  EXPECT_EQ(share_room(pool)[0].place, DeviceIndex{0});
+  pool.devices[0].yielding = 0;
+  figures = share_room(pool);
+  EXPECT_EQ(std::pair(share(0), figures[0].leave), std::pair(kNone, 0U));
+}
+
 TEST_F(WaterLevelTest, ABusyPeerMovesBlocksForAClaimAboveAnEvenShare) {
   worker(0, {.held = 6000, .want = 1, .flags = kHungry | kEvicts});
   worker(1, {.held = 4000, .claim = 1000, .flags = kPressed | kWaits | kFirm});
