@@ -1,5 +1,6 @@
 #include "daemons/manager/water_level.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
@@ -375,6 +376,14 @@ TEST_F(AtTheBudget, AClaimWhoseWriteFailedDoesNotPayForTheNext) {
   cache.flags |= kWriteFails;
   run_with(200);
   EXPECT_EQ(std::pair(share(0), figures[0].cause), std::pair(192U, Figures::Cause::kMemory));
+}
+
+// A known issue.
+TEST_F(AtTheBudget, ExpectedToFailTheDebtFallsOnTheBlocksThatHaveTheMemory) {
+  cache.flags |= kWriteFails;
+  worker(1, {.held = 3000, .flags = kListens});
+  run_with(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(share(0), 200), "");
 }
 
 TEST_F(AtTheBudget, NothingIsAskedForOnceWritesNoLongerFail) {
