@@ -347,6 +347,20 @@ def test_the_keeper_is_nobodys_child_and_ends_with_its_cluster(configure):
     wait_until(lambda: not is_running(keeper))
 
 
+def test_down_succeeds_while_a_keeper_removes_its_own_files(configure):
+    cluster = configure()
+    cluster.runtime.mkdir(exist_ok=True)
+    for number in range(5000):
+        (cluster.runtime / f"host-0.cache.{number}").touch()
+    files = [*cluster.runtime.glob("host-0.cache.*")]
+    with subprocess.Popen([TENURE, "down", "--dir", cluster.dir]) as down:
+        while files[0].exists() and files[-1].exists() and down.poll() is None:
+            pass
+        for file in reversed(files):
+            file.unlink(missing_ok=True)
+    assert (down.returncode, cluster.runtime.exists()) == (0, False)
+
+
 def test_a_release_request_gets_the_coldest_blocks_and_they_are_not_taken_back(one_cluster, open_cache):
     cache = open_cache(one_cluster)
     assert all(cache.set_many((key, bytes(BLOCK)) for key in "abcde"))

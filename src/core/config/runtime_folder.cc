@@ -233,7 +233,15 @@ void release_memory(const Config& config) {
     }
   }
   // Only this one is known to hold nothing of anyone else's.
-  remove_all(default_runtime_folder(config.dir));
+  const Path folder = default_runtime_folder(config.dir);
+  // Keepers remove their own files meanwhile, and their users may start the next.
+  const auto is_settled = [&] {
+    std::error_code error;
+    remove_all(folder, error);
+    return error != std::errc::no_such_file_or_directory && error != std::errc::directory_not_empty;
+  };
+  poll_until(10s, 1ms, is_settled);
+  remove_all(folder);  // which says why, if it cannot
   std::error_code harmless;
   remove(config.dir / kRuntimeNote, harmless);
   remove_spare_pids(config.dir);
