@@ -3,8 +3,10 @@
 - **Found by** a model that tested the device.
 - **How it showed.** A device was started on a spare machine while the old one ran, and one host kept the old address. Two hosts held the same numbers, on different memory. A ban did not reach the old server, and `health` was clean.
 - **Cause.** Nothing tied a device's index to one memory. To the old server, managers that have left it look like managers that are dead, and claims must then go on.
-- **Fix.** Each manager remembers, on its disk, where it has seen each device serve, and keeps asking the former addresses. While one of them serves, the new memory is not admitted, so a ban exits with 1, `health` names both addresses, and a wrong address costs no claim. If both serve, as when the old one was out of reach at first, the one that was admitted first is shut and its hosts are fenced.
+- **Fix.** Each manager remembers, on its disk, the addresses that it has used for each device, and keeps asking the former ones. While one of them serves, the new memory is not admitted, so a ban exits with 1, `health` names both addresses, and a wrong address costs no claim. If both serve, as when the old one was out of reach at first, [the one at the earlier address](wrong-server-of-two-is-shut.md) is shut and its hosts are fenced.
 - **Not chosen.** Always ending the old server's claims would let a mistyped address destroy them. Naming each device's memory in the policy would not help a pool of one device, and would not say where to look.
 - **Cost.** A replacement at a new address waits until the old server is stopped, and 5 s more if both ran. If the old address drops packets, it waits for one dial to time out. Each manager dials up to four former addresses of a device twice a second, until something else answers there.
-- **What is left.** An old server that a host can reach, but that no manager can reach or remembers. It could stop only by a lease from the managers, and claims must go on with no manager. One that comes back within reach serves for up to a second more.
+- **What is left.** An old server that a host can reach, while no manager that knows both addresses does. One that comes back within reach serves for up to a second more.
+- **Why no fix can exist.** Take a pool of one device, and compare two runs. In one, every manager dies. In the other, every manager is given the spare's address. The old server and the host that keeps its address get the same
+  messages in both, and in the first they must go on granting claims. So they do in the second. Only a spare that never serves until the old server has agreed would prevent that, and then a dead machine could not be replaced.
 - **Tests.** `tests/cluster/test_two_servers.py`. `no_manager_can_find` is expected to fail.

@@ -31,8 +31,8 @@ class Rack:
     def tenure(self, *arguments, at="admin", **options):
         return run(TENURE, *arguments, "--dir", self.top / at, **options)
 
-    def status(self):
-        return json.loads(self.tenure("status", "--json", check=False).stdout or "{}")
+    def status(self, at="admin"):
+        return json.loads(self.tenure("status", "--json", at=at, check=False).stdout or "{}")
 
     def state_of(self, head):
         return next((host["state"] for host in self.status().get("hosts", []) if host["head"] == head), None)

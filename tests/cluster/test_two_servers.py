@@ -8,7 +8,7 @@ import pytest
 
 import tenure
 from faults import dead, paused
-from harness import wait_until, watch
+from harness import is_kept, kept_claim, wait_until, watch
 
 
 class Move:
@@ -35,8 +35,8 @@ class Move:
     def is_named(self):
         return f"still runs at {self.old}" in self.rack.tenure("health", check=False).stdout
 
-    def state(self):
-        return self.rack.status().get("devices", [{}])[0].get("state")
+    def state(self, at="admin"):
+        return self.rack.status(at).get("devices", [{}])[0].get("state")
 
     def is_fenced(self):
         try:
@@ -48,8 +48,8 @@ class Move:
 
 @pytest.fixture
 def move(start_rack, configure):
-    def begin(devices=1):
-        rack = start_rack(hosts=2, devices=devices)
+    def begin(devices=1, managers=1):
+        rack = start_rack(hosts=2, devices=devices, managers=managers)
         return Move(rack, configure().config["device"][0]["address"].split(":")[1])
 
     return begin
@@ -87,6 +87,101 @@ def test_an_old_server_that_was_out_of_reach_is_shut_when_it_answers(move):
     with pytest.raises(tenure.Unavailable):
         move.worker.claim(1, timeout=1)
     assert kept.read(0, 1) == b"\0"
+
+
+def test_a_command_with_the_new_address_does_not_admit_the_spare(move):
+    move = move(devices=2)
+    move.tell("admin")
+    wait_until(move.state)
+    assert move.rack.tenure("quota", "h1", "1GiB", "--timeout", "2s", check=False).returncode == 1
+    assert move.state() != "serving"
+
+
+def replace_behind_a_managers_back(move):
+    """Returns claims on both devices. Manager 1 and the old server are away, and have the old address."""
+    move.tell("admin", "m0", "h1")
+    wait_until(lambda: move.state() == "serving", timeout=60)
+    worker = move.rack.connect("h1")
+    return [worker.claim(300, wait=True, timeout=60) for _ in range(2)]
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("boots", [False, True])
+def test_a_manager_with_the_old_address_cannot_bring_back_the_old_server(move, boots):
+    move = move(devices=2, managers=2)
+    rack, daemons = move.rack, move.rack.daemons
+    move.claim.release()
+    with dead(daemons["m1"]):
+        with paused(daemons["d0"]):
+            claims = replace_behind_a_managers_back(move)
+        if boots:
+            rack.power_off("d0")
+            rack.start("d0")
+    wait_until(lambda: "device 0 has left" in rack.tenure("health", check=False).stdout, timeout=60)
+    with dead(daemons["m0"]):
+        assert not watch(lambda: move.state(at="m1") == "serving", 7)
+    assert not watch(lambda: move.state() != "serving", 2)
+    assert [claim.read(0, 1) for claim in claims] == [b"\0"] * 2
+
+
+@pytest.mark.release_only
+def test_a_device_can_return_to_a_server_that_was_shut(move):
+    move = move()
+    with paused(move.rack.daemons["d0"]):
+        move.tell("admin", "m0")
+        wait_until(lambda: move.state() == "serving", timeout=60)
+    wait_until(move.is_fenced, timeout=60)
+    with paused(move.rack.daemons["spare"]):
+        move.tell("admin", "m0", back=True)
+        wait_until(lambda: move.state() == "serving", timeout=60)
+        claim = move.worker.claim(1, wait=True, timeout=60)
+    wait_until(lambda: move.state(at="spare") not in (None, "serving"), timeout=60)
+    assert claim.read(0, 1) == b"\0"
+
+
+def test_a_managers_old_disk_spares_a_replacement_that_began_a_new_policy(move):
+    move = move()
+    rack, manager = move.rack, move.rack.daemons["m0"]
+    rack.tenure("quota", "h0", "1GiB", "--timeout", "60s")
+    rack.power_off("d0")  # its next memory is admitted with a leap
+    rack.start("d0")
+    rack.wait_live(0)
+    state = rack.top / "m0" / "manager-0"
+    with paused(rack.daemons["d0"]):
+        with dead(manager):
+            state.rename(rack.top / "old-disk")
+            move.tell("admin", "m0", "h1")
+        rack.wait_live(1)
+        claim = kept_claim(rack.connect("h1"))
+        manager.kill()
+    shutil.rmtree(state)
+    (rack.top / "old-disk").rename(state)
+    manager.start()
+    wait_until(lambda: move.state(at="d0") not in (None, "serving"), timeout=60)
+    assert is_kept(claim)
+
+
+def test_a_copy_of_a_folder_is_no_rival_of_the_original(configure, tmp_path):
+    original, copy = configure().start(), configure()
+    wait_until((original.managers[0].disk / "servers.json").exists)
+    shutil.copytree(original.dir / "keys", copy.dir / "keys", dirs_exist_ok=True)
+    shutil.copytree(original.managers[0].disk, copy.dir / "manager-0")
+    claim = kept_claim(original.connect(0))
+    assert is_kept(kept_claim(copy.start().connect(0))) and is_kept(claim)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="to the first server this is a restart with no manager", raises=AssertionError)
+def test_a_device_that_returns_to_its_first_memory_keeps_a_ban(move):
+    move = move()
+    rack = move.rack
+    with dead(rack.daemons["d0"]):
+        move.tell("admin", "m0", "h1")
+        rack.wait_live(1)
+        rack.tenure("ban", "h1", "--timeout", "60s")
+        rack.daemons["spare"].kill()
+    move.tell("admin", "h1", back=True)
+    assert not watch(lambda: rack.state_of(1) == "live", 30), "the banned host is served"
 
 
 @pytest.mark.release_only

@@ -73,7 +73,7 @@ void outrank_a_lost_past(Policy& policy, const Copies& copies) {
 }
 
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some
-// device and was tied to an incarnation that had already ended.
+// device and was tied to an incarnation that had already ended, or was a revocation that spared the host.
 class FenceOrder {
  public:
   FenceOrder(const Runtime& runtime, Head head, FenceCause cause)
@@ -90,7 +90,10 @@ class FenceOrder {
       if (!copy.ok() || raw(head_) >= copy.heads.records.size()) continue;
       Baseline& baseline = baselines_[device];
       if (baseline.id != copy.heads.id) baseline = {copy.heads.id, current_at_start(copy.heads)};
-      overtaken |= copy.records[raw(head_)].fence.value() < static_cast<uint32_t>(raw(baseline.incarnation));
+      const uint32_t tied_to = copy.records[raw(head_)].fence.value();
+      const bool is_spared = tied_to == kTiedToNone && cause_ != FenceCause::kKeyRevoked &&
+                             copy.heads.of(head_).tenancy.fenced_through() < baseline.incarnation;
+      overtaken |= is_spared || tied_to < static_cast<uint32_t>(raw(baseline.incarnation));
     }
     elapsed_ = runtime_->now() - began_;
     if (!first && !overtaken) return;

@@ -38,6 +38,9 @@ struct HeadPolicy {
   bool operator==(const HeadPolicy&) const = default;
 };
 
+// The value of a revocation's order on a device that has carried it out.
+inline constexpr uint32_t kTiedToNone = UINT32_MAX;
+
 // Of an order to fence. Nothing, if no command gives that one.
 std::optional<FenceCause> cause_of(Setting fence);
 
@@ -120,6 +123,9 @@ struct ManagersBoard {
   uint64_t born;         // the counter floor at its admission: an order up to that is older than its hosts
   uint64_t watched;      // a manager::Silence::Vigil
   DeviceTime outranked;  // when a manager last saw another server in use for this device
+  // Of two servers that serve one device, the one with the lower is shut. While one admits nobody, this is
+  // its rival's, and keeps it so.
+  uint64_t rank;
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.

@@ -26,26 +26,31 @@ bool is_older_than(const Replica& copy, Setting order) {
   return order.counter() <= ManagersBoard::of(copy.heads.header).born;
 }
 
-// Such an order fences nobody, but a key that was revoked then may have attached since.
+bool is_revocation(Setting order) { return cause_of(order) == FenceCause::kKeyRevoked; }
+
+// The host that is attached when a revocation arrives may have the new key, so the device decides. An older
+// order fences nobody, but may stand in the place of a revocation.
 std::vector<Fence> fences_of_revoked_keys(const Replica& copy, const Policy& policy) {
   std::vector<Fence> fences;
   for (const auto& [head, wanted] : policy.heads) {
     const Tenancy<Incarnation> tenancy = copy.heads.of(head).tenancy;
     const bool is_news = order_of(copy.records[raw(head)].fence) < wanted.fence;
-    if (is_news && is_older_than(copy, wanted.fence) && wanted.key_floor != Setting() && tenancy.in_use())
+    const bool is_untied = is_revocation(wanted.fence) || is_older_than(copy, wanted.fence);
+    if (is_news && is_untied && wanted.key_floor != Setting() && tenancy.in_use())
       fences.push_back({tenancy.number(), Fence::kIfRevoked, head, FenceCause::kKeyRevoked});
   }
   return fences;
 }
 
-// An ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
+// Any other ordered fence is tied to an incarnation, once, before it is sent. So it cannot hit a later one.
 std::vector<Cas> fences_to_tie(const Layout& layout, const Replica& copy, const Policy& policy) {
   std::vector<Cas> writes;
   for (const auto& [head, wanted] : policy.heads) {
     const Setting held = copy.records[raw(head)].fence;
     if (order_of(held) >= wanted.fence) continue;
-    const bool is_old = is_older_than(copy, wanted.fence);
-    const auto incarnation = is_old ? 0 : static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
+    auto incarnation = static_cast<uint32_t>(raw(copy.heads.of(head).tenancy.number()));
+    if (is_revocation(wanted.fence)) incarnation = kTiedToNone;
+    if (is_older_than(copy, wanted.fence)) incarnation = 0;
     raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, fence), held,
              {wanted.fence.counter(), wanted.fence.author(), incarnation});
   }
@@ -169,6 +174,7 @@ class Settlement {
     for (const Policy& policy : policies) policy_.merge(policy);
     const Setting floor = policy_.pool.counter_floor;
     const bool has_past = has_begun || policy_.highest_counter() != 0;
+    if (!devices_before_) devices_before_ = std::max(policy_.pool.split.value(), 1U);
     if (sites_.size() > 1) policy_.pool.split = std::max(policy_.pool.split, Setting(0, 0, sites_.size()));
     // Only as a device is admitted, or parties that see different new devices would leap in turn without end.
     bool admits = false;
@@ -217,11 +223,14 @@ class Settlement {
     return policy_.pool.fits(sites_.size()) && (has_survivor() || has_every_disk(copy));
   }
 
-  // Whether it is new, and must stay so because another server is in use for the device.
+  // Whether it is new, and must stay so because another server may be in use for the device. Only managers
+  // know where a device was, so a command admits none that the pool already had.
   bool awaits_rival(size_t device) const {
     const Heads& heads = copies_[device].heads;
-    const bool is_outranked = heads.now - ManagersBoard::of(heads.header).outranked < kOutrankedLasts;
-    return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked);
+    const ManagersBoard board = ManagersBoard::of(heads.header);
+    const bool is_outranked = board.rank != 0 || heads.now - board.outranked < kOutrankedLasts;
+    const bool cannot_tell = party_ == kOperator && device < devices_before_;
+    return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked || cannot_tell);
   }
 
   bool has_every_disk(const Replica& copy) const {
@@ -389,8 +398,9 @@ class Settlement {
   const unsigned managers_;
   const std::vector<Site> sites_;
   std::vector<Replica> copies_;
-  std::vector<bool> known_;  // the round before read the same memory
-  std::vector<bool> slow_;   // waited for in full
+  std::vector<bool> known_;                 // the round before read the same memory
+  std::vector<bool> slow_;                  // waited for in full
+  std::optional<uint32_t> devices_before_;  // how many the pool had at the first reading
   uint32_t leapt_for_ = 0;
   bool unsettled_ = false;
   bool last_round_ = false;

@@ -114,10 +114,19 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved) {
     policy.devices[0].duty = {raw(duty) + 1U, 8, raw(duty)};
     pool.run(Party(pool, kOperator, policy).settle());
     pool.wipe(1);
-    EXPECT_EQ(pool.run(Party(pool, kOperator, {}).settle()).at(1).serves(), duty == Duty::kServing);
+    EXPECT_EQ(pool.run(Party(pool, kManager + 1, {}).settle()).at(1).serves(), duty == Duty::kServing);
   }
   pool.run(Party(pool, kManager, {}, 1).settle());
   EXPECT_NE(pool.rigs[1].header().admitting, 0);
+}
+
+TEST_F(NewMemory, IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded) {
+  pool.add(512);
+  pool.wipe(1);
+  EXPECT_TRUE(pool.run(Party(pool, kOperator, {}).settle()).at(1).serves());
+  pool.wipe(1);
+  EXPECT_FALSE(pool.run(Party(pool, kOperator, {}).settle()).at(1).serves());
+  EXPECT_TRUE(pool.run(Party(pool, kManager, {}).settle()).at(1).serves());
 }
 
 TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatItKnowsToBeRemoved) {

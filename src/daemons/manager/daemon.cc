@@ -97,9 +97,10 @@ class PolicyFile {
 // It only helps to find a mistake, so a manager can do without it.
 class ServersFile {
  public:
-  explicit ServersFile(const cluster::Path& folder) : file_(folder / "servers.json") {
+  ServersFile(const cluster::Path& folder, const cluster::Path& runtime)
+      : file_(folder / "servers.json"), runtime_(runtime) {
     try {
-      if (exists(file_)) saved_ = parse_servers(read_file(file_));
+      if (exists(file_)) saved_ = parse_servers(read_file(file_), runtime_);
     } catch (const std::exception& error) {
       spdlog::warn("ignoring {}: {}", file_.string(), error.what());
     }
@@ -109,7 +110,7 @@ class ServersFile {
 
   void save(const KnownServers& servers) {
     try {
-      if (servers != saved_) replace_file(file_, format_servers(servers));
+      if (servers != saved_) replace_file(file_, format_servers(servers, runtime_));
       saved_ = servers;
     } catch (const std::system_error& error) {
       spdlog::debug("{}", error.what());  // the policy's file reports a bad disk
@@ -118,6 +119,7 @@ class ServersFile {
 
  private:
   const cluster::Path file_;
+  const std::string runtime_;  // a moved folder keeps it, and a copy does not
   KnownServers saved_;
 };
 
@@ -247,7 +249,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   net::Loop loop;
   const ManagersKey key = config.managers_key();
   Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
-            ServersFile(config.managers[index].state));
+            ServersFile(config.managers[index].state, config.runtime));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
   const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);

@@ -18,12 +18,17 @@ constexpr size_t kMostFormer = 4;  // of each device
 
 bool serves(const Heads& heads) { return heads.ok() && heads.header.admitting != 0; }
 
-// Makes it admit nobody, for as long as this is repeated, and ends its claims.
-Task<> shut(const control::ManagerPort& port, Heads seen) {
+uint64_t rank_of(const Heads& heads) { return ManagersBoard::of(heads.header).rank; }
+
+// Ends its claims, and makes it admit nobody: for as long as this is repeated, and then until a manager comes
+// that ranks its address at `bar` or above.
+Task<> shut(const control::ManagerPort& port, Heads seen, uint64_t bar) {
   Channel channel = port.pinned(seen.id, Purpose::kWatch);
   const Reply marked = co_await channel.store(
       ManagersBoard::at(port.layout, offsetof(ManagersBoard, outranked)), bytes_of(seen.now));
   if (!marked.ok()) co_return;
+  if (rank_of(seen) < bar)
+    co_await channel.cas(ManagersBoard::at(port.layout, offsetof(ManagersBoard, rank)), rank_of(seen), bar);
   if (serves(seen)) {
     const decltype(ManagersBoard::merged) none{};
     co_await channel.store(ManagersBoard::at(port.layout, offsetof(ManagersBoard, merged)), bytes_of(none));
@@ -42,27 +47,29 @@ Task<> shut(const control::ManagerPort& port, Heads seen) {
 
 }  // namespace
 
-std::string format_servers(const KnownServers& servers) {
+std::string format_servers(const KnownServers& servers, const std::string& cluster) {
   nlohmann::ordered_json list = nlohmann::ordered_json::array();
   for (const KnownServer& server : servers) {
     list.push_back({{"device", raw(server.device)},
                     {"address", server.address},
                     {"blocks", server.blocks},
-                    {"memory", raw(server.memory)}});
+                    {"rank", server.rank}});
   }
-  return nlohmann::ordered_json{{"version", kFileVersion}, {"servers", list}}.dump(2) + "\n";
+  return nlohmann::ordered_json{{"version", kFileVersion}, {"cluster", cluster}, {"servers", list}}.dump(2) +
+         "\n";
 }
 
-KnownServers parse_servers(std::string_view text) {
+KnownServers parse_servers(std::string_view text, const std::string& cluster) {
   const nlohmann::json file = nlohmann::json::parse(text);
   if (file.at("version") != kFileVersion) throw std::runtime_error("it is of another version");
   KnownServers servers;
+  if (file.at("cluster") != cluster) return servers;
   for (const nlohmann::json& entry : file.at("servers")) {
     const KnownServer& server = servers.emplace_back(
         KnownServer{entry.at("device").get<DeviceIndex>(), entry.at("address").get<std::string>(),
-                    entry.at("blocks").get<BlockCount>(), entry.at("memory").get<DeviceId>()});
+                    entry.at("blocks").get<BlockCount>(), entry.at("rank").get<uint64_t>()});
     cluster::parse_address(server.address);
-    if (server.blocks == 0 || server.blocks > kMaxPoolBlocks || server.memory == DeviceId{})
+    if (server.blocks == 0 || server.blocks > kMaxPoolBlocks)
       throw std::runtime_error("no device has such memory");
   }
   return servers;
@@ -82,49 +89,82 @@ KnownServers Rivals::former() const {
   return servers;
 }
 
+KnownServers::iterator Rivals::present_entry() {
+  return std::ranges::find_if(known_, [this](const KnownServer& server) {
+    return server.device == device_ && server.address == port_.site.endpoint.address;
+  });
+}
+
+uint64_t Rivals::own_rank() {
+  const auto entry = present_entry();
+  uint64_t rank = entry == known_.end() ? 0 : entry->rank;
+  for (const KnownServer& other : former()) rank = std::max(rank, other.rank + 1);
+  return rank;
+}
+
 void Rivals::note_present() {
-  if (!serves(present_)) return;
-  const KnownServer present{device_, port_.site.endpoint.address, port_.site.blocks, present_.id};
+  const KnownServer present{device_, port_.site.endpoint.address, port_.site.blocks,
+                            std::max(own_rank(), rank_of(present_))};
   if (std::ranges::count(known_, present) != 0) return;
   std::erase_if(known_, [&](const KnownServer& server) { return server.address == present.address; });
   if (const KnownServers others = former(); others.size() > kMostFormer) std::erase(known_, others.front());
   known_.push_back(present);
 }
 
+Task<std::string> Rivals::rank_present() {
+  const uint64_t held = rank_of(present_);
+  if (!serves(present_) && held > own_rank()) {
+    co_return fmt::format(
+        "device {} has left {}, and the server there is shut; copy the current cluster.toml to this manager, "
+        "or if the device is to return there, free that memory with `tenure down` and start it again",
+        raw(device_), port_.site.endpoint.address);
+  }
+  note_present();  // before it is admitted, since a former server may answer a moment after that
+  const uint64_t wanted = serves(present_) ? own_rank() : 0;
+  if (wanted == held) co_return "";
+  Channel channel = port_.pinned(present_.id, Purpose::kWatch);
+  co_await channel.cas(ManagersBoard::at(port_.layout, offsetof(ManagersBoard, rank)), held, wanted);
+  co_return "";
+}
+
 Task<> Rivals::watch() {
   for (;;) {
-    note_present();
     std::string problem;
     for (const KnownServer& server : former()) {
       const bool is_in_use = co_await prevails(server);
       if (!is_in_use) continue;
       problem = fmt::format(
           "device {} still runs at {}, so the server at {} is kept out of use; stop the one that should go, "
-          "or "
-          "correct the address in cluster.toml",
+          "or correct the address in cluster.toml",
           raw(device_), server.address, port_.site.endpoint.address);
     }
-    problem_ = present_.ok() ? problem : "";
     port_.may_have_rival = !problem.empty();
+    if (problem.empty() && present_.ok()) problem = co_await rank_present();
+    problem_ = present_.ok() ? problem : "";
     co_await sleep(port_.reader.runtime(), kLook);
   }
 }
 
 Task<bool> Rivals::prevails(KnownServer server) {
   const control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
-  Channel channel = other.pinned(server.memory, Purpose::kWatch);
+  // Its machine may have booted since, and a manager with that address have admitted the new memory.
+  Channel channel = other.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch);
   const Heads theirs = co_await control::read_heads(channel, other.layout);
-  if (!theirs.ok() && theirs.status != Status::kBroken)
-    std::erase(known_, server);  // another has the address
-  const Heads ours = present_;
-  if (!theirs.ok() || (ours.ok() && ours.id == theirs.id)) co_return false;
-  // Each admission leaps, so the later one has the higher floor.
-  const bool is_later = ManagersBoard::of(theirs.header).born > ManagersBoard::of(ours.header).born;
+  if (!theirs.ok()) {
+    if (theirs.status != Status::kBroken) std::erase(known_, server);  // another has the address
+    co_return false;
+  }
+  // Read afterwards, since both addresses may lead to one server, whose memory has just changed.
+  Channel own = port_.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch);
+  const Heads ours = co_await control::read_heads(own, port_.layout);
+  if (ours.ok() && ours.id == theirs.id) co_return false;
+  const auto entry = present_entry();
+  const bool is_later = entry != known_.end() && rank_of(theirs) > std::max(rank_of(ours), entry->rank);
   if (serves(theirs) && (is_later || !serves(ours))) {
-    if (ours.ok()) co_await shut(port_, ours);
+    if (ours.ok()) co_await shut(port_, ours, 0);
     co_return true;
   }
-  if (serves(ours)) co_await shut(other, theirs);
+  if (serves(ours)) co_await shut(other, theirs, std::max(own_rank(), rank_of(ours)));
   co_return false;
 }
 

@@ -1,26 +1,29 @@
 // Sees to it that a device has one server, when its address has changed and the old one still answers.
 //
 // New memory is not admitted while the old serves, so a wrong address costs no claim. If it was admitted all
-// the same, as when the old server was out of reach, the memory that was admitted first is shut.
+// the same, as when the old server was out of reach, the one at the earlier address is shut. For that, a
+// manager ranks its address above those that it had before. One that missed the move cannot rank the old one
+// as high.
 #pragma once
 
 #include "control/pool/replicas.h"
 
 namespace tenure::manager {
 
-// One that a manager has seen admit hosts.
+// One that a manager has used for a device.
 struct KnownServer {
   DeviceIndex device{};
   std::string address;
   BlockCount blocks = 0;
-  DeviceId memory{};
+  uint64_t rank = 0;
   bool operator==(const KnownServer&) const = default;
 };
 using KnownServers = std::vector<KnownServer>;  // oldest first
 
 // The file on a manager's disk. Parsing throws std::exception.
-std::string format_servers(const KnownServers& servers);
-KnownServers parse_servers(std::string_view text);
+// `cluster` tells a cluster from a copy of its folder, which has the same keys. Another's file lists nothing.
+std::string format_servers(const KnownServers& servers, const std::string& cluster);
+KnownServers parse_servers(std::string_view text, const std::string& cluster);
 
 class Rivals {
  public:
@@ -31,7 +34,11 @@ class Rivals {
 
  private:
   Task<> watch();
+  uint64_t own_rank();  // of the port's address
   void note_present();
+  // Once no former server prevails. Returns the problem, if any.
+  Task<std::string> rank_present();
+  KnownServers::iterator present_entry();
   KnownServers former() const;
   // Whether that server is the one that serves, in place of the port's.
   Task<bool> prevails(KnownServer server);
