@@ -5,4 +5,4 @@
 - **Cause.** Foundings were ordered by the devices' clocks alone.
 - **Fix.** A complete change reached every device. So if all devices answer and those that serve have one founding, any other is older. The clocks still decide while a device is away.
 - **Cost.** None.
-- **Test.** `Settling.NorDoesADiskWhoseFoundingWasByALaterClock`.
+- **Test.** `ReturningDisk.UndoesNoneIfItsFoundingWasByALaterClock`.

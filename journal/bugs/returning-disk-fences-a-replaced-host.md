@@ -6,4 +6,4 @@
 - **Fix.** An old order is tied to no incarnation. Just before that is written, a head with a revoked key gets a fence on the condition that its incarnation has such a key. The device records the key's generation, and judges.
 - **A wrong guess.** That it was enough to ask whether the revocation is news to the device. If the backup is older than the revocation, it is news, and the host may still have the new key.
 - **Cost.** A new form of the fence command. A device of 0.3.0 ignores the condition.
-- **Tests.** `Settling.AndItSparesAHostWithTheNewKey`; `once_replaced` in `test_lost_policy.py`.
+- **Tests.** `ReturningDisk.SparesAHostWithTheNewKey`; `once_replaced` in `test_lost_policy.py`.

@@ -24,14 +24,19 @@ def test_a_leak_check_with_the_new_key_is_not_taken_for_the_agent(start_rack):
     assert rack.rotate() == (2, ["h0"])
 
 
-def test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device(start_rack):
-    rack = start_rack()
+def return_with_the_old_key(rack):
+    """Host 0 is off through step 2, and boots once the device is due for its last restart."""
     reach_step_2(rack, "m0", "h0")
     rack.power_off("h0")
     rack.renew("m0")
     rack.tenure("fence", "h0")
     rack.asks_for(3, "d0")
     rack.start("h0")
+
+
+def test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device(start_rack):
+    rack = start_rack()
+    return_with_the_old_key(rack)
     with rack.connect("h0") as worker:
         claim = kept_claim(worker)
         assert rack.rotate() == (3, ["h0"])
@@ -44,12 +49,7 @@ def test_a_host_that_comes_back_with_its_old_key_is_named_before_the_device(star
 
 def test_a_host_with_its_old_key_keeps_the_rotation_from_ending(start_rack):
     rack = start_rack()
-    reach_step_2(rack, "m0", "h0")
-    rack.power_off("h0")
-    rack.renew("m0")
-    rack.tenure("fence", "h0")
-    rack.asks_for(3, "d0")
-    rack.start("h0")
+    return_with_the_old_key(rack)
     rack.wait_live(0)
     rack.renew("d0")
     rack.asks_for(3, "h0")
@@ -59,12 +59,7 @@ def test_a_host_with_its_old_key_keeps_the_rotation_from_ending(start_rack):
 def test_a_host_that_returns_just_before_the_last_restart_keeps_its_claims(start_rack, stays):
     rack = start_rack()
     rack.back_up()
-    reach_step_2(rack, "m0", "h0")
-    rack.power_off("h0")
-    rack.renew("m0")
-    rack.tenure("fence", "h0")
-    rack.asks_for(3, "d0")
-    rack.start("h0")
+    return_with_the_old_key(rack)
     with rack.connect("h0") as worker:
         claim = kept_claim(worker)
         for _ in range(2):

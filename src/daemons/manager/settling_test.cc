@@ -29,15 +29,14 @@ class Settling : public testing::Test {
   std::unique_ptr<Manager> start(KeptDisk& its) {
     return std::make_unique<Manager>(pool, ManagerOptions{.devices = pool.sites}, its, its.policy);
   }
-  static void wipe(device::Rig& rig) {
-    rig.device.reset();
-    unlink(rig.options.memory.c_str());
-    rig.open();
+  static void attach_with_new_key(device::Rig& rig) {
+    const device::Client agent = rig.connect({.key_generation = 1, .head = kHead, .role = Role::kAgent});
+    ASSERT_EQ(agent.command(Op::kAttach, Attach{.nonce = 1}), Status::kOk);
   }
   // As when every machine has lost power.
   std::unique_ptr<Manager> start_cold(KeptDisk& its) {
     pool.reset_links();
-    for (device::Rig& rig : pool.rigs) wipe(rig);
+    for (size_t device = 0; device < pool.rigs.size(); ++device) pool.wipe(device);
     auto manager = start(its);
     pool.pass(1s);
     return manager;
@@ -75,7 +74,7 @@ TEST_F(Settling, AStalledDeviceDelaysNoNewOne) {
   pool.pass(1500ms);
   pool.down[1] = true;
   pool.reset_links();
-  wipe(pool.rigs[2]);
+  pool.wipe(2);
   pool.pass(600ms);
   EXPECT_NE(pool.rigs[2].header().admitting, 0);
 }
@@ -86,95 +85,99 @@ TEST_F(Settling, ADeviceThatIsOnlySlowStillGetsEachChange) {
   EXPECT_TRUE(pool.run(op.ban(kHead, 30s)).complete());
 }
 
-TEST_F(Settling, ADiskFromBeforeATotalLossUndoesNoLaterChange) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.fence(Head{1})).complete() && pool.run(op.ban(kHead)).complete() &&
-              pool.run(op.unban(kHead)).complete());
-  manager.reset();
-  KeptDisk empty;
-  manager = start_cold(empty);
-  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
-  pool.rigs[0].attach(1);
-  manager.reset();
-  manager = start(disk);
-  pool.pass(2s);
-  EXPECT_TRUE(is_banned());
-  EXPECT_TRUE(pool.rigs[0].record(1).tenancy.is_live());
+// A manager's disk is away while every machine loses power, and returns later.
+class ReturningDisk : public Settling {
+ protected:
+  void back_up() {
+    ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
+    stand_in = disk;
+  }
+  void lose_everything() {
+    manager.reset();
+    manager = start_cold(stand_in);
+  }
+  void bring_disk_back() {
+    manager.reset();
+    manager = start(disk);
+    pool.pass(2s);
+  }
+  void ban_and_unban() {
+    ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
+  }
+  void expect_a_later_ban_to_hold() {
+    lose_everything();
+    ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
+    pool.rigs[0].attach(1);
+    bring_disk_back();
+    EXPECT_TRUE(is_banned());
+    EXPECT_TRUE(pool.rigs[0].record(1).tenancy.is_live());
+  }
+  void lose_a_revocation() {
+    back_up();
+    ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
+    lose_everything();
+  }
+  bool is_live() { return pool.rigs[0].record(raw(kHead)).tenancy.is_live(); }
+
+  KeptDisk stand_in;
+  std::unique_ptr<Manager> manager = start_cold(disk);
+};
+
+TEST_F(ReturningDisk, UndoesNoLaterChange) {
+  ASSERT_TRUE(pool.run(op.fence(Head{1})).complete());
+  ban_and_unban();
+  expect_a_later_ban_to_hold();
 }
 
-TEST_F(Settling, NorDoesTheDiskThatABackupStoodInFor) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.set_silence(5s)).complete());
-  KeptDisk backup = disk;
-  ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
-  manager.reset();
-  manager = start_cold(backup);
-  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
-  manager.reset();
-  manager = start(disk);
-  pool.pass(2s);
-  EXPECT_TRUE(is_banned());
+TEST_F(ReturningDisk, UndoesNoneIfABackupStoodIn) {
+  back_up();
+  ban_and_unban();
+  expect_a_later_ban_to_hold();
 }
 
-TEST_F(Settling, NorDoesThatDiskRepeatAFence) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
-  KeptDisk backup = disk;
-  ASSERT_TRUE(pool.run(op.fence(kHead)).complete() && pool.run(op.set_silence(2h)).complete());
-  manager.reset();
-  manager = start_cold(backup);
-  pool.rigs[0].attach(raw(kHead));
-  manager.reset();
-  manager = start(disk);
-  pool.pass(2s);
-  EXPECT_TRUE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
-  ASSERT_TRUE(pool.run(op.fence(kHead)).complete());
-  EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
-}
-
-TEST_F(Settling, ButItsRevocationFencesAKeyThatHasAttachedSince) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
-  KeptDisk backup = disk;
-  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
-  manager.reset();
-  manager = start_cold(backup);
-  pool.rigs[0].attach(raw(kHead));
-  manager.reset();
-  manager = start(disk);
-  pool.pass(2s);
-  EXPECT_FALSE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
-}
-
-TEST_F(Settling, AndItSparesAHostWithTheNewKey) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.set_silence(1h)).complete());
-  KeptDisk backup = disk;
-  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).complete());
-  manager.reset();
-  manager = start_cold(backup);
-  const device::Client agent =
-      pool.rigs[0].connect({.key_generation = 1, .head = kHead, .role = Role::kAgent});
-  ASSERT_EQ(agent.command(Op::kAttach, Attach{.nonce = 1}), Status::kOk);
-  manager.reset();
-  manager = start(disk);
-  pool.pass(2s);
-  EXPECT_EQ(pool.run(op.status()).policy.heads[kHead].key_floor.value(), 1);
-  EXPECT_TRUE(pool.rigs[0].record(raw(kHead)).tenancy.is_live());
-}
-
-TEST_F(Settling, NorDoesADiskWhoseFoundingWasByALaterClock) {
-  auto manager = start_cold(disk);
-  ASSERT_TRUE(pool.run(op.ban(kHead)).complete() && pool.run(op.unban(kHead)).complete());
+TEST_F(ReturningDisk, UndoesNoneIfItsFoundingWasByALaterClock) {
+  ban_and_unban();
   manager.reset();
   disk.policy.founded += Duration(24h).count();
-  KeptDisk empty;
-  manager = start_cold(empty);
-  ASSERT_TRUE(pool.run(op.ban(kHead)).complete());
-  manager.reset();
-  manager = start(disk);
+  expect_a_later_ban_to_hold();
+}
+
+TEST_F(ReturningDisk, RepeatsNoFence) {
+  back_up();
+  ASSERT_TRUE(pool.run(op.fence(kHead)).complete() && pool.run(op.set_silence(2h)).complete());
+  lose_everything();
+  pool.rigs[0].attach(raw(kHead));
+  bring_disk_back();
+  EXPECT_TRUE(is_live());
+  ASSERT_TRUE(pool.run(op.fence(kHead)).complete());
+  EXPECT_FALSE(is_live());
+}
+
+TEST_F(ReturningDisk, FencesARevokedKeyThatHasAttachedSince) {
+  lose_a_revocation();
+  pool.rigs[0].attach(raw(kHead));
+  bring_disk_back();
+  EXPECT_FALSE(is_live());
+}
+
+TEST_F(ReturningDisk, SparesAHostWithTheNewKey) {
+  lose_a_revocation();
+  attach_with_new_key(pool.rigs[0]);
+  bring_disk_back();
+  EXPECT_EQ(pool.run(op.status()).policy.heads[kHead].key_floor.value(), 1);
+  EXPECT_TRUE(is_live());
+}
+
+TEST_F(Settling, ARevocationThatReachesADeviceLateFencesOnlyTheOldKey) {
+  pool.down[1] = pool.down[2] = true;
+  ASSERT_TRUE(pool.run(op.revoke_keys(kHead, 1)).recorded);
+  pool.rigs[1].attach(raw(kHead));
+  attach_with_new_key(pool.rigs[2]);
+  pool.down[1] = pool.down[2] = false;
+  const auto manager = start(disk);
   pool.pass(2s);
-  EXPECT_TRUE(is_banned());
+  EXPECT_FALSE(pool.rigs[1].record(raw(kHead)).tenancy.is_live());
+  EXPECT_TRUE(pool.rigs[2].record(raw(kHead)).tenancy.is_live());
 }
 
 // Of a host, or else of a device.
