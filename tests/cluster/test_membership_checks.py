@@ -217,6 +217,41 @@ def test_a_drain_waits_for_a_device_that_restarts(configure):
         assert "It is drained" in drain.communicate(timeout=60)[0]
 
 
+@pytest.mark.release_only
+@pytest.mark.parametrize("kind", ["host", "device"])
+def test_a_drain_is_completed_for_a_device_that_was_away_when_it_began(configure, kind):
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "--suspend", "1h")
+    cluster.devices[0].stop()
+    with started(cluster.dir, kind, "drain", "1", "--wait", "120s") as drain:
+        assert not watch(lambda: drain.poll() is not None, 7)
+        cluster.devices[0].start()
+        assert drain.wait(timeout=120) == 0
+
+
+@pytest.mark.release_only
+def test_a_drain_asks_again_a_holder_that_had_no_room_for_a_request(configure):
+    cluster = configure().start()
+    worker, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
+    first, last = sorted(worker.claim_many([1, 1]), key=lambda claim: claim.blocks)
+    with pytest.raises(tenure.Unavailable, match="too many"):
+        while True:
+            fabric.release(0, range=range(first.blocks[0], first.blocks[0] + 1), lifetime=10)
+    requests = worker.release_requests()
+    with started(cluster.dir, "device", "drain", "0", "--wait", "120s") as drain:
+        wait_until(lambda: (asked := requests.get(1)) and last.blocks[0] in asked.blocks, timeout=60)
+        assert worker.release_many([first, last]) == 2
+        assert drain.wait(timeout=120) == 0
+
+
+def test_replacing_a_host_keeps_the_comment_on_its_name(configure):
+    cluster = configure().start()
+    file = cluster.dir / "cluster.toml"
+    file.write_text(file.read_text().replace("head = 1\n", 'head = 1\nname = "last"  # rack 4, "top"\n'))
+    cluster.tenure("host", "replace", 1, "--name", "next")
+    assert 'name = "next"  # rack 4, "top"\n' in file.read_text()
+
+
 def test_up_starts_the_next_host_of_a_head_that_it_never_saw_free(configure):
     cluster = configure().up()
     supervisor, agent = supervisor_of(cluster), pids(cluster)[-1]

@@ -100,6 +100,19 @@ std::string splice(const std::string& text, unsigned first, unsigned end, const 
   return result;
 }
 
+// Gives the key that value, or if the entry lacks it, adds it before the key `before`. The line keeps its
+// comment. REQUIRES: the key's value has no '#'.
+std::string with_value(const std::string& text, const Toml& entry, const std::string& key,
+                       const std::string& value, std::string_view before) {
+  const unsigned number = entry[entry[key] ? key : before].line();
+  if (!entry[key]) return splice(text, number, number, fmt::format("{} = {}\n", key, value));
+  std::istringstream lines(text);
+  std::string line;
+  for (unsigned read = 0; read < number; ++read) std::getline(lines, line);
+  const size_t comment = line.find_last_not_of(" \t", std::min(line.find('#'), line.size()) - 1) + 1;
+  return splice(text, number, number + 1, fmt::format("{} = {}{}\n", key, value, line.substr(comment)));
+}
+
 Toml entry_of(const std::string& text, Head head) {
   const std::vector<Toml> entries = Toml::parse(text, std::string(kConfigFile))["host"].items();
   return *std::find_if(entries.begin(), entries.end(), [head](const Toml& entry) {
@@ -290,10 +303,7 @@ std::string Editor::with_device(BlockCount blocks, const std::string& address) c
 
 std::string Editor::renamed(const HostConfig& host, const std::string& name) const {
   check_host_name(name);
-  const Toml entry = entry_of(text_, host.head);
-  const unsigned line = entry[entry["name"] ? "name" : "head"].line();
-  std::string text =
-      splice(text_, line, line + (entry["name"] ? 1 : 0), fmt::format("name = {}\n", toml_string(name)));
+  std::string text = with_value(text_, entry_of(text_, host.head), "name", toml_string(name), "head");
   parse_draft(config_.dir, text);
   return text;
 }
@@ -314,8 +324,7 @@ std::string Editor::without_device(unsigned index) const {
     throw std::invalid_argument("that is the pool's only device; add another first");
   }
   const Toml entry = Toml::parse(text_, std::string(kConfigFile))["device"].items()[index];
-  const unsigned line = entry[entry["removed"] ? "removed" : "address"].line();
-  std::string text = splice(text_, line, line + (entry["removed"] ? 1 : 0), "removed = true\n");
+  std::string text = with_value(text_, entry, "removed", "true", "address");
   if (!parse_draft(config_.dir, text).devices[index].removed) {
     entry.fail("this device shares a line with another; give each a [[device]] section of its own");
   }

@@ -62,21 +62,22 @@ class DeviceConsole {
   void refuse_to_undo_removal() { console_.pool.refuse_to_undo_removal(status().policy, index_); }
   control::Heads look() { return console_.loop.run(console_.pool.heads(index_)); }
 
-  // Asks each incarnation once. One that is only offered blocks so far hears the request when it accepts
-  // them.
+  // Asks each incarnation until it has been asked once. One that is only offered blocks so far hears the
+  // request when it accepts them.
   void ask_for_blocks(const control::Heads& heads, Duration lifetime) {
     control::ManagerPort& port = console_.pool.port(index_);
     for (Head head{}; raw(head) < heads.records.size(); head = head + 1) {
       const HeadRecord record = heads.of(head);
-      if (record.owned + record.offered == 0 || !asked_.emplace(head, record.tenancy.number()).second)
-        continue;
+      const std::pair holder(head, record.tenancy.number());
+      if (record.owned + record.offered == 0 || asked_.contains(holder)) continue;
       offers::Request request{.incarnation = record.tenancy.number(),
                               .count = static_cast<uint32_t>(blocks_),
                               .wish = offers::Wish::kRange};
       const Status status =
           console_.loop.run(offers::post_request(port.reader, port.layout, head, request, lifetime));
-      if (status == Status::kOk) continue;
-      fmt::print(stderr, "tenure: cannot ask head {} for its blocks: {}\n", raw(head),
+      if (status == Status::kOk) asked_.insert(holder);
+      if (status == Status::kOk || !failed_.insert(holder).second) continue;
+      fmt::print(stderr, "tenure: cannot yet ask head {} for its blocks: {}\n", raw(head),
                  status == Status::kQuota ? "it has too many release requests standing" : explain(status));
     }
   }
@@ -118,11 +119,12 @@ class DeviceConsole {
   const DeviceIndex index_;
   const BlockCount blocks_;
   std::set<std::pair<Head, Incarnation>> asked_;
+  std::set<std::pair<Head, Incarnation>> failed_;  // which the user has been told
 };
 
 int drain(const Common& common, const DeviceFlags& flags) {
   DeviceConsole device(common, flags);
-  const control::ChangeOutcome outcome = device.require(Duty::kDraining);
+  control::ChangeOutcome outcome = device.require(Duty::kDraining);
   if (device.is_among(outcome.unreached)) {
     throw std::runtime_error(
         fmt::format("device {0} does not answer, so it cannot be emptied. It will grant no claims if it "
@@ -132,13 +134,17 @@ int drain(const Common& common, const DeviceFlags& flags) {
   }
   control::Heads heads;
   device.stop_asking();  // a head has room for only a few requests
-  const bool is_empty = poll_until(flags.wait, kLookAgain, [&] {
+  poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
-    return heads.ok() && heads.held() == 0;
+    if (!heads.ok() || heads.held() > 0) return false;
+    if (heads.grants()) return true;  // another command has ended the drain
+    if (!outcome.complete()) outcome = device.set_duty(Duty::kDraining);
+    return outcome.unreached.empty();
   });
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
+  const bool is_empty = heads.held() == 0;
   const std::string state = is_empty ? "is empty."
                                      : fmt::format(
                                            "{} blocks are still held on it. Wait longer, or take them with "

@@ -57,6 +57,13 @@ class HostOnPool {
     return next;
   }
   void set_drained(bool drained) { change(console_.pool.set_drained(head_, drained)); }
+  // Orders the drain again if a device or manager was away, unless another command has ended it.
+  void complete_drain() {
+    if (complete() || !policy().drained()) return;
+    shortfall_.clear();
+    set_drained(true);
+    look();
+  }
   // Returns whether it is in force on every device. It goes on from a removal that had already begun.
   bool drain_for_removal() {
     if (control::is_of_a_removal(policy().quota)) console_.pool.overrule_removals();
@@ -210,6 +217,7 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   member.set_drained(true);
   poll_until(flags.wait.value_or(60s), 100ms, [&member] {
     member.look();
+    if (member.all_reached()) member.complete_drain();
     return member.held() == 0 && member.all_reached();
   });
   const bool drained = member.held() == 0 && member.all_reached() && member.complete();
