@@ -10,6 +10,9 @@
 things has to go: a take that needs no request, which is all that a reserve is for, or raw access to a taken claim until its holder has used it. Both break programs that follow the manual, to protect one that stores to an address
 which none of its claims has.
 
+That holds while a host's workers share only their devices and their agent's socket. With a bitmap in shared memory, which each take cleared, a sibling's library could refuse the store itself. That was not built: it needs a new format
+between agent and workers, puts a contended line in every take, and does nothing for workers of 0.3.0. The same stray store, a moment later, would still overwrite the taken claim, since the host is the boundary of trust.
+
 A store that was made while its block was still in a claim [cannot do this](late-raw-store-overwrites-the-next-claim.md), however late it arrives. Nor can any store by permit.
 
 **Test,** expected to fail: `no_earlier_raw_store` in `test_open_library.py`.
