@@ -3,7 +3,7 @@
 from check_fencing import is_hit, outlived
 from check_ownership import judge_rejections
 from check_reports import CLOCKS, answers
-from excuses import BLACKOUT, SILENCE, spans
+from excuses import BLACKOUT, GRACE, SILENCE, spans
 from history import NEVER, host_in
 from promises import promise, verdict
 from spans import Spans
@@ -31,14 +31,23 @@ def swept_amid_reboots(case):
 
 @promise
 def shutdown_frees_blocks(case):
-    """If a host's workers die after its agent got SIGTERM, their blocks are free within 10 s."""
+    """If a host's workers die after its agent got SIGTERM, their blocks are free within 10 s.
+
+    Blocks on offer to the host put that off, by at most the grace.
+    """
     for fault in case.history.select("host", "shutdown"):
+        spared = (
+            status.earliest
+            for status in case.history.statuses_from(fault.start)
+            if status.earliest < min(fault.end, fault.start + GRACE)
+            and host_in(status, fault.head)["offered"]
+        )
 
         def is_free(status, head=fault.head):
             return not host_in(status, head)["blocks"] and not host_in(status, head)["awaiting_sweep"]
 
         if not case.excuses.managers_out(False).touches(fault.start, fault.end):
-            yield from frees_in_10_s(case, fault.start, fault.end, is_free, fault)
+            yield from frees_in_10_s(case, max(spared, default=fault.start), fault.end, is_free, fault)
 
 
 @promise

@@ -1599,6 +1599,13 @@ def grace_outlives_the_workers(s, bad):
     watch_for(s, 12, blocks=int(bad))
 
 
+@story("shutdown-frees-blocks")
+def offers_put_off_a_shutdown_for_good(s, bad):
+    s.fault("shutdown", "host", 73, meanwhile=True, head=0)
+    watch_for(s, 60, blocks=1, offered=1)
+    watch_for(s, 12, blocks=int(bad), offered=int(bad))
+
+
 @story("silence-is-bounded")
 def dead_host_hides_among_stalls(s, bad):
     s.fault("kill", "agent", 40, meanwhile=True, head=0)

@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nemesis
+from excuses import GRACE
 from nemesis import Turn
 from scenarios import BrimStage, Twin, WideStage, order
 from stage import CACHE_HEAD
@@ -85,16 +86,23 @@ def reboot_storm(turn):
         start_workers(turn)
 
 
-def shut_down(turn):
+def shut_down(turn, seconds=GRACE + 11):
     with turn.fault("stop", "agent", head=turn.head):
         turn.agent.stop()
         turn.linger(0.2, 1)
         with turn.fault("shutdown", "host", head=turn.head):
             end_workers(turn)
-            time.sleep(11)
+            time.sleep(seconds)
             turn.stage.starter.submit(turn.agent.start).result()
             wait_until(lambda: turn.stage.incarnations(turn.head), 120, "the host attaches")
     start_workers(turn)
+
+
+def shut_down_with_nothing_on_offer(turn):
+    turn.insist("quota", 1)
+    time.sleep(4)  # the extents lapse
+    shut_down(turn, 11)
+    turn.insist("quota")
 
 
 def stop_agent_while_a_device_is_away(turn):
@@ -167,7 +175,9 @@ def play_recoveries(stage, seconds):
     plays = [restart_keeper, pause_keeper, reboot_storm, shut_down, stop_agent_while_a_device_is_away]
     plays += [restore_older_memory, restore_older_agent_state, ban_while_a_device_is_away, long_outages]
     time.sleep(8)
-    for number, play in enumerate([*plays, stop_agent_while_a_device_is_away]):
+    for number, play in enumerate(
+        [*plays, stop_agent_while_a_device_is_away, shut_down_with_nothing_on_offer]
+    ):
         play(Turn(stage, f"{stage.seed} {number}"))
         time.sleep(4.5)
     nemesis.play(stage, seconds)
