@@ -332,6 +332,28 @@ def test_stand_ins_are_stopped_in_an_order_that_holds_up_none_of_them(configure)
     assert is_kept(claim)
 
 
+def test_a_manager_without_its_disk_admits_no_banned_host_to_new_memory(configure):
+    cluster = configure().up()
+    cluster.tenure("ban", 1, "--timeout", "60s")
+    (device, manager, *_), page, memory = (
+        pids(cluster),
+        address(cluster, "manager"),
+        cluster.devices[0].memory,
+    )
+    mend = spoil(cluster)
+    kill_and_await_the_next(cluster, manager)
+    memory.unlink()
+    memory.touch()
+    kill_and_await_the_next(cluster, device)
+    wait_until(lambda: get(page, "/healthz")[0] == 200)
+    for head in (0, 1):  # the manager cannot tell which of them is banned
+        with pytest.raises(tenure.Error):
+            tenure.connect(socket=cluster.runtime / f"host-{head}.sock", timeout=4).claim(blocks=1)
+    mend()
+    cluster.wait_attached(0)
+    assert cluster.host(1)["state"] == "banned"
+
+
 def test_up_reads_its_configuration_again_although_its_time_and_size_are_the_same(configure):
     cluster = configure().up()
     cluster.tenure("silence", "--suspend", "1h", "--timeout", "60s")
@@ -433,3 +455,19 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
 
     cluster.tenure("ban", 1, "--timeout", "60s")
     assert all(map(is_kept, claims))
+
+
+def test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_place(configure):
+    cluster = configure(devices=2).up()
+    cluster.tenure("device", "drain", 1)
+    claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
+    cluster.tenure("device", "remove", 1)
+    cluster.tenure("device", "add", "--size", "1GiB")
+    good = file.read_text()
+    before, _, after = good.split("[[device]]", 2)
+    file.write_text(f"{before}[[device]]{after}")
+    for name in ("up", "agent-0", "manager-0"):
+        log = cluster.dir / "logs" / f"{name}.log"
+        wait_until(lambda log=log: "put back the [[device]]" in log.read_text())
+    file.write_text(good)
+    assert is_kept(claim)

@@ -11,9 +11,10 @@ namespace tenure::control {
 
 class ConfigWatch {
  public:
-  ConfigWatch(net::Loop& loop, cluster::Path dir, std::function<void(const cluster::Config&)> changed)
-      : dir_(std::move(dir)),
+  ConfigWatch(net::Loop& loop, cluster::Config config, std::function<void(const cluster::Config&)> changed)
+      : dir_(config.dir),
         changed_(std::move(changed)),
+        last_(std::move(config)),
         disk_(loop),
         looking_(look(loop).in_background()) {}
 
@@ -37,7 +38,11 @@ class ConfigWatch {
     try {
       std::string text = read_file(dir_ / cluster::kConfigFile);
       std::optional<cluster::Config> config;
-      if (text != text_) config = cluster::parse_config(dir_, text);
+      if (text != text_) {
+        config = cluster::parse_config(dir_, text);
+        check_edit(last_, *config);
+        last_ = *config;
+      }
       text_ = std::move(text);
       failure_.clear();
       return config;
@@ -51,7 +56,8 @@ class ConfigWatch {
 
   const cluster::Path dir_;
   const std::function<void(const cluster::Config&)> changed_;
-  std::optional<std::string> text_;  // these two are the side thread's
+  cluster::Config last_;  // these three are the side thread's
+  std::optional<std::string> text_;
   std::string failure_;
   net::SideThread disk_;
   Task<> looking_;

@@ -233,10 +233,12 @@ class Settlement {
     return !copies_[device].admitting() && (ports_[device].may_have_rival || is_outranked || cannot_tell);
   }
 
+  bool has_disk() const { return party_ != kOperator && managers_ != 0; }
+
   bool has_every_disk(const Replica& copy) const {
     const ManagersBoard board = ManagersBoard::of(copy.heads.header);
     const auto merged = std::span(board.merged).first(managers_);
-    return party_ != kOperator && std::ranges::count(merged, copy.start()) == std::ssize(merged);
+    return has_disk() && std::ranges::count(merged, copy.start()) == std::ssize(merged);
   }
 
   // A share may lie above its usual part, where a round has moved it. It goes back whenever the quota or the
@@ -343,7 +345,7 @@ class Settlement {
     };
     const Trust earned = has_every_disk(copy) ? Trust::kSure : best_survivor();
     if (earned <= (copy.admitting() ? copy.trust() : Trust::kInDoubt)) {
-      if (party_ == kOperator) return {};
+      if (!has_disk()) return {};
       return setting(offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t), copy.start());
     }
     if (copy.admitting()) return setting(offsetof(ManagersBoard, confirmed), confirmation(copy, earned));

@@ -68,7 +68,8 @@ class ManagerPort {
 
 class Replicas {
  public:
-  // `party` is a manager's index, or kOperator. `managers` matters to managers alone.
+  // `party` is a manager's index, or kOperator. `managers` matters to managers alone, and is 0 for one that
+  // could not read its own disk.
   Replicas(Runtime& runtime, const ManagersKey& managers_key, Head party, unsigned managers = 0);
 
   // Takes on the devices that it does not have yet. Reads of one that has been removed are kRemoved.

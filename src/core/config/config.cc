@@ -253,6 +253,17 @@ Config parse_config(const Path& dir, std::string_view text) {
   return ConfigReader(folder).read(Toml::parse(text, folder / kConfigFile));
 }
 
+void check_edit(const Config& before, const Config& after) {
+  if (after.devices.size() >= before.devices.size()) return;
+  for (size_t index = 0; index < after.devices.size(); ++index) {
+    const DeviceConfig& was = before.devices[index];
+    if (was.removed || !after.devices[index].removed || was.address == after.devices[index].address) continue;
+    throw std::invalid_argument(fmt::format(
+        "a removed device has taken the place of device {} in {}: put back the [[device]] that was deleted",
+        index, kConfigFile));
+  }
+}
+
 Config load_config(const Path& dir) {
   const Path folder = canonical_folder(dir);
   if (!exists(folder / kConfigFile)) {

@@ -13,6 +13,9 @@ Path canonical_folder(const Path& dir);
 // As load_config, had the file this text.
 Config parse_config(const Path& dir, std::string_view text);
 
+// Throws if `after` marks a device of `before` as removed only because an entry above it was deleted.
+void check_edit(const Config& before, const Config& after);
+
 // Replaces the file. It holds no secret, and workers of any user may read it.
 void write_config(const Path& dir, std::string_view text);
 

@@ -369,7 +369,7 @@ void run_daemon(const cluster::Config& config, Head head, const Companion& compa
   const auto hosts = static_cast<uint32_t>(config.hosts.size());
   net::Loop loop;
   Daemon daemon(loop, {head, key.generation, key.key, hosts, control::sites_of(config)}, config);
-  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) { daemon.extend(now); });
+  const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) { daemon.extend(now); });
   const std::shared_ptr<void> beside = companion(loop, daemon);
   spdlog::info("the agent of head {}, version {}, is running", raw(head), TENURE_VERSION);
   loop.run_until_stopped();

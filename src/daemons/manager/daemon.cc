@@ -37,6 +37,9 @@ class PolicyFile {
 
   const control::Policy& policy() const { return policy_; }
 
+  // `tenure up` gives /dev/null to a manager whose folder it cannot use.
+  bool is_on_a_disk() const { return !is_character_file(file_.parent_path()); }
+
   bool save(const control::Policy& policy) {
     try {
       // The next manager would not look at the path from which the cluster's folder was moved.
@@ -154,6 +157,7 @@ class Disk : public ManagerEnvironment {
                                      : problem_;
   }
 
+  bool is_real() const { return is_real_; }
   bool is_busy() const { return aside_.busy_for() > 0s; }
 
   void report(const std::string& event) override { spdlog::info("{}", event); }
@@ -176,6 +180,7 @@ class Disk : public ManagerEnvironment {
   ServersFile servers_file_;
   control::Policy policy_ = file_.policy();
   std::string problem_ = file_.problem();
+  const bool is_real_ = file_.is_on_a_disk();
   net::SideThread aside_;
   Task<> tending_;
 };
@@ -184,7 +189,8 @@ class Disk : public ManagerEnvironment {
 class Running {
  public:
   Running(Runtime& runtime, const cluster::Config& config, unsigned index, const ManagersKey& key, Disk& disk)
-      : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config)},
+      : options_{index, static_cast<unsigned>(config.managers.size()), key, control::sites_of(config),
+                 disk.is_real()},
         manager_(runtime, options_, disk, disk.policy()),
         services_(runtime, key.credential(static_cast<Head>(index)), options_.devices),
         notices_(services_, control::NoticeSender::When::kAlways, [this, &disk] {
@@ -251,7 +257,7 @@ void run_daemon(const cluster::Config& config, unsigned index, const Companion& 
   Disk disk(loop, PolicyFile(config.dir, config.managers[index].state, config.pool_name()),
             ServersFile(config.managers[index].state, config.runtime));
   std::optional<Running> running(std::in_place, loop, config, index, key, disk);
-  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
+  const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) {
     if (!running->follow(now)) running.emplace(loop, now, index, key, disk);
   });
   // Each new manager takes the last one's place, so the companion's reference stays good.

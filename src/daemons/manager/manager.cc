@@ -23,7 +23,8 @@ Manager::Manager(Runtime& runtime, const ManagerOptions& options, ManagerEnviron
       turn_(options.index * kTurn),
       policy_(saved),
       on_disk_(std::move(saved)),
-      replicas_(runtime, options.key, static_cast<Head>(options.index), options.managers),
+      replicas_(runtime, options.key, static_cast<Head>(options.index),
+                options.has_disk ? options.managers : 0),
       policy_due_(runtime),
       save_due_(runtime),
       fair_shares_(

@@ -14,6 +14,7 @@ struct ManagerOptions {
   unsigned managers = 1;  // in the cluster's configuration
   ManagersKey key;
   std::vector<control::Site> devices;
+  bool has_disk = true;  // if not, the policy that it starts with may lack what it had saved
 };
 
 // The world outside a manager, besides the devices.

@@ -65,7 +65,7 @@ int run(const Common& common, const PoolArguments& arguments) {
   std::optional<Running> running(std::in_place, config, index, options);
   net::Loop loop;
   cluster::DeviceConfig edited = config.device(index);
-  const control::ConfigWatch watch(loop, config.dir, [&](const cluster::Config& now) {
+  const control::ConfigWatch watch(loop, config, [&](const cluster::Config& now) {
     if (index >= now.devices.size()) return;
     edited = now.devices[index];
     options.device.memory_budget = server::memory_budget_for(now, index);

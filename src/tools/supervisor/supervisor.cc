@@ -218,6 +218,7 @@ void Supervisor::take_hold_of(const Path& dir, std::string_view text) {
 }
 
 void Supervisor::switch_to(cluster::Config config) {
+  check_edit(config_, config);
   const cluster::Config before = std::exchange(config_, std::move(config));
   // They would go on writing under the old path. A restart costs no claim, but workers could not follow
   // sockets that have moved with the folder.
