@@ -179,7 +179,7 @@ def test_the_default_quota_binds_every_host_that_has_none_of_its_own(configure):
 def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
     rack = start_rack(hosts=4, devices=2)
     port = configure().config["device"][0]["address"].split(":")[1]
-    rack.tenure("device", "add", "--size=1GiB", f"--address=127.0.0.3:{port}")
+    rack.tenure("device", "add", "--size=3GiB", f"--address=127.0.0.3:{port}")
     rack.start("d2")
     for name in ("d0", "d1", "m0", "h0", "h1", "h2"):
         rack.install(name)
@@ -201,5 +201,5 @@ def test_a_host_whose_file_lacks_a_device_gets_its_share(start_rack, configure):
         caches = [Evicting(stack.enter_context(rack.connect(f"h{head}"))) for head in range(4)]
         most_held(caches[:3], 3)
         most_held(caches, 10)
-        share = 1536 // 4
+        share = 2560 // 4
         assert most_held(caches, 2) >= 0.9 * share - 8
