@@ -1,4 +1,5 @@
 // One worker, under figures that the test makes up.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "client/worker/testing.h"
@@ -135,6 +136,17 @@ TEST_F(GivenFigures, ASmallDeviceKeepsAMarginTooForAWorkerThatIsOwedRoom) {
   figures.kept = 1;
   publish();
   EXPECT_EQ(claim_all(1), 158 - 1 - 4);
+}
+
+// A known issue.
+TEST_F(GivenFigures, ExpectedToFailAWorkerAtItsShareGetsTheLastBlocksOnceNoRivalIsAtWork) {
+  add_devices({1000});
+  rival_takes(0, 997);
+  figures.shares[0] = 0;
+  figures.free = {3};
+  publish();
+  const Handle last = claim(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(last), "");
 }
 
 TEST_F(GivenFigures, RoomThatOthersGaveUpIsLentOnlyToAWorkerThatMakesRoomUnasked) {
