@@ -359,6 +359,17 @@ TEST_F(WaterLevelTest, NobodyMovesForSuchAHostWhoCouldNotOrWouldNotClaimAgain) {
   EXPECT_EQ(share_room(pool)[0].move, 0);
 }
 
+// A known issue.
+TEST_F(WaterLevelTest, ExpectedToFailAnIdleHostPaysItsDebtWhereSuchAHostCanUseIt) {
+  worker(0, {.held = 9000, .flags = kListens});
+  worker(1, {.want = 6000, .flags = kHungry | kEvicts | kSteady});
+  pool.hosts[0].held_on = {6000, 3000};
+  pool.hosts[1].lacks = 0b10;
+  pool.devices = {{.counted = true, .answers = true, .capacity = 6000, .yielding = 6000},
+                  {.counted = true, .answers = true, .capacity = 6000, .free = 3000, .yielding = 3000}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_room(pool)[0].leave, 0), "");
+}
+
 // A budget that backs 200 of a cache's blocks.
 class AtTheBudget : public WaterLevelTest {
  protected:
