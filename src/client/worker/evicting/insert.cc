@@ -145,8 +145,7 @@ Insert::Next Insert::decide_by_facts(Duration left) {
   }
   if (plan_.hopeful() > 0 && plan_.lack == 0) return Next::kClaim;
   // A late device may have the room, or the victims that have ended.
-  const bool may_evict_again = victims_.may_go_on() || victims_.held_up_by().any();
-  return may_evict_again && has_just_become_late(router().live()) ? Next::kWait : Next::kClaimLast;
+  return victims_.may_go_on_later() && has_just_become_late(router().live()) ? Next::kWait : Next::kClaimLast;
 }
 
 // Its blocks may lie in any run, and so may those of its next refill.
@@ -273,7 +272,7 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
   const Instant now = router().runtime().now();
   wait_ = last ? std::clamp(2 * wait_, kShortestWait, kLongestWait) : wait_;
   const bool looks_again =
-      last && victims_.may_go_on() && setbacks_ < kMostSetbacks && left > wait_ + kShortestWait;
+      last && victims_.may_go_on_later() && setbacks_ < kMostSetbacks && left > wait_ + kShortestWait;
   const Instant waits_until = looks_again ? now + wait_ : Instant::max();
   Round round{last,
               now,

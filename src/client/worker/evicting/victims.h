@@ -37,6 +37,7 @@ class Victims {
 
   DeviceSet gave_on() const { return gave_on_; }
   bool may_go_on() const { return !ran_out_ && late_ < most_late_; }
+  bool may_go_on_later() const { return !ran_out_; }  // once the late devices answer
   // The late devices for whose sake no more may end.
   DeviceSet held_up_by() const { return ran_out_ || may_go_on() ? DeviceSet() : late_on_; }
   // Those answer again, so their victims were not lost after all.
