@@ -35,28 +35,33 @@ void Room::close() {
 
 std::optional<BlockCount> Room::share() const {
   const uint32_t share = figures() ? figures_->shares[raw(router_.grant().slot)] : Figures::kNoShare;
-  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share + moved_off());
+  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share + moved_off(share));
 }
 
 // The managers take the blocks on a draining device off the quota, and see late that some have left. Those
-// would seem a debt once they were claimed elsewhere. Counting them twice is harmless: devices hold the
-// quota.
-BlockCount Room::moved_off() const {
+// would seem a debt once they were claimed elsewhere. The share may have them already, so they never raise
+// what the worker may hold in all.
+BlockCount Room::moved_off(BlockCount share) const {
   if (figures_->cause != Figures::Cause::kQuota) return 0;
-  BlockCount blocks = 0;
+  BlockCount moved = 0;
+  BlockCount in_all = share;
   for (const size_t device : members(router_.serving() & ~DeviceSet(figures_->counted))) {
-    blocks += beyond(std::max(held_lately_[device], held_earlier_[device]), router_.held(device));
+    moved += beyond(std::max(lately_.held[device], earlier_.held[device]), router_.held(device));
+    in_all += router_.held(device);
   }
-  return blocks;
+  return std::min(moved, beyond(std::max(lately_.allowed, earlier_.allowed), in_all));
 }
 
 void Room::note_held() {
   if (runtime_.now() >= period_ends_) {
     period_ends_ = runtime_.now() + kFiguresLast;
-    held_earlier_ = std::exchange(held_lately_, {});
+    earlier_ = std::exchange(lately_, {});
   }
   for (const size_t device : members(router_.serving()))
-    held_lately_[device] = std::max(held_lately_[device], router_.held(device));
+    lately_.held[device] = std::max(lately_.held[device], router_.held(device));
+  const uint32_t share = figures_->shares[raw(router_.grant().slot)];
+  lately_.allowed =
+      std::max(lately_.allowed, router_.held() + (share == Figures::kNoShare ? held() : share) - held());
 }
 
 BlockCount Room::held() const {

@@ -81,7 +81,7 @@ class Room {
     return figures_ && runtime_.now() < figures_until_ ? &*figures_ : nullptr;
   }
   std::optional<BlockCount> share() const;
-  BlockCount moved_off() const;
+  BlockCount moved_off(BlockCount share) const;
   void note_held();
   BlockCount held() const;
   BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
@@ -121,9 +121,13 @@ class Room {
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
 
-  // The most that it held on each device as figures came: in this period, and in the one before.
-  std::array<BlockCount, kMaxDevices> held_lately_{};
-  std::array<BlockCount, kMaxDevices> held_earlier_{};
+  // The most that it held, and was allowed on all devices together, as figures came in one period.
+  struct Peaks {
+    std::array<BlockCount, kMaxDevices> held{};
+    BlockCount allowed = 0;
+  };
+  Peaks lately_;
+  Peaks earlier_;
   Instant period_ends_;
 
   size_t recounts_ = 0;

@@ -389,6 +389,15 @@ TEST_P(StalledDevice, IsWaitedForUpToHalfASecondAndCostsThreeVictimsAtMost) {
   EXPECT_LE(cache.victims, is_short ? 16 + 3 : 3);
 }
 
+TEST_P(StalledDevice, LetsAnInsertThatWaitsEvictAgainOnceItAnswers) {
+  Cache cache(2);
+  cache.fill({1});
+  std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
+  cache.pool.lag[0] = GetParam();
+  const Runtime::Timer ends = cache.pool.after(1ms, [&] { cache.pool.lag[0] = {}; });
+  EXPECT_TRUE(cache.insert({.blocks = 16, .wait = true}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Stalls, StalledDevice, testing::Values(200ms, 2s));
 
 TEST(Take, IsAskedForNoVictimWhileTheCacheLiesOnADrainingDevice) {
@@ -441,6 +450,7 @@ TEST(Insert, MovesACacheAtItsQuotaOffADrainingDeviceAndKeepsItsSize) {
     for (BlockCount inserted = 0; inserted < 2 * 384; inserted += blocks, cache.pool.pass(1ms)) {
       ASSERT_TRUE(cache.insert({blocks})) << blocks;
       ASSERT_GE(cache.held.size() * blocks, 384 - 384 / 8) << blocks;
+      ASSERT_LE(cache.core.room().allowance(1) + cache.core.router().held(), 384) << "a sibling would pay";
     }
     EXPECT_EQ(cache.core.router().held(0), 0);
   }
