@@ -284,6 +284,18 @@ def test_on_a_slow_link_the_keeper_answers_a_batch_in_part_and_in_time(tapped, o
         assert len(keeper.recv(4096)) // 8 < 16
 
 
+@pytest.mark.parametrize("size", ["32MiB", "64MiB"])
+def test_ever_larger_values_replace_each_other_where_the_memory_just_suffices(configure, open_cache, size):
+    cluster = configure(hosts=1, size=size)
+    cluster.set_config("device", 0, memory_budget="32MiB")
+    cluster.start().tenure("quota", 0, "32MiB")
+    cache = open_cache(cluster)
+    for blocks in range(9, 14):
+        assert cache.set(str(blocks), b"x" * (blocks * BLOCK))
+        wait_until(lambda blocks=blocks: cache.stats().claimed_bytes == blocks * BLOCK)
+        time.sleep(0.4)  # so that the keeper reads the device's memory at some of these points
+
+
 @pytest.mark.parametrize("limit", ["capacity", "quota"])
 def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache, limit):
     cluster = configure(hosts=1)

@@ -20,6 +20,8 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kClaimAgainAfter = 5ms;
 // While the keeper waits for a device it serves nobody, and publishes no silence.
 constexpr Duration kLongestWait = 500ms;
+// For so long the devices' use of memory, as it was last read, may include blocks that have been released.
+constexpr Duration kMemoryFigureLags = 2s;
 constexpr Duration kGiveTimeout = 3s;  // at least
 // There is no offer if an accept has found none while its devices answered so many probes, one after another.
 constexpr int kProbesWithoutOffer = 30;
@@ -40,7 +42,10 @@ void BlockHolder::tend() {
   longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
 }
 
-uint64_t BlockHolder::most_memory() const { return worker_.memory_beside(held_.size() * kBlockBytes); }
+uint64_t BlockHolder::most_memory() const {
+  const BlockCount released = Instant::clock::now() < released_at_ + kMemoryFigureLags ? released_ : 0;
+  return worker_.memory_beside((held_.size() + released) * kBlockBytes);
+}
 
 void BlockHolder::claims_work_again(Duration last_took) {
   claims_fail_ = false;
@@ -109,6 +114,8 @@ std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room, Blo
 void BlockHolder::release(std::span<const BlockId> ids) {
   reserve_.reset();
   refused_at_ = {};
+  const Instant now = Instant::clock::now();
+  released_ = ids.size() + (now < std::exchange(released_at_, now) + kMemoryFigureLags ? released_ : 0);
   std::map<std::shared_ptr<Claim>, std::vector<uint64_t>> by_claim;
   for (const BlockId id : ids) {
     const HeldBlock block = std::move(held_.extract(id).mapped());

@@ -63,6 +63,8 @@ class BlockHolder final : public BlockSupply {
   unsigned claims_this_tick_ = 0;
   BlockCount pool_blocks_ = 0;
   Instant refused_at_{};
+  Instant released_at_{};
+  BlockCount released_ = 0;  // lately
   Duration patience_{};
   bool await_releases_ = false;
   Duration longest_wait_{};

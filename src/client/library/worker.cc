@@ -89,7 +89,9 @@ uint64_t Worker::memory_beside(uint64_t own) const {
   std::optional<Backing> backing;
   engine_->prompt(
       [&](WorkerCore& core) { backing = core.room().survey().backing(core.runtime().now() - 1s); });
-  return backing ? beyond(backing->budget, beyond(backing->used, own)) : UINT64_MAX;
+  if (!backing || backing->budget >= pool_blocks() * kBlockBytes) return UINT64_MAX;
+  // A block of 512 pages takes one more for its index, which the device grants on top of its budget.
+  return beyond(backing->budget, beyond(backing->used - backing->used / 513, own));
 }
 
 unsigned Worker::pool_hosts() const {
