@@ -10,7 +10,7 @@ import pytest
 
 import tenure
 from fixtures import run_with_own_mounts
-from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until
+from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until, watch
 from monitoring import address, get
 from supervised import copy_without_log, end_supervisor, pids
 
@@ -374,7 +374,7 @@ def test_up_reads_its_configuration_again_although_its_time_and_size_are_the_sam
 
 ON_A_READ_ONLY_DISK = """
 import os, signal, sys
-from harness import Cluster, is_kept, kept_claim, run, wait_until
+from harness import Cluster, is_kept, kept_claim, run, wait_until, watch
 from supervised import pids
 cluster = Cluster(sys.argv[1], size="1GiB")
 try:
@@ -469,5 +469,21 @@ def test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_plac
     for name in ("up", "agent-0", "manager-0"):
         log = cluster.dir / "logs" / f"{name}.log"
         wait_until(lambda log=log: "put back the [[device]]" in log.read_text())
+    file.write_text(good)
+    assert is_kept(claim)
+
+
+@pytest.mark.release_only
+def test_an_agent_that_starts_with_a_removed_device_in_a_live_ones_place_ends_no_claim(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("device", "drain", 1)
+    claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
+    cluster.tenure("device", "remove", 1)
+    cluster.tenure("device", "add", "--size", "1GiB", check=False)
+    good = file.read_text()
+    before, _, after = good.split("[[device]]", 2)
+    file.write_text(f"{before}[[device]]{after}")
+    cluster.agents[0].restart()
+    assert not watch(lambda: not is_kept(claim), 5)
     file.write_text(good)
     assert is_kept(claim)

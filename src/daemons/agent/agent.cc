@@ -85,6 +85,11 @@ void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
 }
 
 void Agent::follow(size_t index, control::Site site) {
+  // A deleted entry can put a removed device in a live one's place. The policy tells of a true removal too.
+  if (const auto last = state().attachments.find(DeviceIndex{} + index); last != state().attachments.end()) {
+    const std::optional<control::Site>& known = last->second.site;
+    if (site.removed && known && known->endpoint != site.endpoint) site = *known;
+  }
   site.removed |= context_->removed[index];
   std::unique_ptr<DeviceAgent>& device = devices_[index];
   if (device && (device->site().removed || (!site.removed && device->site().endpoint == site.endpoint)))
