@@ -1,12 +1,14 @@
 """Promise 10 across releases: a running pool of the previous release is upgraded a daemon at a time."""
 
 import random
+import signal
 
 import pytest
 
 import tenure
-from harness import BLOCK, TENURE, wait_until
+from harness import BLOCK, TENURE, is_kept, kept_claim, wait_until
 from releases import build, programs_of
+from supervised import end_supervisor
 
 pytestmark = pytest.mark.release_only
 
@@ -154,3 +156,14 @@ def test_what_a_release_stored_opens(configure, release):
         device.start()
     start_upgraded(cluster.managers[0])
     wait_until(has_the_policy)
+
+
+@pytest.mark.timeout(1800)
+def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure):
+    with programs_of(build()):
+        cluster = configure().up()
+    claim = kept_claim(cluster.connect(0))
+    for number in (signal.SIGKILL, signal.SIGTERM):
+        end_supervisor(cluster, number)
+        cluster.up()
+        assert is_kept(claim)
