@@ -73,7 +73,7 @@ def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
     assert not watch(lambda: rack.state_of(1) == "live", 8), "the banned host was admitted"
 
 
-@pytest.mark.parametrize("leaps", [0, open_bug(1, "nothing shows which of two leaps was the later")])
+@pytest.mark.parametrize("leaps", [0, 1, open_bug(3, "nothing shows which of two leaps was the later")])
 def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure, leaps):
     cluster = configure(devices=2, managers=2).start()
     away, file = cluster.managers[1], cluster.managers[1].disk / "policy.json"

@@ -203,6 +203,15 @@ void Policy::merge(const Policy& other) {
           has_missed_a_leap(other, *this) ? if_made_since(pool.counter_floor, ours_on_top) : larger);
 }
 
+// A floor that follows from another lies a whole leap above it.
+void Policy::yield_to(const Policy& latest) {
+  const Setting floor = latest.pool.counter_floor;
+  const bool is_related =
+      pool.counter_floor == floor || has_missed_a_leap(*this, latest) || has_missed_a_leap(latest, *this);
+  if (founded != latest.founded || is_related) return;
+  combine(*this, std::exchange(*this, latest), if_made_since(floor, ours_if_made));
+}
+
 void Policy::leap(uint32_t occasion) {
   pool.counter_floor = {std::min(highest_counter() + kCounterLeap, kLastCounter), 0, occasion};
 }

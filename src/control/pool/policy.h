@@ -97,6 +97,9 @@ struct Policy {
   // founding gives only the settings that the later one has never made, and orders no fence. One
   // that has missed a leap overrides no setting that was made since.
   void merge(const Policy& other);
+  // If the two leapt apart, as when this one comes from a past that the devices have lost, it takes what
+  // `latest` has made since, whatever the counters. REQUIRES: `latest` has every complete change.
+  void yield_to(const Policy& latest);
   uint32_t highest_counter() const;
   // Makes later changes outrank those that the devices may have lost, though a manager's disk has them.
   // `occasion` is kept as the floor's value.

@@ -169,6 +169,7 @@ class Settlement {
     if (const std::optional<uint64_t> founded = only_founding()) {
       policy_.founded = std::min(policy_.founded, *founded - (policy_.founded != *founded ? 1 : 0));
     }
+    if (party_ != kOperator && best_survivor() == Trust::kSure) policy_.yield_to(devices_policy());
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);

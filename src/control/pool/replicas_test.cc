@@ -120,6 +120,20 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved) {
   EXPECT_NE(pool.rigs[1].header().admitting, 0);
 }
 
+TEST_F(NewMemory, KeepsWhatWasDecidedSinceAgainstADiskThatLeaptApart) {
+  Policy latest = banning(1, 301, true);
+  latest.pool.counter_floor = {300, 0, 1};
+  pool.run(Party(pool, kOperator, latest).settle());
+  for (const uint32_t floor : {256, 400}) {
+    Policy disk = banning(1, 900, false);
+    disk.pool.counter_floor = {floor, 0, 2};
+    disk.default_quota = {900, 8, 7};
+    const Policy merged = pool.run(Party(pool, kManager, disk).settle()).at(0).policy();
+    EXPECT_TRUE(merged.bans(kHead));
+    EXPECT_EQ(merged.default_quota, disk.default_quota);
+  }
+}
+
 TEST_F(NewMemory, IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded) {
   pool.add(512);
   pool.wipe(1);
