@@ -128,7 +128,7 @@ def test_a_manager_with_the_old_address_cannot_bring_back_the_old_server(move, b
 def test_a_device_can_return_to_a_server_that_was_shut(move):
     move = move()
     with paused(move.rack.daemons["d0"]):
-        move.tell("admin", "m0")
+        move.tell("admin", "m0", "h1")
         wait_until(lambda: move.state() == "serving", timeout=60)
     wait_until(move.is_fenced, timeout=60)
     with paused(move.rack.daemons["spare"]):
@@ -137,6 +137,17 @@ def test_a_device_can_return_to_a_server_that_was_shut(move):
         claim = move.worker.claim(1, wait=True, timeout=60)
     wait_until(lambda: move.state(at="spare") not in (None, "serving"), timeout=60)
     assert claim.read(0, 1) == b"\0"
+
+
+def test_a_server_with_hosts_is_not_shut_for_one_that_has_none(move):
+    move = move()
+    with paused(move.rack.daemons["d0"]):
+        move.tell("admin", "m0")
+        wait_until(lambda: move.state() == "serving", timeout=60)
+    wait_until(move.is_named, timeout=60)
+    move.tell("admin", "m0", back=True)
+    move.rack.tenure("quota", "h1", "1GiB", "--timeout", "60s")
+    assert move.claim.read(0, 4) == b"kept"
 
 
 def test_a_managers_old_disk_spares_a_replacement_that_began_a_new_policy(move):

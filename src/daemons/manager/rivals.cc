@@ -20,6 +20,15 @@ bool serves(const Heads& heads) { return heads.ok() && heads.header.admitting !=
 
 uint64_t rank_of(const Heads& heads) { return ManagersBoard::of(heads.header).rank; }
 
+// Whether shutting `loser` would end claims for a server that no host uses, as after a wrong cluster.toml.
+bool would_only_harm(const Heads& loser, const Heads& winner) {
+  const auto is_attached = [](const HeadRecord& record) { return record.tenancy.in_use(); };
+  const auto beats = [&](const HeadRecord& record) {
+    return is_attached(record) && winner.now - record.heard_at < control::kDefaultSilence;
+  };
+  return std::ranges::any_of(loser.records, is_attached) && std::ranges::none_of(winner.records, beats);
+}
+
 // Ends its claims, and makes it admit nobody: for as long as this is repeated, and then until a manager comes
 // that ranks its address at `bar` or above.
 Task<> shut(const control::ManagerPort& port, Heads seen, uint64_t bar) {
@@ -160,6 +169,9 @@ Task<bool> Rivals::prevails(KnownServer server) {
   if (ours.ok() && ours.id == theirs.id) co_return false;
   const auto entry = present_entry();
   const bool is_later = entry != known_.end() && rank_of(theirs) > std::max(rank_of(ours), entry->rank);
+  if (serves(theirs) && serves(ours) &&
+      (is_later ? would_only_harm(ours, theirs) : would_only_harm(theirs, ours)))
+    co_return true;
   if (serves(theirs) && (is_later || !serves(ours))) {
     if (ours.ok()) co_await shut(port_, ours, 0);
     co_return true;
