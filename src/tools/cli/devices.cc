@@ -138,8 +138,12 @@ int drain(const Common& common, const DeviceFlags& flags) {
     heads = device.look();
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
     if (!heads.ok() || heads.held() > 0) return false;
-    if (heads.grants()) return true;  // another command has ended the drain
-    if (!outcome.complete()) outcome = device.set_duty(Duty::kDraining);
+    if (outcome.complete()) return true;
+    // An order that had to wait for a device would override an undrain all that time.
+    const control::PoolStatus pool = device.status();
+    if (!pool.policy.drains(device.index())) return true;
+    if (!pool.unreached.empty()) return false;
+    outcome = device.set_duty(Duty::kDraining);
     return outcome.unreached.empty();
   });
   if (!heads.ok())
