@@ -219,8 +219,12 @@ DeviceUse FairShares::use_of(size_t device) const {
     return {};
   const BlockCount blocks = replicas_.sites()[device].blocks;
   const BlockCount free = std::min(blocks, seen.heads.header.free + seen.heads.stale());
-  return {
-      .counted = true, .answers = seen.answers, .capacity = blocks, .free = free, .backing = seen.backing};
+  return {.counted = true,
+          .answers = seen.answers,
+          .capacity = blocks,
+          .free = free,
+          .unswept = seen.heads.stale(),
+          .backing = seen.backing};
 }
 
 void FairShares::add_counts(HostUse& host, PoolUse& pool) const {

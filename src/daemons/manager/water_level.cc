@@ -92,6 +92,7 @@ class Sharing {
       reachable_ += use.capacity;
       common_.free[device] = use.free;
       free_ += use.free;
+      free_now_ += beyond(use.free, use.unswept);
     }
     // Records are older than the devices' counts, and a release in between must not seem to be a debt.
     if (lacks_memory()) capacity_ = std::max(capacity_, beyond(all_.held, unwritten));
@@ -301,7 +302,7 @@ class Sharing {
     full_ = level_of(appetites).has_value();
     const std::vector<BlockCount> ceilings = curb_growth(appetites);
     const std::optional<double> level = level_of(appetites);
-    const bool is_ample = !full_ && free_ * kShortDivisor >= reachable_;
+    const bool is_ample = !full_ && free_now_ * kShortDivisor >= reachable_;
     const BlockCount for_reserves = beyond(reachable_, lacks_memory() ? all_.firm : 0);
 
     std::vector<Figures> figures(pool_.hosts.size(), common_);
@@ -313,7 +314,7 @@ class Sharing {
       if (level) share -= gap_of(index, share);
       share = std::min(share, ceilings[index]);
       its.most_reserved =
-          (is_ample ? free_ / 4 : for_reserves / kReservesOfPool) / std::max(all_.reserves, 1U);
+          (is_ample ? free_now_ / 4 : for_reserves / kReservesOfPool) / std::max(all_.reserves, 1U);
       if (host.quota) {
         if (*host.quota <= share) its.cause = Figures::Cause::kQuota;
         share = std::min(share, *host.quota);
@@ -438,8 +439,9 @@ class Sharing {
   BlockCount capacity_ = 0;
   BlockCount reachable_ = 0;
   BlockCount free_ = 0;
-  bool insists_ = false;   // the placed claim does, so hosts below an even share give way too
-  bool for_rich_ = false;  // it would take its host above an even share
+  BlockCount free_now_ = 0;  // without what awaits a sweep, which can take a second
+  bool insists_ = false;     // the placed claim does, so hosts below an even share give way too
+  bool for_rich_ = false;    // it would take its host above an even share
   BlockCount largest_owed_ = 0;
   Figures common_;
   unsigned modest_pressing_ = 0;

@@ -19,6 +19,7 @@ struct DeviceUse {
   bool answers = false;
   BlockCount capacity = 0;
   BlockCount free = 0;      // or about to be swept
+  BlockCount unswept = 0;   // of those
   BlockCount yielding = 0;  // held by workers that are not firm: an estimate
   BlockCount firm = 0;      // likewise. Both are older than `free`
   Backing backing{};

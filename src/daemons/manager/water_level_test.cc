@@ -292,6 +292,15 @@ TEST_F(WaterLevelTest, ASilentDeviceCountsInSharesButNotForReservesAndADrainingO
   EXPECT_EQ(std::tuple(share(0), figures[0].counted), std::tuple(2992, 1));
 }
 
+TEST_F(WaterLevelTest, BlocksThatAwaitASweepLiftNoCapOnReserves) {
+  worker(0, {.held = 3000, .want = 3000, .flags = kEvicts | kReserves});
+  lay_out(1);
+  DeviceUse& device = pool.devices[0];
+  EXPECT_EQ(share_room(pool)[0].most_reserved, device.free / 4);
+  device.unswept = device.free;
+  EXPECT_EQ(share_room(pool)[0].most_reserved, device.capacity / 50);
+}
+
 // Or the block would be lent to the firm host, which would lower the level, round after round.
 TEST_F(WaterLevelTest, ACacheGivesUpNothingForASiblingThatOnlyClaimedLately) {
   worker(0, {.held = 5000, .want = 1, .flags = kCache | kListens | kPressed});
