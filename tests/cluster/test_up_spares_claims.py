@@ -457,7 +457,10 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
     assert all(map(is_kept, claims))
 
 
-def test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_place(configure):
+@pytest.mark.parametrize(
+    "added", ["", '\n[[device]]\naddress = "127.0.0.1:1"\nsize = "1GiB"\n'], ids=["shorter", "as long"]
+)
+def test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_place(configure, added):
     cluster = configure(devices=2).up()
     cluster.tenure("device", "drain", 1)
     claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
@@ -465,7 +468,7 @@ def test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_plac
     cluster.tenure("device", "add", "--size", "1GiB")
     good = file.read_text()
     before, _, after = good.split("[[device]]", 2)
-    file.write_text(f"{before}[[device]]{after}")
+    file.write_text(f"{before}[[device]]{after}{added}")
     for name in ("up", "agent-0", "manager-0"):
         log = cluster.dir / "logs" / f"{name}.log"
         wait_until(lambda log=log: "put back the [[device]]" in log.read_text())

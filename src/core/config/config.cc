@@ -254,10 +254,12 @@ Config parse_config(const Path& dir, std::string_view text) {
 }
 
 void check_edit(const Config& before, const Config& after) {
-  if (after.devices.size() >= before.devices.size()) return;
-  for (size_t index = 0; index < after.devices.size(); ++index) {
+  for (size_t index = 0; index < std::min(before.devices.size(), after.devices.size()); ++index) {
     const DeviceConfig& was = before.devices[index];
-    if (was.removed || !after.devices[index].removed || was.address == after.devices[index].address) continue;
+    const DeviceConfig& is = after.devices[index];
+    if (was.removed || !is.removed || was.address == is.address) continue;
+    const auto later = std::span(before.devices).subspan(index + 1);
+    if (std::ranges::find(later, is.address, &DeviceConfig::address) == later.end()) continue;
     throw std::invalid_argument(fmt::format(
         "a removed device has taken the place of device {} in {}: put back the [[device]] that was deleted",
         index, kConfigFile));
