@@ -310,3 +310,21 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache,
     assert sum(cache.exists_many(keys)) == len(keys)
     # This one has memory only without the others.
     assert cache.set("large", b"x" * (56 * MIB)) or all(cache.exists_many(keys))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="the keeper counts what it has lately released as its own", raises=AssertionError)
+def test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes(configure, open_cache):
+    cluster = configure(size="1GiB")
+    cluster.set_config("device", 0, memory_budget="256MiB")
+    cluster.start().tenure("quota", 0, "220MiB")
+    cache, value = open_cache(cluster), b"x" * MIB
+    keys = [f"page-{number}" for number in range(200)]
+    assert all(cache.set(key, value) for key in keys)
+    for key in keys:
+        cache.delete(key)
+    wait_until(lambda: cache.stats().claimed_bytes < 20 * MIB)
+    other = cluster.connect(1).claim(60)
+    other.write(0, value * 120)
+    assert all(cache.set(key, value) for key in keys[:100])
+    assert cache.set("large", value * 200) or all(cache.exists_many(keys[:100]))
