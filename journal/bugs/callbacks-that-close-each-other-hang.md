@@ -1,6 +1,6 @@
 # Callbacks of two workers that closed each other hung
 
-**Found by** a model that followed the other testers' leads.
+**Found by** a model that followed the other models' leads.
 
 **How it showed.** Neither `close(1s)` ever returned.
 

@@ -1,6 +1,6 @@
 # Cancelling a thread hung its worker
 
-**Found by** a model that followed the other testers' leads.
+**Found by** a model that followed the other models' leads.
 
 **How it showed.** After `pthread_cancel` of a thread that waited in `accept`, no other thread's call ever ended.
 

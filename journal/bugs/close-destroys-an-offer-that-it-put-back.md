@@ -1,6 +1,6 @@
 # A close destroyed a hand-over that found the inbox full
 
-- **Found by** a model that followed other testers' leads.
+- **Found by** a model that followed other models' leads.
 - **How it showed.** A cancelled accept had won a hand-over, another give took the record that it left, and an orderly close freed the contents.
 - **Cause.** An accept gave up its record before it knew that it would not need one again, and a close did not wait for room.
 - **Fix.** A hand-over keeps its record while it is [provisional](cancelled-accept-then-close-loses-the-give.md). In a full inbox a put-back ends that record and begins it again in one request. Any other put-back that finds no room holds up a close until that call's timeout.

@@ -1,6 +1,6 @@
 # Some ctypes pointers were stored as data
 
-**Found by** a model that followed the other testers' leads.
+**Found by** a model that followed the other models' leads.
 
 **How it showed.** An array of `c_wchar_p`, and a packed structure, a union or a derived structure with a `py_object`, were stored as addresses, with no `TypeError`.
 

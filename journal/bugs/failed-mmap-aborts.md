@@ -1,6 +1,6 @@
 # A failed `mmap` ended the process
 
-- **Found by** a model that followed the other testers' leads, under `RLIMIT_AS`.
+- **Found by** a model that followed the other models' leads, under `RLIMIT_AS`.
 - **Cause.** A worker maps memory for its holdings and for each device's bitmap. It did so inside a coroutine or on the library's thread, where nothing caught the exception.
 - **Fix.** Each order first maps room for its holdings and 1,024 more, and is `Unavailable` if it cannot. A worker that cannot take in a grant connects again, and is sent it anew.
   The library's other mappings, and its starts of threads, already failed only their call or their dial.

@@ -1,6 +1,6 @@
 # `health` missed a path that lost only large replies
 
-- **Found by** a model that followed the other testers' leads.
+- **Found by** a model that followed the other models' leads.
 - **How it showed.** Every read of 16 KiB timed out, and nothing was named.
 - **Cause.** The probe was large, and its reply was small.
 - **Fix.** The device refuses a probe at the length that it came with.

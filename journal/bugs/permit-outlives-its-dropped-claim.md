@@ -1,6 +1,6 @@
 # A permit outlived its dropped claim
 
-**Found by** a model that followed the other testers' leads. **It is mended in part.**
+**Found by** a model that followed the other models' leads. **It is mended in part.**
 
 **How it showed.** Straight after a claim was dropped, 50 of 50 stores through its permit were acknowledged, in its own worker and in a sibling.
 

@@ -1,6 +1,6 @@
 # A manager's returning disk repeated an old fence
 
-- **Found by** a model that followed the other testers' leads.
+- **Found by** a model that followed the other models' leads.
 - **How it showed.** A backup stood in for a disk after a power loss. When the real disk came back, a healthy host lost its claim.
 - **Cause.** An order that a device does not have was tied to whichever incarnation the host had there, though the order was older than the device's memory.
 - **Fix.** A device records the counter floor at which it began to admit hosts, and an order up to that is tied to no incarnation. Dropping such orders in the merge was the first idea, but a device that was away must still get them.

@@ -1,6 +1,6 @@
 # A wrapped generation lists a released extent as held
 
-- **Found by** a model that followed the other testers' leads.
+- **Found by** a model that followed the other models' leads.
 - **How it showed.** In the narrow build, a released extent was listed at every fourth claim of the same blocks. The usual build would need 2³² changes of a word.
 - **Cause.** An extent counts as held while its blocks have the words that its accept gave them, and a word can recur.
 - **Fix.** **Open, and none exists within the released formats.** When the word recurs, the table and the record are bit for bit as they were while the extent was held, so no reader can tell the two apart. Something must change at the release.

@@ -108,3 +108,27 @@ Nothing was refused or unanswered. Even the quiet runs vary by more than the 10%
 
 The README's rows for 22 and 82 machines, its column for 0.2.0, and the 0.27 ms of a server that only replies. Nor were programs that evict when refused, `rack` for its whole 30 s,
 encrypted transfers, `worker_speed.py`, the cache, or any other workload.
+
+## With the later fixes
+
+`ce9eb04` was timed in the same way against `7a224fa`, on another machine of that size, with `rack` for 5 s and data over TCP alone. Its cores waited for other guests at most 0.4% of the time, most in the first run of `7a224fa`.
+
+| Load | Figure | `ce9eb04` | `7a224fa` |
+|---|---|---|---|
+| `take(evict=)` | 89% full, p99 µs | 251, 278, 274 | 288, 263, 253 |
+| | Full, p99 µs | 220, 195, 194 | 199, 195, 197 |
+| | 12 hosts lose power, p99 µs | 231, 228, 199 | 218, 205, 199 |
+| | A device stalls, p99 µs | 304, 209, 199 | 233, 214, 208 |
+| | From fence to free, ms | 13.5, 14.4, 13.0 | 16.7, 16.7, 16.3 |
+| `claim(evict=)` | 89% full, p99 µs | 1,394, 2,012, 1,427 | 1,950, 2,079, 2,370 |
+| | Full, p99 µs | 1,639, 1,726, 1,274 | 1,639, 1,147, 1,095 |
+| | 12 hosts lose power, p99 µs | 880, 1,016, 924 | 1,139, 857, 866 |
+| | A device stalls, p99 µs | 945, 1,120, 978 | 1,492, 842, 1,037 |
+| `rack` | Claim p99, µs | 374, 420, 368 | 446, 385, 368 |
+| | Cores | 17.9, 18.6, 17.5 | 19.8, 18.3, 17.7 |
+| Data, TCP | Fresh blocks/s from 16 hosts | 5,399, 5,322, 5,352 | 5,400, 5,185, 5,356 |
+| | First write of 32 MiB, released memory, GB/s | 3.0, 2.9, 2.5 | 2.5, 2.2, 2.4 |
+
+Nothing was refused with room, or unanswered. The sweep after takes was 3 ms slower in every run, and no large write was quicker than 0.3.0's slowest. The median of `claim(evict=)` at 89% rose from 1.4 to 2.1 ms, with ranges that overlap.
+Three runs cannot tell the rest from noise. An earlier comparison, of `fb069e6`, gave `rack` 407, 405 and 522 µs against 462, 406 and 401.
+Python's calls, which now allocate once more, and the cache were not timed.
