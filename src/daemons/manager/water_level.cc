@@ -241,7 +241,10 @@ class Sharing {
   }
 
   // It can claim on any device, and is claiming, so what it frees it will soon have again elsewhere.
-  bool may_move(size_t host) const { return pool_.hosts[host].lacks.none() && hosts_[host].pressing > 0; }
+  // Under a quota it may not, since its part of that stays on the device that it has left.
+  bool may_move(size_t host) const {
+    return pool_.hosts[host].lacks.none() && !pool_.hosts[host].quota && hosts_[host].pressing > 0;
+  }
 
   // A host that is not attached to every device can have its share only if others move off those that it has.
   bool place_for_confined_host() {

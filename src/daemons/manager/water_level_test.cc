@@ -364,6 +364,9 @@ TEST_F(WaterLevelTest, NobodyMovesForSuchAHostWhoCouldNotOrWouldNotClaimAgain) {
   EXPECT_EQ(share_room(pool)[0].move, 0);
   pool.hosts[0].lacks.reset();
   EXPECT_GT(share_room(pool)[0].move, 0);
+  pool.hosts[0].quota = 3000;
+  EXPECT_EQ(share_room(pool)[0].move, 0);
+  pool.hosts[0].quota.reset();
   other = {.held = 2000, .flags = kListens};
   EXPECT_EQ(share_room(pool)[0].move, 0);
 }
@@ -377,6 +380,18 @@ TEST_F(WaterLevelTest, ExpectedToFailAnIdleHostPaysItsDebtWhereSuchAHostCanUseIt
   pool.devices = {{.counted = true, .answers = true, .capacity = 6000, .yielding = 6000},
                   {.counted = true, .answers = true, .capacity = 6000, .free = 3000, .yielding = 3000}};
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_room(pool)[0].leave, 0), "");
+}
+
+// A known issue.
+TEST_F(WaterLevelTest, ExpectedToFailTwoSuchHostsShareTheDeviceThatTheyHave) {
+  worker(0, {.held = 4000, .want = 100, .flags = kHungry | kEvicts | kSteady});
+  worker(1, {.want = 2000, .flags = kHungry | kEvicts | kSteady});
+  pool.hosts[0].held_on = {4000};
+  pool.hosts[0].lacks = pool.hosts[1].lacks = 0b10;
+  pool.devices = {{.counted = true, .answers = true, .capacity = 4000, .yielding = 4000},
+                  {.counted = true, .answers = true, .capacity = 4000, .free = 4000}};
+  figures = share_room(pool);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(share(0), 4000), "");
 }
 
 // A budget that backs 200 of a cache's blocks.
