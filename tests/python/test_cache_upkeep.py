@@ -134,9 +134,9 @@ def test_a_damaged_index_costs_only_its_values(one_cluster, open_cache, damage, 
         user = spawn_user(one_cluster)
     assert user.execute("result = cache.get('key')") in (None, b"value")
     user.execute("cache.delete('key')")
-    works = "result = cache.set('key', b'new') and cache.get('key') == b'new' and cache.stats()"
-    wait_until(lambda: user.execute(f"{works} and cache.stats().values == 1"))
-    assert user.execute(f"result = cache.stats().keeper_pid == {pid}") == (keeper == "serving")
+    works = "result = cache.set('key', b'new') and cache.get('key') == b'new' and (stats := cache.stats())"
+    serving = wait_until(lambda: user.execute(f"{works} and stats.values == 1 and stats.keeper_pid"))
+    assert (serving == pid) == (keeper == "serving")
     wait_until(open_cache(one_cluster).stats)
 
 
