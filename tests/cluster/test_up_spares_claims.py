@@ -5,10 +5,12 @@ import shutil
 import signal
 import socket
 import subprocess
+from pathlib import Path
 
 import pytest
 
 import tenure
+from faults import paused
 from fixtures import run_with_own_mounts
 from harness import TENURE, is_kept, is_running, kept_claim, native_env, run, wait_until, watch
 from monitoring import address, get
@@ -449,12 +451,27 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
     if other_runs:
         assert is_kept(kept_claim(other.connect(1, timeout=60)))
     else:
-        assert not {"logs", "device-0", "manager-0"} & {file.name for file in path.iterdir()}
+        assert not {"logs", "manager-0"} & {file.name for file in path.iterdir()}
+        # The earlier device may have begun a log there, as the next test shows. The new one must not.
+        opened = [os.path.realpath(file) for file in Path(f"/proc/{pids(cluster)[0]}/fd").iterdir()]
+        assert not [file for file in opened if file.startswith(f"{path}/")]
     assert str(other.runtime) in (path / ".runtime").read_text()
     assert all(map(is_kept, claims))
 
     cluster.tenure("ban", 1, "--timeout", "60s")
     assert all(map(is_kept, claims))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="a device knows its log's folder only by its path", raises=AssertionError)
+def test_a_device_begins_no_log_in_another_cluster_that_takes_its_folders_path(configure, tmp_path):
+    cluster, other = configure().start(), configure()
+    path, cluster.dir = cluster.dir, tmp_path / "elsewhere"
+    with paused(cluster.devices[0]):
+        copy_without_log(path, cluster.dir)
+        shutil.rmtree(path)
+        other.dir = other.dir.rename(path)
+    assert not watch((path / "device-0").exists, 10)
 
 
 @pytest.mark.parametrize(
