@@ -1,4 +1,4 @@
-"""Sweeps of the largest pool over a slow link."""
+"""Sweeps of the largest pool, and other work of managers and operators, over a slow link."""
 
 import re
 import subprocess
@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import tenure
 import wiretap
 from harness import TENURE, wait_until
 
@@ -47,3 +48,22 @@ def test_a_large_fence_just_after_a_small_one_is_free_in_time_on_a_slow_link(con
         assert float(re.search(r"slowest fence to free: ([\d.]+) ms", said)[1]) < 10_000
     finally:
         tap.close()
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(
+    reason="the managers move the parts back before the add is made", raises=tenure.Unavailable
+)
+def test_an_extent_that_fits_the_quota_is_added_over_a_slow_link(configure, monkeypatch):
+    cluster = configure(devices=4, transport="tcp")
+    taps, forward = [wiretap.Wiretap(cluster, device) for device in range(4)], wiretap.Link._forward
+    try:
+        cluster.start().tenure("quota", 0, "1GiB")
+        daemons, late = [link for tap in taps for link in tap.links], delayed(forward, 0.12)
+        monkeypatch.setattr(
+            wiretap.Link, "_forward", lambda link, frame: (forward if link in daemons else late)(link, frame)
+        )
+        assert tenure.Fabric(cluster.dir).add(0, "weights", 200)
+    finally:
+        for tap in taps:
+            tap.close()

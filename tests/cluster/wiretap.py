@@ -107,20 +107,20 @@ class Link:
 
 
 class Wiretap:
-    """Takes device 0's address in the configuration, so make it before start()."""
+    """Takes a device's address in the configuration, so make it before start()."""
 
-    def __init__(self, cluster):
+    def __init__(self, cluster, index=0):
         self.links = []
         self.traps = []
         self.conditions = []
         self.lock = threading.Lock()
         self.listener = socket.create_server(("127.0.0.1", 0))
-        device = cluster.config["device"][0]
+        device = cluster.config["device"][index]
         self.target = ("127.0.0.1", int(device["address"].rpartition(":")[2]))
         file = cluster.dir / "cluster.toml"
         address = f'"127.0.0.1:{self.listener.getsockname()[1]}"'
         file.write_text(file.read_text().replace(f'"{device["address"]}"', address))
-        cluster.set_config("device", 0, listen=device["address"])
+        cluster.set_config("device", index, listen=device["address"])
         self.acceptor = threading.Thread(target=self._accept, daemon=True)
         self.acceptor.start()
 

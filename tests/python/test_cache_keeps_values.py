@@ -328,3 +328,18 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes(con
     other.write(0, value * 120)
     assert all(cache.set(key, value) for key in keys[:100])
     assert cache.set("large", value * 200) or all(cache.exists_many(keys[:100]))
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="its quota is slow to follow a drain", raises=AssertionError)
+def test_a_cache_at_its_quota_goes_on_storing_while_its_devices_are_drained_in_turn(configure, open_cache):
+    cluster = configure(size="2GiB", devices=2).start()
+    cluster.tenure("quota", 0, "200MiB")
+    cache, value, stored = open_cache(cluster), bytes(BLOCK), []
+    for device in (0, 1, 0):
+        with ThreadPoolExecutor(1) as pool:
+            drain, until = pool.submit(cluster.tenure, "device", "drain", device), time.monotonic() + 2
+            while not drain.done() or time.monotonic() < until:
+                stored.append(cache.set(str(len(stored)), value))
+        cluster.tenure("device", "undrain", device)
+    assert all(stored)
