@@ -15,6 +15,7 @@ import time
 import tomllib
 from pathlib import Path
 
+from ports import HeldPorts
 from remote import UNFORKED, RemoteWorker, pause, start_pausable
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -202,6 +203,7 @@ class Cluster:
         self.workers = []
         self.others = []
         self.other_folders = []  # in which its daemons may run, as on other machines
+        self.ports = HeldPorts()
         made = self.json("up", "--configure-only", *(f"--{flag}={value}" for flag, value in flags.items()))
         self.runtime = Path(made["runtime"])
         self.devices = [self.device_daemon(index) for index in range(devices)]
@@ -276,7 +278,9 @@ class Cluster:
         return self.workers[-1]
 
     def tenure(self, *arguments, **options):
-        return run(TENURE, *arguments, "--dir", self.dir, **options)
+        done = run(TENURE, *arguments, "--dir", self.dir, **options)
+        self.ports.follow(arguments, done, self.dir)
+        return done
 
     def json(self, *arguments, **options):
         return json.loads(self.tenure(*arguments, "--json", **options).stdout)
@@ -318,6 +322,7 @@ class Cluster:
                 if daemon.running:
                     daemon.process.kill()
                     daemon.process.wait()
+            self.ports.close()
             self.tenure("down", check=self.runtime.exists())
             for folder in self.other_folders:
                 run(TENURE, "down", "--dir", folder, check=False)

@@ -5,6 +5,7 @@ import re
 import shutil
 
 from harness import TENURE, Daemon, run, wait_until
+from ports import HeldPorts
 
 COMMANDS = {"d": ("pool", "--index"), "m": ("manager", "--index"), "h": ("agent", "--head")}
 
@@ -26,10 +27,13 @@ class Rack:
             "--host",
             *(f"h{i}" for i in range(hosts)),
         ]
+        self.ports = HeldPorts()
         self.tenure("init", "--size=2GiB", "--latency=none", *shape)
 
     def tenure(self, *arguments, at="admin", **options):
-        return run(TENURE, *arguments, "--dir", self.top / at, **options)
+        done = run(TENURE, *arguments, "--dir", self.top / at, **options)
+        self.ports.follow(arguments, done, self.top / at)
+        return done
 
     def status(self, at="admin"):
         return json.loads(self.tenure("status", "--json", at=at, check=False).stdout or "{}")
@@ -98,6 +102,7 @@ class Rack:
             print(f"--- {daemon.output.name}\n{daemon.said()[-4000:]}")
         for file in self.top.glob("*/cluster.toml"):
             self.tenure("down", at=file.parent, check=False)
+        self.ports.close()
         shutil.rmtree(self.top)
 
 
