@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,9 +9,7 @@ import pytest
 
 import tenure
 from evicting import Evicting
-from faults import paused
 from harness import wait_until
-from monitoring import address, get
 
 pytestmark = pytest.mark.release_only
 
@@ -96,17 +93,3 @@ def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_
         cache.put(4)
         time.sleep(0.002)
     assert cache.blocks() >= 200, "its part is 300"
-
-
-@pytest.mark.xfail(reason="its last round is a timeout, which is not counted", raises=AssertionError)
-def test_the_metrics_count_the_refusal_of_a_waiting_insert_that_ends_in_a_stall(configure):
-    cluster = configure(size="64MiB").start()
-    held, worker = cluster.connect(1).claim(32), cluster.connect(0)
-    with ThreadPoolExecutor(1) as pool:
-        insert = pool.submit(worker.claim, 4, wait=True, evict=lambda: None, timeout=4)
-        time.sleep(2)
-        with paused(cluster.devices[0]), pytest.raises(tenure.Refused):
-            insert.result()
-    metrics = get(address(cluster, "host"), "/metrics")[1]
-    assert re.findall(r'^tenure_worker_refusals_total\{.*reason="full".*\} (\d+)', metrics, re.M) == ["1"]
-    assert held.release()

@@ -90,6 +90,7 @@ class WorkerCore : public Accesses {
   const HoldingLedger& ledger() const { return ledger_; }
   bool closed() const { return closed_; }
   Runtime& runtime() const { return runtime_; }
+  WorkerTally& tally() { return tally_; }
   const WorkerTally& tally() const { return tally_; }
   Status obstacle() const { return router_.obstacle(); }  // why some device has given no tenancy
   // Not 0 while the table and the ledger may differ.

@@ -304,12 +304,15 @@ Cancel Insert::claim(bool last, Duration left, Done<Answers> done) {
                            devices, waits_until);
 }
 
-// A claim that waits ends with its latest refusal, in whichever round that came.
-void Insert::note_wait(size_t place, Result<Handle>& failed, Instant deadline) {
+// A claim that waits ends with its latest refusal, in whichever round that came. True if that takes the place
+// of a timeout.
+bool Insert::note_wait(size_t place, Result<Handle>& failed, Instant deadline) {
   const Failure failure = failed.error().failure();
   if (failure < Failure::kFenced) waited_out_.insert_or_assign(place, failed.error());
   const bool timed_out = failure == Failure::kUnavailable && router().runtime().now() >= deadline;
-  if (timed_out && waited_out_.contains(place)) failed = waited_out_.at(place);
+  if (!timed_out || !waited_out_.contains(place)) return false;
+  failed = waited_out_.at(place);
+  return true;
 }
 
 Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
@@ -319,10 +322,12 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
   for (size_t index = 0; index < open_.size(); ++index) {
     if (round.devices.empty() || round.devices[index]) {
       Result<Handle>& result = *outcome++;
-      if (open_[index].wait && !result.ok()) note_wait(places_[index], result, round.deadline);
+      const bool stalled =
+          open_[index].wait && !result.ok() && note_wait(places_[index], result, round.deadline);
       const bool goes_on =
           !round.last || (open_[index].wait && router().runtime().now() >= round.waits_until);
       if (!goes_on || result.ok() || result.error().failure() >= Failure::kFenced) {
+        if (stalled) core_->tally().failed(result.error());
         answers.emplace_back(places_[index], std::move(result));
         continue;
       }

@@ -66,7 +66,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Job wait(std::shared_ptr<Insert> self, std::shared_ptr<OpenCall<Answers>> call, Instant deadline);
   Cancel claim(bool last, Duration left, Done<Answers> done);
   struct Round;
-  void note_wait(size_t place, Result<Handle>& failed, Instant deadline);
+  bool note_wait(size_t place, Result<Handle>& failed, Instant deadline);
   Answers settle(const Round& round, Outcomes outcomes);
 
   const Router& router() const { return core_->router(); }

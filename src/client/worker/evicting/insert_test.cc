@@ -355,7 +355,9 @@ TEST(Insert, ThatWaitsEndsWithItsLatestRefusalThoughTheDeviceHasStalledSince) {
   cache.fill({1});
   const Runtime::Timer stalls = cache.pool.after(1200ms, [&] { cache.pool.down[0] = true; });
   const ClaimRequest request{.blocks = 100, .wait = true};
+  const uint64_t refusals = cache.core.tally().refusals["full"];
   EXPECT_EQ(cache.insert({&request, 1}, 3s)[0].error().failure(), Failure::kFull);
+  EXPECT_EQ(cache.core.tally().refusals["full"], refusals + 1);
 }
 
 TEST(Insert, ReplacesARunWithARunThoughStrayBlocksAreFree) {
@@ -376,25 +378,27 @@ TEST(Insert, EndsNoClaimWhenItHasNoTime) {
   EXPECT_EQ(cache.victims, 0);
 }
 
-class StalledDevice : public testing::TestWithParam<Duration> {};
+// The oldest claims lie on it.
+class StalledDevice : public testing::TestWithParam<Duration> {
+ protected:
+  StalledDevice() {
+    cache.fill({1});
+    std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
+    cache.pool.lag[0] = GetParam();
+    ends = cache.pool.after(1ms, [this] { cache.pool.lag[0] = {}; });
+  }
+
+  Cache cache{2};
+  Runtime::Timer ends;
+};
 
 TEST_P(StalledDevice, IsWaitedForUpToHalfASecondAndCostsThreeVictimsAtMost) {
-  Cache cache(2);
-  cache.fill({1});
-  std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
-  cache.pool.lag[0] = GetParam();
-  const Runtime::Timer ends = cache.pool.after(1ms, [&] { cache.pool.lag[0] = {}; });
   const bool is_short = GetParam() < Claimer::kPatience;
   EXPECT_EQ(cache.insert({16}), is_short);
   EXPECT_LE(cache.victims, is_short ? 16 + 3 : 3);
 }
 
 TEST_P(StalledDevice, LetsAnInsertThatWaitsEvictAgainOnceItAnswers) {
-  Cache cache(2);
-  cache.fill({1});
-  std::ranges::stable_sort(cache.held, {}, [](const Handle& claim) { return claim->tenancy->device; });
-  cache.pool.lag[0] = GetParam();
-  const Runtime::Timer ends = cache.pool.after(1ms, [&] { cache.pool.lag[0] = {}; });
   EXPECT_TRUE(cache.insert({.blocks = 16, .wait = true}));
 }
 
