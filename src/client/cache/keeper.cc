@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -24,6 +25,7 @@ constexpr Duration kLinger =
 
 // A writer finishes without telling the keeper.
 constexpr Duration kRetryRoomAfter = 2ms;
+constexpr int kJoinAgainAfterMs = 100;
 
 // A service holds this lock from before it waits for its place until it ends.
 bool service_waits(const Fd& service_lock) {
@@ -156,6 +158,21 @@ class Keeper {
   Upkeep upkeep_;
 };
 
+// A worker cannot join while every device is silent, and the last keeper's values may be waiting.
+Worker join_agent(const Path& agent_socket) {
+  const Instant end = Instant::clock::now() + kDefaultOfferLifetime;
+  const Fd signals = net::stop_signal_fd();
+  for (pollfd stop{.fd = signals.get(), .events = POLLIN};;) {
+    try {
+      return connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
+    } catch (const Unavailable& error) {
+      const bool has_values = exists(keeper_file(agent_socket, "index"));
+      if (!has_values || Instant::clock::now() >= end || poll(&stop, 1, kJoinAgainAfterMs) != 0) throw;
+      spdlog::warn("still waiting: {}", error.what());
+    }
+  }
+}
+
 }  // namespace
 
 void run_keeper(const Path& named_socket, bool on_demand) {
@@ -186,7 +203,7 @@ void run_keeper(const Path& named_socket, bool on_demand) {
   }
   allow_many_files();
   net::block_stop_signals();
-  Worker worker = connect({.socket = agent_socket, .name = "cache-keeper", .cache = true});
+  Worker worker = join_agent(agent_socket);
   // Without its lock, it is a later keeper that has retired the index.
   for (bool damaged = false; lock_file.stands(); damaged = true) {
     try {
