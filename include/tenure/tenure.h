@@ -384,9 +384,9 @@ class Worker {
   friend class cache::BlockHolder;
   friend Worker connect(const ConnectOptions& options);
   explicit Worker(std::shared_ptr<library::Engine> engine) : engine_(std::move(engine)) {}
-  // The backing memory that the devices would have left without `own` bytes, as of about a second ago if it
-  // is asked that often. It never waits, and gives the largest number while that is unknown.
-  uint64_t memory_beside(uint64_t own) const;
+  // The backing memory that the devices would have left without `own` bytes. It waits that long for new
+  // figures, and then goes by the last. It gives the largest number while there are none.
+  uint64_t memory_beside(uint64_t own, Timeout patience) const;
   worker::Holding* holding_of(const Claim& claim) const;
   std::vector<worker::Holding*> holdings_of(const ClaimList& claims) const;
   template <typename Byte>

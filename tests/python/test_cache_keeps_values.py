@@ -119,6 +119,24 @@ def test_a_long_stall_of_its_only_device_costs_a_stopping_keeper_no_value(one_cl
 
 
 @pytest.mark.release_only
+def test_a_keeper_that_starts_in_an_outage_waits_for_the_last_ones_values(one_cluster, open_cache):
+    cache = open_cache(one_cluster)
+    assert cache.set("key", b"value")
+    stop_keeper(cache)()
+    one_cluster.devices[0].pause()
+    command = [TENURE, "cache", "--dir", one_cluster.dir, "--head", "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as keeper:
+        try:
+            assert any("still waiting" in line for line in keeper.stdout)
+            one_cluster.devices[0].resume()
+            assert any("with 1 values" in line for line in keeper.stdout)
+            assert open_cache(one_cluster).get("key") == b"value"
+        finally:
+            one_cluster.devices[0].resume()
+            keeper.kill()
+
+
+@pytest.mark.release_only
 @pytest.mark.parametrize("during", ["give", "accept"])
 def test_after_a_long_outage_of_all_devices_a_keeper_waits_for_the_slower(tapped, open_cache, during):
     cluster, tap = tapped(hosts=1, devices=2, size="64MiB")
@@ -313,7 +331,6 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing(configure, open_cache,
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="the keeper counts what it has lately released as its own", raises=AssertionError)
 def test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes(configure, open_cache):
     cluster = configure(size="1GiB")
     cluster.set_config("device", 0, memory_budget="256MiB")

@@ -20,9 +20,8 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kClaimAgainAfter = 5ms;
 // While the keeper waits for a device it serves nobody, and publishes no silence.
 constexpr Duration kLongestWait = 500ms;
-// For so long the devices' use of memory, as it was last read, may include blocks that have been released.
-constexpr Duration kMemoryFigureLags = 2s;
-constexpr Duration kGiveTimeout = 3s;  // at least
+constexpr Duration kMemoryFigureLags = 50ms;  // a device renews it every 10 ms
+constexpr Duration kGiveTimeout = 3s;         // at least
 // There is no offer if an accept has found none while its devices answered so many probes, one after another.
 constexpr int kProbesWithoutOffer = 30;
 constexpr Duration kHandOverPause = 100ms;
@@ -39,12 +38,16 @@ void BlockHolder::tend() {
   if (std::exchange(claims_this_tick_, 0) == 0) reserve_.reset();
   ahead_.clear();
   pool_blocks_ = worker_.pool_blocks();
+  worker_.memory_beside(0, 0s);  // so that there is a figure for a device that falls silent
   longest_wait_ = std::max(kLongestWait, longest_wait_ * 9 / 10);
 }
 
-uint64_t BlockHolder::most_memory() const {
-  const BlockCount released = Instant::clock::now() < released_at_ + kMemoryFigureLags ? released_ : 0;
-  return worker_.memory_beside((held_.size() + released) * kBlockBytes);
+// The others' use is the devices' less the keeper's own, so both must be of one moment.
+uint64_t BlockHolder::most_memory(uint64_t size) const {
+  const uint64_t own = held_.size() * kBlockBytes;
+  if (worker_.memory_beside(0, patience_) >= own + size) return UINT64_MAX;
+  std::this_thread::sleep_until(changed_at_ + kMemoryFigureLags);
+  return worker_.memory_beside(own, patience_);
 }
 
 void BlockHolder::claims_work_again(Duration last_took) {
@@ -61,6 +64,7 @@ void BlockHolder::set_patience(Duration patience, bool await_releases) {
 Permit BlockHolder::hold(BlockId id, HeldBlock block) {
   const Permit permit = block.claim->permit(block.place);
   held_.emplace(id, std::move(block));
+  changed_at_ = Instant::clock::now();
   by_era_[Era{permit.era}].insert(id);
   return permit;
 }
@@ -114,8 +118,7 @@ std::variant<Permit, Denial> BlockHolder::claim(BlockId id, BlockCount room, Blo
 void BlockHolder::release(std::span<const BlockId> ids) {
   reserve_.reset();
   refused_at_ = {};
-  const Instant now = Instant::clock::now();
-  released_ = ids.size() + (now < std::exchange(released_at_, now) + kMemoryFigureLags ? released_ : 0);
+  changed_at_ = Instant::clock::now();
   std::map<std::shared_ptr<Claim>, std::vector<uint64_t>> by_claim;
   for (const BlockId id : ids) {
     const HeldBlock block = std::move(held_.extract(id).mapped());

@@ -14,7 +14,7 @@ class BlockHolder final : public BlockSupply {
   std::variant<Permit, Denial> claim(BlockId id, BlockCount room, BlockCount wanted) override;
   void release(std::span<const BlockId> ids) override;
   BlockCount pool_blocks() const override { return pool_blocks_; }
-  uint64_t most_memory() const override;
+  uint64_t most_memory(uint64_t size) const override;
 
   // How long a claim may take, and whether a release is waited for as long.
   void set_patience(Duration patience, bool await_releases);
@@ -63,8 +63,7 @@ class BlockHolder final : public BlockSupply {
   unsigned claims_this_tick_ = 0;
   BlockCount pool_blocks_ = 0;
   Instant refused_at_{};
-  Instant released_at_{};
-  BlockCount released_ = 0;  // lately
+  Instant changed_at_{};  // what it holds
   Duration patience_{};
   bool await_releases_ = false;
   Duration longest_wait_{};

@@ -140,8 +140,8 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
   uint64_t most_bytes = most_bytes_in(name.space);
   // No memory is freed later for a value that is larger than the cache, so it evicts only if it then has
   // enough. The figure may be old, so it is still tried where that costs no other value.
-  const bool is_largest = size > value_bytes_ && size > blocks_in_use() * kBlockBytes;
-  const uint64_t memory = is_largest ? supply_.most_memory() : UINT64_MAX;
+  const bool is_largest = values_ > 0 && size > value_bytes_ && size > blocks_in_use() * kBlockBytes;
+  const uint64_t memory = is_largest ? supply_.most_memory(size) : UINT64_MAX;
   if (const uint64_t own = bytes_in(name.space); own + size > most_bytes) {
     const uint64_t backed = beyond(memory, beyond(value_bytes_, own));
     if (size > backed) return std::nullopt;

@@ -30,8 +30,8 @@ class BlockSupply {
   virtual std::variant<Permit, Denial> claim(BlockId id, BlockCount room, BlockCount wanted) = 0;
   virtual void release(std::span<const BlockId> ids) = 0;
   virtual BlockCount pool_blocks() const = 0;
-  // The backing memory that a value could have if the store held nothing else.
-  virtual uint64_t most_memory() const = 0;
+  // The backing memory that a value of that size could have if the store held nothing else.
+  virtual uint64_t most_memory(uint64_t size) const = 0;
 };
 
 using Capacities = std::map<NamespaceId, uint64_t>;  // in bytes

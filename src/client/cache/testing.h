@@ -16,7 +16,7 @@ class CountedSupply final : public BlockSupply {
     for (const BlockId id : ids) held.erase(id);
   }
   BlockCount pool_blocks() const override { return share; }
-  uint64_t most_memory() const override { return memory; }
+  uint64_t most_memory(uint64_t /*size*/) const override { return memory; }
 
   BlockCount share = 8;
   BlockCount most_granted = UINT32_MAX;

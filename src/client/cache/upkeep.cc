@@ -32,7 +32,6 @@ Upkeep::Upkeep(net::Loop& loop, Worker& worker, const Index& index, BlockHolder&
     inbox->post([this, request] { answer(request); });
   });
   publish_silences();
-  holder_.most_memory();  // so that it is known by the first set
 }
 
 void Upkeep::run_posted_work() {
@@ -68,7 +67,6 @@ void Upkeep::tend() {
   }
   publish_silences();
   for (const Era era : holder_.eras()) probe(era);
-  holder_.most_memory();  // which keeps the figure fresh
   if (!claim_under_way_ && holder_.take_wish_to_grow()) try_claim();
 }
 

@@ -44,6 +44,10 @@ bool Survey::has_read(size_t device, Instant since) const {
          found->second.tenancy.lock() == router_.tenancy(device);
 }
 
+bool Survey::has_read(DeviceSet devices, Instant since) const {
+  return std::ranges::all_of(members(devices), [&](size_t device) { return has_read(device, since); });
+}
+
 bool Survey::knows(DeviceSet devices, Instant since) const {
   return std::ranges::all_of(members(devices), [&](size_t device) {
     return has_read(device, since) && router_.tenancy(device)->search.looked_at() >= since;

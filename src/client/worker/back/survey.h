@@ -15,6 +15,7 @@ class Survey {
   void refresh(
       DeviceSet devices, Instant since, const Runtime::Callback& heard = [] {});
   bool knows(DeviceSet devices, Instant since) const;
+  bool has_read(DeviceSet devices, Instant since) const;  // the same, but for their free blocks
   DeviceSet draining() const;
   // The pool's backing memory as it was last read, if every device has been. It asks for what is older.
   std::optional<Backing> backing(Instant since);
