@@ -46,6 +46,13 @@ Cancel fail_once_free(DeviceTenancy& tenancy, Instant deadline, Done<> done) {
   return call;
 }
 
+// A refusal for memory promises that no more will land, so it must not hide another failure.
+int gravity(const Result<>& result) {
+  if (result.ok()) return 0;
+  const bool is_unavailable = result.error().failure() == Failure::kUnavailable;
+  return is_unavailable && Unavailable(result.error()).reason() == "memory" ? 1 : 2;
+}
+
 }  // namespace
 
 Cancel Accesses::access(const Handle& handle, uint64_t offset, Buffer buffer, Duration timeout,
@@ -149,8 +156,7 @@ Cancel Accesses::access_permitted(std::span<const PermitRun> runs, const Buffer&
   };
   if (by_device.size() == 1) return begin(0, std::move(done));
   auto answer = [done = std::move(done)](Result<std::vector<Result<>>> all) mutable {
-    const auto failed = std::ranges::find(all.value(), false, &Result<>::ok);
-    done(failed == all.value().end() ? std::monostate() : std::move(*failed));
+    done(std::move(*std::ranges::max_element(all.value(), {}, gravity)));
   };
   return AllOf<std::monostate>::start(router_.runtime(), deadline.at, by_device.size(), std::move(answer),
                                       begin);

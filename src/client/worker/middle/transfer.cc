@@ -184,7 +184,7 @@ class Transfer final : public Cancellable,
 
   void settle(uint64_t sent_before, const ReplyView& reply) {
     const bool broken = session().should_retry(reply.status, reply.cause);
-    in_doubt_ = broken && writes() && (handle_ || raw_store_.keeps_blocks());
+    in_doubt_ = broken && writes() && (handle_ || raw_store_.keeps_blocks() || (refusal_ && done_));
     if (broken) {
       sent_ = std::min(sent_, sent_before);
     } else if (reply.status == Status::kNoMemory) {

@@ -89,6 +89,23 @@ TEST_F(Transfers, AWriteThatIsCutOffMidwayLandsWhole) {
   EXPECT_TRUE(read == written);
 }
 
+TEST_F(Transfers, ARefusalForMemoryWaitsUntilNoPieceOnABrokenLinkCanLand) {
+  pool.rigs[0].device->set_memory_budget(page.size());
+  claim->tenancy->session.set_mine(claim->entries[1].block, false);  // as if the permit were a sibling's
+  const Bytes value(4 * page.size());
+  std::optional<std::string> reason;
+  core.access_permitted(std::array{run(1, 0, value.size())}, Source(value), 60s,
+                        [&](const Result<>& result) { reason = Unavailable(result.error()).reason(); });
+  pool.loses_reply = [this, replies = 0]() mutable { return pool.down[0] = ++replies == 2; };
+  pool.pass(10ms);
+  pool.reset_links();
+  pool.pass(1s);
+  EXPECT_EQ(reason, std::nullopt);
+  pool.down[0] = false;
+  pool.pass(10s);
+  EXPECT_EQ(reason, "memory");
+}
+
 TEST_F(Transfers, ManySmallRunsShareOneRoundTrip) {
   std::vector<PermitRun> runs;
   for (size_t index = 0; index < 64; ++index) runs.push_back(run(index % 8, index * 4096, 4096));
@@ -164,6 +181,18 @@ TEST_F(Permits, RunsMayAlternateBetweenDevices) {
   std::swap(runs[0], runs[1]);
   EXPECT_EQ(access(std::as_writable_bytes(std::span(text))), std::nullopt);
   EXPECT_EQ(text, "cdabef");
+}
+
+TEST_F(Permits, ARefusalForMemoryHidesNoOtherDevicesTimeout) {
+  pool.rigs[runs[0].permit.block / kSegmentBlocks].device->set_memory_budget(1);
+  pool.down[runs[1].permit.block / kSegmentBlocks] = true;
+  for (PermitRun& run : runs) run.length = 256 << 10;
+  const Bytes value(512 << 10);
+  std::optional<std::string> reason;
+  core.access_permitted(runs, Source(value), 1s,
+                        [&](const Result<>& result) { reason = Unavailable(result.error()).reason(); });
+  pool.pass(2s);
+  EXPECT_NE(reason.value_or("memory"), "memory");
 }
 
 TEST_F(Permits, OneOfAnotherEraSaysWhoIsOutOfDate) {
