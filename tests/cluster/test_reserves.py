@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import os
 import random
+import time
 
 import pytest
 
@@ -45,6 +46,21 @@ def test_a_host_that_is_cut_off_and_reclaimed_takes_no_block_that_another_holds(
         fabric.reclaim(0)
         everything = rival.claim(32, wait=True, timeout=60)
         assert len(everything.blocks) == 32 and reserve.try_take() is None
+
+
+def test_a_worker_that_its_restarted_agent_cannot_find_is_swept_only_after_its_lease(configure):
+    cluster = configure(size="64MiB").start()
+    rival, worker, agent = cluster.connect(1), cluster.spawn_worker(0), cluster.agents[0]
+    worker.execute("claim = worker.claim()")
+    (file,) = agent.memory.glob("worker-*")
+    agent.stop()
+    file.unlink()
+    leased_until = time.monotonic() + 1
+    worker.execute("reserve = worker.reserve(4); assert reserve.try_take()")
+    worker.pause()
+    agent.start()
+    everything = rival.claim(32, wait=True, timeout=60)
+    assert len(everything.blocks) == 32 and time.monotonic() > leased_until
 
 
 def test_threads_that_share_a_reserve_never_get_a_block_twice_or_with_old_bytes(cluster):

@@ -134,7 +134,9 @@ struct Fence {
 struct SlotCommand {
   Epoch epoch;
   Slot slot;
-  std::array<uint8_t, 7> zero;
+  std::array<uint8_t, 6> zero;
+  // For FenceSlot, 1 unless the worker is known to have ended. Its lease then holds up the sweep.
+  uint8_t may_live;
 };
 
 static_assert(sizeof(RequestHeader) == 8 && sizeof(ReplyHeader) == 16 && sizeof(Miss) == 16);

@@ -143,6 +143,9 @@ State RunFolder::load() {
   }
   for (const auto& [slot, member] : state.members) strangers.erase(member.use);
   for (const Use use : strangers) remove_lock(use);
+  for (auto& [index, attachment] : state.attachments) {
+    std::erase_if(attachment.seats, [this](const auto& seat) { return !locks_.contains(seat.second.use); });
+  }
   return state;
 }
 

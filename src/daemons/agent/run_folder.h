@@ -17,6 +17,7 @@ class RunFolder {
   RunFolder(std::filesystem::path folder, Head head);
 
   // The saved state, caught up with the files of living workers. Removes the files of all but members.
+  // A worker whose file is gone may live or not, and has no seats in it.
   State load();
   void save(const State& state);  // throws std::system_error
 

@@ -37,6 +37,12 @@ std::optional<Epoch> Slots::epoch_of(Slot slot, Use use) const {
   return tenancy.number();
 }
 
+bool Slots::has_seat(Slot slot, Epoch epoch) const {
+  const auto& seats = context_.state.attachments.at(device_).seats;
+  const auto seat = seats.find(slot);
+  return seat != seats.end() && seat->second.epoch == epoch;
+}
+
 bool Slots::is_clean(Slot slot) const {
   return !records_[raw(slot)].tenancy.in_use() && records_[raw(slot)].owned == 0 && !sweeping_[raw(slot)];
 }
@@ -92,8 +98,12 @@ Task<Status> Slots::reconcile() {
     const auto member = context_.state.members.find(slot);
     const bool wanted = member != context_.state.members.end() && epoch_of(slot, member->second.use);
     if (!records_[raw(slot)].tenancy.in_use() || wanted) continue;
-    sent.push_back(
-        commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{records_[raw(slot)].tenancy.number(), slot})));
+    const Epoch epoch = records_[raw(slot)].tenancy.number();
+    // A device of 0.3.0 refuses this form, and heeds the next. To a later one that is a repeat.
+    if (!has_seat(slot, epoch))
+      std::ignore =
+          commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{.epoch = epoch, .slot = slot, .may_live = 1}));
+    sent.push_back(commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{epoch, slot})));
   }
   for (const Slot slot : seat_newcomers()) {
     const SlotLabel label = label_of(context_.state.members.at(slot));

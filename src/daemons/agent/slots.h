@@ -24,6 +24,8 @@ class Slots {
   Task<> reconcile_for_ever();
   Task<Status> reconcile();
   Task<> sweep_for_ever();
+  // Without one, the agent cannot tell whether that epoch's worker lives.
+  bool has_seat(Slot slot, Epoch epoch) const;
   std::bitset<kMaxSlots> unswept() const;
   std::vector<Slot> seat_newcomers();
 

@@ -18,6 +18,14 @@ uint64_t lease_until(DeviceTime end, Owner owner) {
   return static_cast<uint64_t>(end.time_since_epoch() / 1ms) << 16 | owner.incarnation_bits();
 }
 
+bool runs(uint64_t lease, Owner owner, DeviceTime now) {
+  return static_cast<uint16_t>(lease) == owner.incarnation_bits() && lease > lease_until(now, owner);
+}
+
+bool may_live(const Memory& memory, Owner holder) {
+  return (get(memory.tokens(holder.head()).slots_that_may_live) >> raw(holder.slot()) & 1) != 0;
+}
+
 }  // namespace
 
 void note_lease(const Memory& memory, const Call& call, const Range& range) {
@@ -29,9 +37,23 @@ void note_lease(const Memory& memory, const Call& call, const Range& range) {
   raise_to(lease_of(memory, owner), lease_until(call.now + kSweepWaitsFor, owner));
 }
 
+void note_if_slot_may_live(const Memory& memory, Owner holder, bool may_live) {
+  uint32_t& slots = memory.tokens(holder.head()).slots_that_may_live;
+  const uint32_t bit = 1U << raw(holder.slot());
+  put(slots, may_live ? get(slots) | bit : get(slots) & ~bit);
+}
+
+void keep_slots_lease(const Memory& memory, Owner holder) {
+  if (may_live(memory, holder)) put(memory.tokens(holder.head()).slots_lease, get(lease_of(memory, holder)));
+}
+
 bool is_leased(const Memory& memory, Owner owner, DeviceTime now) {
-  const uint64_t lease = get(lease_of(memory, owner));
-  return static_cast<uint16_t>(lease) == owner.incarnation_bits() && lease > lease_until(now, owner);
+  return runs(get(lease_of(memory, owner)), owner, now);
+}
+
+bool is_slot_leased(const Memory& memory, Owner holder, DeviceTime now) {
+  return holder.state() == BlockState::kOwned && may_live(memory, holder) &&
+         runs(get(memory.tokens(holder.head()).slots_lease), holder, now);
 }
 
 bool has_leases(const Memory& memory, Head head, DeviceTime now) {

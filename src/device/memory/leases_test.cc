@@ -15,8 +15,9 @@ class Lease : public testing::Test {
     worker.read<HeadRecord>(rig.layout.heads.at(0));
     return worker;
   }
-  std::vector<uint32_t> listed_at(DeviceTime time) const {
-    const Reply reply = rig.manager.at(time).load(rig.layout.stale[0].start, 2000 * sizeof(StaleBlock));
+  std::vector<uint32_t> listed_at(DeviceTime time, Stale kind = Stale::kOfIncarnations) const {
+    const Reply reply =
+        rig.manager.at(time).load(rig.layout.stale[raw(kind)].start, 2000 * sizeof(StaleBlock));
     std::vector<uint32_t> blocks;
     for (const StaleBlock& entry : read_all<StaleBlock>(reply.payload())) {
       if (!entry.word.is_free()) blocks.push_back(raw(entry.block));
@@ -54,6 +55,26 @@ TEST_F(Lease, KeepsOutTheLastIncarnationOfAWrapUntilThatCanSweep) {
   EXPECT_EQ(rig.newcomer(0).at(kStart + kTakeLease).command(Op::kAttach, attach), Status::kUnswept);
   EXPECT_EQ(rig.newcomer(0).at(kStart + kSweepWaitsFor).command(Op::kAttach, attach), Status::kOk);
   EXPECT_EQ(listed_at(kStart + kSweepWaitsFor), std::vector<uint32_t>{1});
+}
+
+TEST_F(Lease, OutlastsASlotsFenceOnlyIfItsWorkerMayLive) {
+  const Client agent = rig.attach(0);
+  const Client alive = rig.join(agent, 0);
+  const Client dead = rig.join(agent, 1);
+  ASSERT_EQ(rig.claim(alive, 7), Status::kOk);
+  ASSERT_EQ(rig.claim(dead, 8), Status::kOk);
+  alive.read<HeadRecord>(rig.layout.heads.at(0));
+  ASSERT_EQ(agent.command(Op::kFenceSlot, SlotCommand{alive.identity().epoch, Slot{0}, {}, 1}), Status::kOk);
+  ASSERT_EQ(rig.fence_slot(agent, alive), Status::kOk);
+  ASSERT_EQ(rig.fence_slot(agent, dead), Status::kOk);
+  rig.join(agent, 2).at(kStart + 1s).read<HeadRecord>(rig.layout.heads.at(0));  // a sibling's does not count
+  rig.open();
+  EXPECT_EQ(listed_at(kStart + kTakeLease, Stale::kOfSlots), std::vector<uint32_t>{8});
+  EXPECT_EQ(rig.release(rig.manager, 8), Status::kOk);
+  EXPECT_EQ(rig.release(rig.manager.at(kStart + kTakeLease), 7), Status::kMismatch);
+  EXPECT_EQ(listed_at(kStart + kSweepWaitsFor, Stale::kOfSlots), std::vector<uint32_t>{7});
+  EXPECT_EQ(rig.release(rig.manager.at(kStart + kSweepWaitsFor), 7), Status::kOk);
+  EXPECT_EQ(rig.disagreement(), "");
 }
 
 TEST_F(Lease, IsNotRenewedOnceFenced) {

@@ -234,6 +234,7 @@ Status Mailbox::fence_slot(const Call& call, const SlotCommand& command, Answer&
 
   SlotRecord& slot = memory_.slot(call.caller.head, command.slot);
   if (get(slot.tenancy) == Tenancy(command.epoch, Standing::kLive)) {
+    note_if_slot_may_live(memory_, entry.after, command.may_live != 0);
     shut_out(call, call.caller.head, slot.tenancy);
     finish_slot_fence(call, command.slot);
   } else {
@@ -249,6 +250,7 @@ void Mailbox::finish_slot_fence(const Call& call, Slot slot) {
   log::Record entry = slot_record(call, Op::kFenceSlot, {get(record.tenancy).number(), slot});
   entry.cause = FenceCause::kWorkerGone;
   entry.length = get(record.owned);
+  keep_slots_lease(memory_, entry.after);
   commit(call, entry, record.tenancy, Standing::kFenced);
 }
 

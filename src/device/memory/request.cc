@@ -92,7 +92,7 @@ bool is_well_formed(const Fence& fence) {
 
 bool is_well_formed(const SlotCommand& command) {
   return command.epoch != Epoch{} && raw(command.epoch) <= kMaxTenancyNumber &&
-         raw(command.slot) < kMaxSlots && is_zero(command.zero);
+         raw(command.slot) < kMaxSlots && command.may_live <= 1 && is_zero(command.zero);
 }
 
 template <typename Command>

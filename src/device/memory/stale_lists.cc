@@ -15,7 +15,8 @@ bool StaleLists::is_stale(Stale kind, Owner owner, DeviceTime now) const {
   if (kind == Stale::kOfIncarnations)
     return incarnation == Standing::kFenced && !is_leased(memory_, owner, now);
   return incarnation == Standing::kLive && owner.state() == BlockState::kOwned &&
-         get(memory_.slot(owner.head(), owner.slot()).tenancy).standing() == Standing::kFenced;
+         get(memory_.slot(owner.head(), owner.slot()).tenancy).standing() == Standing::kFenced &&
+         !is_slot_leased(memory_, owner, now);
 }
 
 void StaleLists::list(Stale kind, Answer& out, size_t entries, DeviceTime now) {

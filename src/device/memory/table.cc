@@ -330,6 +330,8 @@ Status Table::judge(const Call& call, OwnerChange& transfer) const {
   // A sweeper that reads the table cannot know of the lease, so this is a miss and no rejection.
   if (transfer.from_incarnation == Standing::kFenced && is_leased(memory_, transfer.from, call.now))
     return Status::kMismatch;
+  if (transfer.from_slot == Standing::kFenced && is_slot_leased(memory_, transfer.from, call.now))
+    return Status::kMismatch;
   // A chain renews a block only to put it back on offer.
   const bool renews = transfer.is_renewal() && !call.chained;
   if ((renews || transfer.from == Owner()) && census_.is_draining()) return Status::kDraining;
