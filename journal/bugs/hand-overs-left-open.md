@@ -4,10 +4,11 @@ Found by the model that made those fixes, by reading.
 
 | Fault | Why it stays | Test |
 |---|---|---|
-| `extent release --tag` can say "Released." while a late worker of 0.3.0 holds a hand-over | That library neither answers nor records its accept, so it looks like any idle worker. Counting all such workers' blocks would keep every release by tag from ending | `test_open_extents.py` |
+| `extent release --tag` can say "Released." while a late worker of 0.3.0 holds a hand-over, if it has accepted none since its device was upgraded | Only a device of 0.3.0 saw the accept, and neither it nor the worker keeps a trace of it | `test_open_extents.py` |
 
-No reader of the pool can mend that. A worker of 0.3.0 ends a hand-over's record as it accepts, and stores nothing while it is idle, so a paused holder and a running worker with a plain claim leave the same bytes.
-The agent could say which workers answer a question, but not whether they have read the request, and nothing while it is down. The fault ends when that worker is upgraded.
+[The device answers for such a worker](release-by-tag-says-released-while-held.md) once it has seen it accept one. Before that, a paused holder and an idle worker with a plain claim leave the same bytes and send the same nothing.
+Counting the blocks of all those workers would keep every release by tag from ending while one of them runs. Counting those that have ever read the requests would do the same for each that has closed a reserve or a listener.
+The fault ends with that worker's next hand-over, or its upgrade.
 
 Two others break no promise. A hand-over that the program did have, and puts back in a full inbox, is released with its other claims if its `close` times out. And if the device is killed between a record's CAS and the next word,
 and that worker then dies and is replaced, the offer's blocks wait for its deadline.

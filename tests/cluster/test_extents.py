@@ -11,7 +11,7 @@ import pytest
 
 import tenure
 from faults import settles_at
-from harness import BLOCK, TENURE, native_env, wait_until
+from harness import BLOCK, BUILD, TENURE, native_env, wait_until
 
 
 def add(cluster, head, tag, *arguments):
@@ -428,6 +428,23 @@ def test_a_released_extent_stays_off_the_list_while_its_worker_reuses_the_blocks
             wait_until(
                 lambda held=held: [(e.id, e.accepted, e.blocks) for e in fabric.list().extents] == held
             )
+
+
+@pytest.mark.skipif(BUILD.name != "build-narrow", reason="a generation wraps only in the narrow build")
+@pytest.mark.parametrize("kept", [0, 3])
+@pytest.mark.parametrize("age", range(4))
+def test_released_blocks_stay_off_the_list_when_their_generations_wrap(configure, kept, age):
+    cluster = configure(size="16MiB").start()
+    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
+    for _ in range(age):
+        worker.claim(8, wait=True).release()
+    added = fabric.add(1, "weights", 8, id="once", lifetime=600)
+    extent = worker.accept("weights")
+    extent.release_blocks(extent.blocks[kept:])
+    for _ in range(9):
+        with worker.claim(8 - kept, wait=True):
+            assert sum(listed.blocks for listed in fabric.list().extents) == kept
+    assert fabric.add(1, "weights", 8, id="once").ranges == added.ranges
 
 
 def test_an_extent_that_is_put_back_is_blank_whatever_its_host_stored_meanwhile(cluster):

@@ -4,33 +4,28 @@ import pytest
 
 import tenure
 from faults import paused
-from harness import BUILD
+from harness import TENURE
 from releases import build, programs_of
-
-
-@pytest.mark.skipif(BUILD.name != "build-narrow", reason="a generation wraps only in the narrow build")
-@pytest.mark.xfail(reason="a record knows its blocks only by their words", raises=AssertionError)
-def test_a_wrapped_generation_lists_no_released_extent(configure):
-    cluster = configure(size="16MiB").start()
-    fabric, worker = tenure.Fabric(cluster.dir), cluster.connect(1)
-    fabric.add(1, "weights", 8, lifetime=600)
-    worker.accept("weights").release()
-    for _ in range(12):
-        with worker.claim(8, wait=True):
-            assert not fabric.list().extents
 
 
 @pytest.mark.release_only
 @pytest.mark.timeout(1800)  # it may have to build that release
-@pytest.mark.xfail(reason="a worker of 0.3.0 gives no answer", raises=AssertionError)
-def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release(configure):
-    cluster = configure().start()
-    with programs_of(build("ce9eb04")):
+@pytest.mark.xfail(reason="only the device of 0.3.0 saw the accept", raises=AssertionError)
+def test_a_release_by_tag_waits_for_a_late_holder_that_accepted_before_the_devices_upgrade(configure):
+    old, cluster = build("ce9eb04"), configure()
+    device = cluster.devices[0]
+    device.argv[0] = old / "bin" / "tenure"
+    cluster.start()
+    with programs_of(old):
         late = cluster.spawn_worker(1)
-    fabric = tenure.Fabric(cluster.dir)
     cluster.connect(0).claim(4).give(1, "kv")
     late.execute("claim = worker.accept('kv')")
-    fabric.add(1, "kv", 1)
+    tenure.Fabric(cluster.dir).add(1, "kv", 1)
     cluster.connect(1).accept("kv").release()
+    device.stop()
+    device.argv[0] = TENURE
+    device.start()
+    cluster.connect(0).claim(timeout=60)
+    fabric = tenure.Fabric(cluster.dir)
     with paused(late):
         assert fabric.release(1, tag="kv", wait=0.2) == 4

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 import tenure
+from faults import paused
 from harness import BLOCK, TENURE, is_kept, kept_claim, wait_until
 from releases import build, programs_of
 from supervised import end_supervisor
@@ -110,6 +111,26 @@ def test_blocks_are_swept_on_a_device_that_was_not_upgraded(configure):
     cluster.agents[1].kill()
     wait_until(lambda: cluster.status()["free"] == 32 - 3, what="a dead host's blocks are free")
     assert claims[0].read(0, 4) == b"kept"
+
+
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_for_no_other(configure):
+    cluster = configure().start()
+    with programs_of(build("ce9eb04")):
+        late, bystander = cluster.spawn_worker(1), cluster.spawn_worker(1)
+    fabric = tenure.Fabric(cluster.dir)
+    cluster.connect(0).claim(4).give(1, "kv")
+    late.execute("claim, other = worker.accept('kv'), worker.claim(2)")
+    fabric.add(1, "kv", 1)
+    bystander.execute("other = worker.claim(3); worker.accept('kv').release()")
+    with paused(late):
+        assert fabric.release(1, tag="kv", wait=0.2) == 4 + 2
+    wait_until(lambda: [each.outstanding for each in fabric.list().releases] == [4])
+    late.execute("claim.release()")
+    wait_until(lambda: not fabric.list().releases)
+    fabric.add(1, "weights", 1)
+    with paused(bystander):
+        assert fabric.release(1, tag="weights", wait=30) == 0
 
 
 # Building a second release takes minutes. The short tests open its samples in docs/formats.

@@ -44,7 +44,7 @@ Task<std::optional<Extent>> ExtentOperator::describe(Head head, Found found) {
                 std::string(terms.tag.view()),
                 !found.offer.is_open(),
                 terms.count};
-  auto items = co_await offers::read_items(on.reader, on.layout, found.offer);
+  auto items = co_await offers::read_items(on.reader, on.layout, found.offer, /*struck_too=*/true);
   for (const offers::Item& item : reached(std::move(items), extent.device)) {
     extend(extent.ranges, on.site.first_block + raw(item.block));
   }

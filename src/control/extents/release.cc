@@ -91,6 +91,8 @@ Task<bool> ExtentOperator::await_answers(Head head, const std::vector<Posted>& p
       auto unanswered = co_await offers::read_unanswered(on.reader, on.layout, head);
       if (reached(std::move(unanswered), raw(each.device)).empty()) break;
       if (runtime_.now() >= end) co_return false;
+      // A worker of 0.3.0 answers only by its next read.
+      if (pause == kListingTime) on.reader.send(Op::kRing, bytes_of(head), {}, [](const ReplyView&) {});
       co_await sleep(runtime_, pause);
     }
   }
@@ -176,7 +178,7 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
     const Duration patience = std::min(kListingPatience, order.lifetime);
     const bool answered = co_await await_answers(head, planned, patience);
     known |= !answered;
-    // A worker of 0.3.0 lists what it holds, but gives no answer.
+    // A worker of 0.3.0 lists what it holds, but a device of 0.3.0 gives no answer for it.
     if (!known) known = co_await await_listing(head, order.tag, patience);
     if (known) co_await sleep(runtime_, kListingTime);
   }

@@ -76,13 +76,16 @@ Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offe
   co_return state.stage() == OfferStage::kUnused || use_of(state) != use_of(offer.state);
 }
 
-Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer) {
+Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer,
+                                                  bool struck_too) {
   std::vector<Item> items;
   if (offer.terms.count == 0) co_return items;
   const Reply reply = co_await channel.load(layout.offer_bodies.at(offer.index) + sizeof(Terms),
                                             offer.terms.count * sizeof(Item));
   if (!reply.ok()) co_return std::nullopt;
   items = read_all<Item>(reply.payload);
+  for (Item& item : struck_too ? std::span(items) : std::span<Item>())
+    item.block = Block{raw(item.block) & ~Item::kStruck};
   // Another host wrote them, and the device does not check what a body says.
   std::erase_if(items, [&](const Item& item) { return raw(item.block) >= layout.blocks; });
   co_return items;

@@ -53,7 +53,8 @@ Task<std::optional<Inbox>> read_inbox(Channel& channel, const Layout& layout, He
 Task<std::optional<Inbox>> read_standing(Channel& channel, const Layout& layout, Head head);
 // Whether its record has ended since it was read, so that what was read of its body is not its own.
 Task<std::optional<bool>> has_ended(Channel& channel, const Layout& layout, Offer offer);
-Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer);
+Task<std::optional<std::vector<Item>>> read_items(Channel& channel, const Layout& layout, Offer offer,
+                                                  bool struck_too = false);
 // Also nothing if the gaps do not fit the offer.
 Task<std::optional<std::vector<Gap>>> read_gaps(Channel& channel, const Layout& layout, Offer offer);
 // The size with which an extent was added. It has fewer blocks if only a part of it was put back.

@@ -3,9 +3,6 @@
 namespace tenure::offers {
 namespace {
 
-// Every worker polls, so it loads only these until they have all been needed. A request takes the first place
-// that is free, and leaves its traces there.
-constexpr size_t kFewPlaces = 3;
 constexpr uint64_t kRetracted = 1;  // a time long past
 
 bool was_used(const Request& place) { return place.until != DeviceTime() || place.written != DeviceTime(); }
@@ -20,41 +17,15 @@ Future<Reply> load_places(Channel& channel, const Layout& layout, Head head, siz
 
 uint64_t bits_of(DeviceTime time) { return time.time_since_epoch().count(); }
 
-// A worker's word has one more than its blocks above the low bits of its epoch. The words lie in the fields
-// that kAmount has no other use for.
-constexpr uint32_t kEpochs = 32;
-static_assert((kMaxPoolBlocks + 2) * kEpochs <= UINT32_MAX);
-size_t word_of(Slot slot) {
-  if (raw(slot) == kMaxSlots - 1) return offsetof(Request, first);
-  return offsetof(Request, tag) + offsetof(Tag, bytes) + raw(slot) * sizeof(uint32_t);
-}
-
 }  // namespace
-
-std::optional<BlockCount> Request::kept_in_all(Slot slot, Epoch epoch) const {
-  const auto word = read_as<uint32_t>(bytes_of(*this).subspan(word_of(slot)));
-  if (word == 0 || word % kEpochs != raw(epoch) % kEpochs) return std::nullopt;
-  return word / kEpochs - 1;
-}
-
-void Request::keep_in_all(Slot slot, Epoch epoch, BlockCount blocks) {
-  const auto word = static_cast<uint32_t>((blocks + 1) * kEpochs + raw(epoch) % kEpochs);
-  std::ranges::copy(bytes_of(word), room_of(*this).subspan(word_of(slot)).begin());
-}
-
-Address answer_of(const Layout& layout, Head head, Slot slot) {
-  return layout.requests.at(raw(head)) + (kRequestAreaBytes - kOldWantsBytes + raw(slot) * sizeof(Answer));
-}
 
 Task<std::optional<Postings>> read_postings(Channel& channel, const Layout& layout, Head head) {
   Reply reply = co_await load_places(channel, layout, head, kFewPlaces);
   if (reply.ok() && was_used(read_as<Request>(reply.payload, kFewPlaces - 1)))
     reply = co_await load_places(channel, layout, head, kRequestsPerHead);
   if (!reply.ok()) co_return std::nullopt;
-  Postings postings;
+  Postings postings{.asked = asked_in(reply.payload)};
   for (const Request& request : read_all<Request>(reply.payload)) {
-    // Those that have ended count too, so that an answer outlasts them.
-    if (request.wish == Wish::kTag) postings.asked += bits_of(request.written);
     if (request.until > reply.now && request.written == request.until) postings.standing.push_back(request);
   }
   co_return postings;

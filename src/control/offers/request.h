@@ -2,62 +2,17 @@
 #pragma once
 
 #include "control/offers/offer.h"
+#include "core/protocol/release_request.h"
 
 namespace tenure::offers {
-
-enum class Wish : uint8_t { kNone, kTag, kRange, kAmount, kDefragment };
-
-struct Request {
-  DeviceTime until{};  // also tells it from the others; a manager takes the place by a CAS of this word
-  Incarnation incarnation{};
-  Block first{};  // with `count`, for kRange and kDefragment
-  uint32_t count = 0;
-  Wish wish{};
-  std::array<uint8_t, 3> zero{};
-  // For kAmount, unless a command of 0.3.0 made it: the same in each device's copy. The copies are one
-  // request, which goes by kept_in_all(), since a worker may give back blocks of any device.
-  uint32_t order = 0;
-  Tag tag;
-  std::array<uint32_t, kMaxSlots> keep{};  // for kAmount: what each slot may go on holding here
-  DeviceTime written{};                    // equal to `until` once the rest is stored
-
-  bool concerns(Incarnation live) const { return incarnation == Incarnation{} || incarnation == live; }
-
-  // For an `order`: what a slot's worker may go on holding on all devices together. Nothing, if it is not
-  // asked.
-  std::optional<BlockCount> kept_in_all(Slot slot, Epoch epoch) const;
-  void keep_in_all(Slot slot, Epoch epoch, BlockCount blocks);
-};
-inline constexpr size_t kRequestsPerHead = (kRequestAreaBytes - kOldWantsBytes) / sizeof(Request);
 
 // How often a worker reads its host's requests. The agent usually announces a request first. This poll
 // covers an announcement that was lost, and claims that are newer than a request.
 inline constexpr Duration kRequestPoll = 1s;
 
-// The pool has no record of most hand-overs that were accepted, so silence does not show that a worker has
-// none under a tag. Before it first accepts one, it stores an Answer. It stores another whenever it has
-// listed what it holds under each tag that is asked for.
-class Answer {
- public:
-  Answer() = default;
-  Answer(Incarnation incarnation, Epoch epoch, uint64_t asked)
-      : bits_(asked << kWorkerBits | 1 << 19 | raw(incarnation) % 128 << 12 | raw(epoch) % 4096) {}
-
-  // Whether this is that worker's own answer, but to other requests.
-  bool is_older_than(Answer due) const {
-    return *this != due && (bits_ ^ due.bits_) % (1 << kWorkerBits) == 0;
-  }
-  bool operator==(const Answer&) const = default;
-
- private:
-  static constexpr unsigned kWorkerBits = 20;  // a slot's earlier worker may have left its answer
-  uint64_t bits_ = 0;
-};
-Address answer_of(const Layout& layout, Head head, Slot slot);
-
 struct Postings {
   std::vector<Request> standing;
-  uint64_t asked = 0;  // for an Answer: it changes with each new request by tag
+  uint64_t asked = 0;  // for an Answer
 };
 // Each of these three gives nothing if the device did not answer.
 Task<std::optional<Postings>> read_postings(Channel& channel, const Layout& layout, Head head);

@@ -56,6 +56,9 @@ struct Terms {
 
 // A block and the generation of its offered word.
 struct Item {
+  // The device adds this to `block` once an accepted block has been let go, before its word can recur.
+  static constexpr uint32_t kStruck = 1U << 31;
+
   Block block;
   uint32_t generation;
 };

@@ -4,7 +4,9 @@
 #include "device/memory/leases.h"
 #include "device/memory/mailbox.h"
 #include "device/memory/move.h"
+#include "device/memory/mute_workers.h"
 #include "device/memory/progress.h"
+#include "device/memory/recurrence.h"
 #include "device/memory/request.h"
 #include "device/memory/rotation.h"
 #include "device/memory/table.h"
@@ -43,6 +45,7 @@ struct Device::Parts {
         bodies(memory, Data::bodies_of(memory)),
         control(memory, staging, census, bodies),
         pledges(memory, census, control, bodies),
+        mute_workers(memory, control),
         table(memory, staging, census, pledges, summaries, data, latency),
         gate(memory, lanes),
         progress(memory, options.mark_key, now),
@@ -52,7 +55,7 @@ struct Device::Parts {
   void recover(DeviceTime now);
   void publish_backing() const;
   GateVerdict access(Call& call, const Session& session, Op op, ByteView payload, Answer& answer);
-  Status load(const Call& call, ByteView ranges, Answer& answer);
+  Status load(const Call& call, const Session& session, ByteView ranges, Answer& answer);
   Status store(const Call& call, ByteView payload);
   Status swap(const Call& call, ByteView bytes, Answer& answer);
   void note_expiry(const Call& call, const Cas& cas);
@@ -73,6 +76,7 @@ struct Device::Parts {
   Data bodies;
   ControlArea control;
   Pledges pledges;
+  MuteWorkers mute_workers;
   Table table;
   Gate gate;
   Progress progress;
@@ -114,7 +118,7 @@ GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, Byt
     if (is_beat(session, op)) answer.append(progress.mark_beat(call.now));
   }
   const Status status = op == Op::kCas    ? swap(call, payload, answer)
-                        : op == Op::kLoad ? load(call, payload, answer)
+                        : op == Op::kLoad ? load(call, session, payload, answer)
                                           : store(call, payload);
   // After the effects, so that no copy of the memory has the count without them.
   call.counted = session.answers != nullptr && verdict.status == Status::kOk;
@@ -122,7 +126,7 @@ GateVerdict Device::Parts::access(Call& call, const Session& session, Op op, Byt
   return {status, verdict.cause};
 }
 
-Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
+Status Device::Parts::load(const Call& call, const Session& session, ByteView ranges, Answer& answer) {
   Status status = call.standing;
   for (size_t i = 0; i < ranges.size() / sizeof(Range); ++i) {
     const auto range = read_as<Range>(ranges, i);
@@ -132,6 +136,7 @@ Status Device::Parts::load(const Call& call, ByteView ranges, Answer& answer) {
                               ? summaries.load(call, range, census.is_draining() ? 0 : census.free(), out)
                               : control.load(call, range, out);
     note_lease(memory, call, range);
+    mute_workers.note_load(call, session, range, out);
     summaries.show_occupancy(range.address, out);
     if (status == Status::kOk) status = result;
   }
@@ -145,6 +150,8 @@ Status Device::Parts::store(const Call& call, ByteView payload) {
 }
 
 Status Device::Parts::swap(const Call& call, ByteView bytes, Answer& answer) {
+  if (call.standing == Status::kOk && nears_recurrence(memory.layout(), bytes))
+    strike_released(memory, control, bodies);
   Table::Batch batch{bytes};
   for (uint32_t index = 0; index < batch.size;) {
     const Cas cas = batch[index];
@@ -154,6 +161,7 @@ Status Device::Parts::swap(const Call& call, ByteView bytes, Answer& answer) {
     } else if (memory.layout().marks.contains(cas.address)) {
       index = summaries.swap_marks(call, bytes, index, answer);
     } else {
+      mute_workers.note_swap(call, cas);
       control.swap(call, cas, index++, answer);
       if (answer.size() == missed && is_expiry(memory.layout(), cas)) note_expiry(call, cas);
       if (answer.size() == missed && is_revocation(memory.layout(), cas)) note_revocation(call, cas);
