@@ -17,4 +17,5 @@ and then leaves, as a cache's keeper does. Always asking for 60 s would keep an 
 **Changed check.** The long history's `shutdown-frees-blocks` still demanded 10 s of a host to which offers kept coming, and so failed. It now counts from the last offer, for at most 60 s. The scenario has two shutdowns:
 one that outlasts those 60 s, and one behind a quota that keeps offers away, which is judged as before.
 
-A model that read that change found it looser than the manual: a host that wrongly stays for over 10 s with nothing on offer is excused if an offer comes later. It should count from the first 10 s with no offer. Nor does the scenario assert that each shutdown was judged.
+A model that read that change found it looser than the manual: a host that wrongly stayed for over 10 s with nothing on offer was excused if an offer came later. It now counts from the first 10 s with no offer,
+and the scenario asserts that both shutdowns were judged.

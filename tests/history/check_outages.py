@@ -12,8 +12,12 @@ NOTICE = 600.0  # for how long `tenure health` tells of a clone or a rollback
 STALLED = 3.0  # `tenure health` names a manager or a host that has been silent for so long
 
 
+def in_10_s(case, start):
+    return (case.excuses.stalls() | case.excuses.device_out()).after(start, 10.0)
+
+
 def frees_in_10_s(case, start, end, is_free, evidence):
-    due = (case.excuses.stalls() | case.excuses.device_out()).after(start, 10.0)
+    due = in_10_s(case, start)
     for status in case.history.statuses_from(start):
         if status.latest > end:
             break
@@ -33,21 +37,21 @@ def swept_amid_reboots(case):
 def shutdown_frees_blocks(case):
     """If a host's workers die after its agent got SIGTERM, their blocks are free within 10 s.
 
-    Blocks on offer to the host put that off, by at most the grace.
+    That is the first 10 s in which nothing is on offer to the host, or those after the grace.
     """
     for fault in case.history.select("host", "shutdown"):
-        spared = (
-            status.earliest
-            for status in case.history.statuses_from(fault.start)
-            if status.earliest < min(fault.end, fault.start + GRACE)
-            and host_in(status, fault.head)["offered"]
-        )
+        start = fault.start
+        for status in case.history.statuses_from(fault.start):
+            if status.earliest >= min(fault.end, fault.start + GRACE, in_10_s(case, start)):
+                break
+            if host_in(status, fault.head)["offered"]:
+                start = status.earliest
 
         def is_free(status, head=fault.head):
             return not host_in(status, head)["blocks"] and not host_in(status, head)["awaiting_sweep"]
 
         if not case.excuses.managers_out(False).touches(fault.start, fault.end):
-            yield from frees_in_10_s(case, max(spared, default=fault.start), fault.end, is_free, fault)
+            yield from frees_in_10_s(case, start, fault.end, is_free, fault)
 
 
 @promise

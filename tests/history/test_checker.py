@@ -1606,6 +1606,14 @@ def offers_put_off_a_shutdown_for_good(s, bad):
     watch_for(s, 12, blocks=int(bad), offered=int(bad))
 
 
+@story("shutdown-frees-blocks")
+def a_late_offer_excuses_no_shutdown(s, bad):
+    s.fault("shutdown", "host", 30, meanwhile=True, head=0)
+    watch_for(s, 12 if bad else 4, blocks=1)
+    watch_for(s, 3, blocks=1, offered=1)
+    watch_for(s, 12, blocks=0)
+
+
 @story("silence-is-bounded")
 def dead_host_hides_among_stalls(s, bad):
     s.fault("kill", "agent", 40, meanwhile=True, head=0)

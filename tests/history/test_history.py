@@ -61,8 +61,11 @@ DUES = {"hosts-hold-their-due", "dues-are-not-asked-for"}  # only the caches' de
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
-def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play):
-    """Returns the promises that were never exercised. A run that fails leaves its history in `folder`."""
+def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play, times=()):
+    """Returns the promises that were never exercised. A run that fails leaves its history in `folder`.
+
+    `times` has how often some of them must be judged.
+    """
     transport, devices, size, seed = shape[:4]
     folder.mkdir()
     cluster = configure(hosts=hosts, size=size, devices=devices, managers=2, transport=transport)
@@ -83,6 +86,7 @@ def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Sta
     if broken := [name for name, outcome in outcomes.items() if outcome.violations]:
         shutil.copytree(cluster.dir / "logs", folder / "logs")
         pytest.fail(f"seed {stage.seed} broke {broken}; the history is in {folder}")
+    assert {name: outcomes[name].exercised for name in times} == dict(times)
     shutil.rmtree(folder)
     return {name for name, outcome in outcomes.items() if not outcome.exercised}
 
@@ -186,7 +190,7 @@ def test_offers_of_several_requests_keep_every_promise(configure, tmp_path, shap
 @pytest.mark.long
 @pytest.mark.parametrize("shape", RECOVERING, ids=name)
 def test_hard_recoveries_keep_every_promise(configure, tmp_path, shape):
-    how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries}
+    how = {"make": upkeep.RoomyStage, "play": upkeep.play_recoveries, "times": {"shutdown-frees-blocks": 2}}
     missed = exercise(configure, tmp_path / "history", shape, 40, **how)
     wanted = set(all_promises(["outages"])) - {"silence-is-bounded"} | {"values-outlive-the-keeper"}
     assert not missed.intersection([*ALWAYS_EXERCISED, *wanted])
