@@ -126,6 +126,10 @@ class Daemon:
     def running(self):
         return self.process is not None and self.process.poll() is None
 
+    @property
+    def awake(self):
+        return self.running and Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] != "T"
+
     def start(self, *more_arguments):
         assert not self.running
         self._reap()
@@ -209,6 +213,7 @@ class Cluster:
         self.devices = [self.device_daemon(index) for index in range(devices)]
         self.managers = [self.manager_daemon(index) for index in range(managers)]
         self.agents = [self.agent_daemon(head) for head in range(hosts)]
+        self._as_made = self._setup()
 
     # Daemons, not yet started. close() ends them all.
 
@@ -310,13 +315,23 @@ class Cluster:
         parts[index + 1] = "".join(f"{k} = {json.dumps(v)}\n" for k, v in values.items()) + parts[index + 1]
         file.write_text(header.join(parts))
 
+    def _setup(self):
+        return [list(daemon.argv) for daemon in self.others], files_of(self.dir)
+
+    def _reaches_every_device(self):
+        """Whether no agent can have a reason to wait for one."""
+        with contextlib.suppress(OSError):  # a test may have taken the folder away
+            return all(device.awake for device in self.devices) and self._setup() == self._as_made
+        return False
+
     def close(self):
         """Ends every process, gives the memory back, and fails if a daemon crashed or a sanitizer spoke."""
         try:
             for worker in self.workers:
                 worker.discard()
+            end = Daemon.stop if self._reaches_every_device() else Daemon.dismiss
             for daemon in reversed(self.others):
-                daemon.dismiss()
+                end(daemon)
         finally:
             for daemon in self.others:
                 if daemon.running:
