@@ -86,7 +86,11 @@ Task<bool> OfferCleaner::is_spent(const Inbox& inbox, const Offer& offer) {
     // A stall of the device counts as one round, since it held up the offer's parties as well.
     sighting.stuck += std::min(inbox.now - std::exchange(sighting.last, inbox.now), kAgentsRound);
     watched_.insert(static_cast<Head>(offer.index / kOffersPerHead));
-    if (sighting.stuck < kStepLimit) co_return false;
+    if (sighting.stuck < kStepLimit) {
+      const Owner party = Owner::from_bits(offer.state.party());
+      if (party.state() != BlockState::kOwned) co_return false;  // a manager has no slot to show its end
+      co_return !co_await may_be_live_slot(party);
+    }
     if (!inbox.is_for_live_head(offer) || inbox.now >= offer.terms.deadline) co_return true;
     const bool at_work = co_await may_be_at_work(offer);
     co_return !at_work;

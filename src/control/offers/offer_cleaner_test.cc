@@ -27,6 +27,26 @@ TEST(OfferCleaner, WithdrawsManyOverdueOffersInAFewRoundTrips) {
   EXPECT_EQ(rig.header().free, 512);
 }
 
+TEST(OfferCleaner, FreesWithinASecondWhatADeadWorkerHadBegunToAccept) {
+  control::TestPool pool;
+  device::Rig& rig = pool.add(512);
+  const device::Client agent = rig.attach(0);
+  const device::Client worker = rig.join(agent);
+  TableSession manager(pool, {pool.sites[0].endpoint, 0, 512, Credential{rig.manager.identity()}});
+  Entries entries{{Block{0}, Word()}};
+  ASSERT_EQ(pool.run(publish(manager, entries, {})), Published::kReady);
+  const Offer offer = pool.run(read_inbox(manager.claims(), rig.layout, Head{0})).value().offers.at(0);
+  ASSERT_EQ(worker.swap({offer.moved_to(rig.layout, OfferStage::kTaken, worker.holder().bits())}),
+            Status::kOk);
+  OfferCleaner cleaner(manager.claims(), rig.layout);
+  const Task<> cleaning = cleaner.run(std::nullopt);
+  pool.pass(1s);
+  EXPECT_EQ(rig.header().free, 511);
+  ASSERT_EQ(rig.fence_slot(agent, worker), Status::kOk);
+  pool.pass(500ms);
+  EXPECT_EQ(rig.header().free, 512);
+}
+
 TEST(OfferCleaner, ANewIncarnationsAgentEmptiesTheInboxOfTheLastAtOnce) {
   control::TestPool pool;
   device::Rig& rig = pool.add(512);
