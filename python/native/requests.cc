@@ -62,10 +62,11 @@ class ReleaseRequests {
   std::optional<ReleaseRequest> get(double timeout) {
     const Clock::time_point deadline = Clock::now() + to_timeout(timeout);
     return without_gil([&] {
-      // Throws in a forked child, which must not touch the parent's descriptor.
-      std::ignore = worker_->head();
       std::optional<ReleaseRequest> request;
-      while (!(request = mailbox_->take()) && Clock::now() < deadline && !GilReleased::interrupted()) {
+      for (bool interrupted = false; !interrupted; interrupted = GilReleased::interrupted()) {
+        // Throws in a forked child, which must not touch the parent's descriptor.
+        std::ignore = worker_->head();
+        if ((request = mailbox_->take()) || Clock::now() >= deadline) break;
         mailbox_->wait_for(1, std::min(deadline, Clock::now() + kInterruptCheck));
       }
       return request;

@@ -61,7 +61,9 @@ DUES = {"hosts-hold-their-due", "dues-are-not-asked-for"}  # only the caches' de
 ALWAYS_EXERCISED = ["one-owner", "zeros", "writes-stay", "holder-keeps", "no-leak", "fitting-claim-granted"]
 
 
-def exercise(configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play, times=()):
+def exercise(
+    configure, folder, shape, seconds, topics=TOPICS, hosts=3, make=Stage, play=nemesis.play, times=()
+):
     """Returns the promises that were never exercised. A run that fails leaves its history in `folder`.
 
     `times` has how often some of them must be judged.

@@ -271,6 +271,47 @@ print(claim.read(0, 6).decode(), claim.release())
         assert process.communicate() == ("parent True\n", "")
 
 
+@forks
+@pytest.mark.parametrize("call", ["worker.accept('never', 600)", "worker.release_requests().get(600)"])
+def test_a_child_that_a_signal_handler_forks_leaves_the_call_to_its_parent(one_cluster, call):
+    body = f"""
+import signal
+def fork(*_):
+    if child := os.fork():
+        raise SystemExit(os.waitpid(child, 0)[1] >> 8)
+    signal.signal(signal.SIGALRM, signal.SIG_DFL)
+    signal.alarm(20)
+signal.signal(signal.SIGALRM, fork)
+signal.setitimer(signal.ITIMER_REAL, 0.3)
+try:
+    {call}
+except tenure.Unavailable as error:
+    os._exit(7 if "fork" in str(error) else 1)
+"""
+    with script(one_cluster, body) as process:
+        assert process.wait() == 7
+
+
+@forks
+@pytest.mark.release_only
+def test_children_that_are_forked_while_the_first_cipher_is_set_up_can_claim(configure):
+    cluster = configure(hosts=1, transport="tcp")
+    config = cluster.dir / "cluster.toml"
+    config.write_text("encrypt_loopback = true\n" + config.read_text())
+    body = f"""
+import signal
+for _ in range(16):
+    if os.fork() == 0:
+        signal.alarm(30)
+        os._exit(not tenure.connect({str(cluster.dir)!r}, 0, timeout=30).claim(timeout=30).release(30))
+print([os.wait()[1] for _ in range(16)].count(0))
+"""
+    cluster.start()
+    for _ in range(5):
+        with script(cluster, body) as process:
+            assert process.communicate() == ("16\n", "")
+
+
 def test_a_claim_is_handed_over_and_given_back_in_part_on_request(one_cluster, worker):
     receiver = one_cluster.connect(1)
     requests = receiver.release_requests()

@@ -12,6 +12,7 @@ import pytest
 from values import KIB, MIB, REAL_SIZES, forks, spawn_user, value_of
 
 import tenure
+from faults import paused
 from harness import BLOCK, TENURE, is_running, wait_until
 from tenure.cache import Cache
 
@@ -257,6 +258,34 @@ if os.fork() == 0:
     os._exit(0 if cache.get("7") == value_of(7, 50_000) and cache.set("child", b"hello") else 1)
 result = os.wait()[1] == 0 and cache.get("child") == b"hello"
 """)
+
+
+@forks
+@pytest.mark.parametrize(
+    "call", ["get('key') == b'old'", "get_many(['key'] * 2) == [b'old'] * 2", "set('key', b'new')"]
+)
+def test_a_child_that_a_signal_handler_forks_leaves_the_call_to_its_parent(daemons, open_cache, call):
+    cache, user, device = open_cache(daemons), spawn_user(daemons, timeout=600), daemons.devices[0]
+    assert cache.set("key", b"old")
+    with paused(device):
+        assert user.execute(f"""
+def fork(*_):
+    global ended
+    if child := os.fork():
+        ended = os.waitpid(child, 0)[1] >> 8
+        os.kill({device.pid}, signal.SIGCONT)
+    else:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        signal.alarm(20)
+        sys.exit()
+signal.signal(signal.SIGALRM, fork)
+try:
+    signal.setitimer(signal.ITIMER_REAL, 0.3)
+    result = cache.{call} and ended == 7
+except SystemExit:
+    os._exit(7)
+""")
+    assert cache.get("key") == (b"new" if "new" in call else b"old")
 
 
 @pytest.fixture

@@ -55,12 +55,13 @@ std::optional<CacheStats> ask_stats(cache::HostAccess& host, const CacheOptions&
 struct Membership {
   Membership(const CacheOptions& given, Duration patience)
       : options(given), host(cache::HostAccess::of(given.socket, given)) {
-    absl::Cleanup leave = [this] { host->leave(options); };
+    absl::Cleanup undo = [this] { leave(); };
     host->join(options, patience);
-    std::move(leave).Cancel();
+    std::move(undo).Cancel();
   }
   Membership(const Membership&) = delete;
-  ~Membership() {
+  ~Membership() { leave(); }
+  void leave() const {
     if (!host->is_inherited()) host->leave(options);
   }
 

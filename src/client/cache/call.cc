@@ -1,5 +1,7 @@
 #include "client/cache/call.h"
 
+#include <unistd.h>
+
 namespace tenure::cache {
 
 bool Call::is_interrupted() {
@@ -13,12 +15,14 @@ bool Call::is_interrupted() {
 void Call::call_back(const std::function<void()>& callback) {
   // That code may switch to another greenlet, which takes over this stack's addresses.
   Call* const call = std::exchange(innermost_, nullptr);
+  const pid_t process = getpid();
   try {
     callback();
   } catch (...) {
     if (call != nullptr && !std::exchange(call->interrupted_, true)) call->thrown_ = std::current_exception();
   }
   innermost_ = call;
+  if (call != nullptr && getpid() != process) throw Forked();
 }
 
 }  // namespace tenure::cache

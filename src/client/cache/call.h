@@ -16,7 +16,12 @@ class Call {
   template <typename Work>
   static void run(const CacheOptions& options, Work work) {
     Call call(options);
-    work();
+    try {
+      work();
+    } catch (const Forked&) {
+      if (!call.thrown_)
+        Error(Failure::kUnavailable, "this call belongs to the parent process, from before a fork").raise();
+    }
     if (call.thrown_) std::rethrow_exception(call.thrown_);
   }
 
@@ -26,6 +31,10 @@ class Call {
   static void call_back(const std::function<void()>& callback);
 
  private:
+  // Takes a child that a callback has forked out of the call, past every handler. The call is the parent's to
+  // finish.
+  struct Forked {};
+
   explicit Call(const CacheOptions& options) : options_(options), outer_(std::exchange(innermost_, this)) {}
   ~Call() { innermost_ = outer_; }
 

@@ -107,6 +107,7 @@ HostAccess::Writing::Writing(HostAccess& host, EntryRef reserved) : host_(host),
 }
 
 HostAccess::Writing::~Writing() {
+  if (host_.is_inherited()) return;
   const MutexLock lock(host_.mutex_);
   host_.writing_.erase(std::ranges::find(host_.writing_, reserved_));
 }

@@ -106,6 +106,7 @@ void Engine::close(Timeout timeout, bool interruptible) {
     });
   }
   const Wait wait = interruptible ? perform(closed_) : Wait();
+  if (wait.thrown && inert()) std::rethrow_exception(wait.thrown);
   if (!wait.done) prompt([](worker::WorkerCore& core) { core.end_close(); });
   shared_loop_.wait(closed_);
   {
@@ -137,7 +138,9 @@ Engine::Wait Engine::perform(SharedLoop::BlockingCall& call) {
   for (bool done = shared_loop_.perform(call, next_interrupt_check()); !done;
        done = shared_loop_.wait(call, next_interrupt_check())) {
     try {
-      if (interrupted_()) return {.done = false};
+      const bool interrupted = interrupted_();
+      check_process();  // a signal handler may have forked
+      if (interrupted) return {.done = false};
     } catch (...) {
       return {.done = false, .thrown = std::current_exception()};
     }

@@ -34,6 +34,10 @@ class Engine : public std::enable_shared_from_this<Engine> {
         std::make_unique<BlockedCall<T, Begin>>(*flag, *this, checked_timeout(timeout), std::move(begin));
     const Wait wait = perform(*call);
     if (!wait.done) {
+      if (inert()) {
+        std::ignore = call.release();  // it goes on in the parent
+        std::rethrow_exception(wait.thrown);
+      }
       const bool answered = cut_short(call);
       if (wait.thrown) {
         if (answered && call->result) drop_claims(*call->result);

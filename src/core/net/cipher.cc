@@ -2,7 +2,9 @@
 
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
+#include <pthread.h>
 
+#include <mutex>
 #include <system_error>
 
 namespace tenure::net {
@@ -14,6 +16,12 @@ using Tag = std::array<std::byte, 16>;
 // OpenSSL would shut down at exit before every handler and global that is older than its first use, and
 // those may still call a worker.
 [[maybe_unused]] const int kOutlivesExit = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
+// A fork waits while a cipher is set up, or the child would inherit OpenSSL's locks with no thread to open
+// them.
+std::mutex setting_up;
+[[maybe_unused]] const int kHoldingOffForks =
+    pthread_atfork([] { setting_up.lock(); }, [] { setting_up.unlock(); }, [] { setting_up.unlock(); });
 
 // It is kept for good, since a program that started OpenSSL before it loaded this library still shuts it
 // down, and nothing can be fetched after that.
@@ -33,6 +41,7 @@ void require(bool succeeded) {
 
 Cipher::Direction::Direction(const Key& key, bool seals)
     : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
+  const std::lock_guard no_forks(setting_up);
   require(context_ && algorithm() != nullptr &&
           EVP_CipherInit_ex(context_.get(), algorithm(), nullptr, key.data(), nullptr, seals ? 1 : 0) == 1);
 }
