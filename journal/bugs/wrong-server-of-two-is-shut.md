@@ -10,6 +10,6 @@
 - **Cause.** The memory with the higher `born` won, but any admission raises that, and a new founding starts it over. Being shut lapsed after 5 s. Managers looked only for the memory that they had seen, commands for none, and the list of addresses did not say whose it was.
 - **Fix.** What counts is the order of the addresses, which only a manager that knows both can state. It ranks the later one higher, and leaves that rank on the old server, which then stays shut. Any memory at a former address counts. A command admits only a device that is being added. The list names its runtime folder.
 - **Attempts.** Letting each manager's own address always win makes two managers shut each other's server when a device moves back. Ranking an address only once it served let a former server win that answered within that half second.
-- **A second case.** A model that tested this fix gave one manager the old file again, and its ranks then shut the live server for one that no host used. Now a server with hosts is never shut while no host beats on the other, and `health` names both (`with_hosts_is_not_shut`).
+- **A second case.** A model that tested this fix gave one manager the old file again, and its ranks then shut the live server for one that no host used. Now a server with hosts is never shut while no host beats on the other, and `health` names both (`changed_by_mistake`).
 - **Cost.** With no manager, a device that has lost its memory stays out of use; a command used to admit it. To move a device back to shut memory takes a manager that remembers the move, or `tenure down` there.
 - **Tests.** `tests/cluster/test_two_servers.py`, from `a_command_with_the_new_address` to `a_copy_of_a_folder`; `NewMemory.IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded`. `IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRemoved` now asks a manager what it asked a command.

@@ -32,6 +32,11 @@ class Move:
         for file in (self.rack.top / name / "cluster.toml" for name in names):
             file.write_text(file.read_text().replace(*(reversed(ports) if back else ports)))
 
+    def admit_the_spare_unused(self):
+        with paused(self.rack.daemons["d0"]):
+            self.tell("admin", "m0")
+            wait_until(lambda: self.state() == "serving", timeout=60)
+
     def is_named(self):
         return f"still runs at {self.old}" in self.rack.tenure("health", check=False).stdout
 
@@ -68,9 +73,13 @@ def test_the_spare_serves_only_once_the_old_server_has_stopped(move, devices):
     wait_until(lambda: move.state() == "serving", timeout=60)
 
 
-def test_an_address_that_was_changed_by_mistake_costs_no_claim(move):
+@pytest.mark.parametrize("both_serve", [False, True])
+def test_an_address_that_was_changed_by_mistake_costs_no_claim(move, both_serve):
     move = move()
-    move.tell("admin", "m0")
+    if both_serve:
+        move.admit_the_spare_unused()
+    else:
+        move.tell("admin", "m0")
     wait_until(move.is_named, timeout=60)
     move.tell("admin", "m0", back=True)
     move.rack.tenure("quota", "h1", "1GiB", "--timeout", "60s")
@@ -137,17 +146,6 @@ def test_a_device_can_return_to_a_server_that_was_shut(move):
         claim = move.worker.claim(1, wait=True, timeout=60)
     wait_until(lambda: move.state(at="spare") not in (None, "serving"), timeout=60)
     assert claim.read(0, 1) == b"\0"
-
-
-def test_a_server_with_hosts_is_not_shut_for_one_that_has_none(move):
-    move = move()
-    with paused(move.rack.daemons["d0"]):
-        move.tell("admin", "m0")
-        wait_until(lambda: move.state() == "serving", timeout=60)
-    wait_until(move.is_named, timeout=60)
-    move.tell("admin", "m0", back=True)
-    move.rack.tenure("quota", "h1", "1GiB", "--timeout", "60s")
-    assert move.claim.read(0, 4) == b"kept"
 
 
 def test_a_managers_old_disk_spares_a_replacement_that_began_a_new_policy(move):
