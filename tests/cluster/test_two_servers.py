@@ -11,6 +11,14 @@ from faults import dead, paused
 from harness import is_kept, kept_claim, wait_until, watch
 
 
+def is_fenced(claim):
+    try:
+        claim.read(0, 4)
+    except tenure.Fenced:
+        return True
+    return False
+
+
 class Move:
     def __init__(self, rack, port):
         self.rack, self.port = rack, port
@@ -44,11 +52,7 @@ class Move:
         return self.rack.status(at).get("devices", [{}])[0].get("state")
 
     def is_fenced(self):
-        try:
-            self.claim.read(0, 4)
-        except tenure.Fenced:
-            return True
-        return False
+        return is_fenced(self.claim)
 
 
 @pytest.fixture
@@ -179,18 +183,42 @@ def test_a_copy_of_a_folder_is_no_rival_of_the_original(configure, tmp_path):
     assert is_kept(kept_claim(copy.start().connect(0))) and is_kept(claim)
 
 
-@pytest.mark.release_only
-@pytest.mark.xfail(reason="to the first server this is a restart with no manager", raises=AssertionError)
-def test_a_device_that_returns_to_its_first_memory_keeps_a_ban(move):
+def test_a_ban_reaches_a_former_server_that_still_serves_and_spares_the_other_hosts(move):
     move = move()
     rack = move.rack
-    with dead(rack.daemons["d0"]):
-        move.tell("admin", "m0", "h1")
-        rack.wait_live(1)
-        rack.tenure("ban", "h1", "--timeout", "60s")
-        rack.daemons["spare"].kill()
+    banned = kept_claim(rack.connect("h1"))
+    move.admit_the_spare_unused()
+    rack.tenure("ban", "h1", "--timeout", "60s")
+    wait_until(lambda: is_fenced(banned), timeout=60)
+    rack.tenure("unban", "h1", "--timeout", "60s")
+    wait_until(lambda: rack.status("d0")["hosts"][1]["state"] == "live", timeout=60)
+    assert move.claim.read(0, 4) == b"kept"
+
+
+def ban_on_the_spare(move):
+    """Then the spare dies, and all but the manager are given the old address again."""
+    move.tell("admin", "m0", "h1")
+    move.rack.wait_live(1)
+    move.rack.tenure("ban", "h1", "--timeout", "60s")
+    move.rack.daemons["spare"].kill()
     move.tell("admin", "h1", back=True)
-    assert not watch(lambda: rack.state_of(1) == "live", 30), "the banned host is served"
+
+
+def test_a_device_that_returns_to_its_first_memory_gets_a_ban_before_the_manager_is_told(move):
+    move = move()
+    with dead(move.rack.daemons["d0"]):
+        ban_on_the_spare(move)
+    wait_until(lambda: move.rack.state_of(1) == "banned", timeout=60)
+
+
+@pytest.mark.release_only
+@pytest.mark.xfail(reason="to the first server this is a restart with no manager", raises=AssertionError)
+def test_a_device_that_returns_to_its_first_memory_keeps_a_ban_with_no_manager(move):
+    move = move()
+    with dead(move.rack.daemons["d0"]):
+        ban_on_the_spare(move)
+        move.rack.daemons["m0"].kill()
+    assert not watch(lambda: move.rack.state_of(1) == "live", 30), "the banned host is served"
 
 
 @pytest.mark.release_only

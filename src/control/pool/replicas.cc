@@ -73,6 +73,40 @@ std::vector<Fence> fences_due(const Replica& copy) {
   return fences;
 }
 
+Task<Status> send_fences_due(ManagerPort& port, const Replica& copy) {
+  std::vector<Fence> fences = fences_due(copy);
+  // The heads were read after the bans, so a host may have attached after its ban was lifted.
+  if (std::ranges::count(fences, FenceCause::kBan, &Fence::cause) > 0) {
+    Replica later = co_await read_replica(port.reader, port.layout);
+    if (!later.ok()) co_return later.heads.status;
+    if (later.heads.id != copy.heads.id) co_return Status::kWrongDevice;
+    later.heads = copy.heads;
+    fences = fences_due(later);
+  }
+  const Status status = co_await port.fence(copy.heads.id, std::move(fences));
+  co_return status;
+}
+
+// It goes first, or the settings that were made since it rose would pass for those of a lost past.
+std::vector<Cas> floor_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
+  std::vector<Cas> writes;
+  raise_to(writes,
+           ManagersBoard::at(layout, offsetof(ManagersBoard, policy) + offsetof(PoolPolicy, counter_floor)),
+           ManagersBoard::of(copy.heads.header).policy.counter_floor, policy.pool.counter_floor);
+  return writes;
+}
+
+std::vector<Cas> bans_missing(const Layout& layout, const Replica& copy, const Policy& policy) {
+  std::vector<Cas> writes;
+  for (const auto& [head, wanted] : policy.heads) {
+    const PolicyRecord& held = copy.records[raw(head)];
+    const Address record = layout.policy.at(raw(head));
+    raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
+    raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
+  }
+  return writes;
+}
+
 // One run of Replicas::settle: rounds of reading all and writing what is missing, until nothing is.
 class Settlement {
  public:
@@ -281,17 +315,6 @@ class Settlement {
     return chain;
   }
 
-  // It goes first, or the settings that were made since it rose would pass for those of a lost past.
-  std::vector<Cas> floor_missing(size_t device) const {
-    std::vector<Cas> writes;
-    raise_to(writes,
-             ManagersBoard::at(ports_[device].layout,
-                               offsetof(ManagersBoard, policy) + offsetof(PoolPolicy, counter_floor)),
-             ManagersBoard::of(copies_[device].heads.header).policy.counter_floor,
-             policy_.pool.counter_floor);
-    return writes;
-  }
-
   std::vector<Cas> settings_missing(size_t device) const {
     const Layout& layout = ports_[device].layout;
     const Replica& copy = copies_[device];
@@ -308,14 +331,13 @@ class Settlement {
     raise_words(offsetof(ManagersBoard, draining), policy_.draining);
     raise_words(offsetof(ManagersBoard, devices), policy_.devices);
     raise_words(offsetof(ManagersBoard, policy), policy_.pool);
+    std::ranges::copy(bans_missing(layout, copy, policy_), std::back_inserter(writes));
     for (const auto& [head, wanted] : policy_.heads) {
-      const PolicyRecord& held = copy.records[raw(head)];
-      const Address record = layout.policy.at(raw(head));
-      raise_to(writes, record + offsetof(PolicyRecord, banned), held.banned, wanted.banned);
-      raise_to(writes, record + offsetof(PolicyRecord, key_floor), held.key_floor, wanted.key_floor);
-      raise_to(writes, record + offsetof(PolicyRecord, quota), held.quota, wanted.quota);
+      raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, quota),
+               copy.records[raw(head)].quota, wanted.quota);
     }
-    if (std::vector<Cas> floor = floor_missing(device); !floor.empty()) writes = std::move(floor);
+    if (std::vector<Cas> floor = floor_missing(layout, copy, policy_); !floor.empty())
+      writes = std::move(floor);
     // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
     // or a party with an old disk would take these settings for an earlier founding's, and raise its own
     // above them.
@@ -359,7 +381,7 @@ class Settlement {
   // cannot attach in between.
   Task<> write(size_t device) {
     std::vector<Cas> writes;
-    if (copies_[device].admitting()) writes = floor_missing(device);
+    if (copies_[device].admitting()) writes = floor_missing(ports_[device].layout, copies_[device], policy_);
     if (writes.empty() && copies_[device].admitting()) writes = admission(device);
     if (writes.empty()) writes = settings_missing(device);
     if (writes.empty() && known_[device]) {
@@ -382,16 +404,7 @@ class Settlement {
   }
 
   Task<> enforce(size_t device) {
-    std::vector<Fence> fences = fences_due(copies_[device]);
-    // The heads were read after the bans, so a host may have attached after its ban was lifted.
-    if (std::ranges::count(fences, FenceCause::kBan, &Fence::cause) > 0) {
-      Replica later = co_await read_replica(ports_[device].reader, ports_[device].layout);
-      if (!later.ok()) co_return fail(device, later.heads.status);
-      if (later.heads.id != copies_[device].heads.id) co_return fail(device, Status::kWrongDevice);
-      later.heads = copies_[device].heads;
-      fences = fences_due(later);
-    }
-    const Status status = co_await ports_[device].fence(copies_[device].heads.id, std::move(fences));
+    const Status status = co_await send_fences_due(ports_[device], copies_[device]);
     if (status != Status::kOk) fail(device, status);
   }
 
@@ -452,6 +465,23 @@ Task<Replica> read_replica(Channel& channel, const Layout& layout) {
     if (!copy.ok()) co_return copy;
     copy.records = read_all<PolicyRecord>(ByteView(reply.payload).subspan(sizeof(ControlHeader)));
     if (standing(read_as<ControlHeader>(reply.payload)) == standing(copy.heads.header)) co_return copy;
+  }
+}
+
+Task<> bring_bans(ManagerPort& port, Policy policy) {
+  for (unsigned round = 1; round <= kMostRounds; ++round) {
+    const Replica copy = co_await read_replica(port.reader, port.layout);
+    // Counters of different foundings cannot be compared.
+    if (!copy.serves() || ManagersBoard::of(copy.heads.header).founded != policy.founded) co_return;
+    std::vector<Cas> writes = floor_missing(port.layout, copy, policy);
+    if (writes.empty()) writes = bans_missing(port.layout, copy, policy);
+    if (writes.empty()) {
+      co_await port.fence(copy.heads.id, fences_of_revoked_keys(copy, policy));
+      co_await send_fences_due(port, copy);
+      co_return;
+    }
+    Channel channel = port.pinned(copy.heads.id, Purpose::kBulk);
+    co_await channel.cas(writes);
   }
 }
 

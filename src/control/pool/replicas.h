@@ -66,6 +66,10 @@ class ManagerPort {
   const Credential credential_;
 };
 
+// For a server that the pool has left, but that still serves: gives it the bans and revocations, and fences
+// the hosts that they hit. It takes nothing from there.
+Task<> bring_bans(ManagerPort& port, Policy policy);
+
 class Replicas {
  public:
   // `party` is a manager's index, or kOperator. `managers` matters to managers alone, and is 0 for one that

@@ -17,7 +17,8 @@ constexpr Duration kRedial = 10ms;  // the channel adds its own backoff
 
 }  // namespace
 
-DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due)
+DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment,
+                             const control::Policy& policy, Signal& policy_due)
     : runtime_(port.reader.runtime()),
       port_(port),
       environment_(environment),
@@ -26,6 +27,7 @@ DeviceManager::DeviceManager(control::ManagerPort& port, ManagerEnvironment& env
       chores_(port.pinned(control::ManagerPort::kAnyMemory, Purpose::kBulk)),
       offers_(chores_, port.layout),
       silence_(polls_.identity().device_index),
+      rivals_(port, latest_, policy, environment.servers),
       sweep_due_(runtime_),
       link_broke_(runtime_) {
   polls_.on_ring([this] { sweep_due_.notify(); });

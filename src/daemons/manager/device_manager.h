@@ -11,7 +11,8 @@ namespace tenure::manager {
 class DeviceManager {
  public:
   // Notifies `policy_due` when the device may lack some of the policy, or have news of it.
-  DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, Signal& policy_due);
+  DeviceManager(control::ManagerPort& port, ManagerEnvironment& environment, const control::Policy& policy,
+                Signal& policy_due);
 
   const control::Heads& latest_poll() const { return latest_; }
   const std::string& problem() const { return rivals_.problem(); }
@@ -32,7 +33,7 @@ class DeviceManager {
   offers::OfferCleaner offers_;
   Silence silence_;
   control::Heads latest_;
-  Rivals rivals_{port_, latest_, environment_.servers};
+  Rivals rivals_;
   DeviceTime gained_at_;  // when there was last nothing to sweep, or less than before
   Signal sweep_due_;
   Signal link_broke_;

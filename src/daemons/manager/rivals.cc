@@ -84,8 +84,13 @@ KnownServers parse_servers(std::string_view text, const std::string& cluster) {
   return servers;
 }
 
-Rivals::Rivals(control::ManagerPort& port, const Heads& present, KnownServers& known)
-    : port_(port), device_(port.reader.identity().device_index), present_(present), known_(known) {
+Rivals::Rivals(control::ManagerPort& port, const Heads& present, const control::Policy& policy,
+               KnownServers& known)
+    : port_(port),
+      device_(port.reader.identity().device_index),
+      present_(present),
+      policy_(policy),
+      known_(known) {
   port_.may_have_rival = !former().empty();
   watching_ = watch().in_background();
 }
@@ -140,8 +145,11 @@ Task<> Rivals::watch() {
   for (;;) {
     std::string problem;
     for (const KnownServer& server : former()) {
-      const bool is_in_use = co_await prevails(server);
+      control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
+      const bool is_in_use = co_await prevails(server, other);
       if (!is_in_use) continue;
+      port_.may_have_rival = true;
+      co_await control::bring_bans(other, policy_);
       problem = fmt::format(
           "device {} still runs at {}, so the server at {} is kept out of use; stop the one that should go, "
           "or correct the address in cluster.toml",
@@ -154,8 +162,7 @@ Task<> Rivals::watch() {
   }
 }
 
-Task<bool> Rivals::prevails(KnownServer server) {
-  const control::ManagerPort other = port_.at({.endpoint = {server.address}, .blocks = server.blocks});
+Task<bool> Rivals::prevails(KnownServer server, const control::ManagerPort& other) {
   // Its machine may have booted since, and a manager with that address have admitted the new memory.
   Channel channel = other.pinned(control::ManagerPort::kAnyMemory, Purpose::kWatch);
   const Heads theirs = co_await control::read_heads(channel, other.layout);

@@ -3,7 +3,7 @@
 // New memory is not admitted while the old serves, so a wrong address costs no claim. If it was admitted all
 // the same, as when the old server was out of reach, the one at the earlier address is shut. For that, a
 // manager ranks its address above those that it had before. One that missed the move cannot rank the old one
-// as high.
+// as high. A former server that goes on serving gets the bans.
 #pragma once
 
 #include "control/pool/replicas.h"
@@ -28,7 +28,8 @@ KnownServers parse_servers(std::string_view text, const std::string& cluster);
 class Rivals {
  public:
   // `present` is the latest poll of the port. It keeps that device's entries in `known` up to date.
-  Rivals(control::ManagerPort& port, const control::Heads& present, KnownServers& known);
+  Rivals(control::ManagerPort& port, const control::Heads& present, const control::Policy& policy,
+         KnownServers& known);
 
   const std::string& problem() const { return problem_; }  // empty if there is none
 
@@ -41,11 +42,12 @@ class Rivals {
   KnownServers::iterator present_entry();
   KnownServers former() const;
   // Whether that server is the one that serves, in place of the port's.
-  Task<bool> prevails(KnownServer server);
+  Task<bool> prevails(KnownServer server, const control::ManagerPort& other);
 
   control::ManagerPort& port_;
   const DeviceIndex device_;
   const control::Heads& present_;
+  const control::Policy& policy_;
   KnownServers& known_;
   std::string problem_;
   Task<> watching_;
