@@ -1,11 +1,12 @@
-# Deleting a `[[device]]` above a removed one ended a live device's claims
+# A removed `[[device]]` in a live one's place ended that one's claims
 
-- **Found by** a model that read the code of the commands.
-- **How it showed.** The removed entry took the deleted one's index. `up` freed the live device's memory, and agents told their workers that it had left the pool.
+- **Found by** a model that read the code of the commands, and models that tested its fixes.
+- **How it showed.** An entry was deleted, or two were swapped, and a removed entry took a live one's index. `up` freed the live device's memory, and agents told their workers that it had left the pool. A host that booted with such a file did without the device until its agent was restarted.
 - **Cause.** Each took `removed = true` at an index to be about the device that it knew there.
-- **Fix.** Running daemons and `up` ignore a file that has a later, removed device in the place of a live one. Their output says why.
-  An agent that starts with such a file ended the claims too. It now keeps the device that its state names, if the removed entry has another address.
-- **Cost.** A host that missed a device's last change of address hears of its removal from the other devices, and not from the file. A manager or a device that is started by hand with such a file was not tried.
-- **Test.** `tests/cluster/test_up_spares_claims.py`, `test_no_claim_is_lost_when_a_removed_device_slips_into_a_deleted_entrys_place`, and the test after it.
-- **A failed attempt.** `up` alone compared the addresses before it freed memory. The memory stayed, but the agents still ended the claims.
-- **A wrong guess.** At first only a shorter file was ignored. A model that tested that fix added a device after the deletion, and `up` freed the memory again.
+- **Fix.** `up` frees no memory for an edit. `device remove` does, since it has seen the pool record the removal.
+  An agent believes the file only if the removed entry has the address and blocks that it knows, and no live entry has that address. Any other removal it learns from the policy. It takes back a device that it has never attached to, once the file is mended.
+  Running daemons also ignore a file that is plainly shifted, which only keeps the device in service.
+- **Cost.** A host that missed a device's last change of address, or whose next device has that address, hears of the removal from the other devices, within 4 s. If `device remove` is killed in its last second, or is of 0.3.0, the memory stays until `down --device`.
+- **Tests.** In `tests/cluster/test_up_spares_claims.py`, those with `removed_device` in their names.
+- **Failed attempts.** `up` alone compared the addresses before it freed memory, and the agents still ended the claims. Then only a shorter file was ignored, and adding a device defeated that. Then only a known address counted, and an unknown one defeated that. No comparison of two files can tell every case.
+- **Not chosen.** Agents could go by the policy alone. A host that is cut off together with the removed device would then go on using it, although its own file says not to.

@@ -1,6 +1,7 @@
 """Only `down` and Ctrl-C end a cluster's claims."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -506,4 +507,40 @@ def test_an_agent_that_starts_with_a_removed_device_in_a_live_ones_place_ends_no
     cluster.agents[0].restart()
     assert not watch(lambda: not is_kept(claim), 5)
     file.write_text(good)
+    assert is_kept(claim)
+
+
+def with_first_two_swapped(text):
+    head, first, second, *rest = re.split(r"(?=\[\[)", text)
+    return "".join([head, second, first, *rest])
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("removed_at", ["an unknown address", "the live one's address"])
+def test_no_claim_is_lost_by_a_swap_with_a_removed_device_that_no_daemon_can_tell(configure, removed_at):
+    cluster = configure(devices=2).up()
+    cluster.tenure("device", "remove", 1)
+    assert not (cluster.runtime / "device-1.memory").exists()
+    claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
+    good, (live, removed) = file.read_text(), (each["address"] for each in cluster.config["device"])
+    file.write_text(
+        with_first_two_swapped(good.replace(removed, "127.0.0.1:1" if "unknown" in removed_at else live))
+    )
+    wait_until(lambda: "device 0 has left" in (cluster.dir / "logs" / "up.log").read_text())
+    assert not watch(lambda: not (cluster.runtime / "device-0.memory").exists(), 2)  # the agents read it too
+    file.write_text(good)
+    assert is_kept(claim)
+
+
+@pytest.mark.release_only
+def test_a_host_that_boots_with_a_removed_device_in_a_live_ones_place_follows_the_mended_file(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("device", "remove", 1)
+    claim, file = kept_claim(cluster.connect(1)), cluster.dir / "cluster.toml"
+    good = file.read_text()
+    file.write_text(with_first_two_swapped(good))
+    cluster.reboot(0)
+    wait_until(lambda: cluster.agents[0].said().count("is running") == 2)
+    file.write_text(good)
+    assert is_kept(kept_claim(cluster.connect(0, timeout=20)))
     assert is_kept(claim)

@@ -258,8 +258,10 @@ void check_edit(const Config& before, const Config& after) {
     const DeviceConfig& was = before.devices[index];
     const DeviceConfig& is = after.devices[index];
     if (was.removed || !is.removed || was.address == is.address) continue;
+    // Otherwise the device may have moved and then been removed.
     const auto later = std::span(before.devices).subspan(index + 1);
-    if (std::ranges::find(later, is.address, &DeviceConfig::address) == later.end()) continue;
+    const bool was_later = std::ranges::find(later, is.address, &DeviceConfig::address) != later.end();
+    if (!was_later && after.devices.size() >= before.devices.size()) continue;
     throw std::invalid_argument(fmt::format(
         "a removed device has taken the place of device {} in {}: put back the [[device]] that was deleted",
         index, kConfigFile));

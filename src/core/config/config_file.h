@@ -14,6 +14,7 @@ Path canonical_folder(const Path& dir);
 Config parse_config(const Path& dir, std::string_view text);
 
 // Throws if `after` marks a device of `before` as removed only because an entry above it was deleted.
+// That keeps the device in service. It cannot tell in every case, so no claim may depend on it.
 void check_edit(const Config& before, const Config& after);
 
 // Replaces the file. It holds no secret, and workers of any user may read it.

@@ -80,20 +80,32 @@ void Agent::extend(std::span<const control::Site> devices, uint32_t hosts) {
   listed_ = devices.size();
   context_->options.hosts = hosts;
   devices_.resize(std::max(devices_.size(), devices.size()));
-  for (size_t index = 0; index < devices.size(); ++index) follow(index, devices[index]);
+  for (size_t index = 0; index < devices.size(); ++index) follow(index, believed(devices, index));
   context_->grants_due.notify();
 }
 
+// An edit can put a removed entry in a live one's place. So a removal counts only if it is plainly of the
+// device that is known here. The policy tells of any other that is true.
+control::Site Agent::believed(std::span<const control::Site> devices, size_t index) const {
+  const control::Site& listed = devices[index];
+  const auto last = state().attachments.find(DeviceIndex{} + index);
+  if (!listed.removed || last == state().attachments.end()) return listed;
+  const control::Site known = last->second.site.value_or(listed);
+  const bool is_listed_live = std::ranges::any_of(devices, [&known](const control::Site& each) {
+    return !each.removed && each.endpoint.address == known.endpoint.address;
+  });
+  return known.endpoint == listed.endpoint && !is_listed_live ? listed : known;
+}
+
 void Agent::follow(size_t index, control::Site site) {
-  // A deleted entry can put a removed device in a live one's place. The policy tells of a true removal too.
-  if (const auto last = state().attachments.find(DeviceIndex{} + index); last != state().attachments.end()) {
-    const std::optional<control::Site>& known = last->second.site;
-    if (site.removed && known && known->endpoint != site.endpoint) site = *known;
-  }
   site.removed |= context_->removed[index];
   std::unique_ptr<DeviceAgent>& device = devices_[index];
-  if (device && (device->site().removed || (!site.removed && device->site().endpoint == site.endpoint)))
+  if (device && device->site().removed) {
+    // Once workers have been told that their claims are lost, it is final. Before, the list may have erred.
+    if (site.removed || state().attachments.at(DeviceIndex{} + index).nonce != 0) return;
+  } else if (device && !site.removed && device->site().endpoint == site.endpoint) {
     return;
+  }
   device.reset();  // its successor resumes the incarnation
   device = std::make_unique<DeviceAgent>(*context_, static_cast<DeviceIndex>(index), std::move(site));
   context_->grants_due.notify();

@@ -81,6 +81,7 @@ class Agent {
   std::optional<DeviceIndex> mislisted() const;
 
  private:
+  control::Site believed(std::span<const control::Site> devices, size_t index) const;
   void follow(size_t index, control::Site site);
   std::vector<control::Site> with_seated(std::vector<control::Site> devices) const;
   void members_changed();

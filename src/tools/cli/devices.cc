@@ -6,6 +6,7 @@
 #include "control/offers/request.h"
 #include "core/config/deployment.h"
 #include "core/config/pids.h"
+#include "core/config/runtime_folder.h"
 #include "tools/cli/change.h"
 #include "tools/cli/command.h"
 
@@ -210,9 +211,16 @@ control::Heads empty_out(DeviceConsole& device, Setting before, bool force) {
   return heads;
 }
 
-void await_supervisor(const cluster::Path& dir, unsigned index) {
+// `up` stops the device, but only this command knows that the pool has recorded the removal.
+void free_once_stopped(const cluster::Config& config, unsigned index) {
   std::this_thread::sleep_for(kConfigDelay);
-  poll_until(kStopPatience, kLookAgain, [&] { return !cluster::read_pids(dir).device(index); });
+  if (!poll_until(kStopPatience, kLookAgain, [&] { return !cluster::read_pids(config.dir).device(index); })) {
+    throw std::runtime_error(fmt::format(
+        "device {0} is removed, but `tenure up` has not stopped it; once it has, free its memory with "
+        "`tenure down --device {0}`",
+        index));
+  }
+  cluster::release_retired_memory(config, index);
 }
 
 int remove_device(const Common& common, const DeviceFlags& flags) {
@@ -231,7 +239,7 @@ int remove_device(const Common& common, const DeviceFlags& flags) {
   editor.commit(text);
 
   const cluster::Config& config = editor.config();
-  if (cluster::read_pids(config.dir).supervisor()) await_supervisor(config.dir, device.index());
+  if (cluster::read_pids(config.dir).supervisor()) free_once_stopped(config, device.index());
   std::string said = fmt::format("Removed device {}; the pool now has {}.", device.index(),
                                  cluster::format_blocks(config.capacity()));
   if (!heads.ok()) said += " It did not answer, so whatever was held on it is lost.";

@@ -149,12 +149,12 @@ void Supervisor::adopt_config() {
   cluster::tie_runtime_folder(config_.dir, default_runtime_);
   const std::set<DaemonId> wanted = daemons_of(config_);
   for (const DaemonId daemon : wanted) supervised_.try_emplace(daemon);
+  // A device's memory stays, since the edit may be a mistake. `device remove` frees it.
   stop_each([&wanted](DaemonId daemon) { return !wanted.contains(daemon); });
   for (const auto& [daemon, entry] : supervised_) {
     if (wanted.contains(daemon)) continue;
     spdlog::info("{} has left {}", name_of(daemon), cluster::kConfigFile);
     pids_.processes.erase(daemon);
-    if (const auto* device = device_of(config_, daemon)) remove_memory(*device);
   }
   std::erase_if(supervised_, [&wanted](const auto& entry) { return !wanted.contains(entry.first); });
   cluster::publish_pids(config_.dir, default_runtime_, pids_);
