@@ -5,5 +5,7 @@
 - **Cause.** The order was tied to whichever incarnation the device had when it arrived.
 - **Fix.** A revocation is tied to none. The device is asked to fence the head if the key that it attached with is revoked.
 - **Cost.** None. A device or manager of 0.3.0 still fences either.
-- **What is left.** A model that tested this fix gave the new key to the same machine. Its agent resumed the old incarnation on the late device, which then counts as having the new key, and so keeps its claims. The device would have to remember the key that an incarnation began with. That was not built. `tests/cluster/test_open_commands.py` is expected to fail.
-- **Test.** `Settling.ARevocationThatReachesADeviceLateFencesOnlyTheOldKey`.
+- **A regression.** A model that tested this fix gave the new key to the same machine. Its agent resumed the old incarnation on the late device, which then counted as having the new key, and kept its claims.
+  The device now remembers the key with which an incarnation began, and fences it when its agent shows a later one. So the agent attaches afresh, and the late order spares its new claims.
+  Memory from 0.3.0 does not say which key that was, so the first that is shown counts. Taking it for revoked would fence healthy hosts in an upgrade.
+- **Tests.** `Settling.ARevocationThatReachesADeviceLateFencesOnlyTheOldKey`, and `reaches_a_device_late` in `tests/cluster/test_rotation.py`.

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 
+from faults import dead
 from harness import ROOT, TENURE, files_of, is_kept, kept_claim, run, wait_until
 from racks import reach_step_2, rotate_to_the_end
 
@@ -307,3 +308,20 @@ def test_a_key_that_was_restored_from_a_host_that_is_behind_is_replaced(start_ra
     rack.asks_for(2, "m0", "h0")
     rack.renew("m0", "h0")
     rack.asks_for(3, "d0")
+
+
+@pytest.mark.release_only
+def test_a_replacement_that_reaches_a_device_late_ends_the_same_machines_claims(start_rack):
+    rack = start_rack(devices=2)
+    worker = rack.connect("h0")
+    claims = [worker.claim(400) for _ in range(2)]
+    rack.daemons["d1"].kill()
+    rack.tenure("host", "replace", "h0", check=False)
+    with dead(rack.daemons["m0"]):
+        rack.start("d1")
+        rack.renew("h0")
+        later = rack.connect("h0")
+        fresh = [later.claim(blocks, wait=True, timeout=60) for blocks in (300, 300)]  # one on each device
+    rack.tenure("silence", "--suspend", "1h", "--timeout", "60s")  # so the device has had the revocation too
+    assert rack.status()["hosts"][0]["blocks"] == 600, f"one of {len(claims)} claims is kept"
+    assert later.release_many(fresh) == 600

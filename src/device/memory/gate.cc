@@ -49,8 +49,12 @@ Admission Gate::admit(const Identity& identity, const Hail& hail) {
   Session session{identity, ++sessions_};
   // A fenced worker's new connection must not replace that of the worker which has its slot now.
   if (check_tenancy(identity).status != Status::kOk) return {.session = session};
-  if (identity.role == Role::kAgent)
-    raise_to(memory_.tokens(identity.head).key_generation, identity.key_generation);
+  if (identity.role == Role::kAgent) {
+    uint32_t& first_key = memory_.tokens(identity.head).first_key;
+    if (get(first_key) == 0) put(first_key, identity.key_generation + 1);
+    // Only a revocation makes a later key, though its order may not have arrived here.
+    if (identity.key_generation >= get(first_key)) return {Status::kFenced, FenceCause::kKeyRevoked};
+  }
   HeadTokens::Seat* seat = hail.greeting.exclusive != 0 ? seat_of(identity) : nullptr;
   if (seat == nullptr && identity.role == Role::kAgent) return {.session = session};
 

@@ -84,7 +84,7 @@ struct alignas(kPageBytes) HeadTokens {
   Seat agent;
   std::array<std::array<uint32_t, 2>, kMaxSlots> answers;  // that those workers' seats have been given
   std::array<uint64_t, 64> leases;                         // see leases.h
-  uint32_t key_generation;       // the latest that the live incarnation's agent has proved
+  uint32_t first_key;            // the generation with which the live incarnation began, plus one; 0: unknown
   uint32_t slots_that_may_live;  // a bit for each, from its last fence
   uint64_t slots_lease;          // as one of `leases`, for those slots
 };
