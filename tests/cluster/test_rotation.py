@@ -325,3 +325,17 @@ def test_a_replacement_that_reaches_a_device_late_ends_the_same_machines_claims(
     rack.tenure("silence", "--suspend", "1h", "--timeout", "60s")  # so the device has had the revocation too
     assert rack.status()["hosts"][0]["blocks"] == 600, f"one of {len(claims)} claims is kept"
     assert later.release_many(fresh) == 600
+
+
+@pytest.mark.release_only
+def test_a_devices_machine_that_missed_a_rotation_admits_no_retired_key(start_rack):
+    rack = start_rack()
+    rotate_to_the_end(rack)
+    left = rack.top / "d0" / "keys" / "root.next.key"
+    retired = left.read_text()
+    shutil.copytree(rack.admin, rack.top / "retired")
+    rotate_to_the_end(rack)
+    left.write_text(retired)  # as on a machine that was out of the pool meanwhile
+    rack.renew("d0")
+    rack.wait_live(0)
+    assert rack.tenure("status", at="retired", check=False).returncode == 1
