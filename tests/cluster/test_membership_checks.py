@@ -349,3 +349,15 @@ def test_an_interrupted_add_on_a_used_head_can_be_repeated(start_rack):
         wait_until(lambda: floors_in(saved.read_text()) != floors_in(before), timeout=60)
     rack.start("d1")
     wait_until(lambda: "Added h3" in rack.tenure("host", "add", "h3", check=False).stdout, timeout=60)
+
+
+@pytest.mark.release_only
+def test_up_starts_a_pool_whose_file_lacks_a_removal_so_that_it_can_be_finished(configure):
+    cluster = configure(devices=2).up()
+    file = cluster.dir / "cluster.toml"
+    before = file.read_text()
+    cluster.tenure("device", "remove", 1)
+    cluster.tenure("down")
+    file.write_text(before)  # as if the command had been interrupted
+    cluster.up().tenure("device", "remove", 1)
+    assert is_kept(kept_claim(cluster.connect(0)))

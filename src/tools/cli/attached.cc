@@ -24,6 +24,8 @@ std::string what_is_missing(const cluster::Config& config, const control::PoolSt
                             FirstSeen& seen) {
   for (const auto& device : status.devices) seen.try_emplace(device.heads.id, device.heads.now);
   for (const unsigned device : in_pool(config.devices)) {
+    // As after an interrupted `device remove`. Agents have given it up.
+    if (status.policy.devices.at(device).duty.value() == raw(control::Duty::kRemoved)) continue;
     const control::Heads& heads = status.devices[device].heads;
     if (!heads.ok()) return fmt::format("device {} does not answer", device);
     if (heads.header.admitting == 0) return fmt::format("no manager has given device {} the policy", device);
