@@ -361,3 +361,37 @@ def test_up_starts_a_pool_whose_file_lacks_a_removal_so_that_it_can_be_finished(
     file.write_text(before)  # as if the command had been interrupted
     cluster.up().tenure("device", "remove", 1)
     assert is_kept(kept_claim(cluster.connect(0)))
+
+
+@pytest.mark.parametrize(("kind", "undo"), [("device", "device undrain 0"), ("host", "quota 0 none")])
+def test_a_drain_that_another_command_ends_is_a_failure(configure, kind, undo):
+    cluster = configure().start()
+    worker = cluster.connect(0)
+    claim = kept_claim(worker)
+    with started(cluster.dir, kind, "drain", "0", "--wait", "120s") as drain:
+        wait_until(
+            lambda: cluster.status()["devices"][0]["state"] == "draining" or cluster.host(0)["quota"] == 0
+        )
+        # An order that is still being repeated may override the first try.
+        wait_until(
+            lambda: cluster.tenure(*undo.split(), check=False) and drain.poll() is not None, timeout=60
+        )
+        assert drain.returncode == 1
+    assert is_kept(claim)
+
+
+@pytest.mark.release_only
+def test_a_drain_that_waits_for_another_device_does_not_override_an_undrain(configure):
+    cluster = configure(devices=2).start()
+    cluster.tenure("silence", "--suspend", "1h")
+    cluster.devices[0].stop()
+    worker = cluster.connect(0)
+    claim, requests = worker.claim(1, timeout=30), worker.release_requests()
+    with started(cluster.dir, "device", "drain", "1", "--wait", "120s") as drain:
+        wait_until(lambda: requests.get(1), timeout=60)  # so the first order has given up
+        claim.release()
+        assert not watch(lambda: drain.poll() is not None, 1)
+        undrain = ("device", "undrain", "1")
+        with started(cluster.dir, *undrain):
+            assert drain.wait(timeout=60) == 1
+        assert cluster.status()["devices"][1]["state"] == "serving"

@@ -137,18 +137,22 @@ int drain(const Common& common, const DeviceFlags& flags) {
   device.stop_asking();  // a head has room for only a few requests
   poll_until(flags.wait, kLookAgain, [&] {
     heads = device.look();
+    if (heads.grants() && !device.status().policy.drains(device.index())) return true;
     device.ask_for_blocks(heads, std::max(flags.wait, kUsualWait));  // a hand-over may make a new holder
     if (!heads.ok() || heads.held() > 0) return false;
-    if (outcome.complete()) return true;
+    if (outcome.complete()) return !heads.grants();
     // An order that had to wait for a device would override an undrain all that time.
     const control::PoolStatus pool = device.status();
-    if (!pool.policy.drains(device.index())) return true;
-    if (!pool.unreached.empty()) return false;
+    if (!pool.policy.drains(device.index()) || !pool.unreached.empty()) return false;
     outcome = device.set_duty(Duty::kDraining);
-    return outcome.unreached.empty();
+    return outcome.unreached.empty() && !heads.grants();
   });
   if (!heads.ok())
     throw std::runtime_error(fmt::format("device {}: {}", device.index(), explain(heads.status)));
+  if (heads.grants()) {
+    throw std::runtime_error(
+        fmt::format("device {} grants claims again: its drain was ended meanwhile", device.index()));
+  }
   const bool is_empty = heads.held() == 0;
   const std::string state = is_empty ? "is empty."
                                      : fmt::format(

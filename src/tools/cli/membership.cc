@@ -215,8 +215,11 @@ int drain_host(const Common& common, const MembershipFlags& flags) {
   const HostConfig& host = config.host(flags.host);
   HostOnPool member(config, host.head);
   member.set_drained(true);
-  poll_until(flags.wait.value_or(60s), 100ms, [&member] {
+  poll_until(flags.wait.value_or(60s), 100ms, [&] {
     member.look();
+    if (member.all_reached() && has_policy(member.status()) && !member.policy().drained()) {
+      throw std::runtime_error(fmt::format("{} may claim again: its drain was ended meanwhile", host.name));
+    }
     if (member.all_reached()) member.complete_drain();
     return member.held() == 0 && member.all_reached();
   });
