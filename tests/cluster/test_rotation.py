@@ -324,7 +324,7 @@ def test_a_replacement_that_reaches_a_device_late_ends_the_same_machines_claims(
         fresh = [later.claim(blocks, wait=True, timeout=60) for blocks in (300, 300)]  # one on each device
     rack.tenure("silence", "--suspend", "1h", "--timeout", "60s")  # so the device has had the revocation too
     assert rack.status()["hosts"][0]["blocks"] == 600, f"one of {len(claims)} claims is kept"
-    assert later.release_many(fresh) == 600
+    assert later.release_many(fresh) == len(fresh)
 
 
 @pytest.mark.release_only
