@@ -15,7 +15,7 @@ from faults import dead
 from harness import BLOCK, TENURE, files_of, is_kept, is_running, kept_claim, native_env, wait_until, watch
 from monitoring import elsewhere
 from remote import pause
-from supervised import pids, supervisor_of
+from supervised import end_supervisor, pids, supervisor_of
 from wiretap import Trap
 
 
@@ -357,7 +357,7 @@ def test_up_starts_a_pool_whose_file_lacks_a_removal_so_that_it_can_be_finished(
     file = cluster.dir / "cluster.toml"
     before = file.read_text()
     cluster.tenure("device", "remove", 1)
-    cluster.tenure("down")
+    end_supervisor(cluster, signal.SIGTERM)
     file.write_text(before)  # as if the command had been interrupted
     cluster.up().tenure("device", "remove", 1)
     assert is_kept(kept_claim(cluster.connect(0)))
