@@ -127,7 +127,9 @@ class User {
   void claim(const Wish& wish);
   bool take(const Wish& wish);
   void order(const Wish& wish);
-  void insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert);
+  // `refused_since`: when the latest step that was refused began.
+  void insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert,
+              std::optional<Time> refused_since = {});
   void judge_order(const Wish& wish, Asking& asked, Time began, Result<worker::Handle>& result);
   void claim_many(size_t count);
   void end_asking(const ClaimRequest& request, Asking& asked, std::optional<Failure> refusal);

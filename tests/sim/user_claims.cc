@@ -73,11 +73,15 @@ void User::order(const Wish& wish) {
 }
 
 // One step.
-void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert) {
+void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::Insert>& insert,
+                  std::optional<Time> refused_since) {
   has_evicted_ = true;
   const Duration left = std::max<Duration>(began + wish.timeout - world_.now(), 0s);
   while (const BlockCount lack = insert->lack(core(), left)) evict(lack, wish.request, insert->victims());
   const auto judge = [=, this, asked = begin_asking(wish.request)](Result<worker::Insert::Answers>& answers) {
+    // One that waits ends with its latest refusal, which may be that step's.
+    const bool waited_out = wish.request.wait && world_.now() >= began + wish.timeout;
+    if (waited_out && refused_since) asked->began = *refused_since;
     if (!answers.ok() || insert->done()) {
       Result<worker::Handle> result =
           answers.ok() ? std::move(answers.value().at(0).second) : answers.error();
@@ -87,7 +91,7 @@ void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::In
     ++calls_open_;
     process.post(0s, [=, this] {
       --calls_open_;
-      this->insert(wish, began, insert);
+      this->insert(wish, began, insert, insert->refusal() ? asked->began : refused_since);
     });
   };
   perhaps_cancel(insert->step(core(), left, answer<worker::Insert::Answers>("insert", left, judge)));
