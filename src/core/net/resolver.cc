@@ -35,12 +35,16 @@ std::vector<SocketAddress> Resolver::addresses_of(const std::string& address) {
   Name& name = names_[address];
   const Instant now = Instant::clock::now();
   if (!name.lookup && (unknown || now >= name.stale_at)) {
-    auto lookup = std::make_shared<Lookup>();
-    std::thread([lookup, address] {
-      lookup->task(address);
-      eventfd_write(lookup->ended.get(), 1);
-    }).detach();
-    name.lookup = std::move(lookup);
+    try {
+      auto lookup = std::make_shared<Lookup>();
+      std::thread([lookup, address] {
+        lookup->task(address);
+        eventfd_write(lookup->ended.get(), 1);
+      }).detach();
+      name.lookup = std::move(lookup);
+    } catch (const std::system_error&) {
+      if (unknown) throw;  // or else the last answer serves, as when a look-up fails
+    }
     name.stale_at = now + kFreshFor;
   }
   return name.addresses;
