@@ -1,6 +1,7 @@
 #include "core/config/process.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -11,6 +12,8 @@
 
 namespace tenure::cluster {
 namespace {
+
+constexpr int kExecMilliseconds = 2000;
 
 // Runs in the parent's memory, so nothing here may allocate or lock. Returns only on failure, with errno set.
 void become(char* const* argv, const ChildOptions& options, const Fd& input, const Fd& output, pid_t parent) {
@@ -58,8 +61,12 @@ Child::Child(const std::vector<std::string>& argv, const ChildOptions& options) 
   }
   pid_ = checked(pid, what);
   failure.writing = {};
+  // A process that another thread has just forked keeps the pipe open. By now the exec has ended, unless a
+  // sanitizer has made a fork of the vfork.
+  pollfd ended{.fd = failure.reading.get(), .events = POLLIN};
   int error = 0;
-  if (TEMP_FAILURE_RETRY(read(failure.reading.get(), &error, sizeof error)) > 0) {
+  if (TEMP_FAILURE_RETRY(::poll(&ended, 1, kExecMilliseconds)) > 0 &&
+      read(ended.fd, &error, sizeof error) > 0) {
     wait();
     throw std::system_error(error, std::generic_category(), what);
   }

@@ -1,6 +1,7 @@
 #include "core/config/process.h"
 
 #include <csignal>
+#include <numeric>
 #include <thread>
 
 #include "core/base/system.h"
@@ -21,6 +22,13 @@ TEST(Child, ReportsHowItEndedAndWhatItSaid) {
 TEST(Child, ThatCannotBeRunThrows) {
   EXPECT_THAT([] { return Child({"/no/such/program"}); },
               complains("cannot run /no/such/program: No such file"));
+}
+
+// A process that another thread forks meanwhile has a copy of each descriptor. Here the child keeps them.
+TEST(Child, IsNotWaitedForWhileAnotherProcessHasItsDescriptors) {
+  ChildOptions options{.keep = std::vector<int>(256)};
+  std::iota(options.keep.begin(), options.keep.end(), 0);
+  EXPECT_EQ(Child({"sleep", "30"}, options).wait_for(100ms), std::nullopt);
 }
 
 TEST(Child, StopsEvenWhenPaused) {
