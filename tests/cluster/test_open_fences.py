@@ -1,0 +1,28 @@
+"""Open bugs of fences and sweeps. Each test asks for the right behaviour, and so fails."""
+
+import pytest
+
+from harness import wait_until
+
+pytestmark = pytest.mark.release_only
+
+
+@pytest.mark.xfail(reason="only its agent can fence a slot", raises=AssertionError)
+def test_a_worker_that_dies_while_its_agent_is_stopped_is_swept_within_a_second(configure):
+    cluster = configure().start()
+    dying, staying = cluster.spawn_worker(0), cluster.connect(0)
+    claims = dying.claim(5), staying.claim(1)
+    cluster.agents[0].stop()
+    dying.kill()
+    wait_until(lambda: cluster.status()["owned"] == len(claims[1].blocks), timeout=1)
+
+
+@pytest.mark.xfail(reason="only its agent can fence a slot", raises=AssertionError)
+def test_a_shutdown_frees_in_10_s_all_but_what_is_on_offer(configure):
+    cluster = configure().start()
+    dying = cluster.spawn_worker(0)
+    dying.execute("claim = worker.claim(5)")
+    cluster.connect(1).claim(1).give(0, "kv")
+    cluster.agents[0].stop()
+    dying.kill()
+    wait_until(lambda: cluster.status()["free"] >= cluster.status()["total"] - 1, timeout=10)
