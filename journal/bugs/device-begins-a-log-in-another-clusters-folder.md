@@ -1,8 +1,8 @@
-# A device begins a log in another cluster's folder
+# A device began a log in another cluster's folder
 
-**Open.** Found by a run of CI under ThreadSanitizer, in `test_up_leaves_alone_another_cluster_that_takes_its_folders_path`.
-
-A device whose log is removed begins a new one at the same path. If another cluster's folder has taken that path, it does so there, unless `up` has stopped it first. No fix has been tried.
-
-**Changed check.** That test asserted that no `device-0` appears at the path, and so lost this race now and then. It now asserts that the device which `up` restarts has no file open there.
-The rest of the assertion is in `test_a_device_begins_no_log_in_another_cluster_that_takes_its_folders_path`, which is expected to fail.
+- **Found by** a run of CI under ThreadSanitizer.
+- **How it showed.** A running device's folder was deleted, and another cluster's was put at its path. The device began a log there, in place of any that the other had.
+- **Cause.** It knew the folder only by its path. A manager saved its policy in the same way.
+- **Fix.** Both hold their folder open. If the path leads to another, they write there only if that has this pool's keys, as a restored copy does. Otherwise they say that they are not ready.
+- **Cost.** A device whose whole folder is gone no longer makes it again for its log.
+- **Tests.** In `tests/cluster/test_up_spares_claims.py`, those with `takes_its_folders_path` and `replaces_its_folder`.

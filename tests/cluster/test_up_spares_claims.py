@@ -452,8 +452,7 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
     if other_runs:
         assert is_kept(kept_claim(other.connect(1, timeout=60)))
     else:
-        assert not {"logs", "manager-0"} & {file.name for file in path.iterdir()}
-        # The earlier device may have begun a log there, as the next test shows. The new one must not.
+        assert not {"logs", "device-0", "manager-0"} & {file.name for file in path.iterdir()}
         opened = [os.path.realpath(file) for file in Path(f"/proc/{pids(cluster)[0]}/fd").iterdir()]
         assert not [file for file in opened if file.startswith(f"{path}/")]
     assert str(other.runtime) in (path / ".runtime").read_text()
@@ -464,15 +463,24 @@ def test_up_leaves_alone_another_cluster_that_takes_its_folders_path(configure, 
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="a device knows its log's folder only by its path", raises=AssertionError)
 def test_a_device_begins_no_log_in_another_cluster_that_takes_its_folders_path(configure, tmp_path):
     cluster, other = configure().start(), configure()
     path, cluster.dir = cluster.dir, tmp_path / "elsewhere"
-    with paused(cluster.devices[0]):
+    with paused(cluster.devices[0]), paused(cluster.managers[0]):
         copy_without_log(path, cluster.dir)
         shutil.rmtree(path)
         other.dir = other.dir.rename(path)
-    assert not watch((path / "device-0").exists, 10)
+    assert not watch(lambda: (path / "device-0").exists() or (path / "manager-0").exists(), 10)
+
+
+@pytest.mark.release_only
+def test_a_device_begins_a_log_in_a_copy_that_replaces_its_folder(configure, tmp_path):
+    cluster = configure().start()
+    with paused(cluster.devices[0]), paused(cluster.managers[0]):
+        copy_without_log(cluster.dir, tmp_path / "copy")
+        shutil.rmtree(cluster.dir)
+        (tmp_path / "copy").rename(cluster.dir)
+    wait_until(lambda: list(cluster.dir.glob("device-0/*")))
 
 
 @pytest.mark.parametrize(

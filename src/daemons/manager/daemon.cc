@@ -6,6 +6,7 @@
 #include "control/pool/config_watch.h"
 #include "control/pool/service_links.h"
 #include "control/pool/summary.h"
+#include "core/config/held_folder.h"
 #include "core/net/loop.h"
 #include "core/net/side_thread.h"
 #include "daemons/manager/manager.h"
@@ -17,6 +18,7 @@ class PolicyFile {
  public:
   PolicyFile(const cluster::Path& cluster, const cluster::Path& folder, uint32_t pool_name)
       : cluster_(cluster),
+        held_(cluster, [pool_name](const cluster::Config& found) { return found.pool_name() == pool_name; }),
         file_(folder / "policy.json"),
         foreign_(folder / "policy.of-another-pool.json"),
         policy_{.pool_name = pool_name} {
@@ -46,6 +48,7 @@ class PolicyFile {
       if (file_.native().starts_with((cluster_ / "").native())) {
         open_file(cluster_ / cluster::kConfigFile, O_PATH);
       }
+      held_.check_before_making(file_);
       std::filesystem::create_directories(file_.parent_path());
       replace_file(file_, control::format_policy(policy));
       policy_ = policy;
@@ -90,6 +93,7 @@ class PolicyFile {
   }
 
   const cluster::Path cluster_;
+  cluster::HeldFolder held_;
   const cluster::Path file_;
   const cluster::Path foreign_;
   control::Policy policy_;

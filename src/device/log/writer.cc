@@ -80,8 +80,10 @@ File open_or_create(const std::filesystem::path& folder, const Header& wanted) {
 
 class Writer final : public FileSink {
  public:
-  Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes, DeviceClock clock)
+  Writer(std::filesystem::path folder, const DeviceInfo& device, uint64_t bytes, DeviceClock clock,
+         std::function<void()> check_folder)
       : folder_(std::move(folder)),
+        check_folder_(std::move(check_folder)),
         device_(device.id),
         file_(open_or_create(folder_, header_for(device, bytes))),
         tip_(file_.read_tip()),
@@ -243,6 +245,7 @@ class Writer final : public FileSink {
       return;
     }
     try {
+      check_folder_();
       if (!displaced) set_aside(folder_, "the log has been cut short or overwritten");
       File replacement = locked(create_in_place_of(file_, folder_), folder_);
       syncer_.reset();
@@ -258,6 +261,7 @@ class Writer final : public FileSink {
   }
 
   std::filesystem::path folder_;
+  std::function<void()> check_folder_;
   DeviceId device_;
   File file_;
   Tip tip_;
@@ -273,8 +277,9 @@ class Writer final : public FileSink {
 }  // namespace
 
 std::unique_ptr<FileSink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
-                                      uint64_t bytes, DeviceClock clock) {
-  return std::make_unique<Writer>(folder, device, bytes, clock);
+                                      uint64_t bytes, DeviceClock clock, std::function<void()> check_folder) {
+  check_folder();
+  return std::make_unique<Writer>(folder, device, bytes, clock, std::move(check_folder));
 }
 
 std::optional<LastWriter> last_writer(const std::filesystem::path& folder, PoolBlock first_block,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -17,8 +18,10 @@ class FileSink : public Sink {
 };
 
 // Carries on the log in `folder`, or starts one. `bytes` of 0 picks a size to suit the device.
-std::unique_ptr<FileSink> open_writer(const std::filesystem::path& folder, const DeviceInfo& device,
-                                      uint64_t bytes, DeviceClock clock = DeviceClock::behind_wall());
+// `check_folder` is called before a log is begun there, and forbids that by throwing std::system_error.
+std::unique_ptr<FileSink> open_writer(
+    const std::filesystem::path& folder, const DeviceInfo& device, uint64_t bytes,
+    DeviceClock clock = DeviceClock::behind_wall(), std::function<void()> check_folder = [] {});
 
 // Where the device that last wrote a log left off.
 struct LastWriter {

@@ -49,7 +49,8 @@ Pool::Pool(const PoolOptions& options)
       clock_(resume_clock(device::kept_clock(options.device.memory), last_writer_)),
       server_(complete(options.server)),
       device_(complete(options), device_now()),
-      log_(log::open_writer(options.log, device_.info(), options.log_bytes, clock_)),
+      log_(
+          log::open_writer(options.log, device_.info(), options.log_bytes, clock_, options.check_log_folder)),
       memory_path_(options.removed_memory.value_or(options.device.memory)),
       ring_path_(options.server.ring_socket),
       memory_file_(open_file(options.device.memory, O_PATH)),
@@ -95,7 +96,7 @@ std::string Pool::problem() const {
   }
   if (log_->is_unreadable()) {
     return "its log was removed or spoilt, and it cannot make a new one; read its output, and make room on "
-           "its disk";
+           "its disk, or restart it if its folder has moved";
   }
   if (log_->cannot_sync()) {
     return "it cannot sync its log, so a power loss would cost records, and requests will soon wait; read "

@@ -17,7 +17,8 @@ struct PoolOptions {
   std::optional<std::filesystem::path> removed_memory;  // its old name, if `device.memory` is a descriptor's
   std::filesystem::path log;
   uint64_t log_bytes = 0;
-  bool was_rolled_back = false;  // so it has just lost its memory
+  std::function<void()> check_log_folder = [] {};  // see log::open_writer
+  bool was_rolled_back = false;                    // so it has just lost its memory
 };
 
 class Pool : private Backend {

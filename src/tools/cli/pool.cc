@@ -6,6 +6,7 @@
 
 #include "control/pool/config_watch.h"
 #include "core/config/config.h"
+#include "core/config/held_folder.h"
 #include "core/net/loop.h"
 #include "core/runtime/every.h"
 #include "daemons/monitor/monitor.h"
@@ -55,6 +56,10 @@ int run(const Common& common, const PoolArguments& arguments) {
   options.device.unmaps = !device::start_unmapper();
   options.server.make_runtime_folder = [&config] { cluster::make_runtime_folder(config); };
   cluster::make_runtime_folder(config);
+  const cluster::HeldFolder folder(config.dir, [&options](const cluster::Config& found) {
+    return found.root_key() == options.server.root_key || found.root_key() == options.server.next_root_key;
+  });
+  options.check_log_folder = [&folder, log = options.log] { folder.check_before_making(log); };
   create_directories(options.log);
   create_directories(options.device.memory.parent_path());
   if (arguments.memory_fd) {
