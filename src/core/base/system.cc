@@ -100,11 +100,11 @@ void replace_file(const std::filesystem::path& path, std::string_view contents) 
   try {
     write_all(file, contents, path);
     checked(fsync(file.get()), what);
+    std::filesystem::rename(draft, path);
   } catch (const std::system_error&) {
     unlink(draft.c_str());
     throw;
   }
-  std::filesystem::rename(draft, path);
   checked(fsync(open_file(std::filesystem::absolute(path).parent_path(), O_RDONLY).get()), what);
 }
 

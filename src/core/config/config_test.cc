@@ -197,6 +197,14 @@ TEST(Local, NeverOverwritesKeys) {
   EXPECT_EQ(config.root_key(), root);
 }
 
+TEST(Local, AFailedWriteLeavesNoDraft) {
+  const TempFolder folder;
+  create_directory(folder.path() / kRootFile);
+  EXPECT_THROW(write_root_key(folder.path(), Key{}), std::system_error);
+  EXPECT_THROW(replace_file(folder.path() / kRootFile, "text"), std::system_error);
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(folder.path())), 1);
+}
+
 TEST(Local, SplitsThePoolInWholeSegments) {
   EXPECT_THAT(split_pool(2048 + 7, 3), testing::ElementsAre(1024, 512, 512 + 7));
   EXPECT_THAT(split_pool(5, 3), testing::ElementsAre(2, 2, 1));

@@ -11,10 +11,15 @@ namespace tenure::cluster {
 
 void write_in_folder(const std::filesystem::path& file, std::string_view text, std::filesystem::perms mode) {
   const std::filesystem::path draft = fmt::format("{}.{}.new", file.string(), gettid());
-  replace_file(draft, text);
-  permissions(draft, mode);
-  give_to_folders_owner(draft);
-  rename(draft, file);
+  try {
+    replace_file(draft, text);
+    permissions(draft, mode);
+    give_to_folders_owner(draft);
+    rename(draft, file);
+  } catch (const std::system_error&) {
+    unlink(draft.c_str());  // it may hold a key
+    throw;
+  }
   checked(fsync(open_file(absolute(file).parent_path(), O_RDONLY).get()), "cannot write " + file.string());
 }
 
