@@ -1,5 +1,6 @@
 """Only `down` and Ctrl-C end a cluster's claims."""
 
+import fcntl
 import os
 import re
 import shutil
@@ -552,3 +553,14 @@ def test_a_host_that_boots_with_a_removed_device_in_a_live_ones_place_follows_th
     file.write_text(good)
     assert is_kept(kept_claim(cluster.connect(0, timeout=20)))
     assert is_kept(claim)
+
+
+def test_down_frees_nothing_under_an_up_that_is_starting(configure):
+    cluster = configure().up()
+    end_supervisor(cluster, signal.SIGTERM)
+    memory = cluster.runtime / "device-0.memory"
+    with open(cluster.dir / ".up-lock") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)  # as an `up` does before it has any process to show
+        down = subprocess.Popen([TENURE, "down", "--dir", cluster.dir], env=native_env())
+        was_freed = watch(lambda: not memory.exists(), 1)
+    assert (was_freed, down.wait(timeout=60), memory.exists()) == (False, 0, False)

@@ -1,5 +1,7 @@
 // `tenure down`: ends what `tenure up` started.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <nlohmann/json.hpp>
 
@@ -11,6 +13,8 @@
 
 namespace tenure::cli {
 namespace {
+
+constexpr Duration kLockPatience = 20s;
 
 // A running cluster must be stoppable even when its cluster.toml has been spoilt or removed.
 cluster::Config what_is_known(const cluster::Path& dir) {
@@ -39,7 +43,19 @@ int free_retired(const Common& common, unsigned index) {
 int down(const Common& common, const std::optional<unsigned>& retired) {
   if (retired) return free_retired(common, *retired);
   const cluster::Config config = what_is_known(cluster::canonical_folder(common.dir));
-  const bool running = supervisor::stop_all(config.dir) > 0;
+  // An `up` that began meanwhile would lose its memory under it. A folder that is gone has no lock.
+  const cluster::Path lock_file = config.dir / supervisor::kLockFile;
+  const Fd lock(open(lock_file.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC));
+  bool running = false;
+  const auto is_stopped = [&] {
+    const bool is_locked = !lock || lock_within(0s, lock, LOCK_EX, lock_file);
+    running |= supervisor::stop_all(config.dir) > 0;
+    return is_locked;
+  };
+  if (!is_stopped() && !poll_until(kLockPatience, 20ms, is_stopped)) {
+    throw std::runtime_error(
+        fmt::format("another command holds {}; no memory was freed", lock_file.string()));
+  }
   try {
     // These hold no claim, so they need not wait for what still runs beside them.
     for (unsigned index = 0; index < config.devices.size(); ++index) {

@@ -70,12 +70,13 @@ void check_agreement(const UpFlags& flags, const Config& config) {
 // It is on a private file, since whoever can open a file can lock it.
 Fd lock_folder(const Path& dir) {
   create_directories(dir);
-  const Path file = dir / ".up-lock";
+  const Path file = dir / supervisor::kLockFile;
   Fd lock = open_file(file, O_RDWR | O_CREAT | O_NOFOLLOW);
   cluster::give_to_folders_owner(file);
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 || cluster::read_pids(dir).supervisor()) {
     throw std::runtime_error(
-        fmt::format("the cluster in {0} is already up; `tenure down --dir {0}` stops it", dir.string()));
+        fmt::format("the cluster in {0} is already up, or being stopped; `tenure down --dir {0}` stops it",
+                    dir.string()));
   }
   return lock;
 }

@@ -63,6 +63,9 @@ class Supervisor {
   Phase phase_ = Phase::kStartingDevices;
 };
 
+// In the cluster's folder. `up` holds it while it runs, and `down` while it frees the memory.
+inline constexpr std::string_view kLockFile = ".up-lock";
+
 // "device 0", "manager 1", "agent 7".
 std::string name_of(cluster::DaemonId daemon);
 cluster::Path output_file(const cluster::Path& dir, cluster::DaemonId daemon);
