@@ -564,3 +564,19 @@ def test_down_frees_nothing_under_an_up_that_is_starting(configure):
         down = subprocess.Popen([TENURE, "down", "--dir", cluster.dir], env=native_env())
         was_freed = watch(lambda: not memory.exists(), 1)
     assert (was_freed, down.wait(timeout=60), memory.exists()) == (False, 0, False)
+
+
+def test_workers_are_served_after_a_takeover_that_fails(configure):
+    cluster = configure().up()
+    claim, file = kept_claim(cluster.connect(0)), cluster.dir / "cluster.toml"
+    good, taken = file.read_text(), cluster.runtime / "taken.sock"
+    end_supervisor(cluster)
+    cluster.set_config("host", 1, socket=str(taken))
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as other:
+        other.bind(str(taken))
+        other.listen(100)
+        assert "agent 1 could not start" in cluster.tenure("up", "--detach", check=False).stderr
+    assert is_kept(claim)
+    file.write_text(good)
+    cluster.up()
+    assert is_kept(claim)

@@ -33,7 +33,8 @@ class Child {
   ~Child();
 
   pid_t pid() const { return pid_; }
-  void signal(int number);  // nothing, once it has ended
+  void signal(int number);     // nothing, once it has ended
+  void let_go() { pid_ = 0; }  // it runs on, though this is destroyed
 
   // How it ended, as a shell tells it: the exit code, or 128 + the signal. Empty while it runs.
   std::optional<int> poll();

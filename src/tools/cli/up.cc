@@ -161,6 +161,7 @@ int supervise(Config& config, const std::function<void()>& ready) {
 // Only Ctrl-C, or `down` in its place, ends claims. SIGTERM may come from a logout or a service manager.
 void run_cluster(Config config, const std::function<void()>& ready) {
   bool may_hold_claims =
+      has_daemons(config.dir) ||
       std::ranges::any_of(config.devices, [](const auto& device) { return exists(device.memory); });
   try {
     const int stop = supervise(config, [&] {

@@ -131,14 +131,20 @@ Supervisor::Supervisor(cluster::Config config)
   cluster::publish_pids(config_.dir, default_runtime_, cluster::read_pids(config_.dir));
   if (const size_t orphans = stop_all(config_.dir); orphans > 0) {
     spdlog::info("restarting the {} daemons that an earlier `tenure up` left", orphans);
+    took_over_ = true;
   }
   pids_.processes[{Kind::kSupervisor}] = cluster::Process::of(getpid());
   adopt_config();
 }
 
 Supervisor::~Supervisor() {
+  // Workers were being served, and should go on. Managers would fence a host whose agent could not start.
+  const bool has_failed_takeover = took_over_ && phase_ != Phase::kRunning && std::uncaught_exceptions() > 0;
   try {
-    stop_daemons(pids_);
+    stop_each([=](DaemonId daemon) { return !has_failed_takeover || daemon.kind == Kind::kManager; });
+    for (auto& [daemon, entry] : supervised_) {
+      if (has_failed_takeover && entry.child) entry.child->let_go();
+    }
   } catch (const std::exception& error) {
     spdlog::error("{}", error.what());
   }

@@ -16,7 +16,7 @@ class Supervisor {
  public:
   // Takes the place of any daemons that a killed supervisor left. Their memory, and so every claim, stays.
   explicit Supervisor(cluster::Config config);
-  // Stops the daemons.
+  // Stops the daemons, or if a takeover has failed only the managers.
   ~Supervisor();
 
   // Only devices are started at first: whoever answers in their place must not meet our agents and managers.
@@ -52,6 +52,7 @@ class Supervisor {
   Fd folder_;  // tells where the folder is, once it has been moved
   const cluster::Path default_runtime_;
   const uint32_t pool_name_;
+  bool took_over_ = false;
   bool folder_is_usable_ = true;
   StandIn stand_in_{default_runtime_};
   std::string text_;  // of the cluster.toml that was last adopted
