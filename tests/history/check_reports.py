@@ -12,6 +12,7 @@ from promises import promise, verdict
 from spans import Spans
 
 CLOCKS = 0.02  # how far a log's times may be from the tapes'
+PAGE_TAKES = 2  # at most, while an agent waits for a worker's counts
 ORDERS = {"operator": "fence", "ban": "ban", "reclaim": "reclaim", "key-revoked": "revoke"}
 
 
@@ -273,9 +274,14 @@ def metrics_count_calls(case):
                 begun[call.process.name, outcome].append(call.earliest)
     for moments in ended.values():
         moments.sort()
+    # An agent that wakes makes a page for a scrape that has given up. The next scrape may share that page.
+    given_up = Spans((call.start, call.end) for call in case.history.calls("scrape") if not call.ok)
+    pauses = case.history.select("host agent", "pause")
+    shared = spans(each for each in pauses if given_up.touches(each.start, each.end)).extended(PAGE_TAKES)
     for call in answers(case, "scrape"):
+        since = call.earliest - PAGE_TAKES * shared.touches(call.earliest, call.earliest)
         for name, labels, value in call.value:
             if name.startswith("worker") and labels["worker"] in workers:
                 key = labels["worker"], labels.get("reason")
-                least, most = bisect.bisect(ended[key], call.earliest), bisect.bisect(begun[key], call.latest)
+                least, most = bisect.bisect(ended[key], since), bisect.bisect(begun[key], call.latest)
                 yield verdict(least <= value <= most, f"{key} is {value}, and not {least} to {most}", call)

@@ -1425,6 +1425,15 @@ def counted_twice(s, bad):
     s.operator.call("scrape", value=[["worker_claims_total", {"worker": "a"}, 1 + bad]])
 
 
+@story("metrics-count-calls")
+def old_count_with_no_page_under_way(s, bad):
+    s.fault("pause", "agent", 4, True, head=0)
+    s.operator.call("scrape", takes=3, **({"value": []} if bad else {"error": "TimeoutError"}))
+    s.wait(1)
+    s.a.claim(1)
+    s.operator.call("scrape", value=[["worker_claims_total", {"worker": "a"}, 0]])
+
+
 def scribble(s, claim, *runs, **fields):
     """Writes those runs from offset 1001."""
     where = {"claim": claim, "offset": 1001, "first": 2, "count": 1}

@@ -11,7 +11,7 @@
 namespace tenure::monitor {
 
 struct Route {
-  // One call runs at a time, and answers all who asked before it began. An exception becomes a 503.
+  // One call runs at a time, and answers all who asked before it ended. An exception becomes a 503.
   std::function<Task<Page>()> make;
   Duration rest{};  // between calls, at least
 };
