@@ -14,6 +14,6 @@ it fails for all.
 **What remains.** Until the release or renewal has reached the device, a sibling's access still succeeds. So may the worker's own, while the block's renewal or an earlier access is under way. It reaches only the dropped claim's bytes, which are then blanked.
 Shutting a sibling out takes a round trip, and a drop must not wait for one: it runs in destructors, and during outages. `release()` does wait.
 Sending the release sooner only narrows the gap: the sibling has its own connection, so its store can overtake any message that the drop has not seen answered. Only memory that the host's workers share could tell it in time,
-and [that was not built](take-reads-an-earlier-raw-store.md).
+and [the attempt at that](take-reads-an-earlier-raw-store.md) refused all 50 stores, but failed after a restart of the agent and kept some programs from connecting.
 
 **Tests.** `LettingGo.ADroppedClaimsPermitFailsAndItsBlockIsFreeByThen`, and `fails_in_a_sibling` in `test_open_library.py`, which is expected to fail.
