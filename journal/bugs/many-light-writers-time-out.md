@@ -4,3 +4,7 @@ Found by a model that tested the device.
 
 64 hosts of 16 workers wrote 256 KiB, 2,500 times a second in all. The median write took 190 ms, and one of 32 MiB beside them timed out after 10 s.
 The cause, the fix and the test are those of [the idle loans](idle-workers-keep-buffer-loans.md). Afterwards the large write took 0.1 s.
+
+**It still fails when the device is short of CPU.** With the device, 64 agents and all workers on three cores of a machine at a load of 35, the large write took 6.6 s. At a load of 170 it timed out, as did 20 small ones.
+Then 448 workers, whose loans all fit the budget, still passed at the same rate in all. The device used about 1 ms of CPU for each write with 1,024 workers, and 0.3 ms with 448. The likely cause is that once loans wait, each piece of a transfer
+gives its buffers back and queues again. That was not traced, and nothing was changed.
