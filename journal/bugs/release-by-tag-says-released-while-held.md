@@ -12,3 +12,6 @@ A time in place of the digest would not do: a device stamps a request before it 
 **Workers of 0.3.0** store no such word, and at first were judged as before. A paused holder and an idle worker with a plain claim leave the same bytes, but the device sees more than bytes. It knows the chain by which such a worker accepts a hand-over.
 From then on that worker reads its host's requests for as long as it holds blocks, and lists what it holds before it reads again. So the device stores the word for it: at that accept, and at each read for the one before on the same connection.
 The command rings again if it has waited 60 ms, so it takes about 0.1 s longer with such a holder. The test is `late_holder` in `test_upgrade.py`. [One case is left](hand-overs-left-open.md).
+
+A model that tested this found three faults in it. Such a worker never tries again to list what a full inbox had no room for, so the device now stops answering for one that was asked at such a time (`no_room_to_list`). It forgets that if it restarts.
+With no agent to ring, the two reads took longer than the command waited, and a mistyped tag passed as released; it now waits 2.25 s for answers, where it waited 1.25. And a device that goes back to 0.3.0 keeps the word but does not renew it, so the commands must go back with it.

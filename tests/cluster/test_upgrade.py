@@ -133,6 +133,21 @@ def test_a_release_by_tag_waits_for_a_late_holder_of_the_previous_release_and_fo
         assert fabric.release(1, tag="weights", wait=30) == 0
 
 
+@pytest.mark.timeout(1800)  # it may have to build that release
+def test_a_hand_over_that_the_previous_release_had_no_room_to_list_stays_outstanding(configure):
+    cluster = configure().start()
+    with programs_of(build("ce9eb04")):
+        holder = cluster.spawn_worker(1)
+    giver, fabric = cluster.connect(0), tenure.Fabric(cluster.dir)
+    giver.claim(4).give(1, "kv")
+    holder.execute("claim = worker.accept('kv')")
+    for other in giver.claim_many([1] * 256):
+        other.give(1, "other")
+    assert fabric.release(1, tag="kv") == 4
+    holder.execute("claim.release()")
+    wait_until(lambda: not fabric.list().releases)
+
+
 # Building a second release takes minutes. The short tests open its samples in docs/formats.
 @pytest.mark.timeout(1800)
 @pytest.mark.parametrize(

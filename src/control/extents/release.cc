@@ -17,6 +17,7 @@ constexpr Duration kLookAgain = 1ms;
 // Workers list the hand-overs that they hold only when they are asked for them. One that has missed the ring
 // takes the longer time, and those that have heard it answer within the shorter.
 constexpr Duration kListingPatience = offers::kRequestPoll + 250ms;
+constexpr Duration kAnswerPatience = kListingPatience + offers::kRequestPoll;  // 0.3.0 takes two reads
 constexpr Duration kListingTime = 50ms;
 // For an offer whose party has stalled in making or taking it. It is then left, and counts as outstanding.
 constexpr Duration kSettlingTime = 5s;
@@ -176,7 +177,7 @@ Task<std::vector<ExtentOperator::Posted>> ExtentOperator::request_release(Head h
   if (!seen.empty()) co_await withdraw_by_tag(head, order.tag, seen, settled_by);
   if (!order.tag.empty() && !planned.empty()) {
     const Duration patience = std::min(kListingPatience, order.lifetime);
-    const bool answered = co_await await_answers(head, planned, patience);
+    const bool answered = co_await await_answers(head, planned, std::min(kAnswerPatience, order.lifetime));
     known |= !answered;
     // A worker of 0.3.0 lists what it holds, but a device of 0.3.0 gives no answer for it.
     if (!known) known = co_await await_listing(head, order.tag, patience);

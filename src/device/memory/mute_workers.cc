@@ -16,6 +16,17 @@ offers::Answer& MuteWorkers::answer_of(const Caller& worker) const {
   return memory_.at<offers::Answer>(offers::answer_of(memory_.layout(), worker.head, worker.slot));
 }
 
+// It tries only once to list a hand-over, and that takes a record.
+bool MuteWorkers::may_fail_to_list(const Call& call, ByteView places) const {
+  const auto asks_by_tag = [&call](const offers::Request& request) {
+    return request.wish == offers::Wish::kTag && request.until > call.now;
+  };
+  if (std::ranges::none_of(read_all<offers::Request>(places), asks_by_tag)) return false;
+  std::array<OfferState, kOffersPerHead> inbox;
+  control_.copy_out(memory_.layout().offers.at(Layout::offer_index(call.caller.head, 0)), room_of(inbox));
+  return std::ranges::count(inbox, OfferStage::kUnused, &OfferState::stage) == 0;
+}
+
 // Its accept of a hand-over is a chain whose last step ends the record.
 void MuteWorkers::note_swap(const Call& call, const Cas& cas) {
   const bool accepts = call.chained && memory_.layout().offers.contains(cas.address) &&
@@ -35,8 +46,11 @@ void MuteWorkers::note_load(const Call& call, const Session& session, const Rang
   LastRead& last = last_reads_[Layout::slot_index(caller.head, caller.slot)];
   const offers::Answer answer(caller.incarnation, caller.epoch, get(last.asked));
   const bool begins_a_read = range.length == offers::kFewPlaces * sizeof(offers::Request);
-  if (begins_a_read && get(last.session) == session.serial && get(answer_of(caller)).is_by_worker_of(answer))
-    put(answer_of(caller), answer);
+  const offers::Answer given = get(answer_of(caller));
+  const offers::Answer due(caller.incarnation, caller.epoch, offers::asked_in(loaded));
+  if (given.is_older_than(due) && may_fail_to_list(call, loaded)) put(last.in_doubt, due);
+  const bool has_listed = get(last.session) == session.serial && !get(last.in_doubt).is_by_worker_of(answer);
+  if (begins_a_read && has_listed && given.is_by_worker_of(answer)) put(answer_of(caller), answer);
   put(last.session, session.serial);
   put(last.asked, offers::asked_in(loaded));
 }

@@ -22,9 +22,11 @@ class MuteWorkers {
   struct LastRead {
     uint64_t session;  // a reply may have been lost with its connection
     uint64_t asked;
+    offers::Answer in_doubt;  // any of the worker's, once it may have failed to list
   };
 
   bool is_mute(const Call& call) const;
+  bool may_fail_to_list(const Call& call, ByteView places) const;
   offers::Answer& answer_of(const Caller& worker) const;
 
   const Memory& memory_;
