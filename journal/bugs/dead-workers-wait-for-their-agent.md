@@ -4,7 +4,7 @@ Found by a model that listed the promises, and set the pages against each other.
 
 | Case | Cause | State |
 |---|---|---|
-| It dies part of the way through a give or an accept | A record that was half made or half taken was left alone for 3 s, even if its worker's slot was fenced | **Fixed:** such a record is withdrawn in the cleaner's next round, for one more load of each record that it finds unfinished. `OfferCleaner.FreesWithinASecond*` shows it. If a new worker has the slot first, it still takes 3 s, since a record does not name an epoch |
+| It dies part of the way through a give or an accept | A record that was half made or half taken was left alone for 3 s, even if its worker's slot was fenced | **Fixed:** such a record is withdrawn in the cleaner's next round, for one more load of each record that it finds unfinished. `OfferCleaner.FreesWithinASecond*` shows it. If a new worker has the slot first, it still takes 3 s, since a record does not name an epoch. That has no test, since it needs a kill between the requests of one large offer |
 | It dies while its agent is stopped, and a sibling beats for the host | Only the agent can see the death, and only it may fence a slot | **Open,** until the agent is back, or for 60 s |
 | Its host shuts down while blocks are on offer to it | [The incarnation must live](agent-restart-destroys-waiting-hand-over.md) for the offer's sake, and only the agent may fence a slot. Version 0.3.0 freed all in 10 s, and destroyed the hand-over | **Open,** until the offers end, or for 60 s |
 
