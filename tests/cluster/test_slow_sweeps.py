@@ -51,9 +51,6 @@ def test_a_large_fence_just_after_a_small_one_is_free_in_time_on_a_slow_link(con
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(
-    reason="the managers move the parts back before the add is made", raises=tenure.Unavailable
-)
 def test_an_extent_that_fits_the_quota_is_added_over_a_slow_link(configure, monkeypatch):
     cluster = configure(devices=4, transport="tcp")
     taps, forward = [wiretap.Wiretap(cluster, device) for device in range(4)], wiretap.Link._forward
@@ -63,7 +60,7 @@ def test_an_extent_that_fits_the_quota_is_added_over_a_slow_link(configure, monk
         monkeypatch.setattr(
             wiretap.Link, "_forward", lambda link, frame: (forward if link in daemons else late)(link, frame)
         )
-        assert tenure.Fabric(cluster.dir).add(0, "weights", 200)
+        assert tenure.Fabric(cluster.dir).add(0, "weights", 200, timeout=60)
     finally:
         for tap in taps:
             tap.close()

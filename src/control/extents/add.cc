@@ -15,6 +15,8 @@ using offers::Published;
 
 constexpr Duration kLongestBackoff = 50ms;
 constexpr unsigned kMostQuotaMoves = 8;  // a manager may undo one, or the host use it up
+// A move after so long a try is the last, or on a slow link the call would time out instead.
+constexpr Duration kSlowTry = 1s;
 
 BlockCount size_of(const AddOrder& order) {
   BlockCount blocks = order.blocks;
@@ -41,6 +43,11 @@ void check(const AddOrder& order) {
 bool lies_on(const control::Site& site, const BlockRange& range) {
   const BlockCount offset = range.first - site.first_block;
   return range.count > 0 && offset < site.blocks && range.count <= site.blocks - offset;
+}
+
+bool has_part_for(const control::DeviceStatus& device, Head head, BlockCount blocks) {
+  const HeadRecord record = device.heads.of(head);
+  return record.owned + record.offered + blocks <= device.records.at(raw(head)).share.limit();
 }
 
 }  // namespace
@@ -130,6 +137,7 @@ std::vector<size_t> ExtentOperator::devices_for(const AddOrder& order, const con
 // Returns nothing if it lost a race or has moved the quota, and may be tried again.
 Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& order, bool strict,
                                                     unsigned& moves_left) {
+  const Instant began = runtime_.now();
   const control::PoolStatus status = co_await pool_.status();
   // An earlier add may lie on a device that this folder does not know of.
   if (const auto unlisted = status.policy.unlisted(devices_); strict && !unlisted.empty()) {
@@ -144,6 +152,7 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
       if (!error) error = refused(Failure::kFull, size_of(order));
       continue;
     }
+    if (over_part && !has_part_for(status.devices[device], head, size_of(order))) continue;
     const control::Site& site = port(device).site;
     Identity identity{.device = status.devices[device].heads.id, .head = kOperator, .role = Role::kManager};
     identity.device_index = static_cast<DeviceIndex>(device);
@@ -194,7 +203,7 @@ Task<std::optional<Extent>> ExtentOperator::try_add(Head head, const AddOrder& o
     if (adds > 0) co_return std::nullopt;
   }
   if (over_part && moves_left > 0 && devices_ > 1 && status.unreached.empty()) {
-    --moves_left;
+    moves_left = runtime_.now() < began + kSlowTry ? moves_left - 1 : 0;
     const bool moved = co_await pool_.move_quota(head, static_cast<DeviceIndex>(*over_part), size_of(order));
     if (moved) co_return std::nullopt;
   }

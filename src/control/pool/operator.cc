@@ -361,6 +361,11 @@ Task<bool> Operator::move_quota(Head head, DeviceIndex device, BlockCount blocks
     held += copy.heads.of(head).owned + copy.heads.of(head).offered;
   }
   if (held + blocks > policy.limit(head).value_or(0)) co_return false;
+  const Heads& there = copies[raw(device)].heads;
+  const AddWant want{there.now + AddWant::kLasts,
+                     static_cast<uint32_t>(there.of(head).owned + there.of(head).offered + blocks), head};
+  std::ignore =
+      port(device).reader.store(port(device).layout.header.start + AddWant::offset_of(head), bytes_of(want));
   QuotaWants wants;
   wants.emplace(head, QuotaWant{blocks, raw(device)});
   Task<bool> round = share_out(replicas_, policy, copies, std::vector(1, head), wants);

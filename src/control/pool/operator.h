@@ -40,7 +40,8 @@ struct DeviceStatus {
   Heads heads;                        // heads.status says whether it was reached
   std::vector<WorkerStatus> workers;  // the slots of live heads that are in use or hold blocks
   Backing backing{};
-  Policy policy;  // this device's own copy
+  Policy policy;                        // this device's own copy
+  std::vector<PolicyRecord> records{};  // by Head, with the device's share of each quota
 };
 
 struct PoolStatus {
@@ -83,8 +84,8 @@ class Operator {
   Task<ChangeOutcome> set_default_quota(std::optional<BlockCount> blocks, Duration timeout = kTimeout);
   // A drained head has a quota of 0, and gets its own back afterwards. set_quota also ends a drain.
   Task<ChangeOutcome> set_drained(Head head, bool drained, Duration timeout = kTimeout);
-  // Moves the parts of the head's quota so that it may grow by that much on the device. A manager moves them
-  // back with its next round. False if the quota has no such room, or a device is away.
+  // Moves the parts of the head's quota so that it may grow by that much on the device, for some seconds.
+  // False if the quota has no such room, or a device is away.
   Task<bool> move_quota(Head head, DeviceIndex device, BlockCount blocks);
   // Refuses the head's keys below `generation` for good, and fences it.
   Task<ChangeOutcome> revoke_keys(Head head, uint32_t generation, Duration timeout = kTimeout);

@@ -40,7 +40,8 @@ Task<DeviceStatus> read_device(ManagerPort& port, Policy& policy) {
   Policy own = copy.ok() ? copy.policy() : Policy();
   policy.merge(own);
   Loaded<WorkerStatus> workers = co_await read_workers(port, copy.heads);
-  DeviceStatus device{std::move(copy.heads), std::move(workers.records), {}, std::move(own)};
+  DeviceStatus device{
+      std::move(copy.heads), std::move(workers.records), {}, std::move(own), std::move(copy.records)};
   if (device.heads.ok() && workers.ok()) {
     const Loaded<Backing> backing = co_await read_region(port.reader, port.layout.backing, 1);
     if (backing.ok()) device.backing = backing.records[0];

@@ -87,6 +87,21 @@ void serve_wants(BlockCount left, const QuotaWants& wants, const Copies& copies,
   stakes[*first].part += left;
 }
 
+// They come last, since one may be that of an add that has given up.
+QuotaWants with_adds(const QuotaWants& wants, const Copies& copies, Head head,
+                     std::span<const Stake> stakes) {
+  const auto [first, end] = wants.equal_range(head);
+  QuotaWants all(first, end);
+  for (size_t device = 0; device < copies.size(); ++device) {
+    const Heads& heads = copies[device].heads;
+    const auto add = read_as<AddWant>(bytes_of(heads.header).subspan(AddWant::offset_of(head)));
+    const BlockCount blocks = beyond(add.total, stakes[device].held);
+    const bool stands = add.head == head && heads.now < add.until && add.until <= heads.now + AddWant::kLasts;
+    if (stands && blocks > 0 && blocks <= stakes[device].free) all.emplace(head, QuotaWant{blocks, device});
+  }
+  return all;
+}
+
 // A draining device gets no part of a quota, unless no other is left.
 std::vector<Site> granting(std::span<const Site> sites, const Copies& copies) {
   const std::vector<Site> all(sites.begin(), sites.begin() + std::ssize(copies));
@@ -118,7 +133,7 @@ std::optional<Limits> plan(std::span<const Site> sites, const Policy& policy, co
   if (held <= *quota) {
     // A device renews nothing for a head that is above its share, so that must mean above its quota.
     for (Stake& stake : stakes) stake.part = std::max(stake.part, stake.held);
-    serve_wants(*quota - held, wants, copies, head, stakes);
+    serve_wants(*quota - held, with_adds(wants, copies, head, stakes), copies, head, stakes);
   }
   return shares_within(*quota, stakes);
 }

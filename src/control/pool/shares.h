@@ -21,6 +21,23 @@ struct QuotaWant {
 };
 using QuotaWants = std::multimap<Head, QuotaWant>;  // each head's in the order in which they are served
 
+// An operator has no worker's record, so an add leaves its want on the device, and every round serves it from
+// there. It is a hint, which another head's may replace.
+struct AddWant {
+  DeviceTime until{};
+  uint32_t total = 0;  // what the head holds there once it has the extent, which thus ends the want
+  Head head{};
+  uint16_t unused = 0;
+
+  using Table = std::array<AddWant, 8>;  // the last words of ControlHeader::managers
+  static constexpr Duration kLasts = 10s;
+  static size_t offset_of(Head head) {  // in the header
+    constexpr size_t kEnd = offsetof(ControlHeader, managers) + sizeof(ControlHeader::managers);
+    return kEnd - sizeof(Table) + raw(head) % std::tuple_size_v<Table> * sizeof(AddWant);
+  }
+};
+static_assert(sizeof(ManagersBoard) + sizeof(AddWant::Table) <= sizeof(ControlHeader::managers));
+
 // One head on one device.
 struct Stake {
   BlockCount part = 0;  // of the quota: the most that its share may be
