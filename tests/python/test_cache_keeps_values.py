@@ -348,7 +348,6 @@ def test_a_value_beyond_the_devices_memory_evicts_nothing_just_after_deletes(con
 
 
 @pytest.mark.release_only
-@pytest.mark.xfail(reason="its quota is slow to follow a drain", raises=AssertionError)
 def test_a_cache_at_its_quota_goes_on_storing_while_its_devices_are_drained_in_turn(configure, open_cache):
     cluster = configure(size="2GiB", devices=2).start()
     cluster.tenure("quota", 0, "200MiB")

@@ -64,8 +64,9 @@ Task<bool> QuotaWait::await(Want want) {
   if (router_.serving().count() == 1) co_return false;
   Runtime& runtime = router_.runtime();
   const Instant end = runtime.now() + kQuotaPatience;
+  const BlockCount at_stake = std::max(want.blocks, beyond(held_when_refused_, router_.held()));
   const bool routine =
-      !want.insists && runtime.now() < refused_ + kQuotaPatience && want.blocks < always_waits_from(quota_);
+      !want.insists && runtime.now() < refused_ + kQuotaPatience && at_stake < always_waits_from(quota_);
   for (bool again = !routine || runtime.now() >= looked_ + kQuotaPatience; again;) {
     const Prospect prospect = co_await look(want);
     if (prospect == Prospect::kNow) co_return true;
@@ -73,6 +74,7 @@ Task<bool> QuotaWait::await(Want want) {
     if (again) co_await sleep(runtime, kQuotaLook);
   }
   refused_ = runtime.now();
+  held_when_refused_ = routine ? std::max(held_when_refused_, router_.held()) : router_.held();
   co_return false;
 }
 

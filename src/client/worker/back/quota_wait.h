@@ -16,7 +16,8 @@ class QuotaWait {
   QuotaWait(const Router& router, Demand& demand) : router_(router), demand_(demand) {}
 
   // Waits under a second. True: some device would now grant the claim. A worker that is refused all the time,
-  // as one that evicts is, does not wait for the sake of a small claim.
+  // as one that evicts is, does not wait for the sake of a small claim, unless it has shrunk by as much as a
+  // large one.
   Task<bool> await(Want want);
   static BlockCount always_waits_from(BlockCount quota) { return quota / 16; }
   // Asks for the move and does not wait, unless it has lately asked.
@@ -36,6 +37,7 @@ class QuotaWait {
   BlockCount quota_ = 0;  // as last read
   Instant looked_ = Instant::min();
   Instant refused_ = Instant::min();
+  BlockCount held_when_refused_ = 0;  // the most, since it last waited
   Task<Prospect> asking_;
 };
 
