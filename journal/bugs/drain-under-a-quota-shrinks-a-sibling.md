@@ -1,11 +1,11 @@
-# A drain under a quota shrinks a sibling's cache
-
-**This is still open.** One of its causes is mended.
+# A drain under a quota shrank a sibling's cache
 
 - **Found by** a model that tested the fixes.
-- **How it shows.** Two caches share their host's quota, with about 280 blocks each, and devices are drained and undrained again and again. In 7 of 28 runs one cache fell below 60 blocks for a moment, in four of them to nearly nothing. Nothing was refused. Version 0.3.0 fell to 28 in its one run.
-- **Cause.** The managers take the blocks on a draining device off the quota, and divide the rest evenly, whoever holds those blocks. Their counts of the two kinds also differ in age, so shares swing while blocks move.
-  The falls to nothing, with half the quota idle, have not been traced.
-- **Mended.** A worker [added the blocks that it had moved](cache-at-quota-cannot-leave-a-draining-device.md) to a share that might have them already. They now never raise what it was lately allowed in all. With that, three of six runs on an overloaded machine still fell below 40.
-- **What a fix needs.** Under a quota, the managers would have to know each worker's blocks on draining devices, and count them in its share. A worker's record has only its blocks on the others.
-- **Tests.** `tests/cluster/test_open_room.py`, `test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device`. For the mended part, `MovesACacheAtItsQuotaOffADrainingDeviceAndKeepsItsSize` in `src/client/worker/evicting/insert_test.cc`.
+- **How it showed.** Two caches share their host's quota, with about 280 blocks each, and devices are drained and undrained again and again. In 7 of 28 runs one cache fell below 60 blocks for a moment. Beside a sibling that stayed on a draining device, a cache was halved for good.
+- **Causes.** The managers took the blocks on a draining device off the quota, and divided the rest evenly, whoever held those blocks.
+  And a worker added the blocks that it had moved to its share, up to the most that it had been allowed in the last second. After one generous round it grew to 500 blocks on a share of 280, and took each victim of its sibling.
+- **Fix.** While a host with a quota has blocks on a draining device, the managers read its workers' counts from every device, and divide the whole quota. The figures name the draining devices, and the worker counts its blocks there against its share.
+  A move then changes neither side, so the worker's guess is gone. A worker of 0.3.0 gets its part less its blocks there.
+- **Not enough.** With the managers' half alone, two runs of six still fell below 40 blocks. The one that was traced showed the second cause.
+- **Cost.** One more load from each device in each round, during such a drain. Under a manager of 0.3.0, a cache that moves gets its share back only with the next figures.
+- **Tests.** `test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device` in `tests/cluster/test_quota_moves.py`, and `BlocksThatDrainUseUpTheirHoldersPartOfAQuota` in `src/daemons/manager/water_level_test.cc`.

@@ -2,7 +2,6 @@
 
 import contextlib
 import random
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -76,20 +75,3 @@ def test_with_no_manager_a_cache_at_the_memory_budget_evicts(configure):
         with contextlib.suppress(tenure.Unavailable):
             store()
     store()
-
-
-@pytest.mark.xfail(reason="shares leave out who holds the blocks that drain", raises=AssertionError)
-def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device(configure):
-    cluster = configure(size="4GiB", devices=2).start()
-    cluster.tenure("quota", 0, "1200MiB")
-    sibling = Evicting(cluster.connect(0))
-    staying = sibling.worker.claim(300, wait=True)
-    cluster.tenure("device", "drain", staying.blocks[0] // 1024, "--wait", "0s", check=False)
-    worker = cluster.connect(0)
-    cache = Evicting(worker, [worker.claim(4, wait=True) for _ in range(70)])
-    end = time.monotonic() + 60
-    while cache.blocks() >= 200 and time.monotonic() < end:
-        sibling.put(4)
-        cache.put(4)
-        time.sleep(0.002)
-    assert cache.blocks() >= 200, "its part is 300"

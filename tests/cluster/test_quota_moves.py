@@ -160,3 +160,20 @@ def test_workers_of_one_host_are_not_refused_its_quota_on_many_devices(configure
 
     with ThreadPoolExecutor() as threads:
         list(threads.map(keep_to_a_third, [cluster.connect(0) for _ in range(3)]))
+
+
+@pytest.mark.release_only
+def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_device(configure):
+    cluster = configure(size="4GiB", devices=2).start()
+    cluster.tenure("quota", 0, "1200MiB")
+    sibling = Evicting(cluster.connect(0))
+    staying = sibling.worker.claim(300, wait=True)
+    cluster.tenure("device", "drain", staying.blocks[0] // 1024, "--wait", "0s", check=False)
+    worker = cluster.connect(0)
+    cache = Evicting(worker, [worker.claim(4, wait=True) for _ in range(70)])
+    end = time.monotonic() + 4
+    while time.monotonic() < end:
+        sibling.put(4)
+        cache.put(4)
+        assert cache.blocks() >= 200, "its part is 300"
+        time.sleep(0.002)

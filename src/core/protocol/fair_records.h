@@ -31,13 +31,14 @@ struct WorkerRecord {
     kPressed = 32,  // one has found none lately, or did before the worker went on claiming
     kActive = 64,   // it has claimed since its last record
     kReserves = 128,
-    kWaits = 256,         // the claim does
-    kForQuota = 512,      // the claim fits its host's quota, but no part of it that it could use
-    kInPlace = 1024,      // the claim needs its room on `device`, and nowhere else
-    kAgain = 2048,        // the claim is being retried, and has found no room since the last record
-    kSteady = 4096,       // it has been pressed with no pause for seconds, or the claim has waited long
-    kUnbacked = 8192,     // a write has found no backing memory since it became pressed
-    kWriteFails = 16384,  // one has just found none
+    kWaits = 256,             // the claim does
+    kForQuota = 512,          // the claim fits its host's quota, but no part of it that it could use
+    kInPlace = 1024,          // the claim needs its room on `device`, and nowhere else
+    kAgain = 2048,            // the claim is being retried, and has found no room since the last record
+    kSteady = 4096,           // it has been pressed with no pause for seconds, or the claim has waited long
+    kUnbacked = 8192,         // a write has found no backing memory since it became pressed
+    kWriteFails = 16384,      // one has just found none
+    kCountsDraining = 32768,  // it goes by Figures::draining
   };
   static constexpr unsigned kGivesBack = kCache | kEvicts | kListens;
   bool has(unsigned any) const { return (flags & any) != 0; }
@@ -67,7 +68,8 @@ struct Figures {
   uint32_t placed = 0;         // the bit of that claim's slot, if it is this head's
   uint32_t kept = 0;           // the largest claim of any worker that is owed room
   uint32_t quota = 0;          // the head's, if that is the cause
-  uint32_t holds_back = 0;     // 1 if a share limits a worker that gives back: idle room may be what it gave
+  uint16_t holds_back = 0;     // 1 if a share limits a worker that gives back: idle room may be what it gave
+  uint16_t draining = 0;       // a bit for each such device whose blocks count too, if the quota is the cause
   uint16_t counted = 0;        // a bit for each device whose blocks count in a share
   DeviceIndex place{};
   Cause cause{};

@@ -1,5 +1,7 @@
 #include "daemons/manager/fair_shares.h"
 
+#include <numeric>
+
 #include "control/pool/within.h"
 
 namespace tenure::manager {
@@ -191,14 +193,23 @@ Task<bool> FairShares::read_records(size_t device, PoolUse& pool) {
   co_return true;
 }
 
-// For workers with no record: those that are paused or cut off, or have an older library.
+// A record has only the blocks on devices that grant claims, and lags while blocks move to those.
+bool FairShares::drains_under_quota(const HostUse& host) const {
+  return host.quota && std::ranges::any_of(seen_, [&](const Seen& seen) {
+           return seen.answers && seen.heads.header.is_draining() && seen.heads.of(host.head).owned > 0;
+         });
+}
+
+// For such a host, and for workers with no record: those that are paused or cut off, or have an older
+// library.
 Task<bool> FairShares::read_slots(size_t device, PoolUse& pool) {
   control::ManagerPort& port = replicas_.ports()[device];
   std::vector<Head> heads;
   std::vector<Range> ranges;
   for (const HostUse& host : pool.hosts) {
     const bool holds_here = seen_[device].heads.of(host.head).owned > 0;
-    if (!holds_here || std::ranges::all_of(host.workers, &WorkerUse::recorded)) continue;
+    const bool unrecorded = holds_here && !std::ranges::all_of(host.workers, &WorkerUse::recorded);
+    if (!unrecorded && !drains_under_quota(host)) continue;
     heads.push_back(host.head);
     ranges.push_back(slots_of(port.layout, host.head));
   }
@@ -230,12 +241,21 @@ DeviceUse FairShares::use_of(size_t device) const {
 void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
   BlockCount held = 0;
   BlockCount yielding = 0;
-  for (auto& [slot, recorded, record] : host.workers) {
-    for (size_t device = 0; device < pool.devices.size() && !recorded; ++device) {
+  const bool drains = drains_under_quota(host);
+  const auto is_silent = [](const DeviceUse& use) { return use.counted && !use.answers; };
+  const bool recounts = drains && std::ranges::none_of(pool.devices, is_silent);
+  for (size_t device = 0; device < pool.devices.size() && drains; ++device) {
+    host.drains[device] = seen_[device].answers && seen_[device].heads.header.is_draining();
+  }
+  for (auto& [slot, recorded, record, draining] : host.workers) {
+    BlockCount counted = 0;
+    for (size_t device = 0; device < pool.devices.size(); ++device) {
       const auto slots = seen_[device].slots.find(host.head);
-      if (pool.devices[device].counted && slots != seen_[device].slots.end())
-        record.held += slots->second[raw(slot)];
+      const BlockCount owned = slots == seen_[device].slots.end() ? 0 : slots->second[raw(slot)];
+      if (pool.devices[device].counted) counted += owned;
+      if (host.drains[device]) draining += owned;
     }
+    if (!recorded || recounts) record.held = counted;
     held += record.held;
     yielding += record.has(WorkerRecord::kFirm) ? 0 : record.held;
   }
@@ -243,7 +263,11 @@ void FairShares::add_counts(HostUse& host, PoolUse& pool) const {
     const HeadRecord record = seen_[device].heads.of(host.head);
     host.refused |= seen_[device].answers && control::wants_more(record, seen_[device].heads.now);
     if (!pool.devices[device].counted) {
-      if (host.quota) *host.quota -= std::min(*host.quota, record.owned + record.offered);
+      const auto slots = seen_[device].slots.find(host.head);
+      const bool is_fresh = host.drains[device] && slots != seen_[device].slots.end();
+      const BlockCount owned =
+          is_fresh ? std::reduce(slots->second.begin(), slots->second.end()) : record.owned;
+      if (host.quota) *host.quota -= std::min(*host.quota, owned + record.offered);
       continue;
     }
     host.offered += record.offered;
@@ -264,7 +288,7 @@ void FairShares::note_quota_wants(const PoolUse& pool) {
     policy_due_.notify();
   };
   for (const HostUse& host : pool.hosts) {
-    for (const auto& [slot, recorded, record] : host.workers) {
+    for (const auto& [slot, recorded, record, draining] : host.workers) {
       control::QuotaWant own{record.claim};
       if (record.has(WorkerRecord::kInPlace)) own.device = raw(record.device);
       if (record.has(WorkerRecord::kForQuota)) note(host.head, own);

@@ -26,8 +26,7 @@ class FairShares {
   struct Seen {
     control::Heads heads;
     Backing backing{};
-    std::map<Head, std::array<BlockCount, kMaxSlots>>
-        slots;  // of the heads that have a worker with no record
+    std::map<Head, std::array<BlockCount, kMaxSlots>> slots;  // of the heads whose records are not enough
     Instant polled = Instant::min();
     bool answers = false;
     bool behind = false;  // a load that was given up is still under way, and another would only queue
@@ -40,6 +39,7 @@ class FairShares {
   std::optional<size_t> home(Head head, size_t devices) const;
   bool may_be_home(Head head, size_t device) const;
   Task<bool> read_records(size_t device, PoolUse& pool);
+  bool drains_under_quota(const HostUse& host) const;
   Task<bool> read_slots(size_t device, PoolUse& pool);
   DeviceUse use_of(size_t device) const;
   void add_counts(HostUse& host, PoolUse& pool) const;

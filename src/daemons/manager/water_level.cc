@@ -125,10 +125,21 @@ class Sharing {
       if (for_rich_ && (is_modest(host) || hosts_[host].pressing == 0)) figures[host].move = 0;
       if (for_a_host && !may_move(host)) std::tie(figures[host].leave, figures[host].move) = std::pair(0, 0);
     }
+    for (size_t host = 0; host < figures.size(); ++host) add_draining(pool_.hosts[host], figures[host]);
     return figures;
   }
 
  private:
+  // Blocks leave a draining device faster than figures come, so the workers count those themselves.
+  static void add_draining(const HostUse& host, Figures& figures) {
+    if (figures.cause != Figures::Cause::kQuota) return;
+    figures.draining = host.drains.to_ulong();
+    for (const auto& [slot, recorded, record, draining] : host.workers) {
+      uint32_t& share = figures.shares[raw(slot)];
+      if (record.has(kCountsDraining) && share != Figures::kNoShare) share += draining;
+    }
+  }
+
   // Cuts each device down to the blocks that its memory can back. Returns how many it took to be unwritten.
   BlockCount fit_to_memory() {
     BlockCount unwritten = 0;
@@ -209,7 +220,7 @@ class Sharing {
         if (!pool_.hosts[host].lacks[device])
           most_free = std::max<BlockCount>(most_free, common_.free[device]);
       }
-      for (auto& [slot, recorded, record] : pool_.hosts[host].workers) {
+      for (auto& [slot, recorded, record, draining] : pool_.hosts[host].workers) {
         if (!recorded || record.claim == 0 || record.has(kForQuota)) continue;
         const size_t device = device_for(host, record).value();
         const BlockCount at_hand = record.has(kInPlace) ? common_.free[device] : most_free;
@@ -355,11 +366,18 @@ class Sharing {
 
   // A want of 1 may only say that a worker claimed lately. It then has its block, but not at a sibling's
   // cost: what that gave up would be lent to another host, round after round.
+  // Blocks that drain are in no share, but where the quota is what is divided they use up their holder's
+  // part.
   static void divide_host(const HostUse& host, BlockCount share, Figures& figures) {
+    const auto draining = [&](const WorkerUse& worker) {
+      return figures.cause == Figures::Cause::kQuota ? worker.draining : 0;
+    };
     std::vector<Appetite> appetites;
     std::vector<Appetite> in_earnest;
     for (const WorkerUse& worker : host.workers) {
       WorkerRecord record = worker.record;
+      record.held += draining(worker);
+      share += draining(worker);
       appetites.push_back(appetite_of(record));
       if (record.want == 1 && record.claim == 0 && !record.has(kActive | kPressed)) record.want = 0;
       in_earnest.push_back(appetite_of(record));
@@ -373,7 +391,7 @@ class Sharing {
       for (const std::optional<double> level : levels) {
         part = std::max(part, level ? std::min(share, control::share_at(*level, weight, index)) : share);
       }
-      figures.shares[raw(host.workers[index].slot)] = part;
+      figures.shares[raw(host.workers[index].slot)] = beyond(part, draining(host.workers[index]));
     }
   }
 
@@ -385,7 +403,7 @@ class Sharing {
   void count_rivals(size_t host, const Figures& figures) {
     modest_pressing_ += is_modest(host) ? hosts_[host].pressing : 0;
     modest_steady_ += is_modest(host) ? hosts_[host].steady : 0;
-    for (const auto& [slot, recorded, record] : pool_.hosts[host].workers) {
+    for (const auto& [slot, recorded, record, draining] : pool_.hosts[host].workers) {
       if (!record.has(kPressed) || record.want + record.claim == 0) continue;
       if (recorded && record.held >= figures.shares[raw(slot)]) continue;
       all_.owed_room = hosts_[host].owed_room = true;
@@ -409,7 +427,7 @@ class Sharing {
     const BlockCount even = even_share(index) - gap_of(index, even_share(index));
     const BlockCount within_reach = std::min({even, sum.held + free_, host.quota.value_or(capacity_)});
     const BlockCount unclaimed = modest_pressing_ == 0 ? beyond(within_reach, host_shares_[index]) : 0;
-    for (const auto& [slot, recorded, record] : host.workers) {
+    for (const auto& [slot, recorded, record, draining] : host.workers) {
       if (!recorded) continue;
       uint32_t& share = figures.shares[raw(slot)];
       Tally own;

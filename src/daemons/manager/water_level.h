@@ -29,6 +29,7 @@ struct WorkerUse {
   Slot slot{};
   bool recorded = false;  // if not, it is firm at the devices' counts, and gets no share
   WorkerRecord record;
+  BlockCount draining = 0;  // what it holds on devices that drain, if its host has a quota
 };
 
 // A live host.
@@ -41,6 +42,7 @@ struct HostUse {
   std::vector<WorkerUse> workers;
   std::bitset<kMaxDevices> lacks;  // the devices to which it is not attached
   std::array<BlockCount, kMaxDevices> held_on{};
+  std::bitset<kMaxDevices> drains{};  // the devices that its workers' `draining` is of
 };
 
 struct PoolUse {

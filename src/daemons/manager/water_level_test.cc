@@ -80,6 +80,19 @@ TEST_F(WaterLevelTest, AWorkerThatAloneWantsMoreIsLeftToTheDevicesUnlessItEvicts
   EXPECT_EQ(share(1), 11900);
 }
 
+TEST_F(WaterLevelTest, BlocksThatDrainUseUpTheirHoldersPartOfAQuota) {
+  WorkerRecord& leaving = worker(0, {.want = 1000, .flags = kHungry | kEvicts | kCountsDraining});
+  worker(0, {.held = 300, .want = 1000, .flags = kHungry | kEvicts | kCountsDraining});
+  pool.hosts[0].workers[0].draining = 280;
+  pool.hosts[0].drains.set(1);
+  pool.hosts[0].quota = 600 - 280;
+  run();
+  EXPECT_EQ(std::tuple(share(0, 0), share(0, 1), figures[0].draining), std::tuple(300, 300, 0b10));
+  leaving.flags &= ~kCountsDraining;
+  run();
+  EXPECT_EQ(std::pair(share(0, 0), share(0, 1)), std::pair(20U, 300U));
+}
+
 TEST_F(WaterLevelTest, AJoinerHasItsWeightedShareWithinTwelveRoundsAndNoBlockMovesTwice) {
   WorkerRecord& first = worker(0, {.held = kBlocks, .want = 1000, .flags = kHungry | kListens});
   WorkerRecord& late = worker(1, {.claim = 4, .flags = kHungry | kFirm});

@@ -35,41 +35,17 @@ void Room::close() {
 
 std::optional<BlockCount> Room::share() const {
   const uint32_t share = figures() ? figures_->shares[raw(router_.grant().slot)] : Figures::kNoShare;
-  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share + moved_off(share));
+  return share == Figures::kNoShare ? std::nullopt : std::optional<BlockCount>(share);
 }
 
-// The managers take the blocks on a draining device off the quota, and see late that some have left. Those
-// would seem a debt once they were claimed elsewhere. The share may have them already, so they never raise
-// what the worker may hold in all.
-BlockCount Room::moved_off(BlockCount share) const {
-  if (figures_->cause != Figures::Cause::kQuota) return 0;
-  BlockCount moved = 0;
-  BlockCount in_all = share;
-  for (const size_t device : members(router_.serving() & ~DeviceSet(figures_->counted))) {
-    moved += beyond(std::max(lately_.held[device], earlier_.held[device]), router_.held(device));
-    in_all += router_.held(device);
-  }
-  return std::min(moved, beyond(std::max(lately_.allowed, earlier_.allowed), in_all));
-}
-
-void Room::note_held() {
-  if (runtime_.now() >= period_ends_) {
-    period_ends_ = runtime_.now() + kFiguresLast;
-    earlier_ = std::exchange(lately_, {});
-  }
-  for (const size_t device : members(router_.serving()))
-    lately_.held[device] = std::max(lately_.held[device], router_.held(device));
-  const uint32_t share = figures_->shares[raw(router_.grant().slot)];
-  lately_.allowed =
-      std::max(lately_.allowed, router_.held() + (share == Figures::kNoShare ? held() : share) - held());
+BlockCount Room::held_on(DeviceSet devices) const {
+  BlockCount blocks = 0;
+  for (const size_t device : members(router_.serving() & devices)) blocks += router_.held(device);
+  return blocks;
 }
 
 BlockCount Room::held() const {
-  BlockCount blocks = 0;
-  for (const size_t device : members(router_.serving() & (figures_ ? figures_->counted : ~DeviceSet()))) {
-    blocks += router_.held(device);
-  }
-  return blocks;
+  return held_on(figures_ ? figures_->counted | figures_->draining : ~DeviceSet());
 }
 
 BlockCount Room::to_move(size_t device) const {
@@ -329,9 +305,10 @@ WorkerRecord Room::next_record() {
   looked_at_ = runtime_.now();
   if (std::exchange(evicted_, false)) evicted_at_ = looked_at_;
   if (std::exchange(made_room_, false)) made_room_at_ = looked_at_;
-  WorkerRecord record = demand_.next_record(
-      held(), (kind_ & kEvicts) != 0 ? std::optional(allowance(1)) : std::nullopt, is_far());
-  record.flags |= kind_;
+  WorkerRecord record =
+      demand_.next_record(held_on(figures_ ? figures_->counted : ~DeviceSet()),
+                          (kind_ & kEvicts) != 0 ? std::optional(allowance(1)) : std::nullopt, is_far());
+  record.flags |= kind_ | kCountsDraining;
   if (record.has(kEvicts | kListens)) record.flags &= ~kFirm;
   review_debt();
   // A debt that merely lapses proves nothing, or the managers would count on it again and again.
@@ -366,7 +343,6 @@ Task<> Room::look_on(size_t device, std::optional<WorkerRecord> record) {
   choice_.note(fresh, until);
   const bool was_ample = !std::exchange(figures_, fresh);
   figures_until_ = until;
-  note_held();
   const size_t place = raw(fresh.place);
   const BlockCount there = router_.held(place);
   // With no listener only victims move, and one that is renewed is not a victim again for long. So such a

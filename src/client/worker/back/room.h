@@ -81,9 +81,8 @@ class Room {
     return figures_ && runtime_.now() < figures_until_ ? &*figures_ : nullptr;
   }
   std::optional<BlockCount> share() const;
-  BlockCount moved_off(BlockCount share) const;
-  void note_held();
-  BlockCount held() const;
+  BlockCount held_on(DeviceSet devices) const;
+  BlockCount held() const;  // of its share
   BlockCount debt() const { return beyond(held(), share().value_or(Figures::kNoShare)); }
   bool has_placed_claim() const;
   bool gives_way(BlockCount blocks) const;
@@ -120,15 +119,6 @@ class Room {
   Instant figures_until_;
   BlockCount free_or_own_ = 0;  // on the placed device, when those came
   BlockCount keep_ = 0;         // what it may keep there
-
-  // The most that it held, and was allowed on all devices together, as figures came in one period.
-  struct Peaks {
-    std::array<BlockCount, kMaxDevices> held{};
-    BlockCount allowed = 0;
-  };
-  Peaks lately_;
-  Peaks earlier_;
-  Instant period_ends_;
 
   size_t recounts_ = 0;
   bool lacked_a_run_ = false;  // the last refusal did

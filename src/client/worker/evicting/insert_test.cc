@@ -41,7 +41,7 @@ class Cache {
     }
   }
   // As a manager does under a quota: it moves what is left of that to one device, and publishes a share that
-  // leaves out the blocks on those that drain. REQUIRES: there is a quota.
+  // counts the blocks on those that drain. REQUIRES: there is a quota.
   Task<> manage() {
     quota = std::exchange(part, kBlocks) * pool.rigs.size();
     for (;; co_await sleep(pool, kLookInterval)) {
@@ -52,7 +52,7 @@ class Cache {
       for (size_t device = 0; const device::Rig& rig : pool.rigs) {
         left = beyond(left, rig.record(0).owned);
         if (rig.header().is_draining()) {
-          figures.shares[0] = beyond(figures.shares[0], rig.record(0).owned);
+          figures.draining |= 1U << device;
         } else {
           figures.counted |= 1U << device;
           figures.free[device] = rig.header().free;
