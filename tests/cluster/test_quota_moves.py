@@ -177,3 +177,16 @@ def test_a_cache_keeps_its_part_of_a_quota_while_its_sibling_lies_on_a_draining_
         cache.put(4)
         assert cache.blocks() >= 200, "its part is 300"
         time.sleep(0.002)
+
+
+@pytest.mark.release_only
+def test_a_small_run_does_not_end_all_of_a_caches_claims_on_a_draining_device(configure):
+    cluster = configure(size="4GiB", devices=2).start()
+    cluster.tenure("quota", 0, "1200MiB")
+    worker = cluster.connect(0)
+    cache = Evicting(worker, sorted((worker.claim(4, wait=True) for _ in range(150)), key=lambda c: c.blocks))
+    cluster.tenure("device", "drain", 0, "--wait", "0s", check=False)
+    for _ in range(12):
+        before = cache.blocks()
+        cache.append(worker.claim(30, contiguous=True, wait=True, evict=cache.oldest))
+        assert before + 30 - cache.blocks() < 100

@@ -167,7 +167,10 @@ DeviceSet Insert::unmapped() const {
   const BlockCount shortest = shortest_run(open_);
   if (shortest == 0) return {};
   DeviceSet devices = router().prompt() & ~core_->room().survey().draining();
-  const bool tries_first = setbacks_ == 0 && open_.size() == 1 && is_small(shortest);
+  // The victims that it waits for might come only after all those on a draining device.
+  const auto holds = [this](size_t device) { return router().held(device) > 0; };
+  const bool tries_first = setbacks_ == 0 && open_.size() == 1 && is_small(shortest) &&
+                           std::ranges::none_of(members(router().prompt() & ~devices), holds);
   if (tries_first && (core_->claimer().with_own_run(shortest) & devices).any()) return {};
   for (const size_t device : members(devices)) {
     const BlockCount most = router().held(device) + router().tenancy(device)->search.free();
