@@ -202,12 +202,32 @@ def evictions_are_needed(case):
     return unless_excused(cases)
 
 
+def drops(case):
+    """By worker and size, in order: when each claim was let go, and whether it was surely lost by then."""
+    found = defaultdict(list)
+    for claim in case.history.claims:
+        for end in claim.endings[:1]:
+            barriers = case.excuses.barriers_of(claim.head, claim.device)
+            lost = any(claim.grant.latest < each.before and each.by < end.earliest for each in barriers)
+            found[claim.process, len(claim.blocks)].append((end.start, lost))
+    return {key: sorted(ends) for key, ends in found.items()}
+
+
+def follows_a_lost_claim(case, call):
+    """Dropping that freed nothing."""
+    ends = case.derive(drops).get((call.process, call.count), [])
+    before = bisect.bisect(ends, (call.start,))
+    return before > 0 and ends[before - 1][1]
+
+
 @promise
 def drops_make_room(case):
     """In a full pool, most claims that follow a refusal and a dropped claim of their size are granted."""
     by_process = defaultdict(list)
     for call in case.history.calls("claim"):
-        judged = call.follows_drop and call.error in (None, "Refused")
+        judged = (
+            call.follows_drop and call.error in (None, "Refused") and not follows_a_lost_claim(case, call)
+        )
         if judged and not case.derive(all_unrest)[call.head].touches(call.earliest, call.latest):
             by_process[call.process].append(call)
     for calls in by_process.values():

@@ -1979,6 +1979,23 @@ def dropped_blocks_go_to_others(s, bad):
         )
 
 
+@story("drops-make-room")
+def dropped_claims_were_lost(s, bad):
+    def drop_in_vain(claims):
+        for claim in claims:
+            s.a.call("drop", claim=claim)
+            s.a.fail_claim("Refused", "full", follows_drop=True)
+
+    claims = [s.a.claim(1) for _ in range(1000)]
+    if not bad:
+        s.order("fence")
+    s.wait(10)
+    drop_in_vain(claims)
+    for _ in range(1000):
+        s.a.release(s.a.claim(1))
+        s.a.release(s.a.claim(1, follows_drop=True))
+
+
 @story("takes-spare-late-claims")
 def take_empties_a_silent_device(s, bad):
     victims = [s.a.claim(block) for block in range(4 + bad)]
