@@ -10,4 +10,4 @@
 - **Still open.** Beside an idle cache such a host stays at about 50 blocks of a share of 256, since that cache is not asked for blocks on the right device. A fix would direct its debt there, and ask for no more. `ExpectedToFailAnIdleHostPaysItsDebtWhereSuchAHostCanUseIt` shows it.
 
 A model that tested these fixes found two more cases. A cache under a quota that was asked to move fell from 300 blocks to 151 and stayed there, which 0.3.0 did not do. So no host with a quota is asked now, at the cost that
-the other host gets less. And of two hosts that both lack a device, the later gets nothing, since the pool does not seem full. That is **open**, with no fix tried: see `WaterLevelTest.ExpectedToFailTwoSuchHostsShareTheDeviceThatTheyHave`.
+the other host gets less, as `ExpectedToFailAHostWithAQuotaMovesForSuchAHost` shows. And of two hosts that both lack a device, the later gets nothing, since the pool does not seem full. That is **open**, with no fix tried: see `WaterLevelTest.ExpectedToFailTwoSuchHostsShareTheDeviceThatTheyHave`.

@@ -396,6 +396,18 @@ TEST_F(WaterLevelTest, ExpectedToFailAnIdleHostPaysItsDebtWhereSuchAHostCanUseIt
 }
 
 // A known issue.
+TEST_F(WaterLevelTest, ExpectedToFailAHostWithAQuotaMovesForSuchAHost) {
+  worker(0, {.held = 2000, .want = 100, .flags = kHungry | kListens});
+  worker(1, {.held = 2000, .want = 1500, .flags = kHungry | kEvicts | kSteady});
+  pool.hosts[0].held_on = pool.hosts[1].held_on = {2000};
+  pool.hosts[0].quota = 3000;
+  pool.hosts[1].lacks = 0b10;
+  pool.devices = {{.counted = true, .answers = true, .capacity = 4000, .yielding = 4000},
+                  {.counted = true, .answers = true, .capacity = 8000, .free = 8000}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(share_room(pool)[0].move, 0), "");
+}
+
+// A known issue.
 TEST_F(WaterLevelTest, ExpectedToFailTwoSuchHostsShareTheDeviceThatTheyHave) {
   worker(0, {.held = 4000, .want = 100, .flags = kHungry | kEvicts | kSteady});
   worker(1, {.want = 2000, .flags = kHungry | kEvicts | kSteady});
