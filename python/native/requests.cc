@@ -66,7 +66,8 @@ class ReleaseRequests {
       for (bool interrupted = false; !interrupted; interrupted = GilReleased::interrupted()) {
         // Throws in a forked child, which must not touch the parent's descriptor.
         std::ignore = worker_->head();
-        if ((request = mailbox_->take()) || Clock::now() >= deadline) break;
+        request = mailbox_->take();
+        if (request || Clock::now() >= deadline) break;
         mailbox_->wait_for(1, std::min(deadline, Clock::now() + kInterruptCheck));
       }
       return request;

@@ -100,9 +100,10 @@ Task<Status> Slots::reconcile() {
     if (!records_[raw(slot)].tenancy.in_use() || wanted) continue;
     const Epoch epoch = records_[raw(slot)].tenancy.number();
     // A device of 0.3.0 refuses this form, and heeds the next. To a later one that is a repeat.
-    if (!has_seat(slot, epoch))
+    if (!has_seat(slot, epoch)) {
       std::ignore =
           commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{.epoch = epoch, .slot = slot, .may_live = 1}));
+    }
     sent.push_back(commands_.call(Op::kFenceSlot, bytes_of(SlotCommand{epoch, slot})));
   }
   for (const Slot slot : seat_newcomers()) {
