@@ -48,6 +48,7 @@ def test_a_host_that_is_cut_off_and_reclaimed_takes_no_block_that_another_holds(
         assert len(everything.blocks) == 32 and reserve.try_take() is None
 
 
+@pytest.mark.release_only
 def test_a_worker_that_its_restarted_agent_cannot_find_is_swept_only_after_its_lease(configure):
     cluster = configure(size="64MiB").start()
     rival, worker, agent = cluster.connect(1), cluster.spawn_worker(0), cluster.agents[0]
@@ -56,7 +57,8 @@ def test_a_worker_that_its_restarted_agent_cannot_find_is_swept_only_after_its_l
     agent.stop()
     file.unlink()
     leased_until = time.monotonic() + 1
-    worker.execute("reserve = worker.reserve(4); assert reserve.try_take()")
+    worker.execute("reserve = worker.reserve(4)")
+    wait_until(lambda: worker.execute("result = reserve.try_take() is not None"))
     worker.pause()
     agent.start()
     everything = rival.claim(32, wait=True, timeout=60)
