@@ -391,7 +391,7 @@ def test_a_drain_that_waits_for_another_device_does_not_override_an_undrain(conf
         wait_until(lambda: requests.get(1), timeout=60)  # so the first order has given up
         claim.release()
         assert not watch(lambda: drain.poll() is not None, 1)
-        undrain = ("device", "undrain", "1")
-        with started(cluster.dir, *undrain):
-            assert drain.wait(timeout=60) == 1
+        with started(cluster.dir, "device", "undrain", "1"):  # it is ended, or it would insist in its turn
+            wait_until(lambda: cluster.status()["devices"][1]["state"] == "serving", timeout=60)
+        assert drain.wait(timeout=60) == 1
         assert cluster.status()["devices"][1]["state"] == "serving"
