@@ -50,10 +50,13 @@ Admission Gate::admit(const Identity& identity, const Hail& hail) {
   // A fenced worker's new connection must not replace that of the worker which has its slot now.
   if (check_tenancy(identity).status != Status::kOk) return {.session = session};
   if (identity.role == Role::kAgent) {
-    uint32_t& first_key = memory_.tokens(identity.head).first_key;
-    if (get(first_key) == 0) put(first_key, identity.key_generation + 1);
+    HeadTokens& tokens = memory_.tokens(identity.head);
+    if (get(tokens.keyed) != identity.incarnation) {
+      put(tokens.first_key, identity.key_generation);
+      put(tokens.keyed, identity.incarnation);
+    }
     // Only a revocation makes a later key, though its order may not have arrived here.
-    if (identity.key_generation >= get(first_key)) return {Status::kFenced, FenceCause::kKeyRevoked};
+    if (identity.key_generation > get(tokens.first_key)) return {Status::kFenced, FenceCause::kKeyRevoked};
   }
   HeadTokens::Seat* seat = hail.greeting.exclusive != 0 ? seat_of(identity) : nullptr;
   if (seat == nullptr && identity.role == Role::kAgent) return {.session = session};

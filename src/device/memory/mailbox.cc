@@ -127,7 +127,8 @@ Status Mailbox::attach(const Call& call, const Identity& agent, const Attach& co
   const std::lock_guard policy_lock(control_.lock_of(memory_.layout().policy.at(raw(head))));
   if (const Status status = obstacle_to_attach(agent); status != Status::kOk) return refuse(status);
   for (uint8_t slot = 0; slot < kMaxSlots; ++slot) put(memory_.slot(head, Slot{slot}).tenancy, {});
-  put(memory_.tokens(head).first_key, agent.key_generation + 1);
+  put(memory_.tokens(head).first_key, agent.key_generation);
+  put(memory_.tokens(head).keyed, before.number() + 1);
   put(record.nonce, command.nonce);
   put(record.grace_until, {});
   put(record.heard_at, call.now);
@@ -153,8 +154,7 @@ Status Mailbox::fence(const Call& call, const Fence& command) {
   if (command.incarnation != tenancy.number() || (command.cause == FenceCause::kSilence && !is_silent)) {
     return note(call, entry, Status::kMismatch);
   }
-  const Identity agent{.key_generation = std::max(get(memory_.tokens(command.head).first_key), 1U) - 1,
-                       .head = command.head};
+  const Identity agent{.key_generation = get(memory_.tokens(command.head).first_key), .head = command.head};
   if (command.cause == FenceCause::kKeyRevoked && command.beat == Fence::kIfRevoked &&
       !gate_.is_revoked(agent))
     return note(call, entry, Status::kMismatch);

@@ -84,9 +84,10 @@ struct alignas(kPageBytes) HeadTokens {
   Seat agent;
   std::array<std::array<uint32_t, 2>, kMaxSlots> answers;  // that those workers' seats have been given
   std::array<uint64_t, 64> leases;                         // see leases.h
-  uint32_t first_key;            // the generation with which the live incarnation began, plus one; 0: unknown
+  uint32_t first_key;            // the generation of the key with which `keyed` began
   uint32_t slots_that_may_live;  // a bit for each, from its last fence
   uint64_t slots_lease;          // as one of `leases`, for those slots
+  Incarnation keyed;             // not the live one, if a server of an earlier version let that attach
 };
 
 // Counts of a lane's records since the memory was made. The records follow on the next page.
