@@ -254,6 +254,10 @@ Config parse_config(const Path& dir, std::string_view text) {
 }
 
 void check_edit(const Config& before, const Config& after) {
+  // A swap looks like its own undoing, which must be let in.
+  if (std::ranges::is_permutation(before.devices, after.devices, {}, &DeviceConfig::address,
+                                  &DeviceConfig::address))
+    return;
   for (size_t index = 0; index < std::min(before.devices.size(), after.devices.size()); ++index) {
     const DeviceConfig& was = before.devices[index];
     const DeviceConfig& is = after.devices[index];

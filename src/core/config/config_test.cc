@@ -4,6 +4,7 @@
 #include <sys/file.h>
 
 #include "core/config/address.h"
+#include "core/config/config_file.h"
 #include "core/config/keys.h"
 #include "core/config/runtime_folder.h"
 #include "core/config/testing.h"
@@ -128,6 +129,19 @@ TEST(Config, RefusesOneEntryPastALimit) {
   for (unsigned i = 1; i < kMaxManagers; ++i) text += "[[manager]]\n";
   EXPECT_EQ(parse(text).managers.size(), kMaxManagers);
   EXPECT_THAT([&] { parse(text + "[[manager]]"); }, complains(":15: manager: a cluster has at most 8"));
+}
+
+TEST(Config, ADeletedEntryIsRefusedAndAnyMendIsLetIn) {
+  const DeviceConfig live{.address = "a:1"};
+  const DeviceConfig removed{.address = "b:1", .removed = true};
+  const DeviceConfig moved{.address = "c:1", .removed = true};
+  const Config good{.devices = {live, removed}};
+  const Config swapped{.devices = {removed, live}};
+  EXPECT_THROW(check_edit(good, {.devices = {removed}}), std::invalid_argument);
+  EXPECT_THROW(check_edit(good, {.devices = {moved}}), std::invalid_argument);
+  EXPECT_NO_THROW(check_edit(good, {.devices = {moved, removed}}));
+  EXPECT_NO_THROW(check_edit(good, swapped));
+  EXPECT_NO_THROW(check_edit(swapped, good));
 }
 
 TEST(Config, FindsAHostByNameOrHead) {
