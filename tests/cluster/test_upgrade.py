@@ -7,7 +7,7 @@ import pytest
 
 import tenure
 from faults import paused
-from harness import BLOCK, TENURE, is_kept, kept_claim, wait_until
+from harness import BLOCK, TENURE, is_kept, kept_claim, wait_until, watch
 from releases import build, programs_of
 from supervised import end_supervisor
 
@@ -203,3 +203,26 @@ def test_a_pool_under_up_keeps_its_claims_through_the_changelogs_step(configure)
         end_supervisor(cluster, number)
         cluster.up()
         assert is_kept(claim)
+
+
+@pytest.mark.timeout(1800)
+def test_a_second_upgrade_spares_a_host_that_was_replaced_under_the_previous_release(configure):
+    previous = build()
+    with programs_of(previous):
+        cluster = configure().start()
+        device, old_program = cluster.devices[0], cluster.devices[0].argv[0]
+    cluster.tenure("silence", "--suspend", "1h")
+    device.stop()
+    start_upgraded(device)
+    cluster.agents[0].restart()  # so this release notes its key
+    assert is_kept(kept_claim(cluster.connect(0, timeout=60)))
+    device.stop()
+    device.argv[0] = old_program
+    device.start()
+    with programs_of(previous):
+        cluster.tenure("host", "replace", 0)
+    cluster.reboot(0)
+    claim = kept_claim(cluster.connect(0, timeout=60))
+    device.stop()
+    start_upgraded(device)
+    assert not watch(lambda: not is_kept(claim), 2)
