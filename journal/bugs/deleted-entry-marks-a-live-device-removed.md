@@ -4,7 +4,7 @@
 - **How it showed.** An entry was deleted, or two were swapped, and a removed entry took a live one's index. `up` freed the live device's memory, and agents told their workers that it had left the pool. A host that booted with such a file did without the device until its agent was restarted.
 - **Cause.** Each took `removed = true` at an index to be about the device that it knew there.
 - **Fix.** `up` frees no memory for an edit. `device remove` does, since it has seen the pool record the removal.
-  An agent believes the file only if the removed entry has the address and blocks that it knows, and no live entry has that address. Any other removal it learns from the policy. It takes back a device that it has never attached to, once the file is mended.
+  An agent believes the file only if the removed entry has the address and blocks that it knows, and no live entry has that address. Any other removal it learns from the policy. It takes back a device that it has never attached to, once the file is mended, and answers the leak check there again.
   Running daemons also ignore a file that is plainly shifted, which only keeps the device in service. They follow a swap, since a model that tested this saw them refuse its undoing for good.
 - **Cost.** A host that missed a device's last change of address, or whose next device has that address, hears of the removal from the other devices, within 4 s. If `device remove` is killed in its last second, or is of 0.3.0, the memory stays until `down --device`.
 - **Tests.** In `tests/cluster/test_up_spares_claims.py`, those with `removed_device` in their names.

@@ -552,6 +552,7 @@ def test_a_host_that_boots_with_a_removed_device_in_a_live_ones_place_follows_th
     wait_until(lambda: cluster.agents[0].said().count("is running") == 2)
     file.write_text(good)
     assert is_kept(kept_claim(cluster.connect(0, timeout=20)))
+    wait_until(lambda: cluster.tenure("check", check=False).returncode == 0)
     assert is_kept(claim)
 
 

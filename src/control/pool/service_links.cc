@@ -26,7 +26,11 @@ void ServiceLinks::extend(std::span<const Site> sites) {
   }
   for (size_t device = 0; device < sites.size(); ++device) {
     channels_[device].follow(sites[device].tcp());
-    if (sites[device].removed) channels_[device].shut(Status::kRemoved, FenceCause::kNone);
+    if (sites[device].removed) {
+      channels_[device].shut(Status::kRemoved, FenceCause::kNone);
+    } else {
+      channels_[device].reopen();  // an earlier list may have erred
+    }
   }
 }
 

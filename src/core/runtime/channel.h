@@ -85,6 +85,7 @@ class Channel : private Link::Observer, private Runtime::Alarm {
 
   // Answers all that is waiting, and all later requests, with `status`. Not from inside a handler.
   void shut(Status status, FenceCause cause);
+  void reopen() { shut_.reset(); }
 
   // Later links use this key, which must be for the same tenancy. A link that is open stays open.
   void rekey(const Credential& credential) { credential_ = credential.for_purpose(identity().purpose); }
