@@ -53,7 +53,9 @@ def test_a_ban_holds_on_a_device_whose_snapshot_was_made_as_most_agents_paused(c
     assert not (ban.returncode == 0 and lifted), "a complete ban was lost"
 
 
-@pytest.mark.parametrize("told", ["d0 m0 h0 h1", open_bug("m0 h0 h1", "only agents know of the removal")])
+@pytest.mark.parametrize(
+    "told", ["d0 m0 h0 h1", "m0 h0 h1", open_bug("m0 h1", "nobody who knows of the removal is needed")]
+)
 def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
     rack = start_rack(hosts=2, devices=2, managers=2)
     rack.daemons["m1"].kill()  # so it misses the new cluster.toml
@@ -68,9 +70,24 @@ def test_a_removed_device_that_never_restarted_lifts_no_ban(start_rack, told):
         rack.tenure("ban", "h1", "--timeout", "60s")
         rack.daemons["m0"].kill()
         rack.power_off("d0")
+        if "h0" not in told:
+            rack.daemons["h0"].kill()  # so it forgets what device 0 has told it
     rack.start("d0")
+    if "h0" not in told:
+        rack.start("h0")
     rack.start("m1")
     assert not watch(lambda: rack.state_of(1) == "live", 8), "the banned host was admitted"
+
+
+def test_new_memory_needs_no_absent_manager_once_a_host_is_back_on_the_other_device(start_rack):
+    rack = start_rack(hosts=1, devices=2, managers=2)
+    rack.daemons["m1"].kill()
+    rack.daemons["h0"].kill()
+    wait_until(lambda: rack.state_of(0) == "stalled", timeout=60)
+    rack.power_off("d0")
+    rack.start("d0")
+    rack.start("h0")
+    wait_until(lambda: rack.status()["devices"][0]["state"] == "serving", timeout=60)
 
 
 @pytest.mark.parametrize("leaps", [0, 1, open_bug(3, "nothing shows which of two leaps was the later")])

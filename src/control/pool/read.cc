@@ -1,5 +1,6 @@
 #include "control/pool/read.h"
 
+#include "control/pool/policy.h"
 #include "core/protocol/grace.h"
 
 namespace tenure::control {
@@ -14,6 +15,12 @@ BlockCount Heads::held() const {
   BlockCount sum = 0;
   for (const HeadRecord& record : records) sum += record.owned + record.offered;
   return sum;
+}
+
+bool Heads::has_beating_host() const {
+  return std::ranges::any_of(records, [this](const HeadRecord& record) {
+    return record.tenancy.in_use() && now - record.heard_at < kDefaultSilence;
+  });
 }
 
 DeviceTime end_of_grace(const HeadRecord& record) {

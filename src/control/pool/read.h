@@ -45,6 +45,7 @@ struct Heads {
   BlockCount room() const { return grants() ? header.free : 0; }
   BlockCount stale() const;  // blocks that await a sweep
   BlockCount held() const;   // blocks that live incarnations own or are offered
+  bool has_beating_host() const;
   // Whether a word of the table names an incarnation that is no longer live.
   bool is_stale(Owner owner) const {
     return raw(owner.head()) < records.size() &&

@@ -26,6 +26,8 @@ bool is_older_than(const Replica& copy, Setting order) {
   return order.counter() <= ManagersBoard::of(copy.heads.header).born;
 }
 
+bool is_forsaken(const Heads& heads) { return !heads.records.empty() && !heads.has_beating_host(); }
+
 bool is_revocation(Setting order) { return cause_of(order) == FenceCause::kKeyRevoked; }
 
 // The host that is attached when a revocation arrives may have the new key, so the device decides. An older
@@ -227,19 +229,21 @@ class Settlement {
   }
 
   // The most that any device is trusted. One that has been removed has missed changes, and may not know. One
-  // that drains may have been removed since.
-  Trust best_survivor() const {
+  // that drains may have been removed since. So may one that its hosts have left, which matters to new memory
+  // alone: that has forgotten the removal.
+  Trust best_survivor(bool for_new_memory = false) const {
     uint64_t removed = 0;
     for (const Replica& copy : copies_) removed |= copy.heads.header.removed;
     Trust best = Trust::kInDoubt;
     for (size_t device = 0; device < copies_.size(); ++device) {
       const Replica& copy = copies_[device];
+      // A command admits only a device that is being added, and has the current cluster.toml.
+      if (for_new_memory && party_ != kOperator && is_forsaken(copy.heads)) continue;
       if (copy.serves() && !policy_.drains(device) && (removed >> device & 1) == 0)
         best = std::max(best, copy.trust());
     }
     return best;
   }
-  bool has_survivor() const { return best_survivor() != Trust::kInDoubt; }
 
   // The founding of all the devices that serve, if every device answers and one survives. A complete change
   // reached every device, so any other founding's are older, whatever the clocks said.
@@ -249,13 +253,18 @@ class Settlement {
       if (!copy.ok() && copy.heads.status != Status::kRemoved) return std::nullopt;
       if (copy.serves()) foundings.insert(ManagersBoard::of(copy.heads.header).founded);
     }
-    if (!has_survivor() || foundings.size() != 1 || foundings.contains(0)) return std::nullopt;
+    if (best_survivor() == Trust::kInDoubt || foundings.size() != 1 || foundings.contains(0))
+      return std::nullopt;
     return *foundings.begin();
+  }
+
+  Trust earned_by(const Replica& copy) const {
+    return has_every_disk(copy) ? Trust::kSure : best_survivor(!copy.admitting());
   }
 
   // Whether this party's policy has every change that was complete before that device started.
   bool is_complete(const Replica& copy) const {
-    return policy_.pool.fits(sites_.size()) && (has_survivor() || has_every_disk(copy));
+    return policy_.pool.fits(sites_.size()) && earned_by(copy) != Trust::kInDoubt;
   }
 
   // Whether it is new, and must stay so because another server may be in use for the device. Only managers
@@ -366,7 +375,7 @@ class Settlement {
       const Cas cas{ManagersBoard::at(ports_[device].layout, offset), held, wanted};
       return held == wanted ? std::vector<Cas>() : std::vector{cas};
     };
-    const Trust earned = has_every_disk(copy) ? Trust::kSure : best_survivor();
+    const Trust earned = earned_by(copy);
     if (earned <= (copy.admitting() ? copy.trust() : Trust::kInDoubt)) {
       if (!has_disk()) return {};
       return setting(offsetof(ManagersBoard, merged) + raw(party_) * sizeof(uint64_t), copy.start());

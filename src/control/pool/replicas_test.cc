@@ -150,6 +150,18 @@ TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatItKnowsToBeRemoved) {
   EXPECT_TRUE(pool.run(Party(pool, kManager + 1, {}).settle()).at(1).serves());
 }
 
+TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatItsHostsHaveLeft) {
+  pool.add(512);
+  rig.attach(1);
+  pool.pass(1min);
+  pool.wipe(1);
+  EXPECT_TRUE(pool.run(Party(pool, kOperator, {}).settle()).at(1).serves());  // as it is added
+  pool.wipe(1);
+  EXPECT_FALSE(pool.run(Party(pool, kManager, {}).settle()).at(1).serves());
+  EXPECT_TRUE(pool.run(Party(pool, kManager + 1, {}).settle()).at(1).serves());
+  EXPECT_TRUE(rig.record(1).tenancy.is_live());
+}
+
 TEST_F(NewMemory, IsNotAdmittedOnTheWordOfADeviceThatMayHaveBeenRestored) {
   pool.add(512);
   pool.wipe(1);

@@ -23,10 +23,7 @@ uint64_t rank_of(const Heads& heads) { return ManagersBoard::of(heads.header).ra
 // Whether shutting `loser` would end claims for a server that no host uses, as after a wrong cluster.toml.
 bool would_only_harm(const Heads& loser, const Heads& winner) {
   const auto is_attached = [](const HeadRecord& record) { return record.tenancy.in_use(); };
-  const auto beats = [&](const HeadRecord& record) {
-    return is_attached(record) && winner.now - record.heard_at < control::kDefaultSilence;
-  };
-  return std::ranges::any_of(loser.records, is_attached) && std::ranges::none_of(winner.records, beats);
+  return std::ranges::any_of(loser.records, is_attached) && !winner.has_beating_host();
 }
 
 // Ends its claims, and makes it admit nobody: for as long as this is repeated, and then until a manager comes
