@@ -90,8 +90,11 @@ def test_new_memory_needs_no_absent_manager_once_a_host_is_back_on_the_other_dev
     wait_until(lambda: rack.status()["devices"][0]["state"] == "serving", timeout=60)
 
 
-@pytest.mark.parametrize("leaps", [0, 1, open_bug(3, "nothing shows which of two leaps was the later")])
-def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure, leaps):
+@pytest.mark.parametrize(
+    "past", [(0, None), (1, None), (3, None), (3, 0), open_bug((3, 3600), "the lost leap seems the later")]
+)
+def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(configure, past):
+    leaps, clock_lead = past  # of the device that leapt; 0.3.0 notes no time
     cluster = configure(devices=2, managers=2).start()
     away, file = cluster.managers[1], cluster.managers[1].disk / "policy.json"
     for command in ("ban", "unban"):
@@ -104,6 +107,8 @@ def test_a_ban_outranks_300_earlier_changes_that_only_a_stopped_manager_has(conf
         if leaps:
             floor = policy["pool"].setdefault("counter_floor", {"counter": 0, "author": 0, "value": 1})
             floor["counter"] += 256 * leaps
+        if clock_lead is not None:
+            policy["leaps"] = [{"floor": floor["counter"], "time": int((time.time() + clock_lead) * 100)}]
         file.write_text(json.dumps(policy))
         with dead(cluster.devices[0]):
             cluster.devices[0].wipe_memory()

@@ -69,7 +69,7 @@ void outrank_a_lost_past(Policy& policy, const Copies& copies) {
     if (copy.trust() == Trust::kSure) return;
     starts = starts * 31 + static_cast<uint32_t>(copy.start() % 0xFFFFFFFB);
   }
-  if (policy.pool.counter_floor.value() != starts) policy.leap(starts);
+  if (policy.pool.counter_floor.value() != starts) policy.leap(starts, latest_time(copies));
 }
 
 // Orders one fence. It orders another only if a rival's order, with as high a counter, took its place on some

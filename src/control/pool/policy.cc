@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 
 namespace tenure::control {
 namespace {
@@ -13,6 +14,7 @@ using Json = nlohmann::ordered_json;
 
 constexpr int kFileVersion = 1;
 constexpr uint32_t kLastCounter = (1 << 24) - 1;
+constexpr uint64_t kLastLeapTime = (uint64_t{1} << 40) - 1;
 // Enough for managers of 0.3.0, which take the larger counter whatever the floors are.
 constexpr uint32_t kCounterLeap = 256;
 
@@ -54,6 +56,22 @@ void combine(Settings& ours, const Settings& theirs, const Fields<Settings, kCou
   for (const auto& [name, field] : fields) ours.*field = rule(ours.*field, theirs.*field);
 }
 
+void add_leaps(Leaps& ours, std::span<const Leap> theirs) {
+  std::set<Leap, std::greater<>> all(ours.begin(), ours.end());
+  all.insert(theirs.begin(), theirs.end());
+  ours = {};
+  std::copy_n(all.begin(), std::min(all.size(), ours.size()), ours.begin());
+}
+
+// The time of the leap that a setting has counted on from, or 0.
+Leap::Time made_under(const Leaps& leaps, Setting setting) {
+  std::pair<uint32_t, Leap::Time> nearest{};
+  for (const Leap leap : leaps) {
+    if (leap.floor() < setting.counter()) nearest = std::max(nearest, {leap.floor(), leap.time()});
+  }
+  return nearest.second;
+}
+
 void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
   combine(ours, theirs, kDefaultFields, rule);
   combine(ours.pool, theirs.pool, kPoolFields, rule);
@@ -64,6 +82,7 @@ void combine(Policy& ours, const Policy& theirs, const Rule& rule) {
     if (theirs.founded != ours.founded) settings.fence = {};
     if (settings != HeadPolicy()) combine(ours.heads[head], settings, kHeadFields, rule);
   }
+  add_leaps(ours.leaps, theirs.leaps);
   ours.pool_name = std::max(ours.pool_name, theirs.pool_name);
 }
 
@@ -212,8 +231,34 @@ void Policy::yield_to(const Policy& latest) {
   combine(*this, std::exchange(*this, latest), if_made_since(floor, ours_if_made));
 }
 
-void Policy::leap(uint32_t occasion) {
+void Policy::yield_to_later(const Policy& other, Leap::Time seen) {
+  if (founded != other.founded || other.last_leap() <= seen) return;
+  const Setting floor = pool.counter_floor;  // which only a merge may change
+  combine(*this, other, [&](Setting ours, Setting theirs) {
+    return made_under(other.leaps, theirs) > seen ? theirs : ours;
+  });
+  pool.counter_floor = floor;
+}
+
+// Only if it has a leap of its own. One that merely lacks ours may have come from a manager of 0.3.0.
+void Policy::outrank_earlier(const Policy& other) {
+  const auto is_known = [this](Leap leap) { return leap == Leap() || std::ranges::count(leaps, leap) != 0; };
+  if (founded != other.founded || other.last_leap() >= last_leap() ||
+      std::ranges::all_of(other.leaps, is_known))
+    return;
+  const Setting floor = larger(pool.counter_floor, other.pool.counter_floor);  // or a merge would undo this
+  combine(*this, other, [own = leaps, seen = other.last_leap()](Setting ours, Setting theirs) {
+    return made_under(own, ours) > seen ? ours_on_top(ours, theirs) : ours;
+  });
+  pool.counter_floor = floor;
+}
+
+void Policy::leap(uint32_t occasion, DeviceTime now) {
   pool.counter_floor = {std::min(highest_counter() + kCounterLeap, kLastCounter), 0, occasion};
+  // Later than those before it, whatever the clocks say.
+  const Leap::Time time =
+      std::max(std::chrono::floor<Leap::Time>(now.time_since_epoch()), last_leap() + Leap::Time(1));
+  add_leaps(leaps, std::array{Leap(time, pool.counter_floor.counter())});
 }
 
 uint32_t Policy::highest_counter() const {
@@ -261,6 +306,9 @@ std::string format_policy(const Policy& policy) {
     if (policy.devices[device] == DevicePolicy()) continue;
     put(file["devices"].emplace_back(Json{{"index", device}}), policy.devices[device], kDeviceFields);
   }
+  for (const Leap leap : policy.leaps) {
+    if (leap != Leap()) file["leaps"].push_back({{"floor", leap.floor()}, {"time", leap.time().count()}});
+  }
   if (policy.founded != 0) file["founded"] = policy.founded;
   if (policy.pool_name != 0) file["pool_name"] = policy.pool_name;
   return file.dump(2) + "\n";
@@ -285,6 +333,11 @@ Policy parse_policy(std::string_view text) {
     for (const Json& entry : file.value("devices", Json::array())) {
       refuse_other_keys(entry, [](auto key) { return key == "index" || has(kDeviceFields, key); });
       policy.devices[number_in(entry, "index", kMaxDevices - 1)] = take(entry, kDeviceFields);
+    }
+    for (const Json& entry : file.value("leaps", Json::array())) {
+      const Leap leap(Leap::Time(number_in(entry, "time", kLastLeapTime)),
+                      number_in(entry, "floor", kLastCounter));
+      add_leaps(policy.leaps, std::array{leap});
     }
     if (file.contains("founded")) policy.founded = number_in(file, "founded", UINT64_MAX);
     if (file.contains("pool_name")) policy.pool_name = number_in(file, "pool_name", UINT32_MAX);

@@ -70,6 +70,21 @@ struct DevicePolicy {
 };
 using DevicePolicies = std::array<DevicePolicy, kMaxDevices>;
 
+// A rise of the counter floor. Of two pasts that have parted, the one with the later leap is the later.
+struct Leap {
+  using Time = std::chrono::duration<uint64_t, std::centi>;  // since 1970
+
+  Leap() = default;
+  Leap(Time time, uint32_t floor) : bits(time.count() << 24 | floor) {}
+  Time time() const { return Time(bits >> 24); }
+  uint32_t floor() const { return bits & 0xFFFFFF; }
+  auto operator<=>(const Leap&) const = default;
+
+  uint64_t bits = 0;
+};
+// The latest first, so that each word only rises.
+using Leaps = std::array<Leap, 32>;
+
 struct Policy {
   PoolPolicy pool;
   std::map<Head, HeadPolicy> heads;
@@ -79,6 +94,7 @@ struct Policy {
   // When it was begun from nothing, as when every device and disk had lost it; 0 if before version 0.3.
   // Counters start over then, so those of different foundings cannot be compared.
   uint64_t founded = 0;
+  Leaps leaps{};
   // On a manager's disk; 0 until it is stamped. A device's copy needs none, since its key says whose it is.
   uint32_t pool_name = 0;
 
@@ -100,10 +116,16 @@ struct Policy {
   // If the two leapt apart, as when this one comes from a past that the devices have lost, it takes what
   // `latest` has made since, whatever the counters. REQUIRES: `latest` has every complete change.
   void yield_to(const Policy& latest);
+  // Takes what `other` has made under a leap that is later than `seen`, whatever the counters.
+  void yield_to_later(const Policy& other, Leap::Time seen);
+  // The reverse, for new memory that got a lost past first: raises what was made under a later leap above
+  // that.
+  void outrank_earlier(const Policy& other);
+  Leap::Time last_leap() const { return std::ranges::max(leaps).time(); }
   uint32_t highest_counter() const;
   // Makes later changes outrank those that the devices may have lost, though a manager's disk has them.
   // `occasion` is kept as the floor's value.
-  void leap(uint32_t occasion);
+  void leap(uint32_t occasion, DeviceTime now);
   // A setting that overrides `current`, and all that a manager's disk may hold in its place.
   Setting successor(Setting current, uint8_t author, uint32_t value) const;
   bool operator==(const Policy&) const = default;
@@ -129,10 +151,11 @@ struct ManagersBoard {
   // Of two servers that serve one device, the one with the lower is shut. While one admits nobody, this is
   // its rival's, and keeps it so.
   uint64_t rank;
+  Leaps leaps;
 
   bool removes(size_t device) const { return devices[device].duty.value() == raw(Duty::kRemoved); }
   // All of the policy but the heads'.
-  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded}; }
+  Policy pool_policy() const { return {policy, {}, default_quota, draining, devices, founded, leaps}; }
 
   static ManagersBoard of(const ControlHeader& header) {
     return read_as<ManagersBoard>(bytes_of(header.managers));

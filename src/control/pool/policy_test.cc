@@ -97,7 +97,7 @@ TEST(Policy, OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt) {
   lost.heads[Head{0}] = {.banned = {9000, 8, 0}, .quota = {9000, 8, 11}};
   Policy since;
   since.heads[Head{0}].quota = {1, 8, 5};
-  since.leap(1);
+  since.leap(1, {});
   since.heads[Head{0}].banned = since.successor({}, 8, 1);
   for (const Policy& both : {merged(lost, since), merged(since, lost)}) {
     EXPECT_EQ(std::tuple(both.bans(Head{0}), both.limit(Head{0})), std::tuple(true, 10));
@@ -112,6 +112,8 @@ TEST(Policy, KeepsTheDrainsOfTheLastReleaseUntilEachIsChanged) {
   policy.devices[2].duty = {1, 8, raw(Duty::kServing)};
   policy.founded = UINT64_MAX;
   policy.pool_name = 7;
+  policy.leap(1, DeviceTime(1h));
+  policy.leap(2, DeviceTime());
   EXPECT_EQ(std::tuple(policy.drains(0), policy.drains(1), policy.drains(2)), std::tuple(false, true, false));
   EXPECT_EQ(parse_policy(format_policy(policy)), policy);
 }

@@ -205,7 +205,7 @@ class Settlement {
     if (const std::optional<uint64_t> founded = only_founding()) {
       policy_.founded = std::min(policy_.founded, *founded - (policy_.founded != *founded ? 1 : 0));
     }
-    if (party_ != kOperator && best_survivor() == Trust::kSure) policy_.yield_to(devices_policy());
+    if (party_ != kOperator) reconcile_pasts();
     // The latest founding first, so that its settings are raised above those of every earlier one.
     std::ranges::sort(policies, std::greater(), &Policy::founded);
     for (const Policy& policy : policies) policy_.merge(policy);
@@ -220,12 +220,27 @@ class Settlement {
       admits |= copy.ok() && !copy.admitting() && !awaits_rival(device) && is_complete(copy);
     }
     if (has_past && admits && std::exchange(leapt_for_, blank) != blank && floor.value() != blank) {
-      policy_.leap(blank);
+      policy_.leap(blank, latest_time(copies_));
     }
     for (const Replica& copy : copies_) {
       if (has_past || policy_.founded != 0 || !copy.ok() || !has_every_disk(copy)) continue;
       policy_.founded = copy.heads.now.time_since_epoch().count();
     }
+  }
+
+  // A manager's disk and the devices may have pasts that parted, as when the devices lost changes.
+  void reconcile_pasts() {
+    const Policy devices = devices_policy();
+    const bool brings_a_lost_floor =
+        devices.founded == policy_.founded && devices.last_leap() > policy_.last_leap() &&
+        devices.pool.counter_floor.counter() < policy_.pool.counter_floor.counter();
+    for (const Replica& copy : copies_) {
+      if (copy.ok() && !copy.admitting()) policy_.outrank_earlier(copy.policy());
+    }
+    if (best_survivor() == Trust::kSure) policy_.yield_to(devices);
+    policy_.yield_to_later(devices, seen_);
+    // Or later changes would count on from that floor, and pass for those of its past.
+    if (brings_a_lost_floor) policy_.leap(0, latest_time(copies_));
   }
 
   // The most that any device is trusted. One that has been removed has missed changes, and may not know. One
@@ -345,6 +360,8 @@ class Settlement {
       raise_to(writes, layout.policy.at(raw(head)) + offsetof(PolicyRecord, quota),
                copy.records[raw(head)].quota, wanted.quota);
     }
+    // After the settings, or what a lost past has left on new memory would no longer be outranked.
+    raise_words(offsetof(ManagersBoard, leaps), policy_.leaps);
     if (std::vector<Cas> floor = floor_missing(layout, copy, policy_); !floor.empty())
       writes = std::move(floor);
     // Last, or what is left of an earlier founding would pass for this one's. But first if there is nothing,
@@ -422,6 +439,8 @@ class Settlement {
   const Head party_;
   const unsigned managers_;
   const std::vector<Site> sites_;
+  // As it was at the start, so that a change which is made between two rounds also wins.
+  const Leap::Time seen_ = policy_.last_leap();
   std::vector<Replica> copies_;
   std::vector<bool> known_;                 // the round before read the same memory
   std::vector<bool> slow_;                  // waited for in full
@@ -454,6 +473,12 @@ Policy Replica::policy() const {
     if (settings != HeadPolicy()) policy.heads.emplace(static_cast<Head>(head), settings);
   }
   return policy;
+}
+
+DeviceTime latest_time(std::span<const Replica> copies) {
+  DeviceTime latest{};
+  for (const Replica& copy : copies) latest = std::max(latest, copy.heads.now);
+  return latest;
 }
 
 // Both requests go on one link, and so to the same memory. Whoever attached before a ban is among the heads.

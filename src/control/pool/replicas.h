@@ -35,6 +35,8 @@ struct Replica {
   Policy policy() const;
 };
 
+DeviceTime latest_time(std::span<const Replica> copies);
+
 Task<Replica> read_replica(Channel& channel, const Layout& layout);
 
 Cas change_share(const Layout& layout, Head head, Share seen, BlockCount limit);

@@ -134,6 +134,80 @@ TEST_F(NewMemory, KeepsWhatWasDecidedSinceAgainstADiskThatLeaptApart) {
   }
 }
 
+// Two pasts that have parted. The lost one leapt three times, and lifted the ban. The other leapt later.
+class PartedPasts : public NewMemory {
+ protected:
+  PartedPasts() {
+    for (int leaps = 0; leaps < 3; ++leaps) lost.leap(1, device::kStart - 2h);
+    set_ban(lost, false);
+    lost.default_quota = lost.successor({}, 8, 7);
+    later.leap(2, device::kStart - 1h);
+    set_ban(later, true);
+  }
+  static void set_ban(Policy& policy, bool banned) {
+    policy.heads[kHead].banned = policy.successor(policy.heads[kHead].banned, 8, banned);
+  }
+  Policy settled(Head party, const Policy& known) {
+    return pool.run(Party(pool, party, known).settle()).at(0).policy();
+  }
+
+  Policy lost = banning(1, 1, true);
+  Policy later = lost;
+};
+
+TEST_F(PartedPasts, TheLaterOnesChangeHoldsAndTheOtherFillsIn) {
+  settled(kOperator, later);
+  const Policy merged = settled(kManager, lost);
+  EXPECT_TRUE(merged.bans(kHead));
+  EXPECT_EQ(merged.default_quota, lost.default_quota);
+}
+
+TEST_F(PartedPasts, ItHoldsAfterMoreLeaps) {
+  for (int leaps = 0; leaps < 20; ++leaps) later.leap(3, device::kStart);
+  settled(kOperator, later);
+  EXPECT_TRUE(settled(kManager, lost).bans(kHead));
+}
+
+TEST_F(PartedPasts, ItHoldsWhicheverDiskReachesNewMemoryFirst) {
+  for (Duration lead{}; lead < 12 * TestPool::kRoundTrip; lead += TestPool::kRoundTrip / 2) {
+    EXPECT_TRUE(bans_after(later, lost, lead)) << lead / 1us;
+    EXPECT_TRUE(bans_after(lost, later, lead)) << lead / 1us;
+  }
+}
+
+TEST_F(PartedPasts, AChangeBetweenTheReturnsOfTwoDisksHolds) {
+  settled(kOperator, later);
+  Policy between = settled(kManager, lost);
+  between.default_quota = between.successor(between.default_quota, 8, 9);
+  settled(kOperator, between);
+  for (int changes = 0; changes < 5; ++changes) lost.default_quota = lost.successor(lost.default_quota, 8, 7);
+  EXPECT_EQ(settled(kManager + 1, lost).default_quota.value(), 9);
+}
+
+TEST_F(PartedPasts, ADeviceThatWasPutBackUndoesNothing) {
+  settled(kOperator, later);
+  for (const bool leaps : {false, true}) {
+    if (leaps) later.leap(3, DeviceTime());  // by a clock that is behind
+    set_ban(later, leaps);
+    EXPECT_EQ(settled(kManager, later).bans(kHead), leaps);
+  }
+}
+
+TEST_F(PartedPasts, ALeapThatWasNeverWrittenUndoesNothing) {
+  Policy disk = later;
+  disk.leap(3, device::kStart);
+  set_ban(later, false);
+  settled(kOperator, later);
+  EXPECT_FALSE(settled(kManager, disk).bans(kHead));
+}
+
+TEST_F(PartedPasts, AnOlderDiskUndoesNothingThatCameWithoutItsLeaps) {
+  Policy relayed = later;  // by a manager of 0.3.0
+  relayed.leaps = {};
+  set_ban(relayed, false);
+  EXPECT_FALSE(bans_after(relayed, later, 1s));
+}
+
 TEST_F(NewMemory, IsAdmittedByACommandOnlyForADeviceThatIsBeingAdded) {
   pool.add(512);
   pool.wipe(1);
