@@ -152,6 +152,24 @@ def test_a_device_can_return_to_a_server_that_was_shut(move):
     assert claim.read(0, 1) == b"\0"
 
 
+def test_an_old_file_on_a_new_manager_and_one_host_does_not_shut_the_replacement(move):
+    move = move(managers=2)
+    rack, daemons = move.rack, move.rack.daemons
+    file = rack.top / "m1/manager-1/servers.json"
+    with dead(daemons["d0"]):
+        with dead(daemons["m1"]):
+            shutil.rmtree(file.parent)
+            move.tell("admin", "m0", "m1", "h1")
+        rack.wait_live(1)
+        claim = kept_claim(rack.connect("h1"))
+        wait_until(lambda: file.exists() and json.loads(file.read_text())["servers"][0]["rank"], timeout=60)
+        daemons["m0"].kill()
+    assert is_kept(move.claim)
+    move.tell("admin", "m1", back=True)
+    wait_until(lambda: "still runs at" in rack.tenure("health", check=False).stdout, timeout=60)
+    assert is_kept(claim) and is_kept(move.claim)
+
+
 def test_a_managers_old_disk_spares_a_replacement_that_began_a_new_policy(move):
     move = move()
     rack, manager = move.rack, move.rack.daemons["m0"]

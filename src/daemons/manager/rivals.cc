@@ -20,10 +20,13 @@ bool serves(const Heads& heads) { return heads.ok() && heads.header.admitting !=
 
 uint64_t rank_of(const Heads& heads) { return ManagersBoard::of(heads.header).rank; }
 
+bool has_hosts(const Heads& heads) {
+  return std::ranges::any_of(heads.records, [](const HeadRecord& record) { return record.tenancy.in_use(); });
+}
+
 // Whether shutting `loser` would end claims for a server that no host uses, as after a wrong cluster.toml.
 bool would_only_harm(const Heads& loser, const Heads& winner) {
-  const auto is_attached = [](const HeadRecord& record) { return record.tenancy.in_use(); };
-  return std::ranges::any_of(loser.records, is_attached) && !winner.has_beating_host();
+  return has_hosts(loser) && !winner.has_beating_host();
 }
 
 // Ends its claims, and makes it admit nobody: for as long as this is repeated, and then until a manager comes
@@ -173,6 +176,9 @@ Task<bool> Rivals::prevails(KnownServer server, const control::ManagerPort& othe
   if (ours.ok() && ours.id == theirs.id) co_return false;
   const auto entry = present_entry();
   const bool is_later = entry != known_.end() && rank_of(theirs) > std::max(rank_of(ours), entry->rank);
+  // A manager that has forgotten a move cannot tell an old cluster.toml from a move back.
+  const bool is_unsure = entry == known_.end() && rank_of(theirs) > rank_of(ours) && has_hosts(theirs);
+  if (serves(theirs) && serves(ours) && is_unsure) co_return true;
   if (serves(theirs) && serves(ours) &&
       (is_later ? would_only_harm(ours, theirs) : would_only_harm(theirs, ours)))
     co_return true;
