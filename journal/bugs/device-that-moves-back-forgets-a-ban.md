@@ -5,7 +5,8 @@
   1. A pool's only device moved to a spare, a host was banned, and the device returned to its first machine, which had not rebooted. The host got that address before the managers did, and claimed for as long as they lacked it.
   2. Both servers served, and neither was shut because no host used the spare. A ban exited with 0, and never reached the server that the host used.
 - **Cause.** The first memory admits hosts by the policy that it had. Managers looked at it twice a second, but gave the policy only to the present address.
-- **Fix.** At each look, a manager gives its bans and revocations to a former server that goes on serving, and fences the hosts that they hit. The floor goes first, so that an unban made there outranks them.
+- **Fix.** At each look, a manager gives its bans and revocations to a former server that goes on serving, and fences the banned hosts. The floor goes first, so that an unban made there outranks them.
+- **An attempt that failed.** It also sent a revocation's fence at each look. A model that tested the fix saw a server of 0.3.0 fence the host with the new key again and again. The key floor alone shuts the old key out.
 - **Not chosen.** Settling with that server as with any other would let its old policy seed new memory. Shutting it would end the claims of hosts that nobody banned.
 - **Cost.** A read of the former server's policy twice a second, while it serves.
 - **What is left.** The time until a manager reaches that server: half a second if one runs.

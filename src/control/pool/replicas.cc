@@ -510,7 +510,6 @@ Task<> bring_bans(ManagerPort& port, Policy policy) {
     std::vector<Cas> writes = floor_missing(port.layout, copy, policy);
     if (writes.empty()) writes = bans_missing(port.layout, copy, policy);
     if (writes.empty()) {
-      co_await port.fence(copy.heads.id, fences_of_revoked_keys(copy, policy));
       co_await send_fences_due(port, copy);
       co_return;
     }

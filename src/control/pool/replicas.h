@@ -69,7 +69,7 @@ class ManagerPort {
 };
 
 // For a server that the pool has left, but that still serves: gives it the bans and revocations, and fences
-// the hosts that they hit. It takes nothing from there.
+// the banned hosts. It takes nothing from there.
 Task<> bring_bans(ManagerPort& port, Policy policy);
 
 class Replicas {
