@@ -7,7 +7,11 @@
 - **Not chosen.** A larger leap uses up the 24 bits. Refusing the 257th change while a device is away would refuse a ban. Comparing floors that differ by less than a leap would let a manager that had leapt at the same time as another, and then failed to write, undo an ordinary change.
 - **Cost.** One more round trip for each device after a leap.
 - **A second case.** The lost past had leapt too, so neither floor was a whole leap lower. Floors that differ by less cannot follow from each other, and a device that is sure has every complete change. So a manager that finds both takes what the devices have made since their floor. Only the devices win by this, so the leap that failed to write still undoes nothing.
-- **What is left.** The lost past may have counted a whole leap beyond the devices' floor and leapt there, the pool may leap again before that disk returns, or no device may be sure then. The larger counter then wins, as before.
-  Letting sure devices win whatever the floors are would cover the first. But a machine that is put back while it runs also seems sure, and has a floor that is a whole leap lower, and the disk's ban would then be dropped. The floors cannot tell the two apart.
-  Stamping each leap with the time could, if the devices' clocks agree. That needs another word in the policy, and was not built.
-- **Tests.** `Policy.OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt`, `NewMemory.KeepsWhatWasDecidedSinceAgainstADiskThatLeaptApart`; `300_earlier_changes` in `test_lost_policy.py`, whose case with three lost leaps is expected to fail.
+- **A third case.** The lost past had leapt a whole leap beyond the devices, or the pool leapt again before that disk returned, or no device was sure. The floors cannot order such pasts, since a machine that is put back while it runs looks the same.
+  So the policy now lists its last 32 leaps with their times. A manager takes whatever the devices have made under a leap that is later than its own last, and then leaps above the floor that it has brought.
+  On new memory, which a lost past may reach first, the later disk raises its settings on top.
+- **Not chosen.** Counters from the clock: 24 bits last only in steps of a minute. Letting the later leap win everywhere: a leap that was never written would undo ordinary changes. A time for each setting would be exact, but takes a second word for each, which 0.3.0 would not carry along.
+- **A wrong guess:** that the later disk need not take over the lost floor. The merge that followed then took it for one that had missed a leap.
+- **Cost.** 32 words of the header, and one more leap when a lost past returns.
+- **What is left.** The lost leap may seem the later, if its device's clock was ahead. The devices' leap may have no time, if 0.3.0 made it, or have dropped off the list. The floors then decide, as in the first two cases.
+- **Tests.** `Policy.OneThatMissedALeapOverridesOnlyWhatWasMadeBeforeIt`, `NewMemory.KeepsWhatWasDecidedSinceAgainstADiskThatLeaptApart`, `PartedPasts`; `300_earlier_changes` in `test_lost_policy.py`, whose case with a clock that was ahead is expected to fail.
