@@ -152,6 +152,7 @@ def test_a_device_can_return_to_a_server_that_was_shut(move):
     assert claim.read(0, 1) == b"\0"
 
 
+@pytest.mark.release_only
 def test_an_old_file_on_a_new_manager_and_one_host_does_not_shut_the_replacement(move):
     move = move(managers=2)
     rack, daemons = move.rack, move.rack.daemons
