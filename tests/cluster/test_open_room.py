@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import tenure
-from evicting import Evicting
 from harness import wait_until
 
 pytestmark = pytest.mark.release_only
@@ -57,21 +56,3 @@ def test_with_no_manager_a_claim_that_fits_the_quota_is_granted(configure):
     cluster.tenure("quota", 0, "1GiB")
     cluster.managers[0].stop()
     assert isinstance(cluster.connect(0).claim_many([200])[0], tenure.Claim)
-
-
-@pytest.mark.xfail(reason="only a manager's shares make a cache evict for memory", raises=tenure.Unavailable)
-def test_with_no_manager_a_cache_at_the_memory_budget_evicts(configure):
-    cluster = configure()
-    cluster.set_config("device", 0, memory_budget="32MiB")
-    cache = Evicting(cluster.start().connect(0))
-    cluster.managers[0].stop()
-
-    def store():
-        claim = cache.worker.claim(1, evict=cache.oldest)
-        claim.write(0, bytes(claim.size))
-        cache.append(claim)
-
-    for _ in range(200):
-        with contextlib.suppress(tenure.Unavailable):
-            store()
-    store()

@@ -97,8 +97,7 @@ uint64_t Worker::memory_beside(uint64_t own, Timeout patience) const {
     return is_new;
   });
   if (!backing || backing->budget >= pool_blocks() * kBlockBytes) return UINT64_MAX;
-  // A block of 512 pages takes one more for its index, which the device grants on top of its budget.
-  return beyond(backing->budget, beyond(backing->used - backing->used / 513, own));
+  return beyond(backing->budget, beyond(backing->used_for_data(), own));
 }
 
 unsigned Worker::pool_hosts() const {

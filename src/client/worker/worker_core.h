@@ -25,7 +25,9 @@ class WorkerCore : public Accesses {
   static constexpr Duration kHold = 5ms;
 
   explicit WorkerCore(Runtime& runtime, bool is_cache = false)
-      : Accesses(router_, closed_), runtime_(runtime), room_(router_, is_cache, [this] { follow_share(); }) {}
+      : Accesses(router_, closed_),
+        runtime_(runtime),
+        room_(router_, stock_, is_cache, [this] { follow_share(); }) {}
   ~WorkerCore();
 
   // The agent's latest word. Claims wait for the first.
@@ -129,8 +131,8 @@ class WorkerCore : public Accesses {
   Router router_{runtime_, when(devices_changed_)};
   HoldingLedger ledger_;
   WorkerTally tally_;
-  Room room_;
   Stock stock_{ledger_};
+  Room room_;
   ExtentCalls extents_{runtime_, router_, room_, ledger_, jobs_};
   Refill refill_{router_, room_, stock_, claimer_, extents_, ledger_, jobs_, when(refill_changed_)};
   Claimer claimer_{router_, room_, refill_, ledger_, tally_, jobs_};

@@ -96,6 +96,9 @@ struct Backing {
   uint64_t used;      // by what the blocks' present owners have written, its indexes, and kept pages
   uint64_t resident;  // `used`, and what the device keeps ready for the next stores
   uint64_t budget;    // as configured, or else what its file system has room for
+
+  // A block of 512 pages takes one more for its index, which the device grants on top of its budget.
+  uint64_t used_for_data() const { return used - used / 513; }
 };
 
 struct HeadRecord {

@@ -14,6 +14,8 @@ constexpr Duration kAmpleLookInterval = 1s;
 constexpr Duration kShortestLookInterval = 20ms;
 constexpr Duration kPause = 250ms;  // a timer that is later than this shows one
 constexpr BlockCount kSmallReserve = 256;
+constexpr uint64_t kMostUnwrittenClaims = 16;  // in a row, of a worker that is taken to write them
+constexpr BlockCount kReserveOfMemory = 50;    // the part of the blocks that memory can back
 constexpr Duration kFreeCountLasts = 5ms;
 // Divisors of a device's size. journal/water-level.md has the figures.
 constexpr BlockCount kMargin = 200;
@@ -120,8 +122,39 @@ std::optional<size_t> Room::borrow(const Need& need, DeviceSet tried) {
   return choice_.choose(need, ~idle, seen);
 }
 
-// With no figures it cannot know how many reserves there are, and allows for two on each host.
+// No reading shows the blocks that other workers' reserves are about to write. It takes those to be like its
+// own.
+int64_t Room::backed(size_t device, BlockCount each) const {
+  if ((kind_ & kEvicts) == 0 || router_.tenancy(device)->session.out_of_memory_at() == Instant::min())
+    return kNoLimit;
+  // Blocks that nobody writes need no memory.
+  if (asked_since_store_ > kMostUnwrittenClaims && stores() == stores_) return kNoLimit;
+  const BlockCount in_reserves = (kind_ & kReserves) != 0 ? router_.held() / kReserveOfMemory : 0;
+  return survey_.memory_left(device, each + in_reserves).value_or(kNoLimit);
+}
+
+int64_t Room::most_backed(BlockCount each) const {
+  if (unbacked(kMaxClaimBlocks, each).none() || granting().none()) return kNoLimit;
+  int64_t most = 0;
+  for (const size_t device : members(granting())) most = std::max(most, backed(device, each));
+  return most;
+}
+
+DeviceSet Room::unbacked(BlockCount blocks, BlockCount each) const {
+  DeviceSet devices;
+  for (const size_t device : members((kind_ & kEvicts) != 0 ? router_.live() : DeviceSet()))
+    devices[device] = std::cmp_less(backed(device, each), blocks);
+  return devices;
+}
+
+// Memory is kept for its blocks, and that must not cost a cache much.
 BlockCount Room::most_reserved() const {
+  const int64_t more = most_backed(0);
+  return std::min(most_reserved_in_pool(), 1 + (router_.held() + more) / kReserveOfMemory);
+}
+
+// With no figures it cannot know how many reserves there are, and allows for two on each host.
+BlockCount Room::most_reserved_in_pool() const {
   const BlockCount free = router_.free();
   const BlockCount blocks = router_.size_of(router_.answering());
   if (blocks == 0) return kMaxClaimBlocks;
@@ -300,7 +333,9 @@ void Room::look() {
 WorkerRecord Room::next_record() {
   // A write that found no backing memory counts as a claim of its block, in its place.
   for (const size_t device : members(router_.live())) {
-    if (router_.tenancy(device)->session.out_of_memory_at() > looked_at_) demand_.stand(1, kInPlace, device);
+    if (router_.tenancy(device)->session.out_of_memory_at() <= looked_at_) continue;
+    demand_.stand(1, kInPlace, device);
+    met_budget_ = true;
   }
   looked_at_ = runtime_.now();
   if (std::exchange(evicted_, false)) evicted_at_ = looked_at_;
@@ -362,6 +397,18 @@ bool Room::leaves_out_a_device(const Figures& figures) {
   const DeviceSet left_out = router_.prompt() & ~DeviceSet(figures.counted);
   survey_.refresh(left_out, runtime_.now() - kFiguresLast);
   return (left_out & ~survey_.draining()).any();
+}
+
+uint64_t Room::stores() const {
+  uint64_t sent = 0;
+  for (const size_t device : members(router_.live()))
+    sent += router_.tenancy(device)->session.bulk().changes_sent();
+  return sent;
+}
+
+void Room::count_unwritten() {
+  const uint64_t sent = stores();
+  asked_since_store_ = std::exchange(stores_, sent) == sent ? asked_since_store_ + 1 : 1;
 }
 
 bool Room::is_overdue() const { return owes_since_ && runtime_.now() > *owes_since_ + kPatience; }

@@ -1,7 +1,9 @@
-// What the devices last showed of all that may keep room from this worker: free blocks, drains and its host's
-// quota. Each device is asked only when somebody needs newer facts than there are.
+// What the devices last showed of all that may keep room from this worker: free blocks, drains, memory and
+// its host's quota. Each device is asked only when somebody needs newer facts than there are.
 #pragma once
 
+#include "client/worker/back/memory_room.h"
+#include "client/worker/front/stock.h"
 #include "client/worker/head_reading.h"
 #include "client/worker/router.h"
 
@@ -9,7 +11,7 @@ namespace tenure::worker {
 
 class Survey {
  public:
-  explicit Survey(const Router& router) : router_(router) {}
+  Survey(const Router& router, const Stock& stock) : router_(router), stock_(stock) {}
 
   // Asks those of the devices that have shown nothing since then. `heard` runs with each answer to that.
   void refresh(
@@ -19,6 +21,9 @@ class Survey {
   DeviceSet draining() const;
   // The pool's backing memory as it was last read, if every device has been. It asks for what is older.
   std::optional<Backing> backing(Instant since);
+  std::optional<int64_t> memory_left(size_t device, BlockCount blocks) const;  // see MemoryRoom::left
+  // The prompt devices that have refused this worker a write for lack of memory, and should be read anew.
+  DeviceSet memory_in_doubt() const;
 
   // These go by the last readings and the worker's own claims and releases since, and are negative while the
   // host holds too much. The first REQUIRES that the device has been read.
@@ -38,6 +43,8 @@ class Survey {
     BlockCount own = 0;  // of what the host held
     bool tended = false;
     HeadReading reading{};
+    MemoryRoom memory{};
+    Instant memory_at = Instant::min();
   };
 
   void ask(size_t device, Instant since, const Runtime::Callback& heard);
@@ -46,6 +53,7 @@ class Survey {
   int64_t host_holds(size_t device) const;
 
   const Router& router_;
+  const Stock& stock_;
   std::map<size_t, Facts> facts_;
   std::array<Task<>, kMaxDevices> reads_;
 };

@@ -143,7 +143,9 @@ std::optional<Claimer::Source> Claimer::choose(const OpenOrder& open) {
         renewable(device, order.blocks, order.contiguous) == order.blocks)
       return Source{device, order.blocks};
   }
-  const std::optional<size_t> device = room_.choose(open.need(), open.tried, may_grow >= blocks);
+  const DeviceSet unbacked =
+      order.customer == Customer::kStock ? room_.unbacked(order.blocks, 1) : DeviceSet();
+  const std::optional<size_t> device = room_.choose(open.need(), open.tried | unbacked, may_grow >= blocks);
   return device ? std::optional(Source{*device, 0, uses_own}) : std::nullopt;
 }
 
@@ -345,9 +347,10 @@ int64_t Claimer::allowance(BlockCount blocks) const {
 
 int64_t Claimer::growth(BlockCount blocks) {
   if (ceiling_until_ != Instant::min() && runtime_.now() >= ceiling_until_) ceiling_until_ = Instant::min();
-  if (ceiling_until_ == Instant::min()) return allowance(blocks);
+  const int64_t most = std::min(allowance(blocks), room_.most_backed(blocks));
+  if (ceiling_until_ == Instant::min()) return most;
   const int64_t below = ceiling_ - static_cast<int64_t>(router_.held()) - searched_for_;
-  return std::min(allowance(blocks), std::max<int64_t>(below, 0));
+  return std::min(most, std::max<int64_t>(below, 0));
 }
 
 void Claimer::note_ceiling(const OpenOrder& open) {
