@@ -32,6 +32,8 @@ void Refusals::judge(const Refusal& refusal) {
 void Refusals::judge_eviction(const User& user, const ClaimRequest& request, BlockCount own) {
   const Time since = world_.now() - kOldNews;
   if (!can_judge(user, since) || share_may_bind(user, since)) return;
+  // A worker evicts for memory by itself, with no share.
+  if (std::ranges::any_of(world_.servers, &Server::is_short_of_memory)) return;
   world_.scheduler.count("evictions that only the devices could explain");
   if (const Server* server = with_room(request.blocks + own, request.contiguous, since)) {
     world_.scheduler.fail("refusal: {} had to evict while d{} had room", user.process.name,
