@@ -264,7 +264,7 @@ def metrics_agree(case):
 def metrics_count_calls(case):
     """An agent's metrics count each claim and each refusal of its workers once."""
     ended, begun = defaultdict(list), defaultdict(list)
-    workers = {process.name for process in case.history.processes if process.role in ("worker", "census")}
+    workers = {each.name: each.head for each in case.history.processes if each.role in ("worker", "census")}
     for call in sorted(case.history.calls("claim", "take"), key=lambda call: call.start):
         if call.error in (None, "Refused"):
             ended[call.process.name, call.detail].append(call.latest)
@@ -276,12 +276,17 @@ def metrics_count_calls(case):
         moments.sort()
     # An agent that wakes makes a page for a scrape that has given up. The next scrape may share that page.
     given_up = Spans((call.start, call.end) for call in case.history.calls("scrape") if not call.ok)
-    pauses = case.history.select("host agent", "pause")
-    shared = spans(each for each in pauses if given_up.touches(each.start, each.end)).extended(PAGE_TAKES)
+    shared = {}
+    for head in set(workers.values()):
+        pauses = case.history.select("host agent", "pause", head=head)
+        shared[head] = spans(each for each in pauses if given_up.touches(each.start, each.end)).extended(
+            PAGE_TAKES
+        )
     for call in answers(case, "scrape"):
-        since = call.earliest - PAGE_TAKES * shared.touches(call.earliest, call.earliest)
         for name, labels, value in call.value:
             if name.startswith("worker") and labels["worker"] in workers:
                 key = labels["worker"], labels.get("reason")
+                shares = shared[workers[labels["worker"]]].touches(call.earliest, call.earliest)
+                since = call.earliest - PAGE_TAKES * shares
                 least, most = bisect.bisect(ended[key], since), bisect.bisect(begun[key], call.latest)
                 yield verdict(least <= value <= most, f"{key} is {value}, and not {least} to {most}", call)
