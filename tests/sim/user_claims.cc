@@ -80,8 +80,7 @@ void User::insert(const Wish& wish, Time began, const std::shared_ptr<worker::In
   while (const BlockCount lack = insert->lack(core(), left)) evict(lack, wish.request, insert->victims());
   const auto judge = [=, this, asked = begin_asking(wish.request)](Result<worker::Insert::Answers>& answers) {
     // One that waits ends with its latest refusal, which may be that step's.
-    const bool waited_out = wish.request.wait && world_.now() >= began + wish.timeout;
-    if (waited_out && refused_since) asked->began = *refused_since;
+    if (insert->stalled() && refused_since) asked->began = *refused_since;
     if (!answers.ok() || insert->done()) {
       Result<worker::Handle> result =
           answers.ok() ? std::move(answers.value().at(0).second) : answers.error();

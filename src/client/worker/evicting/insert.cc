@@ -243,6 +243,7 @@ void Insert::add_runs(Prospect& prospect, bool hoping) const {
 Cancel Insert::step(WorkerCore& core, Duration left, Done<Answers> done) {
   core_ = &core;
   refusal_.reset();
+  stalled_ = false;
   const Next next = decide(left);
   if (next == Next::kClaim || next == Next::kClaimLast)
     return claim(next == Next::kClaimLast, left, std::move(done));
@@ -332,6 +333,7 @@ Insert::Answers Insert::settle(const Round& round, Outcomes outcomes) {
       Result<Handle>& result = *outcome++;
       const bool stalled =
           open_[index].wait && !result.ok() && note_wait(places_[index], result, round.deadline);
+      stalled_ |= stalled;
       const bool goes_on =
           !round.last || (open_[index].wait && router().runtime().now() >= round.waits_until);
       if (!goes_on || result.ok() || result.error().failure() >= Failure::kFenced) {

@@ -38,6 +38,8 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Victims& victims() { return victims_; }
   // Why the last step's claim is still open, if it was refused.
   std::optional<Failure> refusal() const { return refusal_; }
+  // Whether the last step timed out, and so repeated an earlier step's refusal.
+  bool stalled() const { return stalled_; }
 
   // How many blocks of victims should end before the next step.
   BlockCount lack(WorkerCore& core, Duration left);
@@ -87,6 +89,7 @@ class Insert : public std::enable_shared_from_this<Insert> {
   Plan plan_;
   Plan evicted_for_;  // in this round
   std::optional<Failure> refusal_;
+  bool stalled_ = false;
   std::map<size_t, Error> waited_out_;  // by place
   unsigned setbacks_ = 0;
   Duration wait_{};  // for room, in the last round that did
