@@ -4,6 +4,9 @@ import contextlib
 import os
 import shutil
 import tempfile
+import time
+
+from faults import dead, paused
 
 
 def written_parts(path):
@@ -32,3 +35,14 @@ class Snapshot:
                 os.pwrite(memory.fileno(), data, start)
         self.device.wipe_disk()
         shutil.copytree(self.disk, self.device.disk)
+
+
+@contextlib.contextmanager
+def lost_past(cluster):
+    """What the device does in the block is undone after it. The agents restart, and so forget their marks."""
+    time.sleep(0.5)
+    with paused(cluster.devices[0]):
+        snapshot = Snapshot(cluster.devices[0])
+    yield
+    with dead(cluster.devices[0], *cluster.agents):
+        snapshot.put_back()

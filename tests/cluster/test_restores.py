@@ -1,6 +1,6 @@
 """A device that is put back to an older state while no agent can show it."""
 
-import contextlib
+import os
 import shutil
 import time
 
@@ -9,18 +9,7 @@ import pytest
 import tenure
 from faults import claim_when_free, dead, paused, settles_at
 from harness import wait_until
-from snapshots import Snapshot
-
-
-@contextlib.contextmanager
-def lost_past(cluster):
-    """What the device does in the block is undone after it. The agents restart, and so forget their marks."""
-    time.sleep(0.5)
-    with paused(cluster.devices[0]):
-        snapshot = Snapshot(cluster.devices[0])
-    yield
-    with dead(cluster.devices[0], *cluster.agents):
-        snapshot.put_back()
+from snapshots import Snapshot, lost_past
 
 
 @pytest.fixture(params=["shm", "tcp"])
@@ -63,6 +52,25 @@ def test_a_release_from_the_lost_past_does_not_leak_while_its_worker_is_idle(poo
         assert claim.release()
     pool.wait_attached()
     settles_at(pool, 0)
+
+
+def test_a_worker_that_met_other_memory_for_a_moment_rejoins_and_leaks_nothing(pool):
+    device, worker = pool.devices[0], pool.connect(0)
+    claim = worker.claim(8)
+    with dead(*pool.managers):  # so the other memory admits nobody
+        with dead(device):
+            for path in (device.memory, device.disk):
+                path.rename(f"{path}.own")
+        with pytest.raises(tenure.Fenced):
+            claim.read(0, 1, timeout=60)
+        with dead(device):
+            shutil.rmtree(device.disk)
+            for path in (device.memory, device.disk):
+                os.replace(f"{path}.own", path)
+    pool.wait_attached()
+    settles_at(pool, 0)
+    assert len(worker.claim(8, wait=True, timeout=60).blocks) == 8
+    assert pool.host(0)["incarnation"] == 1
 
 
 def test_a_ban_that_succeeds_on_a_restored_device_holds(configure, tmp_path):

@@ -114,6 +114,15 @@ AgentLink::AgentLink(net::Loop& loop, std::filesystem::path socket, std::string 
   parts_->retry = loop.after(0s, [parts = parts_.get()] { parts->connect(); });
 }
 
+void AgentLink::report_lost(const Identity& tenancy) {
+  if (!parts_->socket) return;
+  post(parts_->socket, "lost",
+       {{"device", tenancy.device_index},
+        {"id", tenancy.device},
+        {"incarnation", tenancy.incarnation},
+        {"epoch", tenancy.epoch}});
+}
+
 // A forked child shares the parent's epoll set, so it must not take the sockets out of it.
 AgentLink::~AgentLink() {
   if (getpid() == parts_->process) return;

@@ -24,6 +24,9 @@ class AgentLink {
   AgentLink(net::Loop& loop, std::filesystem::path socket, std::string worker_name, Events events);
   ~AgentLink();
 
+  // Asks the agent to free that tenancy's blocks and begin another. It is dropped if the agent is away.
+  void report_lost(const Identity& tenancy);
+
  private:
   struct Parts;
   std::unique_ptr<Parts> parts_;

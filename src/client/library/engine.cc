@@ -51,6 +51,7 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
     shared_loop_.mutex.assume_held();
     const bool first = credentials_in(core_.router().grant()) == 0;
     core_.update(grant);
+    report_losses();
     if (joined_.done()) return;
     join_obstacle_ = explain(core_.obstacle());
     const size_t removed = std::ranges::count_if(grant.devices, &Ticket::removed);
@@ -76,6 +77,19 @@ void Engine::begin_joining(const ConnectOptions& options, const std::filesystem:
 
   join_deadline_ = give_up_after(checked_timeout(options.timeout));
   agent_.emplace(shared_loop_.loop, socket, options.name, std::move(events));
+}
+
+// A tenancy can be lost with no fence, as when other memory answered for a moment, and only the agent can
+// then end it. The agent may miss the report, so each grant repeats it.
+void Engine::report_losses() {
+  for (size_t device = 0; device < core_.router().devices(); ++device) {
+    const auto& tenancy = core_.router().tenancy(device);
+    if (!tenancy) continue;
+    tenancy->session.on_loss([this, identity = tenancy->session.identity()] {
+      shared_loop_.mutex.assume_held();
+      if (agent_) agent_->report_lost(identity);
+    });
+  }
 }
 
 void Engine::await_first_grant(const ConnectOptions& options) {

@@ -227,6 +227,7 @@ class Engine : public std::enable_shared_from_this<Engine> {
   void tell_listener(const ReleaseRequest& request) ABSL_LOCKS_EXCLUDED(shared_loop_.mutex);
   void begin_joining(const ConnectOptions& options, const std::filesystem::path& socket)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
+  void report_losses() ABSL_EXCLUSIVE_LOCKS_REQUIRED(shared_loop_.mutex);
   void await_first_grant(const ConnectOptions& options);
 
   const unsigned forks_at_birth_;

@@ -63,6 +63,7 @@ void Router::end_all(FenceCause cause) {
 void Router::retire(std::shared_ptr<DeviceTenancy> tenancy, FenceCause cause) {
   DeviceSession& session = retired_.emplace_back(std::move(tenancy))->session;
   add(past_, session);
+  session.on_loss([] {});
   session.lose(cause);
   session.claims().shut(Status::kFenced, session.cause());
   session.bulk().shut(Status::kFenced, session.cause());

@@ -37,7 +37,14 @@ bool TableSession::should_retry(Status status, FenceCause cause) {
 }
 
 void TableSession::lose(FenceCause cause) {
-  if (!lost_.exchange(true)) cause_ = cause;
+  if (lost_.exchange(true)) return;
+  cause_ = cause;
+  if (on_loss_) on_loss_();
+}
+
+void TableSession::on_loss(Runtime::Callback callback) {
+  on_loss_ = std::move(callback);
+  if (lost()) on_loss_();
 }
 
 Task<std::optional<Reply>> TableSession::ask(Op op, Bytes payload) {

@@ -35,6 +35,7 @@ class TableSession {
   // Learns what a reply says about the tenancy. True if the request went unanswered and may be sent again.
   bool should_retry(Status status, FenceCause cause);
   void lose(FenceCause cause);
+  void on_loss(Runtime::Callback callback);  // it runs at once if the session is lost already
   bool lost() const { return lost_.load(std::memory_order_relaxed); }  // any thread may ask
   FenceCause cause() const { return cause_; }
   const Status& obstacle() const { return obstacle_; }  // why requests last went unanswered
@@ -57,6 +58,7 @@ class TableSession {
   Channel claims_;
   std::set<uint64_t> offers_in_hand_;  // the records that this slot's calls are writing
   std::atomic<bool> lost_ = false;
+  Runtime::Callback on_loss_;
   FenceCause cause_ = FenceCause::kNone;
   Status obstacle_ = Status::kBroken;
   Instant out_of_memory_at_ = Instant::min();

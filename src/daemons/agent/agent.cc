@@ -138,6 +138,17 @@ void Agent::hear_from(Use use) {
     running_.insert(use);
 }
 
+// A slot that has no seat is fenced, and opened again once it is swept. This needs no saving, since a
+// restarted agent hears of it again.
+void Agent::end_tenancy(Use use, const Identity& tenancy) {
+  const auto attached = context_->state.attachments.find(tenancy.device_index);
+  if (attached == state().attachments.end()) return;
+  Attachment& attachment = attached->second;
+  if (attachment.device != tenancy.device || attachment.incarnation != tenancy.incarnation) return;
+  const auto is_named = [&](const auto& seat) { return seat.second == SlotUse{use, tenancy.epoch}; };
+  if (std::erase_if(attachment.seats, is_named) != 0) members_changed();
+}
+
 // A slot that is still being swept will do if there is no other. Its worker waits for the credentials.
 std::optional<Slot> Agent::vacant_slot() const {
   std::optional<Slot> fallback;

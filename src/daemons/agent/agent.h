@@ -59,6 +59,8 @@ class Agent {
   Admission join(const AgentMember& member);
 
   void hear_from(Use use);
+  // The worker has given that tenancy up. If it still stands, it is fenced and swept, and another follows.
+  void end_tenancy(Use use, const Identity& tenancy);
 
   // Frees the slots of dead workers. It runs every 100 ms by itself.
   void check_workers();

@@ -260,6 +260,11 @@ void Daemon::handle(Peer& peer, Letter& letter) {
   } else if (letter.type == "join" && !peer.joined) {
     join(peer, {fields.at("use"), fit(fields.at("name"), sizeof(SlotLabel::name)),
                 fit(fields.at("version"), sizeof(SlotLabel::version))});
+  } else if (letter.type == "lost" && peer.joined) {
+    agent_.end_tenancy(peer.use, {.device = fields.at("id"),
+                                  .incarnation = fields.at("incarnation"),
+                                  .epoch = fields.at("epoch"),
+                                  .device_index = fields.at("device")});
   } else if (letter.type == "answer") {
     if (const auto question = peer.questions.extract(fields.at("id").get<uint64_t>())) {
       question.mapped()(std::move(fields.at("answer")));

@@ -76,7 +76,16 @@ Ticket DeviceAgent::ticket(Slot slot, Use use) const {
   if (obstacle_ == Status::kRemoved)
     return {.first_block = site_.first_block, .blocks = site_.blocks, .removed = true};
   Ticket ticket{site_.endpoint, site_.first_block, site_.blocks, std::nullopt, obstacle_, cause_};
-  if (!keeper_) return ticket;
+  if (!keeper_) {
+    // The new address may be a mistake, and a worker that met other memory there would give up its claims.
+    const std::optional<control::Site>& last = context_.state.attachments.at(index_).site;
+    if (last &&
+        (obstacle_ == Status::kOk || obstacle_ == Status::kBroken || obstacle_ == Status::kNotReady)) {
+      ticket.endpoint = last->endpoint;
+      ticket.endpoint.range = site_.endpoint.range;
+    }
+    return ticket;
+  }
   const std::optional<Epoch> epoch = keeper_->slots().epoch_of(slot, use);
   if (!epoch) {
     ticket.obstacle = keeper_->slots().obstacle();
@@ -182,7 +191,7 @@ Task<DeviceAgent::Look> DeviceAgent::try_to_attach(Channel& patient, Channel& ha
   Attachment& attachment = next.attachments.at(index_);
   const bool ours = is_ours(look.record, attachment);
   if (ours) attachment.device = look.device;
-  attachment.site = site_;
+  if (ours || seen.header.admitting != 0) attachment.site = site_;
   attachment.served |= attachment.device == look.device && has_had_turn(look.record, attachment);
   if (!context_.commit(next)) co_return Look{kUnsaved};
   const bool has_rival = !ours && attachment.served && look.record.tenancy.is_live();

@@ -12,7 +12,11 @@ namespace {
 struct LivingWorkers : AgentEnvironment {
   bool save(const State& /*state*/) override { return true; }
   bool lives(Use /*use*/) override { return true; }
-  void grant(Use /*use*/, const Grant& grant) override { credential = grant.devices.at(0).credential; }
+  void grant(Use /*use*/, const Grant& grant) override {
+    credential = grant.devices.at(0).credential;
+    address = grant.devices.at(0).endpoint.address;
+  }
+  std::string address;
   std::optional<Credential> credential;
 };
 
@@ -35,6 +39,38 @@ TEST(LostPast, AnEpochThatTheDeviceHasLostIsNotGrantedAgain) {
   pool.pass(1s);
   EXPECT_TRUE(host.credential);
   EXPECT_NE(host.credential, lost);
+}
+
+TEST(LostPast, ATenancyThatItsWorkerHasGivenUpIsEndedOnceAndFollowedByAnother) {
+  control::TestPool pool;
+  pool.add(1100);
+  LivingWorkers host;
+  Agent agent(pool, {.devices = pool.sites}, host, {});
+  agent.join({Use{1}, "worker"});
+  pool.pass(1s);
+  const Identity lost = host.credential.value_or(Credential()).identity;
+  Identity next = lost;
+  next.epoch = lost.epoch + 1;
+  for (int report = 0; report < 2; ++report) {
+    agent.end_tenancy(Use{1}, lost);
+    pool.pass(1s);
+    EXPECT_TRUE(host.credential.value_or(Credential()).identity.same_tenancy(next));
+  }
+}
+
+TEST(LostPast, WorkersAreNotSentToAnAddressWhereNoMemoryAdmitsHosts) {
+  control::TestPool pool;
+  pool.add(1100);
+  LivingWorkers host;
+  Agent agent(pool, {.devices = pool.sites}, host, {});
+  agent.join({Use{1}, "worker"});
+  pool.pass(1s);
+  pool.add(1100);
+  pool.wipe(1);
+  agent.extend(std::span(pool.sites).subspan(1), 1);
+  pool.pass(1s);
+  EXPECT_FALSE(host.credential);
+  EXPECT_EQ(host.address, pool.sites[0].endpoint.address);
 }
 
 TEST(LostPast, ABannedHostStillLearnsOfARemoval) {
