@@ -259,6 +259,25 @@ void Index::count_gets(uint64_t hits, uint64_t misses) const {
   if (misses > 0) counts.misses += misses;
 }
 
+std::atomic<ValuePiece>* Index::digest_place(const Location& location) const {
+  LinkId id = entry(location.entry.id()).more;
+  for (size_t piece = 1; piece < location.runs.size() && id != LinkId{}; ++piece) id = link(id).next;
+  return id == LinkId{} || raw(id) >= header().links_used ? nullptr : &link(id).piece;
+}
+
+void Index::note_digest(const Location& location, uint64_t digest) const {
+  ValuePiece none = no_digest(location.entry);
+  if (auto* const place = digest_place(location))
+    place->compare_exchange_strong(none, std::bit_cast<ValuePiece>(digest));
+}
+
+std::optional<uint64_t> Index::noted_digest(const Location& location) const {
+  const auto* const place = digest_place(location);
+  const ValuePiece noted = place == nullptr ? no_digest(location.entry) : place->load();
+  if (noted == no_digest(location.entry)) return std::nullopt;
+  return std::bit_cast<uint64_t>(noted);
+}
+
 bool Index::finish(EntryRef ref) const {
   touch(ref);
   if (!update(ref, [](uint64_t word) { return word & ~state::kWriting; })) return false;

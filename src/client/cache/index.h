@@ -78,6 +78,10 @@ class Index {
   bool is_withdrawn(EntryRef ref) const;
   // Nothing if the keeper has reused the entry.
   std::optional<Location> locate(EntryRef ref) const;
+  // For the writer, before it finishes. It does nothing if the keeper has taken the reservation back.
+  void note_digest(const Location& location, uint64_t digest) const;
+  // Nothing if its writer noted none. Like the bytes, it is that value's only if end_read() then says so.
+  std::optional<uint64_t> noted_digest(const Location& location) const;
   // For the writer of a reserved entry, once none of its stores can land any more. Shows the value to
   // readers, unless it was erased or replaced meanwhile. False if the keeper has taken the reservation back.
   bool finish(EntryRef ref) const;
@@ -138,6 +142,7 @@ class Index {
   HashedKey name_in(EntryId id) const;
   std::atomic<uint32_t>& stored_checksum(EntryId id) const { return link(LinkId{raw(id)}).checksum; }
   uint32_t checksum(EntryId id) const;
+  std::atomic<ValuePiece>* digest_place(const Location& location) const;  // null if it has none
 
   // The key's entries, newest first.
   SeenEntries walk(const HashedKey& name) const;

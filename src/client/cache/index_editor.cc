@@ -104,7 +104,9 @@ void IndexEditor::end_sealing() {
 std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
                                          std::span<const ValuePiece> pieces) {
   IndexHeader& header = index_.header();
-  LinkId more{};
+  const std::optional<LinkId> digest = add_link({}, LinkId{});
+  if (!digest) return std::nullopt;
+  LinkId more = *digest;
   for (size_t index = pieces.size(); index-- > 1;) {
     const std::optional<LinkId> link = add_link(pieces[index], more);
     if (!link) {
@@ -128,6 +130,7 @@ std::optional<EntryRef> IndexEditor::add(const HashedKey& name, uint64_t size,
   entry.next = index_.bucket_of(name).load();
   // A new version, since a user may have taken a reference to the unused entry.
   const uint64_t word = state::version(entry.state) + state::kVersionStep + state::kValid + state::kWriting;
+  index_.link(*digest).piece = no_digest(EntryRef(id, word));
   entry.state = word;
   index_.bucket_of(name) = id;
   return EntryRef(id, word);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <stdexcept>
@@ -103,6 +104,10 @@ struct IndexEntry {
   std::atomic<LinkId> more;       // the other pieces
 };
 static_assert(sizeof(IndexEntry) == 64);
+
+// A value's chain ends with one more link, whose `piece` is the digest of its bytes. It is this until the
+// writer has put that there, which one of 0.3.0 never does. A keeper of 0.3.0 adds no such link.
+inline ValuePiece no_digest(EntryRef ref) { return std::bit_cast<ValuePiece>(~std::bit_cast<uint64_t>(ref)); }
 
 struct PieceLink {
   std::atomic<ValuePiece> piece;

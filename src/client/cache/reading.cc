@@ -1,5 +1,6 @@
 #include "client/cache/reading.h"
 
+#include "client/cache/digest.h"
 #include "client/cache/value_mover.h"
 
 namespace tenure::cache {
@@ -38,9 +39,16 @@ absl::InlinedVector<CacheGet*, 1> attempt(const Index& index, Worker& worker, co
   Loader::move(worker, loads, options.timeout, interrupted);
   for (size_t at = 0; at < found.size(); ++at) {
     const auto& [item, location] = found[at];
+    const std::optional<uint64_t> digest = index.noted_digest(location);
     if (!index.end_read(location.entry)) {
       again.push_back(item);
-    } else if (loads[at].outcome == Moved::kWhole) {
+      continue;
+    }
+    if (loads[at].outcome != Moved::kWhole) continue;
+    // A device that was put back to before the set has other bytes, and its writer may not be there to tell.
+    if (digest && *digest != digest_of(item->parts, location.size)) {
+      index.withdraw(location.entry);
+    } else {
       item->loaded = true;
       item->size = location.size;
     }

@@ -164,8 +164,8 @@ std::optional<EntryRef> Store::reserve(const HashedKey& name, uint64_t size) {
     } else if (const std::optional<EntryRef> added = editor_.add(name, size, pieces)) {
       charge(name.space, size);
       return added;
-    } else {
-      break;  // for lack of links, which most values would not give back
+    } else if (pieces.size() > 1 || !evict_oldest(order_)) {
+      break;  // for lack of links, of which most values would give back only one
     }
   }
   for (const ValuePiece piece : pieces) free_.give_back(piece);

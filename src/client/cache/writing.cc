@@ -1,5 +1,6 @@
 #include "client/cache/writing.h"
 
+#include "client/cache/digest.h"
 #include "client/cache/value_mover.h"
 
 namespace tenure::cache {
@@ -86,7 +87,11 @@ class ValueWriter {
       if (!ends && outcome != Moved::kWhole) done = std::min(done, at);
       if (outcome == Moved::kOutOfMemory && at == done) out_of_memory_ = stores[at].failed_on;
       const bool keeps = outcome == Moved::kWhole && at < done;
-      if (!keeps) index_.withdraw(reserved);
+      if (keeps) {
+        index_.note_digest(*stores[at].location, digest_of(stores[at].parts, stores[at].location->size));
+      } else {
+        index_.withdraw(reserved);
+      }
       const bool may_land = outcome >= Moved::kRejected;
       unfinished_ |= may_land;
       items[at].stored = !may_land && index_.finish(reserved) && keeps;

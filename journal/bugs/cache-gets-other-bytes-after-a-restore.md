@@ -1,0 +1,17 @@
+# A get returned other bytes after a restore
+
+**Found by** the model that tested recorded histories. Version 0.3.0 has it too.
+
+**How it showed.** A set returned `True`, the device was put back to just before it, and the setter exited during the outage. Gets of that key then returned another namespace's deleted value.
+
+**Cause.** [Each worker witnesses](../every-worker-is-a-witness.md) only its own answers. The index outlives the one witness of that store, so nothing fenced the host.
+
+**Fix.** The writer notes a digest of the bytes in the index, and a reader that finds another misses and withdraws the entry. It lies in one more link at the end of the value's chain, which 0.3.0 frees and never reads.
+The first draft had a hash of its own, which XXH3 replaced.
+
+**Cost.** Each set and get reads its bytes once more; [the timings](../performance/release-0.4.0.md) have the figures. Each value takes a link, and the build needs xxHash's header.
+Gets that run at once into one buffer spoil each other's bytes, as before, and now also lose their values.
+
+**Left.** A value that a library of 0.3.0 set, or reads, is not checked. Nor is a permit that a program passes around itself: if its writer is gone, a restore has no witness.
+
+**Test.** `tests/python/test_cache_restores.py` fails without the fix. `digest_test.cc` shows that a late writer cannot spoil another value's digest.

@@ -1,0 +1,22 @@
+"""The cache on a device that is put back to an older state."""
+
+from values import spawn_user
+
+from harness import wait_until
+from snapshots import lost_past
+
+
+def test_a_value_from_the_lost_past_is_missed_though_its_writer_has_gone(configure, open_cache):
+    cluster = configure(size="16MiB")
+    cluster.set_config("device", 0, log_size="4MiB")
+    cluster.start().tenure("silence", "60s")
+    cache, other = open_cache(cluster), open_cache(cluster, namespace="other")
+    assert cache.set("first", bytes(4096)) and other.set("secret", b"S" * 4096) and other.delete("secret")
+    writer = spawn_user(cluster)
+    assert writer.execute("result = cache.get('first')")  # a later connection would bring it a mark
+    with lost_past(cluster):
+        assert writer.execute("result = cache.set('new', b'N' * 4096)")
+        writer.kill()
+    cluster.wait_attached()
+    assert cache.get("new") is None
+    wait_until(lambda: "new" not in cache)
